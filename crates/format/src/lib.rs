@@ -1,1 +1,48 @@
-//! The Ledgerline format.
+//! What Ledgerline writes to a bucket and what it means. No I/O, clocks or randomness.
+//!
+//! A log is a run of [`Segment`]s. Replaying their [`Record`]s gives a [`State`] and a run of
+//! [`Commit`]s. Records are decisions already taken, so replay never checks anything: the rules
+//! live in [`admit`], which turns a [`Request`] into a record, and in [`conflict`].
+//!
+//! `docs/format.md` is the specification.
+
+mod admit;
+mod bounds;
+mod catalog;
+mod change;
+mod checkpoint;
+pub mod codec;
+pub mod conflict;
+mod definition;
+mod error;
+mod ids;
+pub mod layout;
+mod manifest;
+mod pairs;
+mod record;
+mod request;
+mod sets;
+mod state;
+mod table;
+mod tail;
+
+pub use admit::{Admission, admit};
+pub use bounds::{Bounds, ColumnBounds, Filter, Value};
+pub use catalog::{Catalog, NamedPin, Naming, Proposal, Ruling, Verdict};
+pub use change::{Change, Commit, DataFile, LiveFile, Location, Mark, Operation, RowIds, Token};
+pub use checkpoint::{Checkpoint, Checkpoints, Floor, Hint, Root, Step};
+pub use definition::{
+    Definition, Field, Isolation, PartitionField, TimeUnit, Transform, Type, is_valid_name,
+};
+pub use error::{CommitId, Error, Result};
+pub use ids::{
+    ClientId, ColumnId, FileId, FileName, LogId, Position, RequestId, RowId, TableId, Time, TxnId,
+    Version,
+};
+pub use manifest::Manifest;
+pub use record::{Action, Fence, Lane, Part, Pin, Record, Refusal, Segment, Swept};
+pub use request::{Answer, Basis, Request, Ticket, Undecided, Write};
+pub use sets::{Attached, IdSet, KeySet};
+pub use state::{Entry, Outcome, State};
+pub use table::{Stream, Table};
+pub use tail::Tail;

@@ -1,0 +1,88 @@
+//! All that Ledgerline needs of the outside world: a [`Bucket`], and time and chance from an [`Env`].
+//!
+//! The rest of the code goes through [`Objects`], which adds retries, hedging and the store's clock.
+
+mod clock;
+mod env;
+mod memory;
+mod objects;
+mod race;
+
+use std::fmt::Debug;
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use ledgerline_format::Time;
+
+pub use env::Env;
+pub use memory::Memory;
+pub use objects::{Claim, Haste, Objects, Policy};
+
+/// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
+///
+/// Each call makes one attempt: whether to retry or to hedge is the caller's decision.
+#[async_trait]
+pub trait Bucket: Debug + Send + Sync + 'static {
+    /// Reads an object, or a range of it. Never stale, and that goes for `None` too.
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure>;
+
+    /// Writes an object unless the key is in use. After an error it may still land, at any time.
+    async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure>;
+
+    /// Writes an object, over any other.
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure>;
+
+    /// Deletes objects, in no particular order. A missing object is no error.
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure>;
+
+    /// One page of the objects under a folder (`prefix` ends in a slash) whose keys sort after
+    /// `after`, in order. An empty page is the end. May lag for any length of time.
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure>;
+
+    /// Whether requests cross a network, so that a second copy of one may finish sooner.
+    fn is_remote(&self) -> bool {
+        true
+    }
+}
+
+/// What a get returns.
+#[derive(Clone, Debug)]
+pub struct Object {
+    /// The object, or the range of it.
+    pub bytes: Bytes,
+    /// When it was written, by the store's clock. May be rounded down to a second.
+    pub modified: Time,
+}
+
+/// An object in a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// Its key.
+    pub key: String,
+    /// Its length.
+    pub bytes: u64,
+    /// When it was written, by the store's clock.
+    pub modified: Time,
+}
+
+/// The reply to a put-if-absent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Creation {
+    /// This very request wrote the object.
+    Created,
+    /// It did not. The key may hold another's object, an earlier copy of ours, or after a 409
+    /// nothing at all: only a get tells.
+    Contested,
+}
+
+/// Why a request failed. The text never holds a secret.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// Trying again may work.
+    #[error("the bucket did not answer: {0}")]
+    Transient(String),
+    /// The request had no effect and never will: wrong credentials, or no such bucket.
+    #[error("the bucket refused the request: {0}")]
+    Rejected(String),
+}

@@ -1,0 +1,76 @@
+//! A bucket that lasts as long as its process.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::{Bucket, Creation, Env, Failure, Listed, Object};
+
+const PAGE: usize = 1000;
+
+/// A bucket in memory.
+#[derive(Debug)]
+pub struct Memory {
+    env: Env,
+    objects: Mutex<BTreeMap<String, Object>>,
+}
+
+impl Memory {
+    /// An empty bucket that dates its objects by `env`'s clock.
+    pub fn new(env: Env) -> Self {
+        Self { env, objects: Mutex::default() }
+    }
+}
+
+#[async_trait]
+impl Bucket for Memory {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
+        let mut object = self.objects.lock().get(key).cloned();
+        if let (Some(Object { bytes, .. }), Some(range)) = (&mut object, range) {
+            let end = range.end.min(bytes.len() as u64);
+            *bytes = bytes.slice(range.start.min(end) as usize..end as usize);
+        }
+        Ok(object)
+    }
+
+    async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
+        let mut objects = self.objects.lock();
+        if objects.contains_key(key) {
+            return Ok(Creation::Contested);
+        }
+        objects.insert(key.to_owned(), Object { bytes, modified: self.env.now() });
+        Ok(Creation::Created)
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
+        self.objects.lock().insert(key.to_owned(), Object { bytes, modified: self.env.now() });
+        Ok(())
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+        let mut objects = self.objects.lock();
+        keys.iter().for_each(|key| drop(objects.remove(key)));
+        Ok(())
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
+        let start = after.filter(|after| *after > prefix).unwrap_or(prefix);
+        let objects = self.objects.lock();
+        let listed = objects
+            .range::<str, _>((Bound::Excluded(start), Bound::Unbounded))
+            .take_while(|(key, _)| key.starts_with(prefix))
+            .map(|(key, object)| Listed {
+                key: key.clone(),
+                bytes: object.bytes.len() as u64,
+                modified: object.modified,
+            });
+        Ok(listed.take(PAGE).collect())
+    }
+
+    fn is_remote(&self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,285 @@
+//! A bucket as the rest of the code uses it: patient, hedged, and with the store's clock.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::{Error, FileName, Result, Time, layout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::clock::Calibration;
+use crate::race::{Latency, Plan, race};
+use crate::{Bucket, Creation, Env, Failure, Listed, Object};
+
+/// Without hedging, a request is still sent again after this long, in case its server froze.
+const STUCK: Duration = Duration::from_millis(800);
+/// A transfer slower than this is stuck.
+const SLOW_BYTES_PER_SECOND: f64 = 10e6;
+const SMALL_BYTES: u64 = 256 << 10;
+
+/// How hard to try.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    /// How long to go on retrying one request.
+    pub patience: Duration,
+    /// Whether to spend requests on cutting the slow tail.
+    pub hedge: bool,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self { patience: Duration::from_secs(30), hedge: true }
+    }
+}
+
+/// How much a request's wait matters, and so how many copies of it are worth paying for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Haste {
+    /// Nobody waits for it.
+    Idle,
+    /// Someone waits: a second copy goes if the first is unusually slow.
+    Normal,
+    /// A commit waits: a second copy goes as soon as the first is slower than most.
+    Prompt,
+    /// Many commits wait: this many copies go at once.
+    Copies(usize),
+}
+
+/// Whose object a key holds after a put-if-absent.
+#[derive(Clone, Debug)]
+pub enum Claim {
+    /// Ours.
+    Won,
+    /// This one.
+    Lost(Bytes),
+}
+
+/// A shared handle on a bucket.
+#[derive(Clone, Debug)]
+pub struct Objects {
+    bucket: Arc<dyn Bucket>,
+    env: Env,
+    policy: Policy,
+    reads: Arc<Latency>,
+    writes: Arc<Latency>,
+    calibration: Arc<Mutex<Option<Calibration>>>,
+    calibrating: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Objects {
+    /// Makes no request.
+    pub fn new(bucket: Arc<dyn Bucket>, env: Env, policy: Policy) -> Self {
+        Self {
+            bucket,
+            env,
+            policy,
+            reads: Latency::new(Duration::from_millis(30)),
+            writes: Latency::new(Duration::from_millis(60)),
+            calibration: Arc::default(),
+            calibrating: Arc::default(),
+        }
+    }
+
+    /// The bucket itself.
+    pub fn bucket(&self) -> &Arc<dyn Bucket> {
+        &self.bucket
+    }
+
+    /// Time and chance.
+    pub fn env(&self) -> &Env {
+        &self.env
+    }
+
+    /// How hard it tries.
+    pub fn policy(&self) -> Policy {
+        self.policy
+    }
+
+    /// The time within which most small writes finish.
+    pub fn usual_write(&self) -> Duration {
+        self.writes.usual()
+    }
+
+    /// The time by the store's clock, to within a second once [`Self::prepare_to_write`] has run.
+    pub fn now(&self) -> Time {
+        self.calibration.lock().map_or_else(|| self.env.now(), |calibration| calibration.now())
+    }
+
+    /// A new name for a file other than a data file.
+    pub fn unique_name(&self) -> FileName {
+        FileName { stamp: self.now(), origin: self.env.random(), number: 0 }
+    }
+
+    /// Reads an object, or a range of it.
+    pub async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        haste: Haste,
+    ) -> Result<Option<Object>> {
+        let bytes = range.as_ref().map_or(0, |range| range.end.saturating_sub(range.start));
+        let attempt = || {
+            let (bucket, key, range) = (self.bucket.clone(), key.to_owned(), range.clone());
+            async move { bucket.get(&key, range).await }
+        };
+        Ok(race(&self.env, self.plan(&self.reads, haste, bytes), attempt).await?)
+    }
+
+    /// Reads and decodes an object.
+    pub async fn read<T: Framed>(&self, key: &str, haste: Haste) -> Result<Option<T>> {
+        let Some(object) = self.get(key, None, haste).await? else { return Ok(None) };
+        codec::decode(&object.bytes).map(Some).map_err(|error| Error::undecodable(key, &error))
+    }
+
+    /// Reads and decodes an object that something names.
+    pub async fn read_named<T: Framed>(&self, key: &str) -> Result<T> {
+        self.read(key, Haste::Normal).await?.ok_or_else(|| Error::missing(key))
+    }
+
+    /// Writes an object whose name nobody else uses, or whose content nobody trusts.
+    pub async fn put(&self, key: &str, bytes: Bytes, haste: Haste) -> Result<()> {
+        let plan = self.plan(&self.writes, haste, bytes.len() as u64);
+        let attempt = || {
+            let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
+            async move { bucket.put(&key, bytes).await }
+        };
+        Ok(race(&self.env, plan, attempt).await?)
+    }
+
+    /// Puts if absent, and finds out who won. Nobody else may write the same `bytes`.
+    ///
+    /// Only [`Failure::Rejected`] proves that the object will never land.
+    pub async fn claim(&self, key: &str, bytes: Bytes, haste: Haste) -> Result<Claim, Failure> {
+        let plan = self.plan(&self.writes, haste, bytes.len() as u64);
+        let attempt = || {
+            let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
+            async move {
+                if bucket.create(&key, bytes.clone()).await? == Creation::Created {
+                    return Ok(Claim::Won);
+                }
+                match bucket.get(&key, None).await {
+                    Ok(Some(object)) if object.bytes == bytes => Ok(Claim::Won),
+                    Ok(Some(object)) => Ok(Claim::Lost(object.bytes)),
+                    Ok(None) => Err(Failure::Transient(format!("overlapping writes to {key}"))),
+                    Err(failure) => Err(Failure::Transient(failure.to_string())),
+                }
+            }
+        };
+        race(&self.env, plan, attempt).await
+    }
+
+    /// Deletes objects.
+    pub async fn delete(&self, keys: &[String]) -> Result<()> {
+        for keys in keys.chunks(1000).map(Arc::<[String]>::from) {
+            let attempt = || {
+                let (bucket, keys) = (self.bucket.clone(), keys.clone());
+                async move { bucket.delete(&keys).await }
+            };
+            race(&self.env, self.plan(&self.writes, Haste::Idle, 64 << 20), attempt).await?;
+        }
+        Ok(())
+    }
+
+    /// One page of a listing. Only cleanup and import may use it.
+    pub async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>> {
+        let attempt = || {
+            let (bucket, prefix) = (self.bucket.clone(), prefix.to_owned());
+            let after = after.map(str::to_owned);
+            async move { bucket.list(&prefix, after.as_deref()).await }
+        };
+        Ok(race(&self.env, self.plan(&self.writes, Haste::Idle, 16 << 20), attempt).await?)
+    }
+
+    /// Checks that the bucket honours put-if-absent, and reads its clock. Free after the first time.
+    pub async fn prepare_to_write(&self) -> Result<()> {
+        let is_ready = || self.calibration.lock().is_some_and(|c| !c.is_stale(self.env.now()));
+        if is_ready() {
+            return Ok(());
+        }
+        let _alone = self.calibrating.lock().await;
+        if is_ready() {
+            return Ok(());
+        }
+        let sent = self.env.now();
+        self.put(layout::PROBE, Bytes::new(), Haste::Normal).await?;
+        let read = async {
+            let probe = self.get(layout::PROBE, None, Haste::Normal).await?;
+            // Another writer's probe may have replaced ours, so the window ends only now.
+            let modified = probe.ok_or_else(|| Error::missing(layout::PROBE))?.modified;
+            Ok(Calibration::new(sent, self.env.now(), Instant::now(), modified))
+        };
+        let (calibration, creation) = futures::try_join!(read, self.create(layout::PROBE))?;
+        if creation == Creation::Created {
+            return Err(no_put_if_absent());
+        }
+        *self.calibration.lock() = Some(calibration);
+        Ok(())
+    }
+
+    /// Looks for a bucket that checks and then writes, in two steps. Worth doing once for a lake.
+    pub async fn test_racing_writes(&self) -> Result<()> {
+        let keys: Vec<_> =
+            (0..4).map(|_| format!("{}-{}", layout::PROBE, self.unique_name())).collect();
+        let rounds = keys.iter().map(|key| try_join_all((0..8).map(|_| self.create(key))));
+        let rounds = try_join_all(rounds).await?;
+        self.delete(&keys).await?;
+        let winners = |round: &Vec<_>| round.iter().filter(|c| **c == Creation::Created).count();
+        if rounds.iter().any(|round| winners(round) > 1) { Err(no_put_if_absent()) } else { Ok(()) }
+    }
+
+    /// Waits about `span`, at random, so that many who wait do not wake together.
+    pub async fn pause(&self, span: Duration) {
+        sleep(self.env.jitter(span)).await;
+    }
+
+    async fn create(&self, key: &str) -> Result<Creation> {
+        let attempt = || {
+            let (bucket, key) = (self.bucket.clone(), key.to_owned());
+            async move { bucket.create(&key, Bytes::new()).await }
+        };
+        Ok(race(&self.env, self.plan(&self.writes, Haste::Normal, 0), attempt).await?)
+    }
+
+    fn plan(&self, latency: &Arc<Latency>, haste: Haste, bytes: u64) -> Plan {
+        let is_small = bytes <= SMALL_BYTES;
+        let transfer = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
+        let usual = latency.usual();
+        let (copies, delay) = match haste {
+            _ if !self.bucket.is_remote() => (1, self.policy.patience),
+            _ if !self.policy.hedge => (1, STUCK.max(usual * 8)),
+            Haste::Idle => (1, STUCK.max(usual * 8)),
+            Haste::Normal => (1, usual * 2),
+            Haste::Prompt => (1, usual),
+            Haste::Copies(copies) => (if is_small { copies.max(1) } else { 1 }, usual * 2),
+        };
+        Plan {
+            copies,
+            delay: delay + transfer,
+            deadline: Instant::now() + self.policy.patience + transfer * 10,
+            latency: is_small.then(|| latency.clone()),
+        }
+    }
+}
+
+fn no_put_if_absent() -> Error {
+    Error::Unsupported(
+        "this bucket does not honour put-if-absent, so writing to it could lose commits: \
+         use a store that supports If-None-Match"
+            .to_owned(),
+    )
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Transient(_) => Self::Unavailable(format!("{failure}; try again")),
+            Failure::Rejected(_) => {
+                Self::InvalidInput(format!("{failure}; check the lake's address and credentials"))
+            }
+        }
+    }
+}

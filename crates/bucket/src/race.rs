@@ -1,0 +1,104 @@
+//! Sends copies of one request until one of them gives an answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Env, Failure};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
+const MOST_IN_FLIGHT: usize = 5;
+
+/// A running estimate of the time within which two requests in three finish.
+#[derive(Debug)]
+pub struct Latency(Mutex<Duration>);
+
+impl Latency {
+    pub fn new(guess: Duration) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(guess)))
+    }
+
+    pub fn usual(&self) -> Duration {
+        *self.0.lock()
+    }
+
+    /// Steps up twice as far as down, so it rests where a third of the samples lie above.
+    fn observe(&self, sample: Duration) {
+        let mut usual = self.0.lock();
+        let step = if sample > *usual { 1.06 } else { 0.971 };
+        *usual = usual.mul_f64(step).clamp(Duration::from_millis(2), Duration::from_secs(2));
+    }
+}
+
+/// When to send the copies.
+#[derive(Debug)]
+pub struct Plan {
+    /// How many go at once.
+    pub copies: usize,
+    /// How long until one more goes. Triples each time.
+    pub delay: Duration,
+    /// When to stop sending and waiting.
+    pub deadline: Instant,
+    /// Where to note how long they took, if their size makes them typical.
+    pub latency: Option<Arc<Latency>>,
+}
+
+/// The first answer to `attempt`. Copies that lose run on, because dropping one costs its connection.
+pub async fn race<T, F>(env: &Env, plan: Plan, attempt: impl Fn() -> F) -> Result<T, Failure>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T, Failure>> + Send + 'static,
+{
+    let send = || tokio::spawn(timed(attempt(), plan.latency.clone()));
+    let mut in_flight: FuturesUnordered<_> = (0..plan.copies).map(|_| send()).collect();
+    let (mut delay, mut backoff) = (plan.delay, FIRST_BACKOFF);
+    let mut next_copy = Instant::now() + delay;
+    let mut failure = None;
+    loop {
+        tokio::select! {
+            biased;
+            Some(finished) = in_flight.next() => match finished {
+                Ok(Ok(answer)) => return Ok(answer),
+                // An earlier copy may still land, so the whole is no longer a clean rejection.
+                Ok(Err(Failure::Rejected(why))) if failure.is_some() => {
+                    return Err(Failure::Transient(why));
+                }
+                Ok(Err(Failure::Rejected(why))) if in_flight.is_empty() => {
+                    return Err(Failure::Rejected(why));
+                }
+                Ok(Err(Failure::Rejected(_))) => {}
+                Ok(Err(transient)) => {
+                    failure = Some(transient);
+                    next_copy = Instant::now() + env.jitter(backoff);
+                    backoff = LONGEST_BACKOFF.min(backoff * 2);
+                }
+                Err(stopped) => return Err(Failure::Transient(stopped.to_string())),
+            },
+            () = sleep_until(plan.deadline) => {
+                return Err(failure.unwrap_or_else(|| Failure::Transient("timed out".to_owned())));
+            }
+            () = sleep_until(next_copy), if in_flight.len() < MOST_IN_FLIGHT => {
+                in_flight.push(send());
+                delay = (delay * 3).min(plan.delay + Duration::from_secs(2));
+                next_copy = Instant::now() + delay;
+            }
+        }
+    }
+}
+
+async fn timed<T>(
+    request: impl Future<Output = Result<T, Failure>>,
+    latency: Option<Arc<Latency>>,
+) -> Result<T, Failure> {
+    let began = Instant::now();
+    let result = request.await;
+    if let (Ok(_), Some(latency)) = (&result, latency) {
+        latency.observe(began.elapsed());
+    }
+    result
+}

@@ -1,0 +1,237 @@
+//! The committer's rules: what record a request gets.
+
+use std::sync::Arc;
+
+use crate::conflict::{self, Reason, Unfetched};
+use crate::{
+    Action, Basis, Change, Entry, Operation, Outcome, Record, Refusal, Request, Ruling, State,
+    Tail, Token, Undecided, Verdict, Version, Write, is_valid_name,
+};
+
+/// What to do with a request.
+#[derive(Debug)]
+pub enum Admission {
+    /// Append this.
+    Append(Record),
+    /// The log has what it needs. Look for its answer in a later state.
+    Logged,
+    /// Ask again when the queue has moved. It waits on this part, if one is to blame.
+    Blocked(Option<Undecided>),
+    /// Ask again once the sets of these changes are fetched.
+    Fetch(Vec<Arc<Change>>),
+}
+
+/// Why a write cannot be accepted now.
+enum Obstacle {
+    Refusal(Refusal),
+    Blocked(Option<Undecided>),
+    Fetch(Vec<Arc<Change>>),
+}
+
+impl From<Refusal> for Obstacle {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refusal(refusal)
+    }
+}
+
+/// Decides on a request, given the state with the records so far of the segment being written.
+pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
+    if state.answer(request).is_some() {
+        return Admission::Logged;
+    }
+    let is_queued = |id| matches!(state.outcome(id), Some(Outcome::Queued(_)));
+    match request {
+        Request::Outcome(..) => Admission::Logged,
+        Request::Propose(proposal) if state.catalog.is_waiting(proposal.subject.txn) => {
+            Admission::Logged
+        }
+        Request::Propose(proposal) => {
+            Admission::Append(state.catalog.consider(proposal, state.position, state.time))
+        }
+        Request::Abort(part) => {
+            let verdict =
+                Verdict { txn: part.txn, position: state.position, ruling: Ruling::Abort };
+            Admission::Append(Record::Verdict(verdict, Arc::default()))
+        }
+        Request::Withdraw(id) if is_queued(*id) => Admission::Blocked(None),
+        Request::Withdraw(id) => {
+            Admission::Append(Record::Refused { id: *id, refusal: Refusal::Withdrawn })
+        }
+        Request::Write(write) if is_queued(write.id) => match write.part {
+            Some(_) => Admission::Blocked(None),
+            None => Admission::Logged,
+        },
+        Request::Write(write @ Write { id, action, part, .. }) => match check(state, tail, write) {
+            Ok(()) => {
+                let (action, part) = (action.clone(), part.clone());
+                Admission::Append(Record::Accepted { id: *id, action, part })
+            }
+            Err(Obstacle::Refusal(refusal)) => {
+                Admission::Append(Record::Refused { id: *id, refusal })
+            }
+            Err(Obstacle::Blocked(part)) => Admission::Blocked(part),
+            Err(Obstacle::Fetch(changes)) => Admission::Fetch(changes),
+        },
+    }
+}
+
+fn require(condition: bool, otherwise: Refusal) -> Result<(), Obstacle> {
+    if condition { Ok(()) } else { Err(otherwise.into()) }
+}
+
+fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
+    let change = match &write.action {
+        Action::Change(change) => Some(change),
+        Action::Nothing => None,
+        bookkeeping => {
+            require(write.part.is_none(), Refusal::Malformed)?;
+            return check_bookkeeping(state, bookkeeping);
+        }
+    };
+    check_queue(state, change, write.basis.as_ref())?;
+    if let Some(change) = change {
+        require(change.is_blind() || write.basis.is_some(), Refusal::Malformed)?;
+        check_change(state, change)?;
+    }
+    match &write.basis {
+        Some(basis) => check_commits(state, tail, change, basis),
+        None => Ok(()),
+    }
+}
+
+/// The queued changes that may yet become commits.
+fn queued_changes(state: &State) -> impl Iterator<Item = (&Entry, &Arc<Change>)> {
+    state.queue.iter().filter_map(|entry| match (&entry.action, &entry.verdict) {
+        (Action::Change(change), None | Some(Verdict { ruling: Ruling::Commit { .. }, .. })) => {
+            Some((entry, change))
+        }
+        _ => None,
+    })
+}
+
+/// Nothing may depend on a change in the queue, and a refusal needs its version (R4).
+fn check_queue(
+    state: &State,
+    mine: Option<&Arc<Change>>,
+    basis: Option<&Basis>,
+) -> Result<(), Obstacle> {
+    let read = basis.and_then(|basis| basis.read.as_ref());
+    for (entry, theirs) in queued_changes(state) {
+        let conflict =
+            conflict::check(mine.map(Arc::as_ref), read, theirs).map_err(|Unfetched| {
+                Obstacle::Fetch(mine.into_iter().chain([theirs]).cloned().collect())
+            })?;
+        let redefines = theirs.definition.is_some() || theirs.operation == Operation::Drop;
+        if conflict.is_some() || redefines || mine.is_some_and(|mine| may_repeat(mine, theirs)) {
+            return Err(Obstacle::Blocked(entry.undecided()));
+        }
+    }
+    Ok(())
+}
+
+fn may_repeat(mine: &Change, theirs: &Change) -> bool {
+    matches!((&mine.token, &theirs.token), (Some(a), Some(b)) if a.name == b.name)
+        || mine.own_names().any(|name| theirs.own_names().any(|other| other == name))
+}
+
+fn check_change(state: &State, change: &Change) -> Result<(), Obstacle> {
+    let table = &state.table;
+    require(change.is_well_formed(), Refusal::Malformed)?;
+    let Some(definition) = &table.definition else {
+        return require(change.operation == Operation::Create, Refusal::NoTable);
+    };
+    require(!table.dropped, Refusal::NoTable)?;
+    if let Some(feature) = definition.unknown_writer_feature() {
+        return Err(Refusal::Unsupported(feature.to_owned()).into());
+    }
+    if let Some(token) = &change.token {
+        check_token(state, token)?;
+    }
+    require(!change.own_names().any(|name| table.has_committed(name)), Refusal::FileCommitted)?;
+    let is_fresh = change.oldest_stamp().is_none_or(|stamp| stamp >= state.fence.stamp);
+    require(is_fresh, Refusal::BehindFence)?;
+    if let Operation::Restore(version) = change.operation {
+        require(is_readable(state, version), Refusal::NotRetained(version))?;
+    }
+    let follows =
+        |next: &Arc<crate::Definition>| next.revision.checked_sub(1) == Some(definition.revision);
+    let fits = change.definition.as_ref().is_none_or(follows)
+        && change.add.iter().all(|file| file.revision >= definition.reads_from_revision);
+    require(fits, Refusal::Conflict(table.defined_at, Reason::Definition))
+}
+
+fn check_token(state: &State, token: &Token) -> Result<(), Obstacle> {
+    let stream = state.table.streams.get(&token.name).copied().unwrap_or_default();
+    let shut_out = Refusal::Conflict(state.table.mark.version, Reason::Epoch);
+    require(token.epoch >= stream.epoch, shut_out)?;
+    match stream.saved {
+        Some((last, mark)) if last >= token.sequence => Err(Refusal::Replayed(last, mark).into()),
+        _ => Ok(()),
+    }
+}
+
+fn is_readable(state: &State, version: Version) -> bool {
+    version >= state.fence.oldest || state.table.pin_on(version).is_some()
+}
+
+fn check_commits(
+    state: &State,
+    tail: &Tail,
+    mine: Option<&Arc<Change>>,
+    basis: &Basis,
+) -> Result<(), Obstacle> {
+    require(state.table.exists(), Refusal::NoTable)?;
+    let change = mine.map(Arc::as_ref);
+    if conflict::last_suspect(change, basis, &state.table) <= basis.version {
+        return Ok(());
+    }
+    let mut unfetched = Vec::new();
+    for commit in &tail.after(basis.version).ok_or(Refusal::Behind)? {
+        match conflict::check(change, basis.read.as_ref(), &commit.change) {
+            Ok(None) => {}
+            Ok(Some(reason)) => return Err(Refusal::Conflict(commit.mark.version, reason).into()),
+            Err(Unfetched) => unfetched.push(commit.change.clone()),
+        }
+    }
+    if unfetched.is_empty() {
+        return Ok(());
+    }
+    unfetched.extend(mine.cloned());
+    Err(Obstacle::Fetch(unfetched))
+}
+
+fn check_bookkeeping(state: &State, action: &Action) -> Result<(), Obstacle> {
+    match action {
+        Action::Checkpoint(checkpoint) => {
+            require(checkpoint.position < state.position, Refusal::Malformed)?;
+            require(checkpoint.number == state.checkpoints.next_number(), Refusal::Outrun)?;
+            require(checkpoint.root.stamp >= state.fence.stamp, Refusal::BehindFence)
+        }
+        Action::Fence(fence) if fence.oldest > state.table.mark.version => {
+            // The sender has seen a verdict that this log has yet to note.
+            require(!state.queue.is_empty(), Refusal::Malformed)?;
+            Err(Obstacle::Blocked(None))
+        }
+        Action::Pin(pin) => {
+            require(state.table.definition.is_some() || !state.queue.is_empty(), Refusal::NoTable)?;
+            require(!state.table.dropped, Refusal::NoTable)?;
+            let version = pin.mark.version;
+            require(is_readable(state, version), Refusal::NotRetained(version))?;
+            require(pin.snapshot.stamp >= state.fence.stamp, Refusal::BehindFence)
+        }
+        Action::Claim { name, epoch } => {
+            let is_theirs =
+                |change: &Change| change.token.as_ref().is_some_and(|t| t.name == *name);
+            if queued_changes(state).any(|(_, change)| is_theirs(change)) {
+                return Err(Obstacle::Blocked(None));
+            }
+            let is_newer = state.table.streams.get(name).is_none_or(|stream| *epoch > stream.epoch);
+            require(is_newer, Refusal::Conflict(state.table.mark.version, Reason::Epoch))
+        }
+        Action::NamePin(name, _) => {
+            require(is_valid_name(name), Refusal::Malformed)?;
+            require(!state.catalog.pins.contains_key(name), Refusal::NameTaken(name.clone()))
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,230 @@
+//! The part of the lake log's state that holds names and verdicts.
+//!
+//! Verdicts are remembered only briefly, so that the state stays small however many there are.
+//! The `horizon` makes that safe: a transaction that began before a forgotten verdict might be
+//! the forgotten one, so it is never given another (R4).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Answer, Position, Record, Refusal, TableId, Ticket, Time, TxnId, Undecided, Version,
+    is_valid_name, pairs,
+};
+
+/// A verdict is remembered for at least this long.
+const GENERATION: Duration = Duration::from_secs(15);
+
+/// What a transaction does to the names of tables.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Naming {
+    /// The table.
+    pub table: TableId,
+    /// The name that it gives up. None for a new table.
+    pub from: Option<String>,
+    /// The name that it takes. None for a dropped table.
+    pub to: Option<String>,
+}
+
+/// A request for a commit verdict, made once all of a transaction's parts are saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The transaction, with the lowest `since` among its parts.
+    pub subject: Undecided,
+    /// Its tables.
+    pub tables: Arc<[TableId]>,
+    /// The parts that must be decided first.
+    pub ahead: Vec<Undecided>,
+    /// The latest [`Ticket::time`].
+    pub time: Time,
+    /// The highest [`Ticket::untimed`].
+    pub untimed: u32,
+    /// Its change of names.
+    pub naming: Option<Naming>,
+}
+
+impl Proposal {
+    /// Sums up the tickets of all a transaction's parts.
+    pub fn new(
+        txn: TxnId,
+        tables: Arc<[TableId]>,
+        tickets: &[Ticket],
+        naming: Option<Naming>,
+    ) -> Self {
+        let since = tickets.iter().map(|ticket| ticket.since).min().unwrap_or(0);
+        let mut ahead: Vec<_> = tickets.iter().flat_map(|t| t.ahead.iter().copied()).collect();
+        ahead.sort_unstable();
+        ahead.dedup();
+        let time = tickets.iter().map(|ticket| ticket.time).max().unwrap_or_default();
+        let untimed = tickets.iter().map(|ticket| ticket.untimed).max().unwrap_or(0);
+        Self { subject: Undecided { txn, since }, tables, ahead, time, untimed, naming }
+    }
+}
+
+/// The outcome of one attempt at a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The attempt.
+    pub txn: TxnId,
+    /// Where in the lake log it was decided.
+    pub position: Position,
+    /// What was decided.
+    pub ruling: Ruling,
+}
+
+/// What a verdict says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ruling {
+    /// Every part is a commit.
+    Commit {
+        /// The time of them all.
+        time: Time,
+        /// The change of names.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        naming: Option<Box<Naming>>,
+    },
+    /// No part is a commit, and another attempt may be made.
+    Abort,
+    /// No part is a commit, and that is final.
+    Refuse(Refusal),
+}
+
+/// A name for one pinned version of each of several tables.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedPin {
+    /// The id of its pin in each table.
+    pub id: u64,
+    /// When cleanup may release it.
+    pub expires: Time,
+    /// Its tables, by the names that they had.
+    pub tables: BTreeMap<String, (TableId, Version)>,
+}
+
+/// The lake as of one position.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    /// The tables.
+    pub names: OrdMap<String, TableId>,
+    /// Dropped tables whose files remain, and when they were dropped.
+    #[serde(with = "pairs")]
+    pub dropped: OrdMap<TableId, Time>,
+    /// The named pins.
+    pub pins: OrdMap<String, NamedPin>,
+    #[serde(with = "pairs")]
+    verdicts: OrdMap<TxnId, Verdict>,
+    #[serde(with = "pairs")]
+    waiting: OrdMap<TxnId, Proposal>,
+    /// The position of the newest forgotten verdict.
+    horizon: Position,
+    /// Where and when the present generation of verdicts began.
+    generation: (Position, Time),
+    /// The time of the last commit verdict.
+    time: Time,
+}
+
+impl Catalog {
+    /// A part's verdict, or `Forgotten` if it will get none from here on, or nothing yet.
+    pub fn answer(&self, part: Undecided) -> Option<Answer> {
+        match self.verdicts.get(&part.txn) {
+            Some(verdict) => Some(Answer::Decided(verdict.clone())),
+            None => (part.since < self.horizon).then_some(Answer::Forgotten),
+        }
+    }
+
+    pub(crate) fn is_waiting(&self, txn: TxnId) -> bool {
+        self.waiting.contains_key(&txn)
+    }
+
+    /// The commit verdict for a proposal, or the proposal itself if it has to wait.
+    pub(crate) fn consider(&self, proposal: &Proposal, position: Position, now: Time) -> Record {
+        if proposal.ahead.iter().any(|part| self.answer(*part).is_none()) {
+            return Record::Proposal(proposal.clone());
+        }
+        let ruling = match proposal.naming.as_ref().and_then(|naming| self.objection(naming)) {
+            Some(refusal) => Ruling::Refuse(refusal),
+            None => {
+                // Each commit without a time yet may take the microsecond after the one before.
+                let room = Duration::from_micros(u64::from(proposal.untimed) + 1);
+                let time = now.max(proposal.time.max(self.time) + room);
+                Ruling::Commit { time, naming: proposal.naming.clone().map(Box::new) }
+            }
+        };
+        let verdict = Verdict { txn: proposal.subject.txn, position, ruling };
+        Record::Verdict(verdict, proposal.tables.clone())
+    }
+
+    /// A verdict that is due on a waiting proposal: its turn has come, or it closes a cycle (R5).
+    pub fn due(&self, position: Position, now: Time) -> Option<Record> {
+        let mut considered = self.waiting.values().map(|p| self.consider(p, position, now));
+        considered.find(|record| matches!(record, Record::Verdict(..))).or_else(|| {
+            let youngest = self.waiting.values().rev().find(|p| self.waits_for_itself(p))?;
+            let verdict = Verdict { txn: youngest.subject.txn, position, ruling: Ruling::Abort };
+            Some(Record::Verdict(verdict, youngest.tables.clone()))
+        })
+    }
+
+    fn waits_for_itself(&self, start: &Proposal) -> bool {
+        let mut seen = std::collections::BTreeSet::new();
+        let mut frontier = vec![start];
+        while let Some(proposal) = frontier.pop() {
+            let unseen = proposal.ahead.iter().filter(|part| seen.insert(part.txn));
+            frontier.extend(unseen.filter_map(|part| self.waiting.get(&part.txn)));
+        }
+        seen.contains(&start.subject.txn)
+    }
+
+    fn objection(&self, naming: &Naming) -> Option<Refusal> {
+        match (&naming.from, &naming.to) {
+            (Some(from), _) if self.names.get(from) != Some(&naming.table) => {
+                Some(Refusal::NameGone(from.clone()))
+            }
+            (_, Some(to)) if !is_valid_name(to) => Some(Refusal::Malformed),
+            (_, Some(to)) if self.names.contains_key(to) => Some(Refusal::NameTaken(to.clone())),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn wait(&mut self, proposal: Proposal) {
+        self.waiting.insert(proposal.subject.txn, proposal);
+    }
+
+    pub(crate) fn decide(&mut self, verdict: &Verdict) {
+        self.waiting.remove(&verdict.txn);
+        self.verdicts.insert(verdict.txn, verdict.clone());
+        let Ruling::Commit { time, naming } = &verdict.ruling else { return };
+        self.time = *time;
+        let Some(naming) = naming else { return };
+        if let Some(from) = &naming.from {
+            self.names.remove(from);
+        }
+        match &naming.to {
+            Some(to) => drop(self.names.insert(to.clone(), naming.table)),
+            None => drop(self.dropped.insert(naming.table, *time)),
+        }
+    }
+
+    pub(crate) fn forget_pin(&mut self, name: &str, id: u64) {
+        if self.pins.get(name).is_some_and(|pin| pin.id == id) {
+            self.pins.remove(name);
+        }
+    }
+
+    /// Starts a new generation when one is due, and forgets the one before last.
+    pub(crate) fn age(&mut self, position: Position, now: Time) {
+        let (first, began) = self.generation;
+        if self.verdicts.is_empty() || now.since(began) < GENERATION {
+            return;
+        }
+        let old = self.verdicts.values().map(|verdict| verdict.position).filter(|at| *at < first);
+        let horizon = old.fold(self.horizon, Position::max);
+        pairs::retain(&mut self.verdicts, |verdict| verdict.position >= first);
+        pairs::retain(&mut self.waiting, |proposal| proposal.subject.since >= horizon);
+        self.horizon = horizon;
+        self.generation = (position, now);
+    }
+}

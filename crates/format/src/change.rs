@@ -1,0 +1,275 @@
+//! What a commit does to a table.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::layout::{self, Area};
+use crate::{
+    Attached, Bounds, Definition, FileId, FileName, Filter, IdSet, KeySet, Position, RequestId,
+    RowId, TableId, Time, Version,
+};
+
+/// Where a data file lies.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Location {
+    /// In the table's data folder, under a name of ours.
+    Own(FileName),
+    /// In the table's folder, under a unique name that another engine chose.
+    Foreign {
+        /// Its path within the table's `foreign/` folder.
+        path: String,
+        /// The store's modification time, which dates it for the fence.
+        modified: Time,
+    },
+    /// At a URI outside the lake's care. Cleanup never deletes it.
+    Imported(String),
+}
+
+impl Location {
+    /// Its key within the lake, unless it was imported.
+    pub fn key(&self, table: TableId) -> Option<String> {
+        match self {
+            Self::Own(name) => Some(layout::file(table.into(), Area::Data, *name)),
+            Self::Foreign { path, .. } => {
+                Some(format!("{}/foreign/{path}", layout::home(table.into())))
+            }
+            Self::Imported(_) => None,
+        }
+    }
+
+    fn stamp(&self) -> Option<Time> {
+        match self {
+            Self::Own(name) => Some(name.stamp),
+            Self::Foreign { modified, .. } => Some(*modified),
+            Self::Imported(_) => None,
+        }
+    }
+
+    fn stays_inside(&self) -> bool {
+        let Self::Foreign { path, .. } = self else { return true };
+        !path.contains('\\') && path.split('/').all(|part| !matches!(part, "" | "." | ".."))
+    }
+}
+
+/// A Parquet file, as its writer describes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DataFile {
+    /// Where it lies.
+    pub location: Location,
+    /// Its length.
+    pub bytes: u64,
+    /// How many rows it holds, dead ones included.
+    pub rows: u64,
+    /// The revision of the definition that it was written under.
+    pub revision: u32,
+    /// What its columns and partition fields hold.
+    pub bounds: Bounds,
+    /// For a rewritten file, which stores its rows' ids: the lowest and the highest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stored_ids: Option<(RowId, RowId)>,
+}
+
+/// How to tell the ids of a file's rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RowIds {
+    /// They count up through this range.
+    Counted(RangeInclusive<RowId>),
+    /// They are in a column of the file, and within this range.
+    Stored(RangeInclusive<RowId>),
+}
+
+/// A data file that a commit has added.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LiveFile {
+    /// What a later commit removes it by.
+    pub id: FileId,
+    /// The id of its first row, or the lowest of its stored ids.
+    pub first_row: RowId,
+    /// The file.
+    pub file: DataFile,
+}
+
+impl LiveFile {
+    /// The ids of its rows.
+    pub fn row_ids(&self) -> RowIds {
+        match self.file.stored_ids {
+            Some(_) => RowIds::Stored(self.row_range()),
+            None => RowIds::Counted(self.row_range()),
+        }
+    }
+
+    /// A range that holds all its rows' ids.
+    pub fn row_range(&self) -> RangeInclusive<RowId> {
+        let counted = self.first_row.saturating_add(self.file.rows.saturating_sub(1));
+        self.first_row..=self.file.stored_ids.map_or(counted, |(_, highest)| highest)
+    }
+}
+
+/// What the user asked for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Operation {
+    Create,
+    Alter,
+    Drop,
+    #[default]
+    Append,
+    Import,
+    Delete,
+    Update,
+    Upsert,
+    Merge,
+    Overwrite,
+    /// Brings back the rows of this version.
+    Restore(Version),
+    /// Moves rows between files and changes none.
+    Compact,
+}
+
+/// A named writer's claim that this is its batch number `sequence`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    /// The writer.
+    pub name: String,
+    /// Which instance of it. A higher epoch shuts out the lower ones.
+    pub epoch: u64,
+    /// A batch is applied only if this is higher than every saved one.
+    pub sequence: u64,
+}
+
+/// One commit's edit of a table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Change {
+    /// What the user asked for.
+    pub operation: Operation,
+    /// New files. None is empty.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub add: Vec<DataFile>,
+    /// Files that a restore brings back, with the ids that they had.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub revive: Vec<LiveFile>,
+    /// The ids of files that leave the table.
+    #[serde(skip_serializing_if = "IdSet::is_empty")]
+    pub remove: IdSet,
+    /// Rows that become dead, in whichever file they lie.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kill: Option<Attached<IdSet>>,
+    /// Rows that stop being dead: their files are gone, or a restore brings them back.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retire: Option<Attached<IdSet>>,
+    /// The keys that a keyed write wrote.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keys: Option<Attached<KeySet>>,
+    /// Together these cover every row that it takes away, by `kill` or by `remove`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub taken: Vec<Bounds>,
+    /// The rows that an overwrite replaces. A restore replaces [`Filter::ALL`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<Filter>,
+    /// The table's new definition.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub definition: Option<Arc<Definition>>,
+    /// Makes the change exactly-once for a named writer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<Token>,
+}
+
+impl Change {
+    /// Whether it leaves every existing row and file alone, and so depends on none.
+    pub fn is_blind(&self) -> bool {
+        self.remove.is_empty()
+            && self.revive.is_empty()
+            && self.kill.is_none()
+            && self.retire.is_none()
+            && self.keys.is_none()
+            && self.replaces.is_none()
+    }
+
+    /// Whether it kills, replaces or upserts rows.
+    pub fn changes_rows(&self) -> bool {
+        !self.is_blind() && self.operation != Operation::Compact
+    }
+
+    /// The files that hold its large sets.
+    pub fn set_files(&self) -> impl Iterator<Item = FileName> {
+        let ids = [&self.kill, &self.retire].into_iter().flatten().filter_map(Attached::file);
+        ids.chain(self.keys.iter().filter_map(Attached::file))
+    }
+
+    /// The names of the new data files that we named.
+    pub(crate) fn own_names(&self) -> impl Iterator<Item = FileName> {
+        self.add.iter().filter_map(|file| match file.location {
+            Location::Own(name) => Some(name),
+            _ => None,
+        })
+    }
+
+    /// When the oldest of its new files began.
+    pub(crate) fn oldest_stamp(&self) -> Option<Time> {
+        let data = self.add.iter().filter_map(|file| file.location.stamp());
+        data.chain(self.set_files().map(|name| name.stamp)).min()
+    }
+
+    /// Whether a well-behaved writer could have made it.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let mut files = self.add.iter().chain(self.revive.iter().map(|live| &live.file));
+        let mut seen = std::collections::HashSet::new();
+        files.all(|file| {
+            (1..1 << 40).contains(&file.rows)
+                && file.location.stays_inside()
+                && seen.insert(&file.location)
+        }) && (self.revive.is_empty() || matches!(self.operation, Operation::Restore(_)))
+            && (self.definition.is_some() || self.operation != Operation::Create)
+    }
+}
+
+/// A commit's place by each of the three ways to look for it. All rise together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Its version.
+    pub version: Version,
+    /// Its time (R8).
+    pub time: Time,
+    /// The lake position of the newest verdict that it includes (R7).
+    pub lake: Position,
+}
+
+/// A change with its place in the table.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    /// Its version and time.
+    pub mark: Mark,
+    /// The request that made it.
+    pub request: RequestId,
+    /// All the tables of its transaction. Empty for a commit to one table.
+    pub tables: Arc<[TableId]>,
+    /// What it did.
+    pub change: Arc<Change>,
+    pub(crate) first_file: FileId,
+    pub(crate) first_row: RowId,
+}
+
+impl Commit {
+    /// The files that it added, with their ids. Revived files are in the change.
+    pub fn added(&self) -> impl Iterator<Item = LiveFile> {
+        self.added_if(|_| true)
+    }
+
+    /// Like [`Self::added`], without the cost of copying unwanted files.
+    pub fn added_if(&self, wanted: impl Fn(&DataFile) -> bool) -> impl Iterator<Item = LiveFile> {
+        let mut next_row = self.first_row;
+        self.change.add.iter().zip(0..).filter_map(move |(file, index)| {
+            let first_row = file.stored_ids.map_or(next_row, |(lowest, _)| lowest);
+            if file.stored_ids.is_none() {
+                next_row = next_row.saturating_add(file.rows);
+            }
+            let id = self.first_file.saturating_add(index);
+            wanted(file).then(|| LiveFile { id, first_row, file: file.clone() })
+        })
+    }
+}

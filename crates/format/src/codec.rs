@@ -1,0 +1,106 @@
+//! The frame around every metadata object.
+//!
+//! ```text
+//! "LDGL" | CRC-32C of all that follows (4, little-endian) | version | kind | packing | body
+//! ```
+//! The body is MessagePack with named fields, so any language can read it.
+
+use std::io::Read;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The format version that this release writes, and the highest that it reads.
+pub const VERSION: u8 = 1;
+
+const MAGIC: &[u8; 4] = b"LDGL";
+const PLAIN: u8 = 0;
+const ZSTD: u8 = 1;
+const PACK_FROM_BYTES: usize = 2048;
+/// Keeps a hostile object from unpacking into all of memory.
+const MAX_BODY_BYTES: u64 = 1 << 30;
+
+/// Something stored as an object of its own.
+pub trait Framed: Serialize + DeserializeOwned {
+    /// Tells it from the other kinds.
+    const KIND: u8;
+}
+
+/// Why an object could not be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// It does not start with a frame.
+    #[error("it is not a Ledgerline object")]
+    NotFramed,
+    /// It was cut short or altered.
+    #[error("its checksum does not match")]
+    Checksum,
+    /// A later release wrote it.
+    #[error("it is in format version {0}, and this release reads up to {VERSION}")]
+    TooNew(u8),
+    /// It belongs somewhere else.
+    #[error("it holds another kind of object")]
+    WrongKind,
+    /// It is intact but makes no sense.
+    #[error("its body is malformed: {0}")]
+    Malformed(String),
+}
+
+/// Frames a value.
+pub fn encode<T: Framed>(value: &T) -> Bytes {
+    #[allow(clippy::expect_used, reason = "our types always serialise, and a Vec takes any write")]
+    let plain = rmp_serde::to_vec_named(value).expect("metadata serialises");
+    let packed = (plain.len() >= PACK_FROM_BYTES).then(|| zstd::bulk::compress(&plain, 1).ok());
+    let (packing, body) = packed.flatten().map_or((PLAIN, plain), |packed| (ZSTD, packed));
+    let header = [VERSION, T::KIND, packing];
+    let checksum = crc32c::crc32c_append(crc32c::crc32c(&header), &body);
+    [MAGIC.as_slice(), &checksum.to_le_bytes(), &header, &body].concat().into()
+}
+
+/// Reads what [`encode`] wrote.
+pub fn decode<T: Framed>(bytes: &[u8]) -> Result<T, DecodeError> {
+    let (checksum, checked) = bytes
+        .strip_prefix(MAGIC)
+        .and_then(<[u8]>::split_first_chunk)
+        .ok_or(DecodeError::NotFramed)?;
+    if u32::from_le_bytes(*checksum) != crc32c::crc32c(checked) {
+        return Err(DecodeError::Checksum);
+    }
+    match checked {
+        [version, ..] if *version > VERSION => Err(DecodeError::TooNew(*version)),
+        [_, kind, ..] if *kind != T::KIND => Err(DecodeError::WrongKind),
+        [_, _, PLAIN, body @ ..] => rmp_serde::from_slice(body).map_err(malformed),
+        [_, _, ZSTD, body @ ..] => rmp_serde::from_slice(&unpack(body)?).map_err(malformed),
+        _ => Err(DecodeError::NotFramed),
+    }
+}
+
+fn unpack(packed: &[u8]) -> Result<Vec<u8>, DecodeError> {
+    let mut body = Vec::new();
+    let decoder = zstd::Decoder::with_buffer(packed).map_err(malformed)?;
+    decoder.take(MAX_BODY_BYTES).read_to_end(&mut body).map_err(malformed)?;
+    Ok(body)
+}
+
+fn malformed(error: impl std::error::Error) -> DecodeError {
+    DecodeError::Malformed(error.to_string())
+}
+
+macro_rules! kinds {
+    ($($kind:literal => $type:ty,)*) => {
+        $(impl Framed for $type {
+            const KIND: u8 = $kind;
+        })*
+    };
+}
+
+kinds! {
+    b'S' => crate::Segment,
+    b'R' => crate::Root,
+    b'F' => crate::Floor,
+    b'H' => crate::Hint,
+    b'Q' => crate::Request,
+    b'I' => crate::IdSet,
+    b'K' => crate::KeySet,
+}

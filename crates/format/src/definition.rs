@@ -1,0 +1,153 @@
+//! A table's schema and settings.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ColumnId;
+
+/// The optional features that this release understands.
+const KNOWN_FEATURES: &[&str] = &[];
+
+/// Everything about a table but its name and its rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Definition {
+    /// Rises by one with each change to the definition.
+    pub revision: u32,
+    /// Files written under an earlier revision than this cannot be read under this one.
+    pub reads_from_revision: u32,
+    /// The columns, in order.
+    pub fields: Vec<Field>,
+    /// The next unused id, for fields and partition fields alike. Ids start at 1.
+    pub next_column: ColumnId,
+    /// How rows are split between files.
+    pub partition_by: Vec<PartitionField>,
+    /// The columns that identify a row to an upsert.
+    pub key: Vec<ColumnId>,
+    /// How long a version stays readable once a newer one exists.
+    pub retention: Duration,
+    /// How long a write may take, from its first file to its commit.
+    pub grace: Duration,
+    /// The weakest isolation that a write may use.
+    pub isolation: Isolation,
+    /// Free-form settings.
+    pub properties: BTreeMap<String, String>,
+    /// Features without which the table must not be read.
+    pub reader_features: Vec<String>,
+    /// Features without which the table must not be written or cleaned.
+    pub writer_features: Vec<String>,
+}
+
+impl Definition {
+    /// A feature that keeps this release from reading the table.
+    pub fn unknown_reader_feature(&self) -> Option<&str> {
+        first_unknown(&self.reader_features)
+    }
+
+    /// A feature that keeps this release from writing the table.
+    pub fn unknown_writer_feature(&self) -> Option<&str> {
+        self.unknown_reader_feature().or_else(|| first_unknown(&self.writer_features))
+    }
+}
+
+fn first_unknown(features: &[String]) -> Option<&str> {
+    features.iter().map(String::as_str).find(|feature| !KNOWN_FEATURES.contains(feature))
+}
+
+/// Which concurrent commits refuse a write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Isolation {
+    /// Those that changed the same rows or keys.
+    #[default]
+    WriteSerializable,
+    /// Also those that added or removed rows in what it read.
+    Serializable,
+}
+
+/// A column, or a field within one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Field {
+    /// Finds the field in a data file.
+    pub id: ColumnId,
+    /// What users call it now.
+    pub name: String,
+    /// What it holds.
+    #[serde(rename = "type")]
+    pub kind: Type,
+    /// Whether it may be null.
+    pub nullable: bool,
+}
+
+/// The types of fields. They mean what Arrow's types of the same names mean.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Type {
+    Boolean,
+    Int8,
+    Int16,
+    Int32,
+    Int64,
+    Uint8,
+    Uint16,
+    Uint32,
+    Uint64,
+    Float32,
+    Float64,
+    Decimal { precision: u8, scale: i8 },
+    String,
+    Binary,
+    FixedBinary(i32),
+    Date,
+    Time(TimeUnit),
+    Timestamp { unit: TimeUnit, zone: Option<String> },
+    Duration(TimeUnit),
+    List(Box<Field>),
+    FixedList(Box<Field>, i32),
+    Struct(Vec<Field>),
+    Map { key: Box<Field>, value: Box<Field> },
+}
+
+/// The unit of a time, timestamp or duration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum TimeUnit {
+    Second,
+    Millisecond,
+    Microsecond,
+    Nanosecond,
+}
+
+/// A value derived from a column, which all the rows of a file share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PartitionField {
+    /// A file's bounds hold the derived value under this id, so pruning needs no other notion.
+    pub id: ColumnId,
+    /// The column that it is derived from.
+    pub source: ColumnId,
+    /// How it is derived.
+    pub transform: Transform,
+}
+
+/// How a partition value follows from a column. Time units count from 1970, in UTC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Transform {
+    Identity,
+    Year,
+    Month,
+    Day,
+    Hour,
+    Bucket(u32),
+}
+
+/// Whether a table or a pin may have this name.
+pub fn is_valid_name(name: &str) -> bool {
+    name.len() <= 255
+        && name.starts_with(|c: char| c.is_alphanumeric() || c == '_')
+        && name.chars().all(|c| c.is_alphanumeric() || "_-.".contains(c))
+}

@@ -1,0 +1,105 @@
+//! Errors, named for the caller's next move.
+
+use std::fmt;
+use std::str::FromStr;
+
+use crate::codec::DecodeError;
+use crate::conflict::Reason;
+use crate::{ClientId, RequestId, TableId, Time, Version};
+
+/// The result of anything that Ledgerline does.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why an operation failed. Only after `CommitUnknown` may it have changed anything.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Another commit came first. Redo the work.
+    #[error("conflict with version {version} of table {table}: {reason}")]
+    Conflict {
+        /// The table's name.
+        table: String,
+        /// The commit that won.
+        version: Version,
+        /// What they disagree on.
+        reason: Reason,
+    },
+    /// The commit may or may not be saved. Resolve its id.
+    #[error("the outcome of commit {0} is unknown: resolve it before writing the same rows again")]
+    CommitUnknown(CommitId),
+    /// Nothing was saved. Try again.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A version's retention or a write's grace period is over.
+    #[error("{0}")]
+    Expired(String),
+    /// There is no such table, version, column or pin.
+    #[error("{0}")]
+    NotFound(String),
+    /// The name is in use, or the files are committed already.
+    #[error("{0}")]
+    AlreadyExists(String),
+    /// The call cannot work as given.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// The lake needs a later release, or the bucket lacks put-if-absent.
+    #[error("{0}")]
+    Unsupported(String),
+    /// An object is damaged or missing. Restore it from a backup.
+    #[error("{key} is corrupt: {problem}")]
+    Corrupt {
+        /// The object.
+        key: String,
+        /// What is wrong with it.
+        problem: String,
+    },
+}
+
+impl Error {
+    /// The object at `key` is damaged.
+    pub fn corrupt(key: &str, problem: impl fmt::Display) -> Self {
+        Self::Corrupt { key: key.to_owned(), problem: problem.to_string() }
+    }
+
+    /// The object at `key` should be there. Ask whether cleanup took it before passing this on.
+    pub fn missing(key: &str) -> Self {
+        Self::corrupt(key, "it is missing")
+    }
+
+    /// The object at `key` could not be decoded.
+    pub fn undecodable(key: &str, error: &DecodeError) -> Self {
+        match error {
+            DecodeError::TooNew(_) => Self::Unsupported(format!("upgrade to read {key}: {error}")),
+            _ => Self::corrupt(key, error),
+        }
+    }
+}
+
+/// All that is needed to find out what became of a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct CommitId {
+    /// Its table, or any one of its transaction's.
+    pub table: TableId,
+    /// Its request.
+    pub request: RequestId,
+}
+
+impl fmt::Display for CommitId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let RequestId { stamp, client, sequence } = self.request;
+        write!(f, "{}-{:x}-{:x}-{sequence:x}", self.table, stamp.0, client.0)
+    }
+}
+
+impl FromStr for CommitId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let numbers: Result<Vec<_>, _> =
+            text.split('-').map(|part| u64::from_str_radix(part, 16)).collect();
+        let Ok(&[table, stamp, client, sequence]) = numbers.as_deref() else {
+            return Err(Error::InvalidInput(format!("{text:?} is not a commit id")));
+        };
+        let (stamp, client) = (Time(stamp.cast_signed()), ClientId(client));
+        Ok(Self { table: TableId(table), request: RequestId { stamp, client, sequence } })
+    }
+}

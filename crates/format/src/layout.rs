@@ -1,0 +1,77 @@
+//! Where each object lies, relative to the lake's root.
+//!
+//! Stores limit the request rate of a prefix, so busy folders are split into [`SHARDS`].
+
+use crate::{FileName, Lane, LogId, Position};
+
+/// How many ways a busy folder is split.
+pub const SHARDS: u64 = 16;
+
+/// The object that writers use to test the bucket and to read its clock.
+pub const PROBE: &str = "lake/probe";
+
+/// The folders of uniquely named files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Area {
+    /// Parquet files of rows.
+    Data,
+    /// Row and key sets too large for a segment.
+    Sets,
+    /// Checkpoint roots, manifest pieces and the snapshots of pins.
+    Checkpoints,
+}
+
+impl Area {
+    fn folder_and_suffix(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Data => ("data", ".parquet"),
+            Self::Sets => ("sets", ""),
+            Self::Checkpoints => ("checkpoints", ""),
+        }
+    }
+}
+
+/// The folder that holds everything of one log.
+pub fn home(log: LogId) -> String {
+    match log {
+        LogId::Lake => "lake".to_owned(),
+        LogId::Table(id) => format!("tables/{id}"),
+    }
+}
+
+/// The segment at a position.
+pub fn segment(log: LogId, position: Position) -> String {
+    format!("{}/log/{:x}/{position:020}", home(log), position % SHARDS)
+}
+
+/// A floor. They count from 0.
+pub fn floor(log: LogId, number: u64) -> String {
+    format!("{}/floor/{number}", home(log))
+}
+
+/// The hint.
+pub fn hint(log: LogId) -> String {
+    format!("{}/hint", home(log))
+}
+
+/// A slot of an inbox lane. They count from 0.
+pub fn inbox_slot(log: LogId, lane: Lane, slot: u64) -> String {
+    format!("{}/inbox/{lane}/{slot}", home(log))
+}
+
+/// One shard of an area, with a trailing slash.
+pub fn shard(log: LogId, area: Area, shard: u64) -> String {
+    format!("{}/{}/{shard:x}/", home(log), area.folder_and_suffix().0)
+}
+
+/// A uniquely named file.
+pub fn file(log: LogId, area: Area, name: FileName) -> String {
+    let folder = shard(log, area, name.origin.wrapping_add(name.number.into()) % SHARDS);
+    format!("{folder}{name}{}", area.folder_and_suffix().1)
+}
+
+/// The name of the file at `key`, if [`file`] could have made that key.
+pub fn file_name(log: LogId, area: Area, key: &str) -> Option<FileName> {
+    let name = key.rsplit('/').next()?.strip_suffix(area.folder_and_suffix().1)?.parse().ok()?;
+    (file(log, area, name) == key).then_some(name)
+}

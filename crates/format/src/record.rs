@@ -1,0 +1,187 @@
+//! What a log holds.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Change, Checkpoint, FileName, Mark, NamedPin, Position, Proposal, RequestId, TableId, Time,
+    Verdict, Version,
+};
+
+/// The number of an inbox lane.
+pub type Lane = u16;
+
+/// The object at one position of a log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Segment {
+    /// Where it lies.
+    pub position: Position,
+    /// Random, so that a committer knows its own segment after a lost reply.
+    pub id: u64,
+    /// The id of the segment before it, or 0.
+    pub parent: u64,
+    /// Never before its parent's time.
+    pub time: Time,
+    /// The newest checkpoint recorded before it.
+    pub checkpoint: Option<Checkpoint>,
+    /// How many floors its committer knew of.
+    pub floors: u64,
+    /// Whether its committer means to go on sweeping every lane of the inbox.
+    pub sweeping: bool,
+    /// The lanes that it took requests from, each with its next slot.
+    pub lanes: Vec<(Lane, u64)>,
+    /// Its records, in order.
+    pub records: Vec<Record>,
+}
+
+/// A decision that a committer took.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    /// A request that passed its checks.
+    Accepted {
+        /// The request.
+        id: RequestId,
+        /// What it does.
+        action: Action,
+        /// Present when it counts only if a verdict says so.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        part: Option<Part>,
+    },
+    /// A request that no copy of it can now get through (R3).
+    Refused {
+        /// The request.
+        id: RequestId,
+        /// Why.
+        refusal: Refusal,
+    },
+    /// In a table's log: a copy of the verdict on an earlier part (R7).
+    Note(Verdict),
+    /// In the lake log: a transaction that waits only for those ahead of it (R5).
+    Proposal(Proposal),
+    /// In the lake log: a transaction's outcome, and its tables as far as they are known.
+    Verdict(Verdict, Arc<[TableId]>),
+}
+
+/// Makes a record one part of a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Which attempt it belongs to.
+    pub attempt: u32,
+    /// A lake position read before the part was written. Its verdict comes later than this.
+    pub since: Position,
+    /// All the transaction's tables.
+    pub tables: Arc<[TableId]>,
+}
+
+/// What a request does. Only a change takes a version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Edits the table.
+    Change(Arc<Change>),
+    /// Takes a place in the log and no more, as for a table that a transaction only read.
+    Nothing,
+    /// Brings a checkpoint into being.
+    Checkpoint(Checkpoint),
+    /// Raises the fence.
+    Fence(Fence),
+    /// Notes how far cleanup has got.
+    Swept(Swept),
+    /// Keeps a version past its retention.
+    Pin(Pin),
+    /// Releases the pin with this id.
+    Unpin(u64),
+    /// Shuts out the instances of a named writer that have a lower epoch.
+    Claim {
+        /// The writer.
+        name: String,
+        /// Higher than any that it has had.
+        epoch: u64,
+    },
+    /// In the lake log: names a set of pins.
+    NamePin(String, NamedPin),
+    /// In the lake log: frees the name, if it still stands for the pins with this id.
+    ForgetPin(String, u64),
+    /// In the lake log: forgets a dropped table, whose files are gone.
+    Purged(TableId),
+}
+
+/// What a log no longer accepts (R2). Each field only rises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// Requests and new files that began before this are refused.
+    pub stamp: Time,
+    /// The oldest retained version. Checkpoints that only older versions need are retired.
+    pub oldest: Version,
+}
+
+/// How far cleanup has finished, so that the next run need not look there.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Swept {
+    /// What only versions before this one needed is gone.
+    pub oldest: Version,
+    /// Files that began before this and were never committed are gone.
+    pub orphans: Time,
+    /// Released pins whose files are gone.
+    pub pins: Vec<u64>,
+}
+
+/// Keeps one version of a table readable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    /// Random, and shared by the pins that were made together.
+    pub id: u64,
+    /// The version.
+    pub mark: Mark,
+    /// When cleanup may release it.
+    pub expires: Time,
+    /// A file that describes the version without the log.
+    pub snapshot: FileName,
+}
+
+/// Why a request was refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    /// It lost to the commit with this version.
+    #[error("it conflicts with version {0}: {1}")]
+    Conflict(Version, crate::conflict::Reason),
+    /// Its basis is older than the committer can check. Catch up and ask again.
+    #[error("it has not been checked against recent commits")]
+    Behind,
+    /// Its named writer has already saved this batch or a later one, given here.
+    #[error("its writer has already saved batch {0}")]
+    Replayed(u64, Mark),
+    /// One of its files is in an earlier commit.
+    #[error("its files have already been committed")]
+    FileCommitted,
+    /// One of its files began before the fence, and may be gone.
+    #[error("its files are older than the table's grace period")]
+    BehindFence,
+    /// It names a version that is neither retained nor pinned.
+    #[error("version {0} is neither retained nor pinned")]
+    NotRetained(Version),
+    /// The table was dropped, or never made.
+    #[error("the table does not exist")]
+    NoTable,
+    /// The name is in use.
+    #[error("the name {0:?} is in use")]
+    NameTaken(String),
+    /// The name no longer stands for this table.
+    #[error("there is no table named {0:?}")]
+    NameGone(String),
+    /// Another checkpoint with the same parent came first.
+    #[error("another checkpoint came first")]
+    Outrun,
+    /// Someone settled an unknown outcome before it arrived.
+    #[error("it was withdrawn")]
+    Withdrawn,
+    /// The table needs a feature that the committer lacks.
+    #[error("the table needs the feature {0:?}")]
+    Unsupported(String),
+    /// No well-behaved writer sends this.
+    #[error("it is malformed")]
+    Malformed,
+}

@@ -1,0 +1,86 @@
+//! What is asked of a committer, and what it answers. The same by every way.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Action, Filter, Mark, Part, Position, Proposal, Refusal, RequestId, Time, TxnId, Verdict,
+    Version,
+};
+
+/// Any request may be sent any number of times, to any committers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Put this in the log.
+    Write(Write),
+    /// Refuse this request unless it already has an outcome, and give the outcome.
+    Withdraw(RequestId),
+    /// Give the outcome of a part. The verdict, if the sender has it, saves a look at the lake log.
+    Outcome(TxnId, Option<Verdict>),
+    /// To the lake log: commit this transaction unless it has a verdict.
+    Propose(Proposal),
+    /// To the lake log: abort this transaction unless it has a verdict.
+    Abort(Undecided),
+}
+
+/// A request for a record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    /// Shared by all its copies.
+    pub id: RequestId,
+    /// What it does.
+    pub action: Action,
+    /// What it depends on. A plain append depends on nothing.
+    pub basis: Option<Basis>,
+    /// Present when it belongs to a transaction.
+    pub part: Option<Part>,
+}
+
+/// What a write saw.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Basis {
+    /// The write has no conflict with any commit up to this one.
+    pub version: Version,
+    /// The rows that it read, if it is serializable.
+    pub read: Option<Filter>,
+}
+
+/// A part with no known verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Undecided {
+    /// Its transaction.
+    pub txn: TxnId,
+    /// Its [`Part::since`].
+    pub since: Position,
+}
+
+/// Proof that a part is saved, with what its verdict must respect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    /// The saved part's [`Part::since`], which another copy may have chosen.
+    pub since: Position,
+    /// The undecided parts ahead of it (R5).
+    pub ahead: Vec<Undecided>,
+    /// The latest time known among the commits ahead of it (R8).
+    pub time: Time,
+    /// How many of those have no time yet.
+    pub untimed: u32,
+}
+
+/// A committer's reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    /// It is saved. This is its commit, or the one before it if it takes no version.
+    Saved(Mark),
+    /// It will never be saved.
+    Refused(Refusal),
+    /// The part is saved and waits for a verdict.
+    Placed(Ticket),
+    /// Attempts up to this one are aborted, and a later one may be made.
+    Aborted(u32),
+    /// The transaction's verdict.
+    Decided(Verdict),
+    /// It can no longer be saved, but the log's state no longer says whether it was.
+    Forgotten,
+}

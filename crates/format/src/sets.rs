@@ -1,0 +1,109 @@
+//! Sets of ids and of key hashes, which travel with a change or beside it.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::FileName;
+
+/// A set of row ids or file ids. Stored in the portable 64-bit Roaring format.
+pub type IdSet = roaring::RoaringTreemap;
+
+/// The 64-bit hashes of the keys that a write touched. Stored ascending and little-endian.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KeySet(Vec<u64>);
+
+impl KeySet {
+    /// How many hashes it holds.
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether it holds none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether it holds this hash.
+    pub fn contains(&self, hash: u64) -> bool {
+        self.0.binary_search(&hash).is_ok()
+    }
+
+    /// Whether the sets share no hash. Costs little more than the smaller set's length.
+    pub fn is_disjoint(&self, other: &Self) -> bool {
+        let (few, many) = if self.len() < other.len() { (self, other) } else { (other, self) };
+        let mut rest = many.0.as_slice();
+        few.0.iter().all(|hash| {
+            let mut reach = 1;
+            while rest.get(reach).is_some_and(|other| other < hash) {
+                reach *= 2;
+            }
+            rest = &rest[rest[..reach.min(rest.len())].partition_point(|other| other < hash)..];
+            rest.first() != Some(hash)
+        })
+    }
+}
+
+impl FromIterator<u64> for KeySet {
+    fn from_iter<I: IntoIterator<Item = u64>>(hashes: I) -> Self {
+        let mut hashes = Vec::from_iter(hashes);
+        hashes.sort_unstable();
+        hashes.dedup();
+        Self(hashes)
+    }
+}
+
+impl Serialize for KeySet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let bytes: Vec<u8> = self.0.iter().flat_map(|hash| hash.to_le_bytes()).collect();
+        serializer.serialize_bytes(&bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for KeySet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = Bytes::deserialize(deserializer)?;
+        let (hashes, rest) = bytes.as_chunks();
+        let hashes: Vec<u64> = hashes.iter().copied().map(u64::from_le_bytes).collect();
+        if !rest.is_empty() || !hashes.is_sorted() {
+            return Err(D::Error::custom("key hashes must be whole and ascending"));
+        }
+        Ok(Self(hashes))
+    }
+}
+
+/// A set inside its change when small, and in a file of its own when large.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Attached<T> {
+    /// The set itself.
+    Inline(T),
+    /// A file in [`crate::layout::Area::Sets`].
+    File {
+        /// Its name.
+        name: FileName,
+        /// Its content, once someone has fetched it.
+        #[serde(skip, default = "Arc::default")]
+        fetched: Arc<OnceLock<T>>,
+    },
+}
+
+impl<T> Attached<T> {
+    /// The set, unless it has yet to be fetched.
+    pub fn get(&self) -> Option<&T> {
+        match self {
+            Self::Inline(set) => Some(set),
+            Self::File { fetched, .. } => fetched.get(),
+        }
+    }
+
+    /// The file that holds the set, if one does.
+    pub fn file(&self) -> Option<FileName> {
+        match self {
+            Self::Inline(_) => None,
+            Self::File { name, .. } => Some(*name),
+        }
+    }
+}

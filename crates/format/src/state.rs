@@ -1,0 +1,274 @@
+//! Replay: what a log says up to one position.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, Lane, Mark, Part, Position,
+    Record, Refusal, Request, RequestId, Ruling, Segment, Swept, Table, Ticket, Time, TxnId,
+    Undecided, Verdict, pairs,
+};
+
+/// The state of a log. Its size follows the number of writers, not the history or the files,
+/// and a clone shares nearly all of it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    /// The last position replayed.
+    pub position: Position,
+    /// That segment's id.
+    pub segment: u64,
+    /// That segment's time.
+    pub time: Time,
+    /// Whether that segment's committer was sweeping the inbox.
+    pub sweeping: bool,
+    /// The next slot of each inbox lane that has been used.
+    #[serde(with = "pairs")]
+    pub lanes: OrdMap<Lane, u64>,
+    /// The checkpoints.
+    pub checkpoints: Checkpoints,
+    /// The highest fence.
+    pub fence: Fence,
+    /// How far cleanup has finished. Its `pins` stay empty.
+    pub swept: Swept,
+    /// The first undecided part and all that was accepted after it.
+    pub queue: Vector<Entry>,
+    /// In a table's log: the table, as of the last commit ahead of the queue.
+    pub table: Table,
+    /// In the lake log: names and verdicts.
+    pub catalog: Catalog,
+    #[serde(with = "pairs")]
+    clients: OrdMap<ClientId, (RequestId, Outcome)>,
+}
+
+/// An accepted request that cannot have its version yet (R6).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// The request.
+    pub id: RequestId,
+    /// What it does.
+    pub action: Action,
+    /// The time of its segment.
+    pub time: Time,
+    /// Present when it belongs to a transaction.
+    pub part: Option<Part>,
+    /// That transaction's verdict, once noted.
+    pub verdict: Option<Verdict>,
+}
+
+impl Entry {
+    /// Its transaction, if it has one.
+    pub fn txn(&self) -> Option<TxnId> {
+        self.part.as_ref().map(|part| TxnId { request: self.id, attempt: part.attempt })
+    }
+
+    /// Present if it is a part with no verdict.
+    pub fn undecided(&self) -> Option<Undecided> {
+        let since = self.part.as_ref().filter(|_| self.verdict.is_none())?.since;
+        Some(Undecided { txn: self.txn()?, since })
+    }
+}
+
+/// What became of a client's last request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It is in the queue. For a part, this attempt is.
+    Queued(u32),
+    /// It is saved.
+    Saved(Mark),
+    /// It was refused.
+    Refused(Refusal),
+    /// This attempt was aborted.
+    Aborted(u32),
+}
+
+impl State {
+    /// Whether `segment` was written on top of this state.
+    pub fn precedes(&self, segment: &Segment) -> bool {
+        segment.parent == self.segment && segment.position == self.position.saturating_add(1)
+    }
+
+    /// Replays the next segment, and hands over the commits that it completes.
+    pub fn apply(&mut self, segment: &Segment, commits: &mut impl Extend<Commit>) {
+        self.begin(segment);
+        for record in &segment.records {
+            self.record(record, commits);
+        }
+    }
+
+    /// Replays all of a segment but its records.
+    pub fn begin(&mut self, segment: &Segment) {
+        self.position = segment.position;
+        self.segment = segment.id;
+        self.time = segment.time;
+        self.sweeping = segment.sweeping;
+        self.lanes.extend(segment.lanes.iter().copied());
+        self.catalog.age(segment.position, segment.time);
+    }
+
+    /// Replays one record.
+    pub fn record(&mut self, record: &Record, commits: &mut impl Extend<Commit>) {
+        match record {
+            Record::Accepted { id, action, part } => {
+                self.keep_books(action);
+                self.remember(*id, Outcome::Queued(part.as_ref().map_or(0, |part| part.attempt)));
+                let (action, part) = (action.clone(), part.clone());
+                let entry = Entry { id: *id, action, time: self.time, part, verdict: None };
+                self.queue.push_back(entry);
+                self.drain(commits);
+            }
+            Record::Refused { id, refusal } => {
+                self.remember(*id, Outcome::Refused(refusal.clone()));
+            }
+            Record::Note(verdict) => self.note(verdict, commits),
+            Record::Proposal(proposal) => self.catalog.wait(proposal.clone()),
+            Record::Verdict(verdict, _) => self.catalog.decide(verdict),
+        }
+    }
+
+    /// Applies a verdict. The commits come out the same whenever this is done, so a reader may
+    /// do it to a copy of the state long before the log has the note.
+    pub fn note(&mut self, verdict: &Verdict, commits: &mut impl Extend<Commit>) {
+        let place = self.queue.iter().position(|entry| entry.txn() == Some(verdict.txn));
+        if let Some(entry) = place.and_then(|place| self.queue.get_mut(place)) {
+            entry.verdict.get_or_insert_with(|| verdict.clone());
+            self.drain(commits);
+        }
+    }
+
+    /// The parts with no verdict, in order.
+    pub fn undecided(&self) -> impl Iterator<Item = Undecided> {
+        self.queue.iter().filter_map(Entry::undecided)
+    }
+
+    /// The next slot of an inbox lane.
+    pub fn next_slot(&self, lane: Lane) -> u64 {
+        self.lanes.get(&lane).copied().unwrap_or(0)
+    }
+
+    /// How many clients it remembers.
+    pub fn client_count(&self) -> usize {
+        self.clients.len()
+    }
+
+    /// What became of a request, if it is still its client's last.
+    pub fn outcome(&self, id: RequestId) -> Option<&Outcome> {
+        self.clients.get(&id.client).filter(|(last, _)| *last == id).map(|(_, outcome)| outcome)
+    }
+
+    /// The reply to a request, once the log holds one. Every later state agrees with it.
+    pub fn answer(&self, request: &Request) -> Option<Answer> {
+        match request {
+            Request::Write(write) => match &write.part {
+                None => self.answer_attempt(write.id, None),
+                Some(part) => self.answer_attempt(write.id, Some(part.attempt)).or_else(|| {
+                    let txn = TxnId { request: write.id, attempt: part.attempt };
+                    self.ticket(txn).map(Answer::Placed)
+                }),
+            },
+            Request::Withdraw(id) => self.answer_attempt(*id, None),
+            Request::Outcome(txn, _) => self.answer_attempt(txn.request, Some(txn.attempt)),
+            Request::Propose(proposal) => self.catalog.answer(proposal.subject),
+            Request::Abort(part) => self.catalog.answer(*part),
+        }
+    }
+
+    fn answer_attempt(&self, id: RequestId, attempt: Option<u32>) -> Option<Answer> {
+        match self.outcome(id) {
+            Some(Outcome::Saved(mark)) => Some(Answer::Saved(*mark)),
+            Some(Outcome::Refused(refusal)) => Some(Answer::Refused(refusal.clone())),
+            Some(Outcome::Aborted(last)) if *last >= attempt? => Some(Answer::Aborted(*last)),
+            Some(Outcome::Queued(last)) if *last > attempt? => Some(Answer::Aborted(*last - 1)),
+            Some(Outcome::Queued(_)) => None,
+            Some(Outcome::Aborted(_)) | None => self.is_closed_to(id).then_some(Answer::Forgotten),
+        }
+    }
+
+    fn is_closed_to(&self, id: RequestId) -> bool {
+        let last = self.clients.get(&id.client).map(|(last, _)| *last);
+        id.stamp < self.fence.stamp
+            || last.is_some_and(|last| last != id && last.sequence >= id.sequence)
+    }
+
+    fn ticket(&self, txn: TxnId) -> Option<Ticket> {
+        let time = self.time.max(self.table.mark.time);
+        let mut ticket = Ticket { since: 0, ahead: Vec::new(), time, untimed: 0 };
+        for entry in &self.queue {
+            if entry.txn() == Some(txn) {
+                return Some(Ticket { since: entry.part.as_ref()?.since, ..ticket });
+            }
+            ticket.ahead.extend(entry.undecided());
+            ticket.untimed += 1;
+        }
+        None
+    }
+
+    fn remember(&mut self, id: RequestId, outcome: Outcome) {
+        // A client moves on once it has seen a verdict, which may be before this log notes it.
+        if self.clients.get(&id.client).is_none_or(|(last, _)| last.sequence <= id.sequence) {
+            self.clients.insert(id.client, (id, outcome));
+        }
+    }
+
+    /// Completes entries up to the first undecided part.
+    fn drain(&mut self, commits: &mut impl Extend<Commit>) {
+        while self.queue.front().is_some_and(|entry| entry.undecided().is_none()) {
+            let Some(entry) = self.queue.pop_front() else { return };
+            let id = entry.id;
+            let outcome = self.complete(entry, commits);
+            self.remember(id, outcome);
+        }
+    }
+
+    fn complete(&mut self, entry: Entry, commits: &mut impl Extend<Commit>) -> Outcome {
+        let (time, lake) = match entry.verdict {
+            None => (entry.time, 0),
+            Some(Verdict { ruling: Ruling::Commit { time, .. }, position, .. }) => (time, position),
+            Some(Verdict { ruling: Ruling::Refuse(why), .. }) => return Outcome::Refused(why),
+            Some(Verdict { ruling: Ruling::Abort, txn, .. }) => {
+                return Outcome::Aborted(txn.attempt);
+            }
+        };
+        if let Action::Change(change) = entry.action {
+            let tables = entry.part.map_or_else(Arc::default, |part| part.tables);
+            commits.extend([self.table.commit(entry.id, change, tables, time, lake)]);
+        }
+        Outcome::Saved(self.table.mark)
+    }
+
+    /// Bookkeeping is never part of a transaction, so it takes effect without queueing.
+    fn keep_books(&mut self, action: &Action) {
+        match action {
+            Action::Change(_) | Action::Nothing => {}
+            Action::Checkpoint(checkpoint) => self.checkpoints.push(*checkpoint),
+            Action::Fence(fence) => self.raise_fence(*fence),
+            Action::Swept(swept) => {
+                self.swept.oldest = self.swept.oldest.max(swept.oldest);
+                self.swept.orphans = self.swept.orphans.max(swept.orphans);
+                pairs::retain(&mut self.table.released, |pin| !swept.pins.contains(&pin.id));
+            }
+            Action::Pin(pin) => drop(self.table.pins.insert(pin.id, pin.clone())),
+            Action::Unpin(pin) => self.table.release(*pin),
+            Action::Claim { name, epoch } => {
+                self.table.streams.entry(name.clone()).or_default().epoch = *epoch;
+            }
+            Action::NamePin(name, pin) => drop(self.catalog.pins.insert(name.clone(), pin.clone())),
+            Action::ForgetPin(name, id) => self.catalog.forget_pin(name, *id),
+            Action::Purged(table) => drop(self.catalog.dropped.remove(table)),
+        }
+    }
+
+    fn raise_fence(&mut self, to: Fence) {
+        let fence = Fence {
+            stamp: self.fence.stamp.max(to.stamp),
+            oldest: self.fence.oldest.max(to.oldest),
+        };
+        self.fence = fence;
+        self.table.forget(fence);
+        pairs::retain(&mut self.clients, |(id, outcome)| {
+            id.stamp >= fence.stamp || matches!(outcome, Outcome::Queued(_))
+        });
+    }
+}

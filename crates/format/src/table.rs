@@ -1,0 +1,148 @@
+//! The part of a state that describes a table. It lists no files.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Change, Commit, Definition, Fence, FileId, FileName, Mark, Operation, Pin, Position, RequestId,
+    RowId, TableId, Time, Version, pairs,
+};
+
+/// What a table remembers of a named writer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stream {
+    /// Lower epochs are refused.
+    pub epoch: u64,
+    /// Its last saved batch, and that batch's commit.
+    pub saved: Option<(u64, Mark)>,
+}
+
+/// The committed files of one origin. Were a file added twice, removing it once would lose it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Origin {
+    newest: Time,
+    numbers: RoaringBitmap,
+}
+
+/// A table as of its last commit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Table {
+    /// The last commit.
+    pub mark: Mark,
+    /// None until the table is created.
+    pub definition: Option<Arc<Definition>>,
+    /// The commit that made the definition.
+    pub defined_at: Version,
+    /// Whether the last commit dropped it.
+    pub dropped: bool,
+    /// The last commit that changed rows.
+    pub last_row_change: Version,
+    /// The last commit that was not blind.
+    pub last_rewrite: Version,
+    /// The retained commits that are restores.
+    pub restores: OrdSet<Version>,
+    /// The named writers.
+    pub streams: OrdMap<String, Stream>,
+    /// The pins in force, by id.
+    #[serde(with = "pairs")]
+    pub pins: OrdMap<u64, Pin>,
+    /// Released pins that cleanup has yet to deal with, by id.
+    #[serde(with = "pairs")]
+    pub released: OrdMap<u64, Pin>,
+    /// The id of the next file added.
+    pub next_file: FileId,
+    /// The id of the next row added.
+    pub next_row: RowId,
+    #[serde(with = "pairs")]
+    origins: OrdMap<u64, Origin>,
+}
+
+impl Table {
+    /// Whether it has been created and not dropped.
+    pub fn exists(&self) -> bool {
+        self.definition.is_some() && !self.dropped
+    }
+
+    /// A pin in force on this version.
+    pub fn pin_on(&self, version: Version) -> Option<&Pin> {
+        self.pins.values().find(|pin| pin.mark.version == version)
+    }
+
+    pub(crate) fn has_committed(&self, name: FileName) -> bool {
+        self.origins.get(&name.origin).is_some_and(|origin| origin.numbers.contains(name.number))
+    }
+
+    /// Gives a change its version, time and ids.
+    pub(crate) fn commit(
+        &mut self,
+        request: RequestId,
+        change: Arc<Change>,
+        tables: Arc<[TableId]>,
+        time: Time,
+        lake: Position,
+    ) -> Commit {
+        let version = self.definition.as_ref().map_or(0, |_| self.mark.version.saturating_add(1));
+        let mark =
+            Mark { version, time: time.max(self.mark.time.next()), lake: lake.max(self.mark.lake) };
+        let (first_file, first_row) = (self.next_file, self.next_row);
+        self.mark = mark;
+        self.note_files(&change);
+        self.note_effects(&change);
+        Commit { mark, request, tables, change, first_file, first_row }
+    }
+
+    fn note_files(&mut self, change: &Change) {
+        for file in &change.add {
+            self.next_file = self.next_file.saturating_add(1);
+            if file.stored_ids.is_none() {
+                self.next_row = self.next_row.saturating_add(file.rows);
+            }
+        }
+        for name in change.own_names() {
+            let origin = self.origins.entry(name.origin).or_default();
+            origin.newest = origin.newest.max(name.stamp);
+            origin.numbers.insert(name.number);
+            if name.number % 64 == 0 {
+                origin.numbers.optimize();
+            }
+        }
+    }
+
+    fn note_effects(&mut self, change: &Change) {
+        let version = self.mark.version;
+        if let Some(definition) = &change.definition {
+            self.definition = Some(definition.clone());
+            self.defined_at = version;
+        }
+        if let Some(token) = &change.token {
+            let stream = self.streams.entry(token.name.clone()).or_default();
+            stream.epoch = stream.epoch.max(token.epoch);
+            stream.saved = Some((token.sequence, self.mark));
+        }
+        if !change.is_blind() {
+            self.last_rewrite = version;
+        }
+        if change.changes_rows() {
+            self.last_row_change = version;
+        }
+        if let Operation::Restore(_) = change.operation {
+            self.restores.insert(version);
+        }
+        self.dropped |= change.operation == Operation::Drop;
+    }
+
+    pub(crate) fn release(&mut self, pin: u64) {
+        if let Some(pin) = self.pins.remove(&pin) {
+            self.released.insert(pin.id, pin);
+        }
+    }
+
+    /// Forgets what the fence now guards by itself.
+    pub(crate) fn forget(&mut self, fence: Fence) {
+        pairs::retain(&mut self.origins, |origin| origin.newest >= fence.stamp);
+        self.restores = self.restores.range(fence.oldest..).copied().collect();
+    }
+}
