@@ -2,6 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::FileName;
+
 /// The root of a tree of immutable pieces.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Manifest {}
+pub struct Manifest {
+    /// The one piece that lists everything.
+    pub piece: Option<FileName>,
+}

@@ -1,0 +1,69 @@
+//! Row and key sets that may lie beside their change.
+
+use std::sync::{Arc, OnceLock};
+
+use ledgerline_bucket::{Haste, Objects};
+use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{Attached, IdSet, KeySet, Result, TableId};
+
+/// A larger set would slow the segment that carries it, and so every commit in that segment.
+const INLINE_BYTES: usize = 16 << 10;
+
+/// The content of a set, read from its file the first time.
+pub async fn fetch<'a, T: Framed>(
+    objects: &Objects,
+    table: TableId,
+    set: &'a Attached<T>,
+) -> Result<&'a T> {
+    let (name, fetched) = match set {
+        Attached::Inline(set) => return Ok(set),
+        Attached::File { name, fetched } => (*name, fetched),
+    };
+    if let Some(set) = fetched.get() {
+        return Ok(set);
+    }
+    let set = objects.read_named(&layout::file(table.into(), Area::Sets, name)).await?;
+    Ok(fetched.get_or_init(|| set))
+}
+
+/// Readies row ids for a change, writing them to a file if they are many. None if there are none.
+pub async fn attach_ids(
+    objects: &Objects,
+    table: TableId,
+    mut set: IdSet,
+) -> Result<Option<Attached<IdSet>>> {
+    if set.is_empty() {
+        return Ok(None);
+    }
+    set.optimize();
+    attach(objects, table, set.serialized_size(), set).await.map(Some)
+}
+
+/// Like [`attach_ids`], for key hashes.
+pub async fn attach_keys(
+    objects: &Objects,
+    table: TableId,
+    set: KeySet,
+) -> Result<Option<Attached<KeySet>>> {
+    if set.is_empty() {
+        return Ok(None);
+    }
+    attach(objects, table, set.len() * size_of::<u64>(), set).await.map(Some)
+}
+
+async fn attach<T: Framed>(
+    objects: &Objects,
+    table: TableId,
+    bytes: usize,
+    set: T,
+) -> Result<Attached<T>> {
+    if bytes <= INLINE_BYTES {
+        return Ok(Attached::Inline(set));
+    }
+    objects.prepare_to_write().await?;
+    let name = objects.unique_name();
+    let key = layout::file(table.into(), Area::Sets, name);
+    objects.put(&key, codec::encode(&set), Haste::Normal).await?;
+    Ok(Attached::File { name, fetched: Arc::new(OnceLock::from(set)) })
+}
