@@ -2,11 +2,19 @@
 //!
 //! The rest of the code goes through [`Objects`], which adds retries, hedging and the store's clock.
 
+#![warn(clippy::disallowed_methods)]
+
 mod clock;
+#[cfg(feature = "cloud")]
+mod cloud;
 mod env;
+mod folder;
 mod memory;
 mod objects;
+mod open;
 mod race;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 use std::fmt::Debug;
 use std::ops::Range;
@@ -16,8 +24,10 @@ use bytes::Bytes;
 use ledgerline_format::Time;
 
 pub use env::Env;
+pub use folder::Folder;
 pub use memory::Memory;
 pub use objects::{Claim, Haste, Objects, Policy};
+pub use open::open;
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
 ///
@@ -25,6 +35,7 @@ pub use objects::{Claim, Haste, Objects, Policy};
 #[async_trait]
 pub trait Bucket: Debug + Send + Sync + 'static {
     /// Reads an object, or a range of it. Never stale, and that goes for `None` too.
+    /// A range is cut to fit the object.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure>;
 
     /// Writes an object unless the key is in use. After an error it may still land, at any time.

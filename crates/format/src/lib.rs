@@ -6,6 +6,8 @@
 //!
 //! `docs/format.md` is the specification.
 
+#![warn(clippy::disallowed_methods)]
+
 mod admit;
 mod bounds;
 mod catalog;

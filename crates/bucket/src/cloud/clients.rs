@@ -1,0 +1,97 @@
+//! Builds a provider's clients from the environment and the caller's options.
+
+use std::str::FromStr;
+use std::sync::Arc;
+
+use ledgerline_format::{Error, Result};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as S3Key};
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use url::Url;
+
+use super::triage::Connector;
+use crate::open::not_a_lake;
+
+/// Long enough for the largest transfer. A small request is given up on much sooner, by its caller.
+const TIMEOUT: &str = "120s";
+
+/// One client for each endpoint, and at least one.
+pub fn build(url: &Url, options: &[(String, String)]) -> Result<Vec<Arc<dyn ObjectStore>>> {
+    match url.scheme() {
+        _ if !url.has_host() => Err(not_a_lake(url.as_str(), "it names no bucket")),
+        "s3" | "s3a" => s3(url, options),
+        "gs" => Ok(vec![google(url, options)?]),
+        "az" | "abfs" | "abfss" => Ok(vec![azure(url, options)?]),
+        _ => Err(not_a_lake(url.as_str(), "use s3://, gs://, az://, memory:// or a folder")),
+    }
+}
+
+/// The three builders have the same methods, but no common trait.
+macro_rules! configured {
+    ($builder:ident, $key:ident, $url:expr, $options:expr) => {{
+        let builder = $builder::from_env()
+            .with_url($url.as_str())
+            .with_http_connector(Connector)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_config($key::Client(ClientConfigKey::Timeout), TIMEOUT);
+        parse::<$key>($options)?
+            .into_iter()
+            .fold(builder, |b, (key, value)| b.with_config(key, value))
+    }};
+}
+
+fn s3(url: &Url, options: &[(String, String)]) -> Result<Vec<Arc<dyn ObjectStore>>> {
+    let mut builder = configured!(AmazonS3Builder, S3Key, url, options);
+    let given = parse::<S3Key>(options)?.into_iter().find_map(|(key, value)| {
+        matches!(key, S3Key::Endpoint | S3Key::S3Endpoint).then(|| value.to_owned())
+    });
+    let endpoints = given
+        .or_else(|| builder.get_config_value(&S3Key::S3Endpoint))
+        .or_else(|| builder.get_config_value(&S3Key::Endpoint));
+    let Some(endpoints) = endpoints.filter(|endpoints| !endpoints.is_empty()) else {
+        return Ok(vec![Arc::new(builder.build().map_err(invalid)?)]);
+    };
+    let mut clients: Vec<Arc<dyn ObjectStore>> = Vec::new();
+    for endpoint in endpoints.split(',').map(str::trim) {
+        let client = at_endpoint(builder.clone(), endpoint)?.build().map_err(invalid)?;
+        builder = builder.with_credentials(client.credentials().clone());
+        clients.push(Arc::new(client));
+    }
+    Ok(clients)
+}
+
+fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder> {
+    let builder = builder.with_config(S3Key::S3Endpoint, endpoint);
+    match Url::parse(endpoint).as_ref().map(Url::scheme) {
+        Ok("https") => Ok(builder),
+        Ok("http") => {
+            // Reading the system's certificates is most of what a client costs to build.
+            let uses_tls = [S3Key::WebIdentityTokenFile, S3Key::ContainerCredentialsFullUri]
+                .iter()
+                .any(|key| builder.get_config_value(key).is_some());
+            let no_certificates = S3Key::Client(ClientConfigKey::NoSystemCertificates);
+            Ok(builder.with_allow_http(true).with_config(no_certificates, (!uses_tls).to_string()))
+        }
+        _ => Err(invalid(format!("the endpoint {endpoint:?} must start with http:// or https://"))),
+    }
+}
+
+fn google(url: &Url, options: &[(String, String)]) -> Result<Arc<dyn ObjectStore>> {
+    let builder = configured!(GoogleCloudStorageBuilder, GoogleConfigKey, url, options);
+    Ok(Arc::new(builder.build().map_err(invalid)?))
+}
+
+fn azure(url: &Url, options: &[(String, String)]) -> Result<Arc<dyn ObjectStore>> {
+    let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, options);
+    Ok(Arc::new(builder.build().map_err(invalid)?))
+}
+
+fn parse<K: FromStr>(options: &[(String, String)]) -> Result<Vec<(K, &str)>> {
+    let key = |key: &str| key.parse().map_err(|_| invalid(format!("there is no option {key:?}")));
+    options.iter().map(|(name, value)| Ok((key(name)?, value.as_str()))).collect()
+}
+
+fn invalid(why: impl std::fmt::Display) -> Error {
+    Error::InvalidInput(format!("check the storage options: {why}"))
+}

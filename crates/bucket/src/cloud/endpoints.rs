@@ -1,0 +1,136 @@
+//! Spreads requests over a store's endpoints, and steers them away from any that is in trouble.
+
+use std::ops::Deref;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::Failure;
+
+/// How long an endpoint is avoided after a failure.
+const PENALTY: Duration = Duration::from_secs(1);
+/// An endpoint that owes answers and has given none for this long is avoided until it does.
+const SILENCE: Duration = Duration::from_millis(400);
+
+/// Interchangeable ways to reach one store.
+pub struct Endpoints<T> {
+    clients: Vec<T>,
+    state: Mutex<State>,
+}
+
+struct State {
+    turn: usize,
+    health: Vec<Health>,
+}
+
+#[derive(Clone, Default)]
+struct Health {
+    /// The keys of the requests under way.
+    owed: Vec<String>,
+    /// Since when it has owed an answer and given none.
+    quiet_since: Option<Instant>,
+    failed: Option<Instant>,
+}
+
+impl<T> Endpoints<T> {
+    /// `clients` must not be empty. `start` keeps many processes from all beginning with the first.
+    pub fn new(clients: Vec<T>, start: u64) -> Self {
+        let health = vec![Health::default(); clients.len()];
+        Self { state: Mutex::new(State { turn: start as usize % clients.len(), health }), clients }
+    }
+
+    /// The next endpoint in turn among the best. A copy of a request goes where its twin is not.
+    pub fn choose(&self, key: &str) -> Visit<'_, T> {
+        let count = self.clients.len();
+        if count == 1 {
+            return Visit { endpoints: self, index: 0, key: String::new() };
+        }
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        let trouble = |index: &usize| {
+            let health = &state.health[*index];
+            (
+                health.quiet_since.is_some_and(|since| now - since > SILENCE),
+                health.failed.is_some_and(|failed| now - failed < PENALTY),
+                health.owed.iter().any(|owed| owed == key),
+            )
+        };
+        let in_turn = (0..count).map(|step| (state.turn + step) % count);
+        let index = in_turn.min_by_key(trouble).unwrap_or_default();
+        state.turn = index + 1;
+        state.health[index].owed.push(key.to_owned());
+        state.health[index].quiet_since.get_or_insert(now);
+        Visit { endpoints: self, index, key: key.to_owned() }
+    }
+}
+
+/// One request's use of an endpoint.
+pub struct Visit<'a, T> {
+    endpoints: &'a Endpoints<T>,
+    index: usize,
+    key: String,
+}
+
+impl<T> Visit<'_, T> {
+    /// Notes how the request ended.
+    pub fn finish<R>(&self, result: Result<R, Failure>) -> Result<R, Failure> {
+        let health = &mut self.endpoints.state.lock().health[self.index];
+        health.quiet_since = Some(Instant::now());
+        if matches!(result, Err(Failure::Transient(_))) {
+            health.failed = health.quiet_since;
+        }
+        result
+    }
+}
+
+impl<T> Deref for Visit<'_, T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.endpoints.clients[self.index]
+    }
+}
+
+impl<T> Drop for Visit<'_, T> {
+    fn drop(&mut self) {
+        let health = &mut self.endpoints.state.lock().health[self.index];
+        if let Some(place) = health.owed.iter().position(|owed| *owed == self.key) {
+            health.owed.swap_remove(place);
+        }
+        if health.owed.is_empty() {
+            health.quiet_since = None;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    fn next_four(endpoints: &Endpoints<char>, key: &str) -> String {
+        (0..4).map(|_| *endpoints.choose(key)).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failing_endpoint_is_skipped_for_a_while() {
+        let endpoints = Endpoints::new(vec!['a', 'b', 'c'], 0);
+        let _ = endpoints.choose("x").finish::<()>(Err(Failure::Transient(String::new())));
+        assert_eq!(next_four(&endpoints, "y"), "bcbc");
+        advance(PENALTY).await;
+        assert_eq!(next_four(&endpoints, "y"), "abca");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_endpoint_gets_no_copy_and_then_nothing_until_it_answers() {
+        let endpoints = Endpoints::new(vec!['a', 'b', 'c'], 0);
+        let stuck = endpoints.choose("x");
+        assert_eq!(next_four(&endpoints, "x"), "bcbc");
+        assert_eq!(next_four(&endpoints, "y"), "abca");
+        advance(SILENCE * 2).await;
+        assert_eq!(next_four(&endpoints, "y"), "bcbc");
+        stuck.finish(Ok(())).unwrap();
+        assert_eq!(next_four(&endpoints, "y"), "abca");
+    }
+}

@@ -1,0 +1,158 @@
+//! S3, Google Cloud Storage and Azure, through `object_store` with its own retries turned off.
+
+mod clients;
+mod endpoints;
+mod triage;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_format::Time;
+use object_store::path::Path;
+use object_store::{
+    Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
+};
+use url::Url;
+
+use crate::open::not_a_lake;
+use crate::{Bucket, Creation, Env, Failure, Listed, Object};
+use endpoints::Endpoints;
+use triage::{failure, is_past_the_end};
+
+const PAGE: usize = 1000;
+/// Anything larger is uploaded in parts of this size, several at a time.
+const PART_BYTES: usize = 64 << 20;
+const PARTS_AT_ONCE: usize = 4;
+
+pub fn open(url: &Url, options: &[(String, String)]) -> ledgerline_format::Result<Arc<dyn Bucket>> {
+    let root = Path::from_url_path(url.path()).map_err(|error| not_a_lake(url.as_str(), error))?;
+    let root = if root.is_root() { String::new() } else { format!("{root}/") };
+    let endpoints = Endpoints::new(clients::build(url, options)?, Env::system().random());
+    Ok(Arc::new(Cloud { root, endpoints }))
+}
+
+struct Cloud {
+    /// Empty, or ends in a slash.
+    root: String,
+    endpoints: Endpoints<Arc<dyn ObjectStore>>,
+}
+
+impl Cloud {
+    fn path(&self, key: &str) -> Result<Path, Failure> {
+        Path::parse([&self.root, key].concat())
+            .map_err(|error| Failure::Rejected(error.to_string()))
+    }
+}
+
+#[async_trait]
+impl Bucket for Cloud {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
+        let (path, store) = (self.path(key)?, self.endpoints.choose(key));
+        let found = match read(&*store, &path, range).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            found => found.map(Some),
+        };
+        store.finish(found.map_err(failure))
+    }
+
+    async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
+        let (path, store) = (self.path(key)?, self.endpoints.choose(key));
+        let creation = match store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
+            Ok(_) => Ok(Creation::Created),
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => {
+                Ok(Creation::Contested)
+            }
+            Err(error) => Err(failure(error)),
+        };
+        store.finish(creation)
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
+        let (path, store) = (self.path(key)?, self.endpoints.choose(key));
+        let written = if bytes.len() > PART_BYTES {
+            write_in_parts(&*store, &path, bytes).await
+        } else {
+            store.put(&path, bytes.into()).await.map(drop)
+        };
+        store.finish(written.map_err(failure))
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+        let Some(first) = keys.first() else { return Ok(()) };
+        let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
+        let store = self.endpoints.choose(first);
+        let mut results = store.delete_stream(stream::iter(paths).map(Ok).boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) | Err(Error::NotFound { .. }) => {}
+                Err(error) => return store.finish(Err(failure(error))),
+            }
+        }
+        store.finish(Ok(()))
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
+        let folder = self.path(prefix)?;
+        let after = after.filter(|after| *after > prefix).map(|key| self.path(key)).transpose()?;
+        let store = self.endpoints.choose(prefix);
+        let objects = match &after {
+            Some(after) => store.list_with_offset(Some(&folder), after),
+            None => store.list(Some(&folder)),
+        };
+        let listed = objects.try_filter_map(|object| {
+            // A console's marker for the folder itself comes back without its slash.
+            let key = object.location.as_ref().strip_prefix(&self.root);
+            let key = key.filter(|key| key.starts_with(prefix)).map(str::to_owned);
+            let listed = key.map(|key| Listed { key, bytes: object.size, modified: time(&object) });
+            std::future::ready(Ok(listed))
+        });
+        let page: Result<Vec<_>, _> = listed.take(PAGE).try_collect().await;
+        store.finish(page.map_err(failure))
+    }
+}
+
+/// Shows no credentials.
+impl std::fmt::Debug for Cloud {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Cloud").field("root", &self.root).finish_non_exhaustive()
+    }
+}
+
+async fn read(
+    store: &impl ObjectStore,
+    path: &Path,
+    range: Option<Range<u64>>,
+) -> Result<Object, Error> {
+    // HTTP has no empty range, and no answer but an error to one that starts past the end.
+    if !range.as_ref().is_some_and(Range::is_empty) {
+        match store.get_opts(path, GetOptions::new().with_range(range)).await {
+            Ok(found) => {
+                let modified = time(&found.meta);
+                return Ok(Object { bytes: found.bytes().await?, modified });
+            }
+            Err(error) if is_past_the_end(&error) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(Object { bytes: Bytes::new(), modified: time(&store.head(path).await?) })
+}
+
+async fn write_in_parts(store: &impl ObjectStore, path: &Path, bytes: Bytes) -> Result<(), Error> {
+    let mut upload = store.put_multipart(path).await?;
+    let parts: Vec<_> = bytes
+        .chunks(PART_BYTES)
+        .map(|part| upload.put_part(PutPayload::from_bytes(bytes.slice_ref(part))))
+        .collect();
+    if let Err(error) = stream::iter(parts).buffered(PARTS_AT_ONCE).try_collect::<()>().await {
+        let _ = upload.abort().await;
+        return Err(error);
+    }
+    upload.complete().await.map(drop)
+}
+
+fn time(object: &ObjectMeta) -> Time {
+    Time(object.last_modified.timestamp_micros())
+}

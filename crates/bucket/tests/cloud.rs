@@ -1,0 +1,84 @@
+//! How replies and addresses are understood, against a scripted S3.
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use axum::extract::Path;
+use axum::http::StatusCode;
+use ledgerline_bucket::{Bucket, Creation, Env, Failure, Haste, Objects, Policy, open};
+use ledgerline_format::Error;
+use tokio::net::TcpListener;
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    (listener, endpoint)
+}
+
+/// Answers a request for the key `<status>/<code>` with that error, and counts the requests.
+async fn scripted() -> (String, Arc<AtomicUsize>) {
+    let (listener, endpoint) = listen().await;
+    let requests = Arc::new(AtomicUsize::new(0));
+    let counter = requests.clone();
+    let reply = async move |Path((status, code)): Path<(u16, String)>| {
+        counter.fetch_add(1, Ordering::SeqCst);
+        let body = format!("<Error><Code>{code}</Code><Token>secret</Token></Error>");
+        (StatusCode::from_u16(status).unwrap(), body)
+    };
+    let router = axum::Router::new().route("/b/{status}/{code}", axum::routing::any(reply));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    (endpoint, requests)
+}
+
+fn s3(endpoint: &str) -> Arc<dyn Bucket> {
+    let options = [("endpoint", endpoint), ("AWS_ACCESS_KEY_ID", "a"), ("secret_access_key", "b")];
+    open("s3://b", options).unwrap()
+}
+
+#[tokio::test]
+async fn each_reply_is_understood_and_nothing_is_resent() {
+    let (endpoint, requests) = scripted().await;
+    let bucket = s3(&endpoint);
+    assert!(bucket.get("404/NoSuchKey", None).await.unwrap().is_none());
+    for key in ["412/PreconditionFailed", "409/ConditionalRequestConflict"] {
+        assert_eq!(bucket.create(key, "x".into()).await, Ok(Creation::Contested));
+    }
+    for key in ["404/NoSuchBucket", "403/AccessDenied", "400/InvalidToken", "301/Moved"] {
+        let Err(Failure::Rejected(why)) = bucket.get(key, None).await else { panic!("{key}") };
+        assert!(why.contains(&key[4..]) && !why.contains("secret"), "{why}");
+    }
+    for key in ["500/InternalError", "503/SlowDown", "429/Busy", "400/RequestTimeout"] {
+        assert!(
+            matches!(bucket.create(key, "x".into()).await, Err(Failure::Transient(_))),
+            "{key}"
+        );
+    }
+    assert_eq!(requests.load(Ordering::SeqCst), 11);
+}
+
+#[tokio::test]
+async fn dead_and_frozen_endpoints_are_passed_over() {
+    let ((_frozen, frozen), (_, dead)) = (listen().await, listen().await);
+    let bucket = s3(&format!("{frozen}, {dead},{}", scripted().await.0));
+    let objects = Objects::new(bucket, Env::system(), Policy::default());
+    for _ in 0..20 {
+        assert!(objects.get("404/NoSuchKey", None, Haste::Normal).await.unwrap().is_none());
+    }
+}
+
+#[test]
+fn bad_addresses_and_options_are_refused() {
+    for uri in ["", "s3://", "ftp://host/lake", "file://host/lake", "s3://b/a//c"] {
+        assert!(matches!(open::<&str, &str>(uri, []), Err(Error::InvalidInput(_))), "{uri}");
+    }
+    for option in [("no_such_option", "1"), ("endpoint", "localhost:9000")] {
+        assert!(matches!(open("s3://b", [option]), Err(Error::InvalidInput(_))), "{option:?}");
+    }
+}
+
+#[test]
+fn google_and_azure_addresses_are_accepted() {
+    open("gs://b/lake", [("skip_signature", "true")]).unwrap();
+    open("az://c/lake", [("account_name", "a"), ("skip_signature", "true")]).unwrap();
+}

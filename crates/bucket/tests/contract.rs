@@ -1,0 +1,64 @@
+//! Every bucket that can run here keeps the same contract.
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledgerline_bucket::testing::{Faults, Faulty, contract};
+use ledgerline_bucket::{Bucket, Creation, Env, Failure, open};
+
+fn plain(uri: &str) -> Arc<dyn Bucket> {
+    open::<&str, &str>(uri, []).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn memory() {
+    contract::check(plain("memory://")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn faulty_with_no_faults() {
+    contract::check(Faulty::new(plain("memory://"), Env::system(), Faults::default())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn folder() {
+    let scratch = tempfile::tempdir().unwrap();
+    contract::check(plain(&format!("file://{}/new/lake", scratch.path().display()))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_write_survives_the_removal_of_empty_folders() {
+    let scratch = tempfile::tempdir().unwrap();
+    let churn = async |name: &str| {
+        let (bucket, key) = (plain(scratch.path().to_str().unwrap()), format!("a/b/c/{name}"));
+        for _ in 0..100 {
+            assert_eq!(bucket.create(&key, "x".into()).await, Ok(Creation::Created));
+            assert!(bucket.get(&key, None).await.unwrap().is_some());
+            bucket.delete(std::slice::from_ref(&key)).await.unwrap();
+        }
+    };
+    futures::join!(churn("1"), churn("2"), churn("3"));
+}
+
+/// Runs on the S3 of the `AWS_*` variables, in the bucket that `scripts/with-radosgw` names.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs an S3 server: run it under scripts/with-radosgw"]
+async fn s3() {
+    let name = std::env::var("LEDGERLINE_TEST_BUCKET").unwrap();
+    let uri = format!("s3://{name}/contract/{:x}", Env::system().random());
+    let bucket = plain(&uri);
+    contract::check(bucket.clone()).await;
+
+    let huge: Bytes = (0..(17u32 << 20)).flat_map(u32::to_le_bytes).collect();
+    bucket.put("huge", huge.clone()).await.unwrap();
+    assert!(bucket.get("huge", None).await.unwrap().unwrap().bytes == huge);
+
+    let wrong_secret = open(&uri, [("aws_secret_access_key", "wrong")]).unwrap();
+    for bucket in [plain("s3://no-such-bucket/lake"), wrong_secret] {
+        assert!(matches!(bucket.get("a", None).await, Err(Failure::Rejected(_))));
+        assert!(matches!(bucket.create("a", "x".into()).await, Err(Failure::Rejected(_))));
+        assert!(matches!(bucket.list("a/", None).await, Err(Failure::Rejected(_))));
+        assert!(matches!(bucket.delete(&["a".to_owned()]).await, Err(Failure::Rejected(_))));
+    }
+}

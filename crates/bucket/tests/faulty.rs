@@ -1,0 +1,82 @@
+//! The faulty bucket does what it says, and [`Objects`] copes with it.
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_bucket::testing::{Fault, Faults, Faulty, Listing, Profile};
+use ledgerline_bucket::{Bucket, Claim, Env, Haste, Memory, Objects, Policy};
+use ledgerline_format::Error;
+use tokio::time::{Instant, sleep};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn faulty(faults: Faults) -> (Arc<Faulty>, Objects) {
+    let env = Env::simulated(7, Instant::now());
+    let bucket = Faulty::new(Arc::new(Memory::new(env.clone())), env.clone(), faults);
+    (bucket.clone(), Objects::new(bucket, env, Policy::default()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn latencies_fit_their_profile() {
+    let (bucket, _) = faulty(Faults { profile: Profile::S3, ..Faults::default() });
+    let began = Instant::now();
+    let put = async |_| bucket.put("a", "x".into()).await.map(|()| began.elapsed().as_millis());
+    let puts = (0..5000).map(put).collect::<futures::stream::FuturesUnordered<_>>();
+    let waits: Vec<_> = futures::TryStreamExt::try_collect(puts).await.unwrap();
+    assert!((38..44).contains(&waits[2500]) && (140..180).contains(&waits[4950]));
+    assert_eq!(bucket.take_counts().puts, 5000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_write_lands_after_its_error() {
+    let (bucket, _) = faulty(Faults::default());
+    let mut once = Some(Fault::Late(SECOND));
+    bucket.script(move |_, _| once.take());
+    assert!(bucket.create("a", "x".into()).await.is_err());
+    assert!(bucket.get("a", None).await.unwrap().is_none());
+    sleep(SECOND * 2).await;
+    assert!(bucket.get("a", None).await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_listing_shows_the_past() {
+    let (bucket, _) = faulty(Faults { listing: Listing::Lagging(SECOND), ..Faults::default() });
+    let keys = async || -> Vec<_> {
+        bucket.list("f/", None).await.unwrap().into_iter().map(|object| object.key).collect()
+    };
+    bucket.put("f/old", "x".into()).await.unwrap();
+    sleep(SECOND * 2).await;
+    bucket.put("f/new", "x".into()).await.unwrap();
+    bucket.delete(&["f/old".to_owned()]).await.unwrap();
+    assert_eq!(keys().await, ["f/old"]);
+    sleep(SECOND * 2).await;
+    assert_eq!(keys().await, ["f/new"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_has_exactly_one_winner_whatever_happens_to_the_replies() {
+    let (bucket, objects) = faulty(Faults {
+        profile: Profile::S3,
+        errors: 0.1,
+        lost_replies: 0.3,
+        late_writes: 0.1,
+        late_by: SECOND,
+        conflicts: 0.1,
+        ..Faults::default()
+    });
+    for key in (0..200).map(|round| round.to_string()) {
+        let claims = (0..4).map(|racer| objects.claim(&key, vec![racer].into(), Haste::Copies(2)));
+        let claims = join_all(claims).await.into_iter().map(Result::unwrap);
+        assert_eq!(claims.filter(|claim| matches!(claim, Claim::Won)).count(), 1);
+    }
+    assert!(bucket.take_counts().faults > 500);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_ignores_conditions_is_refused() {
+    let (_, objects) = faulty(Faults { ignores_conditions: true, ..Faults::default() });
+    assert!(matches!(objects.prepare_to_write().await, Err(Error::Unsupported(_))));
+    assert!(matches!(objects.test_racing_writes().await, Err(Error::Unsupported(_))));
+}

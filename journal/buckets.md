@@ -1,0 +1,37 @@
+# Real buckets
+
+## A folder that is safe across a power cut, with no locks
+
+A hard link publishes a synced file atomically and fails if the name is taken, which is put-if-absent. But the
+name is visible before its folder is synced. In that gap another process can read position 7, commit position 8
+in another shard folder, sync that, and acknowledge it. A power cut then leaves a log with a hole in it.
+This came from reasoning, not from an observed loss. The options, none of them timed:
+
+| Option | Why not |
+|---|---|
+| `object_store`'s `LocalFileSystem` | Its readers see the name before any sync of the folder |
+| Every reader syncs the folder | A sync for each get, and a scan makes many |
+| The writer holds a lock on the file until the sync | A frozen writer blocks readers, and a killed one releases the lock unsynced |
+| **The link count is the mark** | Chosen |
+
+The writer removes its draft only after the sync, so two links mean "perhaps not durable yet". A reader has the
+count anyway, from the `fstat` that gives it the length. If it is two, the reader syncs the folder itself.
+An overwrite needs a rename, which would lose the mark, so it renames a second link.
+
+The folders above have the same gap: their maker may have died before syncing them. Each process syncs the whole
+way once, and remembers the folder by its birth time, because deletes remove empty folders and a new one can take
+the same name and inode. The tests record which folders were synced; they do not cut real power.
+
+## Reading S3's errors
+
+`object_store` 0.14 reports a missing bucket and a missing key alike, and keeps the HTTP status private. To a log,
+a 404 means "this is the head", so a mistyped bucket would have read as an empty lake. Matching on error text
+would break silently on an upgrade. Instead a thin HTTP layer under `object_store` reads the status and error code
+first. Anything not clearly a refusal counts as transient, since only a refusal proves that a put will never land.
+
+## Several endpoints
+
+A signature covers the host, so each endpoint has its own client. Plain rotation sends one hedge in N to the very
+endpoint that is stuck, and a frozen server never fails, so counting failures does not find it. The choice
+therefore avoids, in order: an endpoint that owes answers and has given none for 400 ms, one that failed in the
+last second, and one that already has a request for the same key.
