@@ -103,4 +103,5 @@ kinds! {
     b'Q' => crate::Request,
     b'I' => crate::IdSet,
     b'K' => crate::KeySet,
+    b'E' => crate::SetEdit,
 }

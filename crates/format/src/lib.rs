@@ -41,7 +41,7 @@ pub use ids::{
     ClientId, ColumnId, FileId, FileName, LogId, Position, RequestId, RowId, TableId, Time, TxnId,
     Version,
 };
-pub use manifest::Manifest;
+pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
 pub use record::{Action, Fence, Lane, Part, Pin, Record, Refusal, Segment, Swept};
 pub use request::{Answer, Basis, Request, Ticket, Undecided, Write};
 pub use sets::{Attached, IdSet, KeySet};

@@ -1,69 +1,93 @@
-//! The files and dead rows of a table.
+//! The files and dead rows of a table, kept so that no step costs in proportion to them.
 //!
-//! Every question is asked of a `base` manifest and the `tail` of commits that follow it.
+//! Every question is asked of a `base` manifest and the `tail` of commits that follow it, and takes
+//! at most two rounds of requests: the indexes of some pieces, then some of their blocks.
+//!
+//! Files lie in *runs*, each for one range of ids. Removing a file only marks its id, so a
+//! checkpoint writes one new run and little else. `docs/format-manifest.md` is the specification.
 
+mod block;
+mod columns;
+mod extend;
+mod layers;
+mod pieces;
+mod plan;
+mod ranges;
+mod run;
 mod sets;
+mod tail;
+mod wanted;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use ledgerline_bucket::{Haste, Objects};
-use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::layout::{self, Area};
+use futures::future::try_join_all;
+use futures::try_join;
+use ledgerline_bucket::Objects;
 use ledgerline_format::{
-    Commit, FileId, FileName, Filter, IdSet, LiveFile, Manifest, Result, RowId, TableId,
+    Commit, Filter, IdSet, LiveFile, Manifest, Result, RowId, SetEdit, TableId,
 };
-use serde::{Deserialize, Serialize};
 
+use crate::block::Block;
+use crate::pieces::{Pieces, Shared};
+use crate::ranges::Ranges;
+use crate::tail::FileEdit;
+use crate::wanted::Wanted;
+
+pub use ledgerline_format::Totals;
 pub use sets::{attach_ids, attach_keys, fetch};
 
-/// How much a table holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Totals {
-    /// Its live files.
-    pub files: u64,
-    /// Their length.
-    pub bytes: u64,
-    /// Their rows, dead ones included.
-    pub rows: u64,
-    /// The rows marked dead.
-    pub dead_rows: u64,
+/// How large the parts of new manifests are. Readers need not know.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    block_files: usize,
+    run_files: usize,
+    /// The root holds files itself until they have this many values between them.
+    loose_cells: usize,
+    /// The root holds the newest edit of a set until it is this long.
+    top_bytes: u64,
+    /// How many stretches of consecutive ids go into one frame of a layer.
+    chunk_stretches: usize,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Whole {
-    files: BTreeMap<FileId, LiveFile>,
-    dead: IdSet,
+impl Shape {
+    /// For real tables. `journal/manifest.md` has the measurements behind it.
+    pub const USUAL: Self = Self {
+        block_files: 1024,
+        run_files: 256 << 10,
+        loose_cells: 512,
+        top_bytes: 8 << 10,
+        chunk_stretches: 16 << 10,
+    };
+
+    /// For tests: a few dozen files make every kind of piece.
+    pub const TINY: Self =
+        Self { block_files: 2, run_files: 24, loose_cells: 8, top_bytes: 48, chunk_stretches: 3 };
 }
 
-impl Framed for Whole {
-    const KIND: u8 = b'P';
-}
-
-/// Reads and writes the manifests of a lake's tables.
+/// Reads and writes the manifests of a lake's tables. Clones share one cache.
 #[derive(Clone, Debug)]
-pub struct Manifests {
-    objects: Objects,
-}
+pub struct Manifests(Arc<Shared>);
 
 impl Manifests {
     /// Makes no request.
     pub fn new(objects: Objects) -> Self {
-        Self { objects }
+        Self::with_shape(objects, Shape::USUAL)
     }
 
-    /// Writes the manifest that results from `commits`.
+    /// One that writes manifests of another shape.
+    pub fn with_shape(objects: Objects, shape: Shape) -> Self {
+        Self(Arc::new(Shared::new(objects, shape)))
+    }
+
+    /// Writes the manifest that results from `commits`. It shares what it can with `base`.
     pub async fn extend(
         &self,
         table: TableId,
         base: &Manifest,
         commits: &[Commit],
     ) -> Result<Manifest> {
-        let whole = self.load(table, base, commits).await?;
-        let name = self.objects.unique_name();
-        let key = layout::file(table.into(), Area::Checkpoints, name);
-        self.objects.put(&key, codec::encode(&whole), Haste::Idle).await?;
-        Ok(Manifest { piece: Some(name) })
+        self.pieces(table).extend(base, commits).await
     }
 
     /// The live files that may hold a row that meets `filter`, by ascending id.
@@ -74,8 +98,7 @@ impl Manifests {
         tail: &[Commit],
         filter: &Filter,
     ) -> Result<Vec<LiveFile>> {
-        let files = self.load(table, base, tail).await?.files.into_values();
-        Ok(files.filter(|live| filter.may_match(&live.file.bounds)).collect())
+        self.find(table, base, tail, Wanted::matching(filter)).await
     }
 
     /// The live files shorter than `below_bytes`, by ascending id.
@@ -86,8 +109,7 @@ impl Manifests {
         tail: &[Commit],
         below_bytes: u64,
     ) -> Result<Vec<LiveFile>> {
-        let files = self.load(table, base, tail).await?.files.into_values();
-        Ok(files.filter(|live| live.file.bytes < below_bytes).collect())
+        self.find(table, base, tail, Wanted::Shorter(below_bytes)).await
     }
 
     /// Those of the files with these ids that are live, by ascending id.
@@ -98,55 +120,62 @@ impl Manifests {
         tail: &[Commit],
         ids: &IdSet,
     ) -> Result<Vec<LiveFile>> {
-        let files = self.load(table, base, tail).await?.files.into_values();
-        Ok(files.filter(|live| ids.contains(live.id)).collect())
+        self.find(table, base, tail, Wanted::numbered(ids)).await
     }
 
-    /// The dead rows within `ranges`, and perhaps other dead rows.
+    /// The dead rows within `ranges`.
     pub async fn dead_rows(
         &self,
         table: TableId,
         base: &Manifest,
         tail: &[Commit],
-        _ranges: &[RangeInclusive<RowId>],
+        ranges: &[RangeInclusive<RowId>],
     ) -> Result<IdSet> {
-        Ok(self.load(table, base, tail).await?.dead)
+        let pieces = self.pieces(table);
+        let ranges = ranges.iter().cloned().collect();
+        pieces.members(&base.dead, &pieces.row_edit(tail).await?, &ranges).await
     }
 
-    /// How much the table holds.
+    /// How much the live files hold. Reads only the blocks of files that the tail removes.
     pub async fn totals(&self, table: TableId, base: &Manifest, tail: &[Commit]) -> Result<Totals> {
-        let Whole { files, dead } = self.load(table, base, tail).await?;
-        Ok(Totals {
-            files: files.len() as u64,
-            bytes: files.values().map(|live| live.file.bytes).sum(),
-            rows: files.values().map(|live| live.file.rows).sum(),
-            dead_rows: dead.len(),
-        })
+        self.pieces(table).totals(base, tail).await
     }
 
-    /// The names of all a manifest's pieces.
-    pub async fn pieces(&self, _table: TableId, manifest: &Manifest) -> Result<BTreeSet<FileName>> {
-        Ok(manifest.piece.into_iter().collect())
+    /// Reads every frame of a manifest from the bucket, whatever the cache holds.
+    pub async fn check(&self, table: TableId, manifest: &Manifest) -> Result<()> {
+        let uncached = Self::new(self.0.objects.clone());
+        let pieces = uncached.pieces(table);
+        for run in &manifest.runs {
+            pieces.check_run(run).await?;
+        }
+        for set in [&manifest.removed, &manifest.dead] {
+            pieces.members(set, &SetEdit::default(), &Ranges::all()).await?;
+        }
+        Ok(())
     }
 
-    async fn load(&self, table: TableId, base: &Manifest, tail: &[Commit]) -> Result<Whole> {
-        let mut whole = Whole::default();
-        if let Some(name) = base.piece {
-            let key = layout::file(table.into(), Area::Checkpoints, name);
-            whole = self.objects.read_named(&key).await?;
-        }
-        for commit in tail {
-            let change = &commit.change;
-            change.remove.iter().for_each(|id| drop(whole.files.remove(&id)));
-            let added = commit.added().chain(change.revive.iter().cloned());
-            whole.files.extend(added.map(|live| (live.id, live)));
-            if let Some(retire) = &change.retire {
-                whole.dead -= fetch(&self.objects, table, retire).await?;
-            }
-            if let Some(kill) = &change.kill {
-                whole.dead |= fetch(&self.objects, table, kill).await?;
-            }
-        }
-        Ok(whole)
+    async fn find(
+        &self,
+        table: TableId,
+        base: &Manifest,
+        tail: &[Commit],
+        wanted: Wanted<'_>,
+    ) -> Result<Vec<LiveFile>> {
+        let pieces = self.pieces(table);
+        let runs = base.runs.iter().filter(|run| wanted.may_be_among(&run.summary));
+        let listed = try_join_all(runs.map(|run| pieces.search(run, &wanted, Block::file)));
+        let (listed, removed) = try_join!(listed, pieces.removed_from(base, &wanted))?;
+
+        let FileEdit { touched, added } = FileEdit::new(tail, &wanted);
+        let listed = listed.into_iter().flatten().filter(|live| !removed.contains(live.id));
+        let loose = base.loose.iter().filter(|live| wanted.is(live.id, &live.file)).cloned();
+        let older = listed.chain(loose).filter(|live| !touched.contains(live.id));
+        let mut files = Vec::from_iter(older.chain(added.into_values()));
+        files.sort_unstable_by_key(|live| live.id);
+        Ok(files)
+    }
+
+    fn pieces(&self, table: TableId) -> Pieces<'_> {
+        Pieces { shared: &self.0, table }
     }
 }

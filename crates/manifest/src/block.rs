@@ -1,0 +1,106 @@
+//! A block: about a thousand files, stored by column.
+
+use ledgerline_format::codec::Framed;
+use ledgerline_format::{DataFile, FileId, FileName, LiveFile, Location, Time, Totals};
+use serde::{Deserialize, Serialize};
+
+use crate::columns::{BoundsColumns, Codes, Numbers, Strings};
+
+const OWN: u8 = 0;
+const FOREIGN: u8 = 1;
+const IMPORTED: u8 = 2;
+
+/// Its methods give `None` only for a row that a well-formed block could not have.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Block {
+    ids: Numbers,
+    first_rows: Numbers,
+    bytes: Numbers,
+    rows: Numbers,
+    revisions: Numbers,
+    locations: Codes,
+    stamps: Numbers,
+    numbers: Numbers,
+    names: Strings,
+    stores_ids: Codes,
+    lowest_ids: Numbers,
+    highest_ids: Numbers,
+    pub bounds: BoundsColumns,
+}
+
+impl Framed for Block {
+    const KIND: u8 = b'B';
+}
+
+impl Block {
+    pub fn ids(&self) -> &[FileId] {
+        self.ids.as_slice()
+    }
+
+    pub fn totals(&self, row: usize) -> Option<Totals> {
+        Some(Totals { files: 1, bytes: self.bytes.get(row)?, rows: self.rows.get(row)? })
+    }
+
+    pub fn file(&self, row: usize) -> Option<LiveFile> {
+        let stored_ids = match self.stores_ids.get(row) {
+            0 => None,
+            _ => Some((self.lowest_ids.get(row)?, self.highest_ids.get(row)?)),
+        };
+        let file = DataFile {
+            location: self.location(row)?,
+            bytes: self.bytes.get(row)?,
+            rows: self.rows.get(row)?,
+            revision: self.revisions.get(row)?.try_into().ok()?,
+            bounds: self.bounds.get(row),
+            stored_ids,
+        };
+        Some(LiveFile { id: self.ids.get(row)?, first_row: self.first_rows.get(row)?, file })
+    }
+
+    fn location(&self, row: usize) -> Option<Location> {
+        let name = self.names.get(row)?;
+        let stamp = || Some(Time(self.stamps.get(row)?.cast_signed()));
+        let text = || String::from_utf8(name.to_vec()).ok();
+        Some(match self.locations.get(row) {
+            OWN => Location::Own(FileName {
+                stamp: stamp()?,
+                origin: u64::from_le_bytes(name.try_into().ok()?),
+                number: self.numbers.get(row)?.try_into().ok()?,
+            }),
+            FOREIGN => Location::Foreign { path: text()?, modified: stamp()? },
+            IMPORTED => Location::Imported(text()?),
+            _ => return None,
+        })
+    }
+
+    pub fn push(&mut self, LiveFile { id, first_row, file }: &LiveFile) {
+        let row = self.ids().len();
+        self.ids.set(row, *id);
+        self.first_rows.set(row, *first_row);
+        self.bytes.set(row, file.bytes);
+        self.rows.set(row, file.rows);
+        self.revisions.set(row, file.revision.into());
+        self.bounds.set(row, &file.bounds);
+        if let Some((lowest, highest)) = file.stored_ids {
+            self.stores_ids.set(row, 1);
+            self.lowest_ids.set(row, lowest);
+            self.highest_ids.set(row, highest);
+        }
+        match &file.location {
+            Location::Own(name) => {
+                self.stamps.set(row, name.stamp.0.cast_unsigned());
+                self.numbers.set(row, name.number.into());
+                self.names.set(row, &name.origin.to_le_bytes());
+            }
+            Location::Foreign { path, modified } => {
+                self.locations.set(row, FOREIGN);
+                self.stamps.set(row, modified.0.cast_unsigned());
+                self.names.set(row, path.as_bytes());
+            }
+            Location::Imported(uri) => {
+                self.locations.set(row, IMPORTED);
+                self.names.set(row, uri.as_bytes());
+            }
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Large sets of ids that change a little at a time, anywhere: dead rows and removed files.
+//!
+//! Each edit joins the top layer, which is in the root. When that grows heavy it becomes a piece,
+//! and takes with it the layers that are not much heavier.
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use ledgerline_format::codec::Framed;
+use ledgerline_format::{IdSet, Layer, Layers, Result, SetEdit};
+use serde::{Deserialize, Serialize};
+
+use crate::pieces::{Draft, Pieces, Span};
+use crate::plan::absorbs;
+use crate::ranges::{Ids, Ranges, extent, stretches};
+
+/// The last frame of a layer of several chunks: the ids that each covers, and its place.
+#[derive(Serialize, Deserialize)]
+struct Index(Vec<(Ids, Span)>);
+
+impl Framed for Index {
+    const KIND: u8 = b'Y';
+}
+
+/// Makes `edit` do what it did and then what `cleared` and `added` do.
+pub fn follow(edit: &mut SetEdit, cleared: &IdSet, added: &IdSet) {
+    if !cleared.is_empty() {
+        edit.added -= cleared;
+        edit.cleared |= cleared;
+    }
+    edit.added |= added;
+}
+
+fn weight(edit: &SetEdit) -> u64 {
+    (edit.cleared.serialized_size() + edit.added.serialized_size()) as u64
+}
+
+fn select(ranges: &Ranges, edit: &SetEdit) -> SetEdit {
+    SetEdit { cleared: ranges.select(&edit.cleared), added: ranges.select(&edit.added) }
+}
+
+fn reach(edit: &SetEdit) -> Option<Ids> {
+    let extents = [&edit.cleared, &edit.added].into_iter().filter_map(extent);
+    extents.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()))
+}
+
+/// Stops clearing the ids that no layer `below` could hold.
+fn tidy(edit: &mut SetEdit, below: &[Layer]) {
+    edit.cleared = Ranges::from_iter(below.iter().map(|l| l.ids.clone())).select(&edit.cleared);
+    edit.cleared.optimize();
+    edit.added.optimize();
+}
+
+impl Pieces<'_> {
+    /// The members of a set that lie in `ranges`, once `later` has been applied to it.
+    pub async fn members(self, set: &Layers, later: &SetEdit, ranges: &Ranges) -> Result<IdSet> {
+        let mut edit = self.flatten(&set.layers, ranges).await?;
+        for later in [&set.top, later] {
+            follow(&mut edit, &later.cleared, &ranges.select(&later.added));
+        }
+        Ok(edit.added)
+    }
+
+    /// What some layers together do within `ranges`.
+    async fn flatten(self, layers: &[Layer], ranges: &Ranges) -> Result<SetEdit> {
+        let layers = layers.iter().filter(|layer| ranges.overlap(&layer.ids));
+        let mut whole = SetEdit::default();
+        for layer in try_join_all(layers.map(|layer| self.read_layer(layer, ranges))).await? {
+            follow(&mut whole, &layer.cleared, &layer.added);
+        }
+        Ok(whole)
+    }
+
+    async fn read_layer(self, layer: &Layer, ranges: &Ranges) -> Result<SetEdit> {
+        let only = || Index(vec![(layer.ids.clone(), 0..layer.piece.bytes)]);
+        let Index(chunks) = self.index(&layer.piece).await?.unwrap_or_else(only);
+        let chunks = chunks.into_iter().filter(|(ids, _)| ranges.overlap(ids));
+        let spans = Vec::from_iter(chunks.map(|(_, span)| span));
+        let mut whole = SetEdit::default();
+        for chunk in self.read(&layer.piece, &spans, &|edit| Ok(select(ranges, &edit))).await? {
+            whole.cleared |= &chunk.cleared;
+            whole.added |= &chunk.added;
+        }
+        Ok(whole)
+    }
+
+    /// Applies an edit, with at most one put.
+    pub async fn edit_set(self, set: &Layers, edit: &SetEdit) -> Result<Layers> {
+        let (mut layers, mut top) = (set.layers.clone(), set.top.clone());
+        follow(&mut top, &edit.cleared, &edit.added);
+        tidy(&mut top, &layers);
+        let mut merged = weight(&top);
+        if merged <= self.shared.shape.top_bytes {
+            return Ok(Layers { layers, top });
+        }
+        let mut absorbed = Vec::new();
+        while let Some(layer) = layers.pop_if(|layer| absorbs(merged, layer.weight)) {
+            merged = merged.saturating_add(layer.weight);
+            absorbed.insert(0, layer);
+        }
+        let mut whole = self.flatten(&absorbed, &Ranges::all()).await?;
+        follow(&mut whole, &top.cleared, &top.added);
+        tidy(&mut whole, &layers);
+        layers.extend(self.write_layer(&whole).await?);
+        Ok(Layers { layers, top: SetEdit::default() })
+    }
+
+    async fn write_layer(self, edit: &SetEdit) -> Result<Option<Layer>> {
+        let Some(ids) = reach(edit) else { return Ok(None) };
+        let starts = |set| stretches(set, ids.clone()).map(|stretch| *stretch.start());
+        let starts = starts(&edit.cleared).merge(starts(&edit.added));
+        let cuts = Vec::from_iter(starts.step_by(self.shared.shape.chunk_stretches).dedup());
+        let ends = cuts.iter().skip(1).map(|next| next - 1).chain([*ids.end()]);
+        let ranges = Vec::from_iter(cuts.iter().zip(ends).map(|(start, end)| *start..=end));
+
+        let (mut draft, mut chunks) = (Draft::default(), Vec::new());
+        for ids in ranges {
+            let mut chunk = select(&Ranges::one(ids.clone()), edit);
+            chunk.cleared.optimize();
+            chunk.added.optimize();
+            chunks.push((ids, draft.push(&chunk).await));
+        }
+        if chunks.len() > 1 {
+            draft.push(&Index(chunks)).await;
+        }
+        Ok(Some(Layer { piece: self.write(draft).await?, ids, weight: weight(edit) }))
+    }
+}

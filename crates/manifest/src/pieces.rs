@@ -1,0 +1,183 @@
+//! Reading frames out of pieces, through a cache, and writing new pieces.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_bucket::{Haste, Objects};
+use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{Error, FileName, Piece, Result, TableId};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::Shape;
+
+const CACHE_BYTES: usize = 64 << 20;
+/// A new piece up to this long is cached, because the next checkpoint is likely to merge it.
+const YOUNG_BYTES: usize = 2 << 20;
+/// Neighbouring frames are read together, up to this length.
+const READ_BYTES: u64 = 1 << 20;
+const READS_PER_PIECE: usize = 32;
+const READS: usize = 256;
+
+/// Where a frame lies in its piece.
+pub type Span = Range<u64>;
+
+/// What all of a lake's tables share.
+#[derive(Debug)]
+pub struct Shared {
+    pub objects: Objects,
+    pub shape: Shape,
+    cache: Mutex<Cache>,
+    reads: Semaphore,
+}
+
+impl Shared {
+    pub fn new(objects: Objects, shape: Shape) -> Self {
+        let cache = Mutex::new(Cache { frames: LruCache::unbounded(), bytes: 0 });
+        Self { objects, shape, cache, reads: Semaphore::new(READS) }
+    }
+}
+
+/// Frames by their piece and offset, still packed.
+#[derive(Debug)]
+struct Cache {
+    frames: LruCache<(TableId, FileName, u64), Bytes>,
+    bytes: usize,
+}
+
+impl Cache {
+    fn keep(&mut self, place: (TableId, FileName, u64), frame: &[u8]) {
+        // A copy, because a slice would keep the whole of a larger read alive.
+        let replaced = self.frames.put(place, Bytes::copy_from_slice(frame));
+        self.bytes = self.bytes + frame.len() - replaced.map_or(0, |old| old.len());
+        while self.bytes > CACHE_BYTES {
+            let Some((_, oldest)) = self.frames.pop_lru() else { return };
+            self.bytes -= oldest.len();
+        }
+    }
+}
+
+/// The pieces of one table.
+#[derive(Clone, Copy)]
+pub struct Pieces<'a> {
+    pub shared: &'a Shared,
+    pub table: TableId,
+}
+
+impl Pieces<'_> {
+    pub fn key(self, piece: &Piece) -> String {
+        layout::file(self.table.into(), Area::Checkpoints, piece.name)
+    }
+
+    /// The piece passed its checksums, but does not hold what it should.
+    pub fn malformed(self, piece: &Piece) -> Error {
+        Error::corrupt(&self.key(piece), "its frames do not fit together")
+    }
+
+    /// The index of a piece, if it has one.
+    pub async fn index<T: Framed>(self, piece: &Piece) -> Result<Option<T>> {
+        let spans = Vec::from_iter(piece.index.map(|start| start..piece.bytes));
+        Ok(self.read(piece, &spans, &Ok).await?.pop())
+    }
+
+    /// Reads the frames at ascending `spans`, and keeps only what `extract` makes of each.
+    pub async fn read<T: Framed, U>(
+        self,
+        piece: &Piece,
+        spans: &[Span],
+        extract: &(impl Fn(T) -> Result<U> + Sync),
+    ) -> Result<Vec<U>> {
+        let read = async |spans: &[Span]| {
+            let decode = |frame: &Bytes| {
+                codec::decode(frame).map_err(|error| Error::undecodable(&self.key(piece), &error))
+            };
+            let frames = self.frames(piece, spans).await?;
+            let extracted = frames.iter().map(|frame| extract(decode(frame)?));
+            let extracted = extracted.collect::<Result<Vec<U>>>();
+            if extracted.is_ok() {
+                self.remember(piece, spans, &frames);
+            }
+            extracted
+        };
+        let reads = Vec::from_iter(neighbours(spans).map(read));
+        stream::iter(reads).buffered(READS_PER_PIECE).try_concat().await
+    }
+
+    /// The frames at adjoining spans, by at most one request.
+    async fn frames(self, piece: &Piece, spans: &[Span]) -> Result<Vec<Bytes>> {
+        let (Some(first), Some(last)) = (spans.first(), spans.last()) else { return Ok(vec![]) };
+        if spans.iter().any(|span| span.is_empty() || span.end > piece.bytes) {
+            return Err(self.malformed(piece));
+        }
+        if let Some(frames) = self.recall(piece, spans) {
+            return Ok(frames);
+        }
+        let key = self.key(piece);
+        let _turn = self.shared.reads.acquire().await;
+        let object = self.shared.objects.get(&key, Some(first.start..last.end), Haste::Normal);
+        let bytes = object.await?.ok_or_else(|| Error::missing(&key))?.bytes;
+        if bytes.len() as u64 != last.end - first.start {
+            return Err(Error::corrupt(&key, "it was cut short"));
+        }
+        let within = |offset| (offset - first.start) as usize;
+        Ok(spans.iter().map(|span| bytes.slice(within(span.start)..within(span.end))).collect())
+    }
+
+    fn recall(self, piece: &Piece, spans: &[Span]) -> Option<Vec<Bytes>> {
+        let frames = &mut self.shared.cache.lock().frames;
+        spans
+            .iter()
+            .map(|span| frames.get(&(self.table, piece.name, span.start)).cloned())
+            .collect()
+    }
+
+    fn remember(self, piece: &Piece, spans: &[Span], frames: &[Bytes]) {
+        let mut cache = self.shared.cache.lock();
+        for (span, frame) in spans.iter().zip(frames) {
+            let place = (self.table, piece.name, span.start);
+            if !cache.frames.contains(&place) {
+                cache.keep(place, frame);
+            }
+        }
+    }
+
+    /// Stores a piece. If it has several frames, the last is its index.
+    pub async fn write(self, Draft { bytes, spans }: Draft) -> Result<Piece> {
+        let index = spans.last().map(|last| last.start).filter(|start| *start > 0);
+        let name = self.shared.objects.unique_name();
+        let (piece, bytes) = (Piece { name, bytes: bytes.len() as u64, index }, Bytes::from(bytes));
+        self.shared.objects.put(&self.key(&piece), bytes.clone(), Haste::Idle).await?;
+        if bytes.len() <= YOUNG_BYTES {
+            let frames =
+                spans.iter().map(|span| bytes.slice(span.start as usize..span.end as usize));
+            self.remember(&piece, &spans, &Vec::from_iter(frames));
+        }
+        Ok(piece)
+    }
+}
+
+/// Splits spans into groups that one request can read.
+fn neighbours(spans: &[Span]) -> impl Iterator<Item = &[Span]> {
+    spans.chunk_by(|a, b| a.end == b.start && a.start / READ_BYTES == b.start / READ_BYTES)
+}
+
+/// A piece being put together.
+#[derive(Default)]
+pub struct Draft {
+    bytes: Vec<u8>,
+    spans: Vec<Span>,
+}
+
+impl Draft {
+    /// Appends a frame. Encoding a large piece takes seconds, so other tasks get a turn.
+    pub async fn push<T: Framed + Sync>(&mut self, frame: &T) -> Span {
+        let start = self.bytes.len() as u64;
+        self.bytes.extend_from_slice(&codec::encode(frame));
+        self.spans.push(start..self.bytes.len() as u64);
+        tokio::task::yield_now().await;
+        start..self.bytes.len() as u64
+    }
+}

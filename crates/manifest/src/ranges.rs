@@ -1,0 +1,77 @@
+//! Cutting sets of ids by range. Roaring's own `remove_range` takes quadratic time.
+
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
+use ledgerline_format::IdSet;
+
+pub type Ids = RangeInclusive<u64>;
+
+/// Ranges of ids that ascend and do not touch.
+pub struct Ranges(Vec<Ids>);
+
+impl FromIterator<Ids> for Ranges {
+    fn from_iter<I: IntoIterator<Item = Ids>>(ranges: I) -> Self {
+        let ranges = ranges.into_iter().filter(|ids| !ids.is_empty());
+        let joined = ranges.sorted_by_key(|ids| *ids.start()).coalesce(|a, b| {
+            let touch = *b.start() <= a.end().saturating_add(1);
+            if touch { Ok(*a.start()..=*a.end().max(b.end())) } else { Err((a, b)) }
+        });
+        Self(joined.collect())
+    }
+}
+
+impl Ranges {
+    pub fn one(ids: Ids) -> Self {
+        Self::from_iter([ids])
+    }
+
+    pub fn all() -> Self {
+        Self::one(0..=u64::MAX)
+    }
+
+    pub fn overlap(&self, ids: &Ids) -> bool {
+        self.overlapping(ids).next().is_some()
+    }
+
+    fn overlapping(&self, ids: &Ids) -> impl Iterator<Item = &Ids> {
+        let first = self.0.partition_point(|mine| mine.end() < ids.start());
+        self.0[first..].iter().take_while(move |mine| mine.start() <= ids.end())
+    }
+
+    /// The members of `set` that lie in these ranges.
+    pub fn select(&self, set: &IdSet) -> IdSet {
+        let Some(extent) = extent(set) else { return IdSet::new() };
+        let mut selected = IdSet::new();
+        for ids in self.overlapping(&extent) {
+            if ids.contains(extent.start()) && ids.contains(extent.end()) {
+                return set.clone();
+            }
+            for stretch in stretches(set, ids.clone()) {
+                match stretch.start() == stretch.end() {
+                    true => selected.extend(stretch),
+                    false => drop(selected.insert_range(stretch)),
+                }
+            }
+        }
+        selected
+    }
+}
+
+/// From the lowest member to the highest.
+pub fn extent(set: &IdSet) -> Option<Ids> {
+    Some(set.min()?..=set.max()?)
+}
+
+/// The stretches of consecutive members within `ids`, ascending.
+pub fn stretches(set: &IdSet, ids: Ids) -> impl Iterator<Item = Ids> {
+    set.bitmaps().flat_map(move |(high, bitmap)| {
+        let base = u64::from(high) << 32;
+        let low = ids.start().saturating_sub(base);
+        let within = ids.end().checked_sub(base).zip(u32::try_from(low).ok());
+        let mut members =
+            within.map(|(high, low)| bitmap.range(low..=u32::try_from(high).unwrap_or(u32::MAX)));
+        std::iter::from_fn(move || members.as_mut()?.next_range())
+            .map(move |low| base + u64::from(*low.start())..=base + u64::from(*low.end()))
+    })
+}

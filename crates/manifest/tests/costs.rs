@@ -1,0 +1,116 @@
+//! What steps cost in requests and bytes, and what damage does.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+#[path = "common/freight.rs"]
+mod freight;
+
+use std::sync::Arc;
+
+use common::{History, Metered, PARTITION, TABLE};
+use freight::{Freight, ROWS, SERIAL};
+use ledgerline_bucket::{Bucket, Objects};
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{Attached, Change, Error, Filter, IdSet, Manifest, Value};
+use ledgerline_manifest::{Manifests, attach_ids};
+use rand::Rng;
+
+const BIG: u64 = 100 << 20;
+
+struct Table {
+    bucket: Arc<Metered>,
+    objects: Objects,
+    history: History,
+    freight: Freight,
+    manifest: Manifest,
+}
+
+impl Table {
+    async fn with_files(count: u64) -> Self {
+        let (bucket, objects) = Metered::new();
+        let (mut history, mut freight) = (History::default(), Freight::new(200));
+        let commits = [history.create(), history.commit(freight.append(count, BIG))].concat();
+        let manifests = Manifests::new(objects.clone());
+        let manifest = manifests.extend(TABLE, &Manifest::default(), &commits).await.unwrap();
+        bucket.bill();
+        Self { bucket, objects, history, freight, manifest }
+    }
+
+    fn cold(&self) -> Manifests {
+        Manifests::new(self.objects.clone())
+    }
+
+    async fn checkpoint(&mut self, change: Change) {
+        let commits = self.history.commit(change);
+        self.manifest = self.cold().extend(TABLE, &self.manifest, &commits).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_plan_reads_an_index_and_a_block_or_two_by_either_order() {
+    let table = Table::with_files(20_000).await;
+    let serial = Filter::equals(SERIAL, Value::Int(12_345 * ROWS.cast_signed()));
+    for filter in [serial, Filter::equals(PARTITION, Value::Int(77))] {
+        let files = table.cold().files(TABLE, &table.manifest, &[], &filter).await.unwrap();
+        let bill = table.bucket.bill();
+        assert!(!files.is_empty() && bill.gets == 2 && bill.read < 150_000, "{bill:?}");
+    }
+}
+
+#[tokio::test]
+async fn small_tables_need_one_request_or_none() {
+    for (count, gets) in [(30, 0), (2000, 1)] {
+        let table = Table::with_files(count).await;
+        let files = table.cold().files(TABLE, &table.manifest, &[], &Filter::ALL).await.unwrap();
+        assert_eq!((files.len() as u64, table.bucket.bill().gets), (count, gets));
+    }
+}
+
+#[tokio::test]
+async fn scattered_removals_rewrite_no_run_and_compactors_read_no_big_one() {
+    let mut table = Table::with_files(20_000).await;
+    let remove = (0..200).map(|_| table.freight.random.random_range(0..20_000)).collect();
+    let change = Change { remove, ..table.freight.append(300, 1 << 10) };
+    table.checkpoint(change).await;
+    let bill = table.bucket.bill();
+    assert!(bill.puts == 1 && bill.written < 30_000, "{bill:?}");
+
+    let small = table.cold().small_files(TABLE, &table.manifest, &[], BIG).await.unwrap();
+    assert_eq!((small.len(), table.bucket.bill().gets), (300, 1));
+}
+
+#[tokio::test]
+async fn a_few_more_dead_rows_leave_the_many_alone() {
+    let mut table = Table::with_files(1).await;
+    for (count, most_written) in [(200_000, 2_000_000), (3000, 40_000)] {
+        let rows: IdSet =
+            (0..count).map(|_| table.freight.random.random_range(0..1 << 28)).collect();
+        let kill = attach_ids(&table.objects, TABLE, rows).await.unwrap();
+        // As another process would see it.
+        let name = kill.as_ref().and_then(Attached::file).unwrap();
+        let kill = Some(Attached::File { name, fetched: Arc::default() });
+        table.bucket.bill();
+        table.checkpoint(Change { kill, ..Change::default() }).await;
+        let bill = table.bucket.bill();
+        assert!(bill.puts == 1 && bill.written < most_written, "{bill:?}");
+    }
+    let dead = table.cold().dead_rows(TABLE, &table.manifest, &[], &[0..=1 << 20]).await.unwrap();
+    let bill = table.bucket.bill();
+    assert!(dead.len() > 500 && bill.read < 100_000, "{} rows for {bill:?}", dead.len());
+}
+
+#[tokio::test]
+async fn a_damaged_piece_is_named() {
+    let table = Table::with_files(5000).await;
+    let key = layout::file(TABLE.into(), Area::Checkpoints, table.manifest.runs[0].piece.name);
+    let whole = table.bucket.get(&key, None).await.unwrap().unwrap().bytes;
+    let mut flipped = whole.to_vec();
+    flipped[100] ^= 1;
+    for damaged in [flipped.into(), whole.slice(..whole.len() - 1), whole.slice(..10)] {
+        table.bucket.put(&key, damaged).await.unwrap();
+        let plan = table.cold().files(TABLE, &table.manifest, &[], &Filter::ALL).await.map(drop);
+        for outcome in [plan, table.cold().check(TABLE, &table.manifest).await] {
+            assert!(matches!(outcome, Err(Error::Corrupt { key: named, .. }) if named == key));
+        }
+    }
+}
