@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -99,6 +100,11 @@ impl Objects {
         self.policy
     }
 
+    /// The time within which most small reads finish.
+    pub fn usual_read(&self) -> Duration {
+        self.reads.usual()
+    }
+
     /// The time within which most small writes finish.
     pub fn usual_write(&self) -> Duration {
         self.writes.usual()
@@ -155,10 +161,14 @@ impl Objects {
     /// Only [`Failure::Rejected`] proves that the object will never land.
     pub async fn claim(&self, key: &str, bytes: Bytes, haste: Haste) -> Result<Claim, Failure> {
         let plan = self.plan(&self.writes, haste, bytes.len() as u64);
+        let won = Arc::new(AtomicBool::new(false));
         let attempt = || {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
+            let won = won.clone();
             async move {
-                if bucket.create(&key, bytes.clone()).await? == Creation::Created {
+                let created = bucket.create(&key, bytes.clone()).await? == Creation::Created;
+                // A copy that lost to its own twin need not read the object back.
+                if won.fetch_or(created, Ordering::Relaxed) || created {
                     return Ok(Claim::Won);
                 }
                 match bucket.get(&key, None).await {

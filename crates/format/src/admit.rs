@@ -1,12 +1,17 @@
 //! The committer's rules: what record a request gets.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::conflict::{self, Reason, Unfetched};
 use crate::{
     Action, Basis, Change, Entry, Operation, Outcome, Record, Refusal, Request, Ruling, State,
     Tail, Token, Undecided, Verdict, Version, Write, is_valid_name,
 };
+
+/// No commit's time is further than this before its request's stamp, whatever the clocks do.
+/// That tells a search of history for a request where to start.
+pub const CLOCK_LEAD: Duration = Duration::from_secs(60);
 
 /// What to do with a request.
 #[derive(Debug)]
@@ -80,6 +85,7 @@ fn require(condition: bool, otherwise: Refusal) -> Result<(), Obstacle> {
 }
 
 fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
+    require(write.id.stamp <= state.time + CLOCK_LEAD, Refusal::ClockAhead)?;
     let change = match &write.action {
         Action::Change(change) => Some(change),
         Action::Nothing => None,

@@ -100,7 +100,7 @@ kinds! {
     b'R' => crate::Root,
     b'F' => crate::Floor,
     b'H' => crate::Hint,
-    b'Q' => crate::Request,
+    b'Q' => crate::Post,
     b'I' => crate::IdSet,
     b'K' => crate::KeySet,
     b'E' => crate::SetEdit,

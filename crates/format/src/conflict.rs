@@ -23,6 +23,8 @@ pub enum Reason {
     Definition,
     #[error("a newer instance of this writer has taken over")]
     Epoch,
+    #[error("this writer has saved a later batch, and never saved this one")]
+    Sequence,
 }
 
 /// The check needs a set that has not been fetched from its file.

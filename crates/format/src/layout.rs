@@ -10,6 +10,9 @@ pub const SHARDS: u64 = 16;
 /// The object that writers use to test the bucket and to read its clock.
 pub const PROBE: &str = "lake/probe";
 
+/// The list of running relays. Overwritten at will, and never trusted.
+pub const ROSTER: &str = "lake/relays";
+
 /// The folders of uniquely named files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Area {

@@ -28,7 +28,7 @@ mod state;
 mod table;
 mod tail;
 
-pub use admit::{Admission, admit};
+pub use admit::{Admission, CLOCK_LEAD, admit};
 pub use bounds::{Bounds, ColumnBounds, Filter, Value};
 pub use catalog::{Catalog, NamedPin, Naming, Proposal, Ruling, Verdict};
 pub use change::{Change, Commit, DataFile, LiveFile, Location, Mark, Operation, RowIds, Token};
@@ -43,7 +43,7 @@ pub use ids::{
 };
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
 pub use record::{Action, Fence, Lane, Part, Pin, Record, Refusal, Segment, Swept};
-pub use request::{Answer, Basis, Request, Ticket, Undecided, Write};
+pub use request::{Answer, Basis, Post, Request, Ticket, Undecided, Write};
 pub use sets::{Attached, IdSet, KeySet};
 pub use state::{Entry, Outcome, State};
 pub use table::{Stream, Table};

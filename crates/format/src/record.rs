@@ -27,8 +27,8 @@ pub struct Segment {
     pub checkpoint: Option<Checkpoint>,
     /// How many floors its committer knew of.
     pub floors: u64,
-    /// Whether its committer means to go on sweeping every lane of the inbox.
-    pub sweeping: bool,
+    /// How many lanes of the inbox its committer means to go on sweeping.
+    pub sweeping: Lane,
     /// The lanes that it took requests from, each with its next slot.
     pub lanes: Vec<(Lane, u64)>,
     /// Its records, in order.
@@ -178,6 +178,9 @@ pub enum Refusal {
     /// Someone settled an unknown outcome before it arrived.
     #[error("it was withdrawn")]
     Withdrawn,
+    /// Its stamp is too far ahead of the log's time.
+    #[error("its writer's clock is ahead of the log's")]
+    ClockAhead,
     /// The table needs a feature that the committer lacks.
     #[error("the table needs the feature {0:?}")]
     Unsupported(String),

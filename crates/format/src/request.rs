@@ -23,6 +23,15 @@ pub enum Request {
     Abort(Undecided),
 }
 
+/// The requests in one slot of an inbox.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Post {
+    /// Random, so that its writer knows it after a lost reply.
+    pub id: u64,
+    /// The requests.
+    pub requests: Vec<Request>,
+}
+
 /// A request for a record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {

@@ -21,8 +21,8 @@ pub struct State {
     pub segment: u64,
     /// That segment's time.
     pub time: Time,
-    /// Whether that segment's committer was sweeping the inbox.
-    pub sweeping: bool,
+    /// How many lanes of the inbox that segment's committer was sweeping.
+    pub sweeping: Lane,
     /// The next slot of each inbox lane that has been used.
     #[serde(with = "pairs")]
     pub lanes: OrdMap<Lane, u64>,

@@ -1,0 +1,192 @@
+//! Building a segment, and claiming a position with it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::try_join_all;
+use ledgerline_bucket::{Claim, Failure};
+use ledgerline_format::{
+    Action, Admission, Change, Error, LogId, Record, Request, Result, Segment, admit, codec, layout,
+};
+use ledgerline_manifest::fetch;
+
+use super::{Committer, Delivery, Event};
+use crate::Logs;
+use crate::read::Head;
+
+/// A segment takes no more requests once it names this many files or requests.
+const FULL: usize = 8192;
+
+/// A segment being built, and the head that it would make.
+struct Draft {
+    segment: Segment,
+    head: Head,
+    deliveries: Vec<Delivery>,
+}
+
+impl Draft {
+    fn push(&mut self, record: Record) {
+        self.head.state.record(&record, &mut self.head.tail);
+        self.segment.records.push(record);
+    }
+
+    fn push_due_verdicts(&mut self) {
+        let (position, time) = (self.segment.position, self.segment.time);
+        while let Some(verdict) = self.head.state.catalog.due(position, time) {
+            self.push(verdict);
+        }
+    }
+}
+
+pub(super) struct Claimed {
+    draft: Draft,
+    result: Result<Claim, Failure>,
+}
+
+impl Committer {
+    pub(super) fn claim(&mut self) {
+        let Some(draft) = self.draft() else { return self.tactics.had_nothing_to_write() };
+        let key = layout::segment(self.log.id, draft.segment.position);
+        let haste = self.tactics.claiming(&draft.segment);
+        let objects = self.log.objects.clone();
+        self.is_moving = true;
+        self.work.push(Box::pin(async move {
+            let result = objects.claim(&key, codec::encode(&draft.segment), haste).await;
+            Event::Claimed(Box::new(Claimed { draft, result }))
+        }));
+    }
+
+    /// The next segment, unless there is nothing to put in one.
+    fn draft(&mut self) -> Option<Draft> {
+        let mut head = self.tip.clone()?;
+        let objects = &self.log.objects;
+        let segment = Segment {
+            position: head.state.position + 1,
+            id: objects.env().random(),
+            parent: head.state.segment,
+            time: objects.now().max(head.state.time),
+            checkpoint: head.state.checkpoints.newest(),
+            floors: head.floors.count,
+            sweeping: self.sweeper.width(),
+            lanes: self.sweeper.taken(&head.state),
+            records: Vec::new(),
+        };
+        let is_resigning = self.is_resigning();
+        head.state.begin(&segment);
+        let mut draft = Draft { segment, head, deliveries: Vec::new() };
+        for verdict in self.parts.known_for(&draft.head.state) {
+            draft.push(Record::Note(verdict));
+        }
+        let notes = draft.segment.records.len();
+        self.admit_waiters(&mut draft);
+        let has_news = draft.segment.records.len() > notes || !draft.segment.lanes.is_empty();
+        (has_news || is_resigning || notes > 0 && self.are_notes_due()).then_some(draft)
+    }
+
+    fn admit_waiters(&mut self, draft: &mut Draft) {
+        let mut weight = 0;
+        for waiter in self.waiters.iter_mut().filter(|waiter| !waiter.is_fetching) {
+            match admit(&draft.head.state, &draft.head.tail, &waiter.request) {
+                Admission::Append(record) if weight < FULL && waiter.delivery().send() => {
+                    weight += weight_of(&record);
+                    draft.deliveries.push(waiter.delivery());
+                    draft.push(record);
+                    draft.push_due_verdicts();
+                }
+                Admission::Append(_) | Admission::Logged | Admission::Blocked(None) => {}
+                Admission::Blocked(Some(part)) => {
+                    // The older of two transactions goes first, so they cannot wait on each other.
+                    if let Request::Write(write) = &waiter.request
+                        && write.part.is_some()
+                        && write.id < part.txn.request
+                    {
+                        self.parts.condemn(part);
+                    }
+                }
+                Admission::Fetch(changes) => {
+                    waiter.is_fetching = true;
+                    let (number, logs, log) = (waiter.number, self.logs.clone(), self.log.id);
+                    self.work.push(Box::pin(async move {
+                        Event::Fetched(number, logs.fetch_sets(log, &changes).await)
+                    }));
+                }
+            }
+        }
+    }
+
+    pub(super) fn fetched(&mut self, number: u64, result: Result<()>) {
+        self.tactics.try_again();
+        if let Some(waiter) = self.waiters.iter_mut().find(|waiter| waiter.number == number) {
+            waiter.is_fetching = false;
+            if let Err(error) = result {
+                waiter.finish(Err(error));
+            }
+        }
+    }
+
+    pub(super) fn claimed(&mut self, Claimed { draft, result }: Claimed) {
+        self.is_moving = false;
+        match result {
+            Ok(Claim::Won) => self.won(draft),
+            Ok(Claim::Lost(bytes)) => self.lost(&bytes),
+            Err(failure) => {
+                if matches!(failure, Failure::Rejected(_)) {
+                    draft.deliveries.iter().for_each(Delivery::bounced);
+                }
+                self.stumble(&failure.into());
+            }
+        }
+    }
+
+    fn won(&mut self, Draft { segment, mut head, .. }: Draft) {
+        self.logs.stats().won.fetch_add(1, Relaxed);
+        self.logs.stats().records.fetch_add(segment.records.len() as u64, Relaxed);
+        head.trim();
+        if let Some(tip) = self.tip.as_ref().filter(|tip| tip.floors.count > head.floors.count) {
+            head.floors = tip.floors;
+        }
+        // Only every few positions, so that racing committers rarely write the same checkpoint.
+        let every = self.logs.0.options.checkpoint_every;
+        let lag = segment.position - head.state.checkpoints.newest().map_or(0, |c| c.position);
+        self.is_checkpoint_due |= lag >= every && lag % every.div_ceil(4) == 0;
+        self.tip = Some(head);
+        let haste = self.tactics.won(&segment);
+        self.confirm(haste);
+    }
+
+    fn lost(&mut self, winner: &[u8]) {
+        self.logs.stats().lost.fetch_add(1, Relaxed);
+        let (log, Some(mut tip)) = (self.log.clone(), self.tip.clone()) else { return };
+        let staleness = self.tactics.staleness();
+        if self.tactics.lost() {
+            self.sweeper.start();
+        }
+        // If the winner makes no sense, reading it again finds out why.
+        if let Some(winner) = codec::decode(winner).ok().filter(|winner| tip.state.precedes(winner)) {
+            tip.apply(&winner);
+        }
+        self.start_read(async move { log.read_on(tip, staleness).await });
+    }
+}
+
+fn weight_of(record: &Record) -> usize {
+    match record {
+        Record::Accepted { action: Action::Change(change), .. } => {
+            1 + change.add.len() + change.revive.len()
+        }
+        _ => 1,
+    }
+}
+
+impl Logs {
+    /// Fetches the sets that a conflict check compares.
+    pub(crate) async fn fetch_sets(&self, log: LogId, changes: &[Arc<Change>]) -> Result<()> {
+        let LogId::Table(table) = log else {
+            return Err(Error::InvalidInput("the lake log takes no changes".to_owned()));
+        };
+        let objects = self.objects();
+        let kills = changes.iter().flat_map(|c| &c.kill).map(|set| fetch(objects, table, set));
+        let keys = changes.iter().flat_map(|c| &c.keys).map(|set| fetch(objects, table, set));
+        futures::try_join!(try_join_all(kills), try_join_all(keys)).map(drop)
+    }
+}

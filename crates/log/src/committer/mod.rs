@@ -1,0 +1,315 @@
+//! The committer: the one loop that claims a log's positions.
+//!
+//! It takes whatever requests are waiting, decides on each, claims the next position with them
+//! all, and on losing reads what changed and decides again. Any number may race on a log.
+//!
+//! It never answers from what it wrote. It answers from the *confirmed* head, by the same
+//! [`State::answer`](ledgerline_format::State::answer) that serves a request which another
+//! committer wrote. Meanwhile it builds on the unconfirmed *tip*, so the floor read of one
+//! segment overlaps the put of the next.
+
+mod claim;
+mod inbox;
+mod parts;
+mod tactics;
+mod waiter;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::{FuturesUnordered, StreamExt};
+use ledgerline_bucket::Haste;
+use ledgerline_format::{Answer, Error, Position, Request, Result, Verdict, layout};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use self::claim::Claimed;
+use self::inbox::{Found, Posted, Sweeper};
+use self::parts::Parts;
+use self::tactics::{Move, Tactics};
+pub(crate) use self::waiter::Delivery;
+use self::waiter::Waiter;
+use crate::read::{Floors, Head};
+use crate::{Log, Logs};
+
+/// More waiting requests than this are turned away.
+const MOST_WAITERS: usize = 16_384;
+/// How often timers are looked at while there is anything to wait for.
+const TICK: Duration = Duration::from_millis(10);
+/// An idle committer makes no request. It stays this long for what it has learned of its rivals.
+const LINGER: Duration = Duration::from_secs(60);
+
+/// The way in to a running committer.
+pub(crate) type Door = mpsc::UnboundedSender<Waiter>;
+
+/// The end of something that the committer started.
+enum Event {
+    Claimed(Box<Claimed>),
+    Read(Result<Box<Head>>),
+    Floors(Box<Head>, Result<Floors>),
+    Verdicts(Result<Vec<Verdict>>),
+    Fetched(u64, Result<()>),
+    Posted(Posted),
+    Swept(Found),
+}
+
+struct Committer {
+    logs: Logs,
+    log: Arc<Log>,
+    /// The furthest that it has read or written. None until the log is opened.
+    tip: Option<Head>,
+    /// The furthest that a floor read has confirmed.
+    confirmed: Option<Arc<Head>>,
+    /// The highest tip for which such a read has begun.
+    confirming: Option<Position>,
+    /// Whether a claim or a read, of which there is one at a time, is under way.
+    is_moving: bool,
+    /// Whether something happened that may answer a waiter.
+    has_news: bool,
+    waiters: Vec<Waiter>,
+    next_waiter: u64,
+    parts: Parts,
+    sweeper: Sweeper,
+    tactics: Tactics,
+    is_checkpoint_due: bool,
+    work: FuturesUnordered<BoxFuture<'static, Event>>,
+}
+
+impl Logs {
+    /// Hands a request to this process's own committer.
+    pub(crate) async fn submit_here(
+        &self,
+        log: &Arc<Log>,
+        request: Request,
+        delivery: Delivery,
+    ) -> Result<Answer> {
+        let (reply, answer) = oneshot::channel();
+        let mut waiter = Waiter::new(request, Some((reply, delivery)));
+        {
+            let mut door = log.door.lock();
+            while let Err(closed) = door.get_or_insert_with(|| self.start(log)).send(waiter) {
+                (waiter, *door) = (closed.0, None);
+            }
+        }
+        answer.await.unwrap_or_else(|_| Err(Error::Unavailable("the committer stopped".to_owned())))
+    }
+
+    fn start(&self, log: &Arc<Log>) -> Door {
+        let (door, arrivals) = mpsc::unbounded_channel();
+        self.0.tasks.spawn(Committer::new(self.clone(), log.clone()).run(arrivals));
+        door
+    }
+}
+
+impl Committer {
+    fn new(logs: Logs, log: Arc<Log>) -> Self {
+        Self {
+            tactics: Tactics::new(&logs),
+            logs,
+            log,
+            tip: None,
+            confirmed: None,
+            confirming: None,
+            is_moving: false,
+            has_news: false,
+            waiters: Vec::new(),
+            next_waiter: 0,
+            parts: Parts::default(),
+            sweeper: Sweeper::default(),
+            is_checkpoint_due: false,
+            work: FuturesUnordered::new(),
+        }
+    }
+
+    async fn run(mut self, mut arrivals: mpsc::UnboundedReceiver<Waiter>) {
+        let closing = self.logs.0.closing.clone();
+        loop {
+            let is_idle = self.is_idle();
+            tokio::select! {
+                biased;
+                Some(event) = self.work.next() => self.handle(event),
+                Some(waiter) = arrivals.recv() => self.enter(waiter),
+                () = sleep_until(Instant::now() + TICK), if !is_idle => {}
+                _ = tokio::time::timeout(LINGER, closing.cancelled()), if is_idle => {
+                    let mut door = self.log.door.lock();
+                    if arrivals.is_empty() {
+                        *door = None;
+                        return;
+                    }
+                }
+            }
+            while let Ok(waiter) = arrivals.try_recv() {
+                self.enter(waiter);
+            }
+            self.step();
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.waiters.is_empty()
+            && self.work.is_empty()
+            && !self.sweeper.is_on()
+            && !self.owes_notes()
+    }
+
+    fn enter(&mut self, mut waiter: Waiter) {
+        if self.waiters.len() >= MOST_WAITERS {
+            return waiter.finish(Err(Error::Unavailable("too many commits are waiting".into())));
+        }
+        if let Request::Outcome(_, verdict) = &waiter.request {
+            self.parts.learn(verdict.clone());
+        }
+        // A new write nearly never has an answer yet, and looking costs a pass over all waiters.
+        self.has_news |= !matches!(waiter.request, Request::Write(_)) || !self.is_moving;
+        waiter.number = self.next_waiter;
+        self.next_waiter += 1;
+        self.waiters.push(waiter);
+    }
+
+    fn step(&mut self) {
+        self.adopt_shared_head();
+        if std::mem::take(&mut self.has_news) {
+            self.answer();
+        }
+        self.watch_parts();
+        self.sweep_if_due();
+        if self.is_moving {
+            return;
+        }
+        self.waiters.retain(Waiter::is_wanted);
+        match self.next_move() {
+            Move::Wait => {}
+            Move::Read => self.read(),
+            Move::Claim => self.claim(),
+            Move::Post => self.post(),
+        }
+    }
+
+    /// Readers in this process may have seen further.
+    fn adopt_shared_head(&mut self) {
+        let Some(shared) = self.log.cached() else { return };
+        let is_ahead = |mine: Option<&Head>| mine.is_none_or(|m| m.state.position < shared.state.position);
+        if !self.is_moving && is_ahead(self.tip.as_ref()) {
+            self.tactics.saw(&shared.state, self.log.staleness());
+            self.tip = Some(Head::clone(&shared));
+        }
+        if is_ahead(self.confirmed.as_deref()) {
+            (self.confirmed, self.has_news) = (Some(shared), true);
+        }
+    }
+
+    fn answer(&mut self) {
+        let Some(confirmed) = &self.confirmed else { return };
+        let state = self.parts.overlay(&confirmed.state);
+        for waiter in &mut self.waiters {
+            if let Some(answer) = state.answer(&waiter.request) {
+                waiter.finish(Ok(answer));
+            }
+        }
+        self.waiters.retain(Waiter::is_wanted);
+        self.confirm_if_useful();
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Claimed(claimed) => self.claimed(*claimed),
+            Event::Read(head) => self.was_read(head),
+            Event::Floors(head, floors) => self.floors_read(*head, floors),
+            Event::Verdicts(verdicts) => self.verdicts_read(verdicts),
+            Event::Fetched(number, result) => self.fetched(number, result),
+            Event::Posted(posted) => self.posted(posted),
+            Event::Swept(found) => self.swept(found),
+        }
+    }
+
+    fn read(&mut self) {
+        let (log, tip, staleness) = (self.log.clone(), self.tip.clone(), self.tactics.staleness());
+        self.start_read(async move {
+            match tip {
+                Some(tip) => log.read_on(tip, staleness).await,
+                None => log.open(Floors::default()).await,
+            }
+        });
+    }
+
+    fn start_read(&mut self, read: impl Future<Output = Result<Head>> + Send + 'static) {
+        self.is_moving = true;
+        self.work.push(Box::pin(async move { Event::Read(read.await.map(Box::new)) }));
+    }
+
+    fn was_read(&mut self, head: Result<Box<Head>>) {
+        self.is_moving = false;
+        match head {
+            Ok(head) => {
+                self.tactics.saw(&head.state, Duration::ZERO);
+                self.tip = Some(*head);
+                self.confirm_if_useful();
+            }
+            Err(error) => self.stumble(&error),
+        }
+    }
+
+    /// A writer that only watches the log pays for a floor read only when its answer has come.
+    fn confirm_if_useful(&mut self) {
+        let Some(tip) = &self.tip else { return };
+        let confirmed = self.confirmed.as_ref().map(|head| head.state.position);
+        if Some(tip.state.position) > self.confirming.max(confirmed) {
+            let state = self.parts.overlay(&tip.state);
+            if self.waiters.iter().any(|waiter| state.answer(&waiter.request).is_some()) {
+                self.confirm(Haste::Prompt);
+            }
+        }
+    }
+
+    fn confirm(&mut self, haste: Haste) {
+        let (log, Some(tip)) = (self.log.clone(), self.tip.clone()) else { return };
+        self.confirming = Some(tip.state.position);
+        self.work.push(Box::pin(async move {
+            let floors = log.floors(tip.floors, haste).await;
+            Event::Floors(Box::new(tip), floors)
+        }));
+    }
+
+    fn floors_read(&mut self, mut head: Head, floors: Result<Floors>) {
+        self.has_news = true;
+        head.floors = match floors {
+            Ok(floors) => floors,
+            Err(error) => {
+                self.confirming = None;
+                return self.stumble(&error);
+            }
+        };
+        if let Some(tip) = self.tip.as_mut().filter(|tip| tip.floors.count <= head.floors.count) {
+            tip.floors = head.floors;
+        }
+        if head.floors.cover(head.state.position) {
+            return self.was_trimmed(&head);
+        }
+        let head = self.log.publish(head);
+        if std::mem::take(&mut self.is_checkpoint_due) {
+            self.logs.checkpoint_in_background(&self.log, head.clone());
+        }
+        self.confirmed = Some(head);
+    }
+
+    /// This process was paused, or its head was old. What it wrote there nobody will ever read.
+    fn was_trimmed(&mut self, head: &Head) {
+        self.logs.stats().trimmed.fetch_add(1, Relaxed);
+        self.confirming = None;
+        let objects = self.log.objects.clone();
+        let stray = layout::segment(self.log.id, head.state.position);
+        self.logs.0.tasks.spawn(async move { objects.delete(&[stray]).await });
+    }
+
+    /// Waiters outlast an outage, and leave when their own time is up. Anything else is final.
+    fn stumble(&mut self, error: &Error) {
+        tracing::warn!(log = ?self.log.id, %error, "the committer cannot go on");
+        self.tactics.abandon_chores();
+        self.sweeper.stop();
+        if !matches!(error, Error::Unavailable(_)) {
+            self.waiters.drain(..).for_each(|mut waiter| waiter.finish(Err(error.clone())));
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Getting verdicts for the parts that hold up a table (R4, R6).
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ledgerline_format::{
+    Answer, Commit, LogId, Request, Result, State, TxnId, Undecided, Verdict,
+};
+use tokio::time::Instant;
+
+use super::{Committer, Delivery, Event};
+
+/// A first attempt that has no verdict after this long is taken for dead.
+const PATIENCE: Duration = Duration::from_millis(800);
+/// A relay is usually told verdicts by their drivers. It looks for itself only after this long.
+const RELAY_LOOKS_AFTER: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(60);
+/// How far the log's times may be from this process's.
+const SKEW: Duration = Duration::from_secs(2);
+/// A verdict for a part that this committer has never seen is kept this long.
+const KEEP: Duration = Duration::from_secs(10);
+
+/// What a committer knows of undecided parts, beyond what its log says.
+#[derive(Default)]
+pub(super) struct Parts {
+    verdicts: BTreeMap<TxnId, (Verdict, Instant)>,
+    /// When each part without a known verdict was first seen, and when it is to be aborted.
+    watched: BTreeMap<Undecided, (Instant, Instant)>,
+    looked: Option<Instant>,
+    is_looking: bool,
+    is_aborting: Vec<TxnId>,
+}
+
+impl Parts {
+    pub fn learn(&mut self, verdicts: impl IntoIterator<Item = Verdict>) {
+        let now = Instant::now();
+        self.verdicts.extend(verdicts.into_iter().map(|verdict| (verdict.txn, (verdict, now))));
+    }
+
+    /// The verdicts that `state` has yet to note.
+    pub fn known_for(&self, state: &State) -> Vec<Verdict> {
+        let known = state.undecided().filter_map(|part| self.verdicts.get(&part.txn));
+        known.map(|(verdict, _)| verdict.clone()).collect()
+    }
+
+    /// `state` as it will be once it has noted them.
+    pub fn overlay(&self, state: &State) -> State {
+        let mut state = state.clone();
+        for verdict in self.known_for(&state) {
+            state.note(&verdict, &mut Vec::<Commit>::new());
+        }
+        state
+    }
+
+    /// Has a part aborted without waiting for it.
+    pub fn condemn(&mut self, part: Undecided) {
+        let now = Instant::now();
+        self.watched.entry(part).or_insert((now, now)).1 = now;
+    }
+}
+
+impl Committer {
+    /// Whether it wrote the tip, and so should note the verdicts that it knows even if left idle.
+    pub(super) fn owes_notes(&self) -> bool {
+        self.tip.as_ref().is_some_and(|tip| {
+            self.tactics.leads(&tip.state) && !self.parts.known_for(&tip.state).is_empty()
+        })
+    }
+
+    pub(super) fn watch_parts(&mut self) {
+        let Some(tip) = self.tip.as_ref().filter(|_| !self.waiters.is_empty()) else { return };
+        if tip.state.queue.is_empty() && self.parts.watched.is_empty() && self.parts.verdicts.is_empty() {
+            return;
+        }
+        let (now, objects, parts) = (Instant::now(), &self.log.objects, &mut self.parts);
+        let mut watched = BTreeMap::new();
+        for entry in &tip.state.queue {
+            let Some(part) = entry.undecided() else { continue };
+            if let Some((_, used)) = parts.verdicts.get_mut(&part.txn) {
+                *used = now;
+                continue;
+            }
+            let times = parts.watched.get(&part).copied().unwrap_or_else(|| {
+                // Later attempts get longer, so that a slow transaction finishes in the end.
+                let patience = PATIENCE * (1 + part.txn.attempt.min(8));
+                let patience = patience + objects.env().jitter(patience / 8);
+                (now, now + patience.saturating_sub(objects.now().since(entry.time + SKEW)))
+            });
+            watched.insert(part, times);
+        }
+        parts.watched = watched;
+        parts.verdicts.retain(|_, (_, used)| now - *used < KEEP);
+        parts.is_aborting.retain(|txn| parts.watched.keys().any(|part| part.txn == *txn));
+        self.look_for_verdicts(now);
+        self.abort_overdue(now);
+    }
+
+    fn look_for_verdicts(&mut self, now: Instant) {
+        let wait = if self.tactics.is_relay { RELAY_LOOKS_AFTER } else { LOOK_EVERY };
+        let parts = &mut self.parts;
+        if parts.is_looking
+            || parts.looked.is_some_and(|looked| now - looked < LOOK_EVERY)
+            || !parts.watched.values().any(|&(seen, due)| now - seen >= wait || now >= due)
+        {
+            return;
+        }
+        parts.is_looking = true;
+        let wanted: Vec<_> = parts.watched.keys().copied().collect();
+        let (logs, log) = (self.logs.clone(), self.log.clone());
+        let look = async move {
+            let lake = logs.lake().refresh().await?;
+            Ok(logs.verdicts(&log, &wanted, &lake).await?.0)
+        };
+        self.work.push(Box::pin(async move { Event::Verdicts(look.await) }));
+    }
+
+    fn abort_overdue(&mut self, now: Instant) {
+        for (&part, &(_, due)) in &self.parts.watched {
+            if now < due || self.parts.is_aborting.contains(&part.txn) {
+                continue;
+            }
+            self.parts.is_aborting.push(part.txn);
+            self.logs.stats().aborts.fetch_add(1, Relaxed);
+            let logs = self.logs.clone();
+            self.work.push(Box::pin(async move {
+                let abort = logs.submit(LogId::Lake, Request::Abort(part), Delivery::default());
+                let answer = tokio::time::timeout(KEEP, abort).await;
+                Event::Verdicts(Ok(match answer {
+                    Ok(Ok(Answer::Decided(verdict))) => vec![verdict],
+                    _ => Vec::new(),
+                }))
+            }));
+        }
+    }
+
+    pub(super) fn verdicts_read(&mut self, verdicts: Result<Vec<Verdict>>) {
+        (self.parts.is_looking, self.parts.looked) = (false, Some(Instant::now()));
+        // An abort that got no answer is tried again.
+        let watched = &self.parts.watched;
+        let is_stuck = |txn: &TxnId| watched.iter().any(|(p, (_, due))| p.txn == *txn && due.elapsed() > KEEP);
+        self.parts.is_aborting.retain(|txn| !is_stuck(txn));
+        match verdicts {
+            Ok(verdicts) if verdicts.is_empty() => {}
+            Ok(verdicts) => {
+                self.parts.learn(verdicts);
+                self.has_news = true;
+                self.tactics.try_again();
+            }
+            Err(error) => self.stumble(&error),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! One log, and what this process knows of it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use ledgerline_bucket::{Haste, Objects};
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{
+    Checkpoint, Checkpoints, Definition, Error, FileName, LogId, Manifest, Position, Result, Root,
+    Segment,
+};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::committer::Door;
+use crate::read::Head;
+
+const CACHED_BASES: usize = 48;
+/// A table remembers an origin's numbers until the origin falls silent, so none lasts for ever.
+const NAMES_PER_ORIGIN: u32 = 1 << 16;
+
+/// What a reader needs of a checkpoint's root.
+#[derive(Debug, Default)]
+pub struct Base {
+    /// None for the start of the log.
+    pub checkpoint: Option<Checkpoint>,
+    /// The table's files.
+    pub manifest: Arc<Manifest>,
+    /// The table's definition.
+    pub definition: Option<Arc<Definition>>,
+    /// The checkpoints before this one.
+    pub earlier: Checkpoints,
+}
+
+/// A log, shared by everything in the process that uses it.
+#[derive(Debug)]
+pub struct Log {
+    pub(crate) id: LogId,
+    pub(crate) objects: Objects,
+    /// The newest confirmed head, and when it was last known to be the newest.
+    known: Mutex<Option<(Arc<Head>, Instant)>>,
+    /// Held while refreshing. Holds the number of calls that the last refresh is fresh enough for.
+    refreshed_for: tokio::sync::Mutex<u64>,
+    refresh_calls: AtomicU64,
+    /// Most recently used first.
+    bases: Mutex<VecDeque<Arc<Base>>>,
+    last_data_name: Mutex<Option<FileName>>,
+    pub(crate) door: Mutex<Option<Door>>,
+    pub(crate) is_checkpointing: AtomicBool,
+}
+
+impl Log {
+    pub(crate) fn new(id: LogId, objects: Objects) -> Self {
+        Self {
+            id,
+            objects,
+            known: Mutex::default(),
+            refreshed_for: tokio::sync::Mutex::default(),
+            refresh_calls: AtomicU64::default(),
+            bases: Mutex::default(),
+            last_data_name: Mutex::default(),
+            door: Mutex::default(),
+            is_checkpointing: AtomicBool::default(),
+        }
+    }
+
+    /// Which log it is.
+    pub fn id(&self) -> LogId {
+        self.id
+    }
+
+    /// The newest head seen so far, which may be long out of date. Makes no request.
+    pub fn cached(&self) -> Option<Arc<Head>> {
+        self.known.lock().as_ref().map(|(head, _)| head.clone())
+    }
+
+    /// A head that holds everything written before this call (P5).
+    pub async fn refresh(&self) -> Result<Arc<Head>> {
+        let call = self.refresh_calls.fetch_add(1, Ordering::SeqCst) + 1;
+        let mut refreshed_for = self.refreshed_for.lock().await;
+        if let Some(head) = self.cached().filter(|_| *refreshed_for >= call) {
+            return Ok(head);
+        }
+        let calls = self.refresh_calls.load(Ordering::SeqCst);
+        let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
+        let head = self.publish(self.read_confirmed(from).await?);
+        *refreshed_for = calls;
+        Ok(head)
+    }
+
+    /// A head that was the newest no more than `age` ago.
+    pub async fn recent(&self, age: Duration) -> Result<Arc<Head>> {
+        match self.cached() {
+            Some(head) if self.staleness() <= age => Ok(head),
+            _ => self.refresh().await,
+        }
+    }
+
+    pub(crate) fn staleness(&self) -> Duration {
+        self.known.lock().as_ref().map_or(Duration::MAX, |(_, checked)| checked.elapsed())
+    }
+
+    /// Shares a confirmed head, and returns the newest one known.
+    pub(crate) fn publish(&self, head: Head) -> Arc<Head> {
+        let mut known = self.known.lock();
+        let newest = match known.take() {
+            Some((other, _)) if other.state.position > head.state.position => other,
+            _ => Arc::new(head),
+        };
+        *known = Some((newest.clone(), Instant::now()));
+        newest
+    }
+
+    /// A name for a new data file. Their numbers run on, so the table remembers them cheaply.
+    pub(crate) fn next_data_name(&self) -> FileName {
+        let mut last = self.last_data_name.lock();
+        let name = match *last {
+            Some(last) if last.number < NAMES_PER_ORIGIN => {
+                FileName { stamp: self.objects.now(), number: last.number + 1, ..last }
+            }
+            _ => self.objects.unique_name(),
+        };
+        *last.insert(name)
+    }
+
+    /// The segment at a position. It counts for nothing until a floor read confirms it.
+    pub async fn segment(&self, position: Position, haste: Haste) -> Result<Option<Segment>> {
+        self.objects.read(&layout::segment(self.id, position), haste).await
+    }
+
+    /// The key of a checkpoint's root.
+    pub fn root_key(&self, checkpoint: Checkpoint) -> String {
+        layout::file(self.id, Area::Checkpoints, checkpoint.root)
+    }
+
+    /// A checkpoint's root, unless it is gone.
+    pub async fn root(&self, checkpoint: Checkpoint) -> Result<Option<Root>> {
+        let key = self.root_key(checkpoint);
+        let Some(root) = self.objects.read::<Root>(&key, Haste::Prompt).await? else {
+            return Ok(None);
+        };
+        if root.log != self.id || root.state.position != checkpoint.position {
+            return Err(Error::corrupt(&key, "it is the root of another checkpoint"));
+        }
+        self.keep_base(checkpoint, &root);
+        Ok(Some(root))
+    }
+
+    /// What a reader needs of a checkpoint, or of the start of the log.
+    pub async fn base(&self, checkpoint: Option<Checkpoint>) -> Result<Arc<Base>> {
+        let Some(checkpoint) = checkpoint else { return Ok(Arc::default()) };
+        if let Some(base) = self.cached_base(checkpoint) {
+            return Ok(base);
+        }
+        let root = self.root(checkpoint).await?;
+        let root = root.ok_or_else(|| Error::missing(&self.root_key(checkpoint)))?;
+        Ok(self.keep_base(checkpoint, &root))
+    }
+
+    pub(crate) fn cached_base(&self, checkpoint: Checkpoint) -> Option<Arc<Base>> {
+        let mut bases = self.bases.lock();
+        let place = bases.iter().position(|base| base.checkpoint == Some(checkpoint))?;
+        let base = bases.remove(place)?;
+        bases.push_front(base.clone());
+        Some(base)
+    }
+
+    pub(crate) fn keep_base(&self, checkpoint: Checkpoint, root: &Root) -> Arc<Base> {
+        self.cached_base(checkpoint).unwrap_or_else(|| {
+            let base = Arc::new(Base {
+                checkpoint: Some(checkpoint),
+                manifest: root.manifest.clone(),
+                definition: root.state.table.definition.clone(),
+                earlier: root.state.checkpoints.clone(),
+            });
+            let mut bases = self.bases.lock();
+            bases.truncate(CACHED_BASES - 1);
+            bases.push_front(base.clone());
+            base
+        })
+    }
+}

@@ -1,0 +1,64 @@
+//! Finding the highest floor (R1).
+
+use futures::future::try_join_all;
+use ledgerline_bucket::Haste;
+use ledgerline_format::{Checkpoint, Floor, Position, Result, layout};
+
+use crate::Log;
+
+/// What is known of a log's floors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Floors {
+    /// How many have been seen to exist. The next one takes this number.
+    pub count: u64,
+    /// The last of those.
+    pub last: Option<Floor>,
+    /// How many a hint or a segment says there are.
+    pub(crate) rumoured: u64,
+}
+
+impl Floors {
+    /// Whether `position` may have been trimmed, so that what was seen there proves nothing.
+    pub fn cover(&self, position: Position) -> bool {
+        self.last.is_some_and(|floor| position <= floor.position())
+    }
+
+    /// The oldest checkpoint that the log can be replayed from, if not from its start.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        match self.last? {
+            Floor::At(checkpoint) => Some(checkpoint),
+            Floor::Gone => None,
+        }
+    }
+
+    pub(crate) fn hear_of(&mut self, count: u64) {
+        self.rumoured = self.rumoured.max(count);
+    }
+
+    fn saw(&mut self, number: u64, floor: Floor) {
+        self.count = number + 1;
+        self.last = Some(floor);
+    }
+}
+
+impl Log {
+    /// Every floor published before this call. One request, unless there is a new one.
+    pub async fn floors(&self, mut known: Floors, haste: Haste) -> Result<Floors> {
+        let mut numbers = match std::mem::take(&mut known.rumoured).min(1 << 48) {
+            rumoured if rumoured > known.count => vec![rumoured - 1, rumoured],
+            _ => vec![known.count],
+        };
+        for leaps in [1, 4].into_iter().chain(std::iter::repeat(12)) {
+            let keys: Vec<_> = numbers.iter().map(|&number| layout::floor(self.id, number)).collect();
+            let found = try_join_all(keys.iter().map(|key| self.objects.read(key, haste))).await?;
+            for (&number, floor) in numbers.iter().zip(&found) {
+                floor.inspect(|floor| known.saw(number, *floor));
+            }
+            if numbers.iter().zip(&found).any(|(&n, floor)| n == known.count && floor.is_none()) {
+                break;
+            }
+            numbers = (0..leaps).map(|leap| known.count + 3u64.pow(leap) / 2).collect();
+        }
+        Ok(known)
+    }
+}

@@ -1,0 +1,233 @@
+//! Finding the head of a log, by probing and never by listing.
+//!
+//! Each segment names its parent, so a run that reaches an untrimmed position is genuine all the
+//! way back. One floor read therefore confirms any amount of reading and writing before it.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::stream::{FuturesOrdered, StreamExt};
+use ledgerline_bucket::Haste;
+use ledgerline_format::{
+    Checkpoint, Error, Floor, Hint, Position, Result, Segment, State, Tail, Time, layout,
+};
+
+use super::Floors;
+use crate::Log;
+
+/// The most positions probed at once.
+const WIDEST: u64 = 64;
+/// Behind by more positions than this, a checkpoint is the quicker way to the head.
+const FAR: u64 = 96;
+/// Commits older than the newest checkpoint are kept within these limits, for conflict checks.
+const SPARE_COMMITS: usize = 4096;
+const SPARE_TIME: Duration = Duration::from_secs(30);
+
+/// A log's state, and the commits that led to it since at least its newest checkpoint.
+#[derive(Clone, Debug, Default)]
+pub struct Head {
+    /// The state.
+    pub state: State,
+    /// The recent commits.
+    pub tail: Tail,
+    /// The floors.
+    pub floors: Floors,
+}
+
+impl Head {
+    pub(crate) fn apply(&mut self, segment: &Segment) {
+        self.state.apply(segment, &mut self.tail);
+        self.floors.hear_of(segment.floors);
+        self.trim();
+    }
+
+    pub(crate) fn trim(&mut self) {
+        if let Some(newest) = self.state.checkpoints.newest() {
+            self.tail.trim(newest.mark.version, self.state.time - SPARE_TIME, SPARE_COMMITS);
+        }
+    }
+
+    /// A guess at how many positions were written in the last `span`.
+    fn positions_in(&self, span: Duration, now: Time) -> u64 {
+        let Some(earlier) = self.state.checkpoints.iter().rev().take(2).last() else { return 0 };
+        let positions = self.state.position.saturating_sub(earlier.position) as f64;
+        let seconds = (now - span).since(earlier.root.stamp).as_secs_f64();
+        (positions * span.as_secs_f64() / seconds.max(0.5)) as u64
+    }
+}
+
+/// Consecutive segments, and whether the position after them was empty.
+pub(super) struct Probed {
+    pub segments: Vec<Segment>,
+    pub ended: bool,
+}
+
+impl Log {
+    /// Reads on from a head that is so stale, or from nothing, until a floor confirms the result.
+    pub(crate) async fn read_confirmed(&self, from: Option<(Head, Duration)>) -> Result<Head> {
+        let mut head = match from {
+            Some((head, staleness)) => self.read_on(head, staleness).await?,
+            None => self.open(Floors::default()).await?,
+        };
+        loop {
+            head.floors = self.floors(head.floors, Haste::Prompt).await?;
+            if !head.floors.cover(head.state.position) {
+                return Ok(head);
+            }
+            head = self.open(head.floors).await?;
+        }
+    }
+
+    /// Reads on to the first empty position. The result is unconfirmed.
+    pub(crate) async fn read_on(&self, head: Head, staleness: Duration) -> Result<Head> {
+        let floors = head.floors;
+        let expected = head.positions_in(staleness, self.objects.now());
+        let result = async {
+            let head = if expected > FAR { self.leap(head).await? } else { head };
+            self.walk(head, (expected + 2).min(WIDEST)).await
+        };
+        match result.await {
+            // Perhaps only the work of a paused writer, on positions that were trimmed.
+            Err(Error::Corrupt { .. }) => self.open(floors).await,
+            result => result,
+        }
+    }
+
+    /// Finds the head with no earlier one to go by. The result is unconfirmed.
+    pub(crate) async fn open(&self, mut floors: Floors) -> Result<Head> {
+        loop {
+            if floors.last == Some(Floor::Gone) {
+                return Err(Error::NotFound("the table was dropped".to_owned()));
+            }
+            let result = self.open_above(floors).await;
+            if !matches!(result, Err(Error::Corrupt { .. })) {
+                return result;
+            }
+            let count = floors.count;
+            floors = self.floors(floors, Haste::Normal).await?;
+            if floors.count == count {
+                return result;
+            }
+        }
+    }
+
+    async fn open_above(&self, mut floors: Floors) -> Result<Head> {
+        let lowest = floors.checkpoint();
+        // Most logs are short and have no hint, so their first segments are fetched meanwhile.
+        let (hint, first) = futures::join!(self.hint(), self.probe(1, 6 * u64::from(lowest.is_none())));
+        let hint = hint?.filter(|hint| !floors.cover(hint.checkpoint.position));
+        floors.hear_of(hint.map_or(0, |hint| hint.floors));
+        let mut start = None;
+        if let Some(hint) = hint {
+            start = self.start_at(hint.checkpoint, floors).await?;
+        }
+        let (head, probed) = match (start, lowest) {
+            (Some(start), _) => start,
+            (None, None) => (Head { floors, ..Head::default() }, first?),
+            (None, Some(lowest)) => {
+                let start = self.start_at(lowest, floors).await?;
+                start.ok_or_else(|| Error::missing(&self.root_key(lowest)))?
+            }
+        };
+        let (head, ended) = self.extend(head, probed)?;
+        if ended { Ok(head) } else { self.walk(head, 32).await }
+    }
+
+    async fn hint(&self) -> Result<Option<Hint>> {
+        match self.objects.read(&layout::hint(self.id), Haste::Prompt).await {
+            Err(Error::Corrupt { .. }) => Ok(None),
+            result => result,
+        }
+    }
+
+    /// A checkpoint's state, fetched together with the segments after it.
+    async fn start_at(&self, at: Checkpoint, floors: Floors) -> Result<Option<(Head, Probed)>> {
+        let is_hot = self.objects.now().since(at.root.stamp) < Duration::from_secs(5);
+        let probe = self.probe(at.position.saturating_add(1), if is_hot { WIDEST } else { 36 });
+        let (root, probed) = futures::try_join!(self.root(at), probe)?;
+        Ok(root.map(|root| {
+            let tail = Tail::new(root.state.table.mark.version);
+            (Head { state: root.state, tail, floors }, probed)
+        }))
+    }
+
+    async fn walk(&self, mut head: Head, mut width: u64) -> Result<Head> {
+        let mut walked = 0;
+        loop {
+            let probed = self.probe(head.state.position + 1, width).await?;
+            let ended;
+            (head, ended) = self.extend(head, probed)?;
+            if ended {
+                return Ok(head);
+            }
+            walked += width;
+            width = if walked < 8 { 8 } else { walked.min(WIDEST) };
+            if walked > FAR / 2 + WIDEST {
+                (head, walked) = (self.leap(head).await?, 0);
+            }
+        }
+    }
+
+    /// Moves to a much later checkpoint, if the hint or a distant segment names one.
+    async fn leap(&self, mut head: Head) -> Result<Head> {
+        let position = head.state.position;
+        let is_far = |checkpoint: &Checkpoint| checkpoint.position > position + WIDEST / 2;
+        let hint = self.hint().await?;
+        head.floors.hear_of(hint.map_or(0, |hint| hint.floors));
+        let mut later = hint.map(|hint| hint.checkpoint).filter(is_far);
+        if later.is_none() && self.segment(position + 4 * WIDEST, Haste::Normal).await?.is_some() {
+            let distant = (8..28).map(|leap| self.segment(position + (1 << leap), Haste::Normal));
+            let furthest = try_join_all(distant).await?.into_iter().flatten().last();
+            later = furthest.and_then(|segment| segment.checkpoint).filter(is_far);
+        }
+        let Some(later) = later else { return Ok(head) };
+        match self.start_at(later, head.floors).await? {
+            Some((start, probed)) => Ok(self.extend(start, probed)?.0),
+            None => Ok(head),
+        }
+    }
+
+    /// Fetches up to `count` positions at once, and keeps those before the first empty one.
+    pub(super) async fn probe(&self, first: Position, count: u64) -> Result<Probed> {
+        let haste = if count <= 8 { Haste::Prompt } else { Haste::Normal };
+        let positions = first..first.saturating_add(count);
+        let mut gets: FuturesOrdered<_> = positions.map(|at| self.segment(at, haste)).collect();
+        let mut segments = Vec::new();
+        while let Some(found) = gets.next().await {
+            match found? {
+                Some(segment) => segments.push(segment),
+                None if count <= 2 => return Ok(Probed { segments, ended: true }),
+                None => {
+                    // A lost segment would pass for the head, and hide every commit after it.
+                    if gets.next().await.transpose()?.flatten().is_some() {
+                        let gap = first + segments.len() as u64;
+                        let filled = self.segment(gap, haste).await?;
+                        segments.push(filled.ok_or_else(|| self.missing_segment(gap))?);
+                    }
+                    return Ok(Probed { segments, ended: true });
+                }
+            }
+        }
+        Ok(Probed { segments, ended: false })
+    }
+
+    fn extend(&self, mut head: Head, probed: Probed) -> Result<(Head, bool)> {
+        for segment in &probed.segments {
+            self.check_follows(&head.state, segment)?;
+            head.apply(segment);
+        }
+        Ok((head, probed.ended))
+    }
+
+    pub(crate) fn check_follows(&self, state: &State, segment: &Segment) -> Result<()> {
+        if state.precedes(segment) {
+            return Ok(());
+        }
+        let key = layout::segment(self.id, state.position + 1);
+        Err(Error::corrupt(&key, "it does not follow the segment before it"))
+    }
+
+    pub(super) fn missing_segment(&self, position: Position) -> Error {
+        Error::missing(&layout::segment(self.id, position))
+    }
+}

@@ -1,0 +1,154 @@
+//! Reading a log's past.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use ledgerline_bucket::Haste;
+use ledgerline_format::{
+    Checkpoint, Commit, Error, Position, Result, Segment, State, Step, Version,
+};
+
+use super::{Floors, Head};
+use crate::Log;
+
+const FIRST_RUN: u64 = 40;
+const LONGEST_RUN: u64 = 256;
+
+/// Consecutive segments, and the commits that they completed.
+#[derive(Debug, Default)]
+pub struct Run {
+    /// The segments.
+    pub segments: Vec<Segment>,
+    /// The commits.
+    pub commits: Vec<Commit>,
+}
+
+/// A walk through a log, from a checkpoint up to a position that is known to be written.
+#[derive(Debug)]
+pub struct Replay {
+    log: Arc<Log>,
+    /// Present until its root has been read.
+    from: Option<Checkpoint>,
+    state: State,
+    floors: Floors,
+    until: Position,
+    width: u64,
+}
+
+impl Replay {
+    /// The state after the last run.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Whether the last run reached the end.
+    pub fn is_done(&self) -> bool {
+        self.from.is_none() && self.state.position >= self.until
+    }
+
+    /// The next run, or None at the end. Fails with `Expired` if the log was trimmed there.
+    pub async fn next(&mut self) -> Result<Option<Run>> {
+        if self.is_done() {
+            return Ok(None);
+        }
+        let first = self.from.map_or(self.state.position, |from| from.position) + 1;
+        let run = self.read(first).await;
+        self.floors = self.log.floors(self.floors, Haste::Prompt).await?;
+        if self.floors.cover(first) {
+            return Err(Error::Expired("that part of the history has expired".to_owned()));
+        }
+        self.width = LONGEST_RUN.min(self.width * 2);
+        run.map(Some)
+    }
+
+    async fn read(&mut self, first: Position) -> Result<Run> {
+        let (log, from) = (&self.log, self.from);
+        let root = async {
+            let Some(from) = from else { return Ok(None) };
+            let root = log.root(from).await?;
+            root.map(Some).ok_or_else(|| Error::missing(&log.root_key(from)))
+        };
+        let count = (self.until + 1).saturating_sub(first).min(self.width);
+        let (root, probed) = futures::try_join!(root, log.probe(first, count))?;
+        if probed.ended {
+            return Err(log.missing_segment(first + probed.segments.len() as u64));
+        }
+        if let Some(root) = root {
+            (self.from, self.state) = (None, root.state);
+        }
+        let mut commits = Vec::new();
+        for segment in &probed.segments {
+            log.check_follows(&self.state, segment)?;
+            self.state.apply(segment, &mut commits);
+        }
+        Ok(Run { segments: probed.segments, commits })
+    }
+}
+
+impl Log {
+    /// The newest checkpoint that is `early`, given that all before it are. None is the log's start.
+    pub async fn checkpoint_where(
+        &self,
+        head: &Head,
+        early: impl Fn(&Checkpoint) -> bool,
+    ) -> Result<Option<Checkpoint>> {
+        let mut step = head.state.checkpoints.search(&early);
+        loop {
+            let later = match step {
+                Step::Found(found) => return Ok(found),
+                Step::Open(later) => later,
+            };
+            step = self.base(Some(later)).await?.earlier.search(&early);
+            if matches!(step, Step::Open(next) if next.number >= later.number) {
+                return Err(Error::corrupt(&self.root_key(later), "its index runs in a circle"));
+            }
+        }
+    }
+
+    /// Walks from a checkpoint, or from the start, up to `head`.
+    pub fn replay(self: &Arc<Self>, head: &Head, from: Option<Checkpoint>) -> Replay {
+        let (until, floors) = (head.state.position, head.floors);
+        Replay { log: self.clone(), from, state: State::default(), floors, until, width: FIRST_RUN }
+    }
+
+    /// The commits with these versions, as far as `head` has them, oldest first and in batches.
+    pub fn commits(
+        self: &Arc<Self>,
+        head: &Head,
+        versions: RangeInclusive<Version>,
+    ) -> impl Stream<Item = Result<Vec<Commit>>> + Send + use<> {
+        let (first, last) = versions.into_inner();
+        let held = head.tail.commits();
+        let first_held = held.front().map_or(head.tail.start() + 1, |commit| commit.mark.version);
+        let recent = held.iter().filter(|commit| (first..=last).contains(&commit.mark.version));
+        let recent = stream::iter([Ok(recent.cloned().collect())]);
+
+        let (log, head) = (self.clone(), head.clone());
+        let older = first..first_held.min(last.saturating_add(1));
+        let replay = async move {
+            let start = log.checkpoint_where(&head, |c| c.mark.version < first).await?;
+            Ok::<_, Error>(log.replay(&head, start).commits(older))
+        };
+        let is_needed = first < first_held && first <= last;
+        stream::iter(is_needed.then_some(replay)).then(|replay| replay).try_flatten().chain(recent)
+    }
+}
+
+impl Replay {
+    fn commits(
+        self,
+        versions: std::ops::Range<Version>,
+    ) -> impl Stream<Item = Result<Vec<Commit>>> {
+        stream::try_unfold(Some(self), move |replay| {
+            let versions = versions.clone();
+            async move {
+                let Some(mut replay) = replay else { return Ok(None) };
+                let Some(Run { mut commits, .. }) = replay.next().await? else { return Ok(None) };
+                let is_last = commits.last().is_some_and(|c| c.mark.version + 1 >= versions.end);
+                commits.retain(|commit| versions.contains(&commit.mark.version));
+                Ok(Some((commits, (!is_last).then_some(replay))))
+            }
+        })
+    }
+}

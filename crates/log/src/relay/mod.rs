@@ -1,0 +1,71 @@
+//! Relays: processes that run committers for many writers.
+//!
+//! A relay holds nothing that is not in the bucket, and it is only ever one more racing committer.
+//! So everything here, from the roster to the choice of a relay, may be wrong at no cost but time.
+//! This module has the logic; a [`Network`] carries its bytes.
+
+mod roster;
+mod route;
+mod server;
+
+use std::fmt::Debug;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use ledgerline_format::codec::Framed;
+use ledgerline_format::{Answer, LogId, Request};
+use serde::{Deserialize, Serialize};
+
+pub use self::roster::{Member, roster};
+pub(crate) use self::route::Relays;
+pub use self::server::Relay;
+use crate::write::{Ending, Transaction};
+
+/// Carries calls to relays.
+#[async_trait]
+pub trait Network: Debug + Send + Sync + 'static {
+    /// Hands `call` to [`Relay::serve`] at `address`, and returns its reply. May hang for ever.
+    async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable>;
+}
+
+/// Why a call got no reply.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{reason}")]
+pub struct Unreachable {
+    /// What went wrong.
+    pub reason: String,
+    /// False only if the relay cannot have acted on it.
+    pub may_have_arrived: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Call {
+    /// Are you there, and can you reach the bucket?
+    Ping,
+    /// A commit to this log is coming.
+    Announce(LogId),
+    /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
+    Submit { log: LogId, request: Request, forwarded: bool },
+    Drive(Transaction),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Reply {
+    Ready,
+    Answer(Answer),
+    Ending(Ending),
+    /// The table is gone, files and all.
+    Gone,
+    /// Try elsewhere.
+    Failed(String),
+}
+
+impl Framed for Call {
+    const KIND: u8 = b'c';
+}
+
+impl Framed for Reply {
+    const KIND: u8 = b'r';
+}

@@ -1,0 +1,144 @@
+//! Being a relay.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use ledgerline_bucket::Objects;
+use ledgerline_format::{Error, Result, codec};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Call, Member, Network, Relays, Reply, roster};
+use crate::committer::Delivery;
+use crate::{Logs, Options, Via};
+
+const BEAT: Duration = Duration::from_millis(300);
+/// A peer that has answered no ping for this long is struck from the roster.
+const STRIKE_AFTER: Duration = Duration::from_secs(2);
+/// A relay that has not reached the bucket for this long sends writers elsewhere.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
+/// A transaction whose writer has gone is driven on for this long.
+const DRIVE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A relay, without its sockets.
+#[derive(Debug)]
+pub struct Relay {
+    logs: Logs,
+    relays: Arc<Relays>,
+    me: Member,
+    /// When it last reached the bucket. None before the first time, and once it is leaving.
+    reached: Mutex<Option<Instant>>,
+}
+
+impl Relay {
+    /// A relay that others call at `address`. It serves once [`Self::run`] has reached the bucket.
+    pub fn new(objects: Objects, options: Options, network: Arc<dyn Network>, address: &str) -> Self {
+        let me = Member { address: address.to_owned() };
+        let relays = Relays::new(objects.clone(), network, Some(me.clone()));
+        let options = Options { via: Via::Auto, ..options };
+        let logs = Logs::with_relays(objects, options, Some(relays.clone()));
+        Self { logs, relays, me, reached: Mutex::default() }
+    }
+
+    /// Its logs.
+    pub fn logs(&self) -> &Logs {
+        &self.logs
+    }
+
+    /// Whether it is on the roster and in touch with the bucket.
+    pub fn is_ready(&self) -> bool {
+        self.reached.lock().is_some_and(|at| at.elapsed() < CUT_OFF_AFTER)
+    }
+
+    /// Keeps itself on the roster and dead peers off it. Returns only if the bucket rejects it.
+    pub async fn run(&self) -> Error {
+        let mut silent = BTreeMap::new();
+        loop {
+            match self.beat(&mut silent).await {
+                Ok(()) => {}
+                Err(Error::Unavailable(why)) => tracing::warn!(why, "the bucket is out of reach"),
+                Err(error) => return error,
+            }
+            sleep(BEAT).await;
+        }
+    }
+
+    async fn beat(&self, silent: &mut BTreeMap<Member, Instant>) -> Result<()> {
+        let objects = self.logs.objects();
+        objects.prepare_to_write().await?;
+        let listed = self.relays.read_roster().await?;
+        let is_kept = |peer: &&Member| silent.get(peer).is_none_or(|at| at.elapsed() < STRIKE_AFTER);
+        let mut members: Vec<_> = listed.iter().filter(is_kept).chain([&self.me]).cloned().collect();
+        members.sort();
+        members.dedup();
+        if members != listed {
+            roster::write(objects, members.clone()).await?;
+        }
+        *self.reached.lock() = Some(Instant::now());
+
+        let peers = members.iter().filter(|peer| **peer != self.me);
+        join_all(peers.map(|peer| self.relays.ping(peer))).await;
+        let since = |peer: Member| (peer.clone(), silent.get(&peer).copied().unwrap_or_else(Instant::now));
+        *silent = self.relays.suspects().into_iter().filter(|peer| members.contains(peer)).map(since).collect();
+        Ok(())
+    }
+
+    /// Takes itself off the roster. Stop [`Self::run`] first.
+    pub async fn leave(&self) -> Result<()> {
+        *self.reached.lock() = None;
+        let mut members = self.relays.read_roster().await?;
+        members.retain(|member| *member != self.me);
+        roster::write(self.logs.objects(), members).await
+    }
+
+    /// Answers a call from someone who has shown that they may write to the lake.
+    pub async fn serve(&self, call: &[u8]) -> Bytes {
+        let reply = match codec::decode(call) {
+            Ok(call) => self.answer(call).await,
+            Err(error) => Err(Error::InvalidInput(format!("the call is unreadable: {error}"))),
+        };
+        codec::encode(&reply.unwrap_or_else(|error| match error {
+            Error::NotFound(_) => Reply::Gone,
+            error => Reply::Failed(error.to_string()),
+        }))
+    }
+
+    async fn answer(&self, call: Call) -> Result<Reply> {
+        let logs = &self.logs;
+        if matches!(call, Call::Ping) && !self.is_ready() {
+            return Err(Error::Unavailable("the relay cannot reach the bucket".to_owned()));
+        }
+        match call {
+            Call::Ping => Ok(Reply::Ready),
+            Call::Announce(log) => {
+                let log = logs.log(log);
+                tokio::spawn(async move { log.recent(Duration::from_secs(3600)).await });
+                Ok(Reply::Ready)
+            }
+            Call::Submit { log, request, forwarded } => {
+                logs.objects().prepare_to_write().await?;
+                let delivery = Delivery::default();
+                let answer = match forwarded {
+                    true => logs.submit_here(&logs.log(log), request, delivery).await,
+                    false => logs.submit(log, request, delivery).await,
+                };
+                answer.map(Reply::Answer)
+            }
+            Call::Drive(txn) => {
+                logs.objects().prepare_to_write().await?;
+                // A task of its own, so that a writer who hangs up leaves no part undecided.
+                let driver = logs.clone();
+                let ending = logs.0.tasks.spawn(async move {
+                    timeout(DRIVE_TIMEOUT, driver.drive_here(&txn, &Delivery::default())).await
+                });
+                match ending.await {
+                    Ok(Ok(ending)) => ending.map(Reply::Ending),
+                    _ => Err(Error::Unavailable("the transaction took too long".to_owned())),
+                }
+            }
+        }
+    }
+}

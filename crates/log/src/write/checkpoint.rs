@@ -1,0 +1,61 @@
+//! Writing checkpoints, which no commit waits for.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use ledgerline_bucket::Haste;
+use ledgerline_format::{Action, Checkpoint, Hint, LogId, Result, Root, codec, layout};
+
+use crate::{Head, Log, Logs};
+
+impl Logs {
+    /// Checkpoints a log at `head`, which must come from [`Log::refresh`].
+    ///
+    /// Returns None if another checkpoint came first, or there was nothing new to cover.
+    pub async fn checkpoint(&self, log: &Log, head: &Head) -> Result<Option<Checkpoint>> {
+        let (objects, state) = (self.objects(), &head.state);
+        let parent = state.checkpoints.newest();
+        if state.position <= parent.map_or(0, |parent| parent.position) {
+            return Ok(None);
+        }
+        objects.prepare_to_write().await?;
+        let checkpoint = Checkpoint {
+            number: state.checkpoints.next_number(),
+            position: state.position,
+            mark: state.table.mark,
+            // Named first, so that the fence's check of this name covers the pieces too.
+            root: objects.unique_name(),
+        };
+        let mut manifest = log.base(parent).await?.manifest.clone();
+        let covered = parent.map_or(0, |parent| parent.mark.version);
+        let Some(commits) = head.tail.after(covered) else { return Ok(None) };
+        if let (LogId::Table(table), false) = (log.id, commits.is_empty()) {
+            let commits = Vec::from_iter(commits);
+            manifest = Arc::new(self.manifests().extend(table, &manifest, &commits).await?);
+        }
+        let root = Root { log: log.id, state: state.clone(), manifest };
+        objects.put(&log.root_key(checkpoint), codec::encode(&root), Haste::Idle).await?;
+        if self.record(log.id, Action::Checkpoint(checkpoint)).await?.is_err() {
+            return Ok(None);
+        }
+        self.stats().checkpoints.fetch_add(1, Relaxed);
+        log.keep_base(checkpoint, &root);
+        let hint = Hint { checkpoint, floors: head.floors.count };
+        objects.put(&layout::hint(log.id), codec::encode(&hint), Haste::Idle).await?;
+        Ok(Some(checkpoint))
+    }
+
+    pub(crate) fn checkpoint_in_background(&self, log: &Arc<Log>, head: Arc<Head>) {
+        let lag = head.state.position - head.state.checkpoints.newest().map_or(0, |c| c.position);
+        if lag + 1 < self.0.options.checkpoint_every || log.is_checkpointing.swap(true, SeqCst) {
+            return;
+        }
+        let (logs, log) = (self.clone(), log.clone());
+        self.0.tasks.spawn(async move {
+            if let Err(error) = logs.checkpoint(&log, &head).await {
+                tracing::warn!(log = ?log.id, %error, "a checkpoint failed; a later one will cover it");
+            }
+            log.is_checkpointing.store(false, SeqCst);
+        });
+    }
+}

@@ -1,0 +1,259 @@
+//! The ways to ask for a commit, and what their endings mean to the caller.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use ledgerline_format::conflict::{self, Unfetched};
+use ledgerline_format::{
+    Action, Answer, Basis, Change, CommitId, Definition, Error, LogId, Mark, Naming, Operation,
+    Refusal, Request, Result, TableId, Write, is_valid_name,
+};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::{Ending, Transaction};
+use crate::Logs;
+use crate::committer::Delivery;
+
+const MOST_TABLES: usize = 100;
+/// How long past its timeout a commit may take to find out that it was not saved.
+const LAST_WORD: Duration = Duration::from_secs(3);
+
+/// What a commit does to one table.
+#[derive(Clone, Debug)]
+pub struct Edit {
+    /// The table.
+    pub table: TableId,
+    /// Its name, for errors.
+    pub name: String,
+    /// None for a table that was only read.
+    pub change: Option<Arc<Change>>,
+    /// What was seen of the table. Only a blind change needs none.
+    pub basis: Option<Basis>,
+}
+
+impl Edit {
+    fn blind(table: TableId, name: &str, change: Option<Change>) -> Self {
+        Self { table, name: name.to_owned(), change: change.map(Arc::new), basis: None }
+    }
+
+    fn has_large_sets(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.set_files().next().is_some())
+    }
+}
+
+/// A saved commit.
+#[derive(Clone, Debug)]
+pub struct Saved {
+    /// Its id.
+    pub id: CommitId,
+    /// Its place in each table, in the order of the edits.
+    pub marks: Vec<Mark>,
+    /// Whether its named writer had saved it before, so that this call added nothing.
+    pub replayed: bool,
+}
+
+impl Logs {
+    /// Commits to one table, or to several as a transaction.
+    pub async fn commit(&self, edits: Vec<Edit>) -> Result<Saved> {
+        self.commit_naming(edits, None).await
+    }
+
+    /// Creates a table, whose version 0 this is.
+    pub async fn create_table(&self, name: &str, definition: Definition) -> Result<Saved> {
+        check_name(name)?;
+        self.objects().prepare_to_write().await?;
+        if self.lake().recent(Duration::from_secs(60)).await?.state.position == 0 {
+            self.objects().test_racing_writes().await?;
+        }
+        let table = TableId(self.objects().env().random());
+        let definition = Some(Arc::new(definition));
+        let change = Change { operation: Operation::Create, definition, ..Change::default() };
+        let naming = Naming { table, from: None, to: Some(name.to_owned()) };
+        self.commit_naming(vec![Edit::blind(table, name, Some(change))], Some(naming)).await
+    }
+
+    /// Renames a table.
+    pub async fn rename_table(&self, from: &str, to: &str) -> Result<()> {
+        check_name(to)?;
+        let table = self.table_id(from).await?;
+        let naming = Naming { table, from: Some(from.to_owned()), to: Some(to.to_owned()) };
+        self.commit_naming(vec![Edit::blind(table, from, None)], Some(naming)).await.map(drop)
+    }
+
+    /// Drops a table. Cleanup removes its files once its retention is over.
+    pub async fn drop_table(&self, name: &str) -> Result<()> {
+        let table = self.table_id(name).await?;
+        let change = Change { operation: Operation::Drop, ..Change::default() };
+        let naming = Naming { table, from: Some(name.to_owned()), to: None };
+        self.commit_naming(vec![Edit::blind(table, name, Some(change))], Some(naming)).await.map(drop)
+    }
+
+    /// The table that has this name now.
+    pub async fn table_id(&self, name: &str) -> Result<TableId> {
+        check_name(name)?;
+        let table = self.lake().refresh().await?.state.catalog.names.get(name).copied();
+        table.ok_or_else(|| Error::NotFound(format!("there is no table named {name:?}")))
+    }
+
+    /// Appends a bookkeeping record. Saved means that every part ahead of it has a verdict (R6).
+    ///
+    /// After an error the record may still land.
+    pub async fn record(&self, log: LogId, action: Action) -> Result<Result<Mark, Refusal>> {
+        self.objects().prepare_to_write().await?;
+        let id = self.0.clients.begin(self.objects());
+        let request = Request::Write(Write { id, action, basis: None, part: None });
+        let answer = timeout(self.0.options.timeout, self.submit(log, request, Delivery::default()));
+        let outcome = match answer.await.map_err(|_| timed_out())?? {
+            Answer::Saved(mark) => Ok(mark),
+            Answer::Refused(refusal) => Err(refusal),
+            _ => return Err(timed_out()),
+        };
+        self.0.clients.end(id);
+        Ok(outcome)
+    }
+
+    async fn commit_naming(&self, mut edits: Vec<Edit>, naming: Option<Naming>) -> Result<Saved> {
+        check_tables(&edits)?;
+        self.objects().prepare_to_write().await?;
+        let deadline = Instant::now() + self.0.options.timeout;
+        // A merge compares its large sets on its own time, and leaves the committer the last moments.
+        let mut is_behind = edits.iter().any(Edit::has_large_sets);
+        loop {
+            if is_behind {
+                try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
+            }
+            let (id, ending) = self.send(&edits, naming.clone(), deadline).await?;
+            match ending {
+                Ending::Saved(marks) => return Ok(Saved { id, marks, replayed: false }),
+                Ending::Refused(_, Refusal::Behind) => is_behind = true,
+                Ending::Refused(index, Refusal::Replayed(_, last)) => {
+                    return self.first_answer(&edits, index, last).await;
+                }
+                Ending::Refused(index, refusal) => {
+                    return Err(explain(edits.get(index).map_or("", |edit| &edit.name), refusal));
+                }
+                Ending::Forgotten => return self.search_for(&edits, id).await,
+            }
+        }
+    }
+
+    async fn send(
+        &self,
+        edits: &[Edit],
+        naming: Option<Naming>,
+        deadline: Instant,
+    ) -> Result<(CommitId, Ending)> {
+        let request = self.0.clients.begin(self.objects());
+        let writes = edits.iter().map(|edit| {
+            let action = edit.change.clone().map_or(Action::Nothing, Action::Change);
+            (edit.table, action, edit.basis.clone())
+        });
+        let txn = Transaction { id: request, writes: writes.collect(), naming };
+        let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);
+        let id = CommitId { table: changed.table, request };
+
+        let delivery = Delivery::default();
+        let error = match timeout_at(deadline, self.deliver(&txn, &delivery)).await {
+            Ok(Ok(Ending::Forgotten)) => return Ok((id, Ending::Forgotten)),
+            Ok(Ok(ending)) => {
+                self.0.clients.end(request);
+                return Ok((id, ending));
+            }
+            Ok(Err(error)) => error,
+            Err(_) => timed_out(),
+        };
+        if !delivery.cancel() || matches!(error, Error::NotFound(_)) && edits.len() == 1 {
+            return Err(error);
+        }
+        match timeout(LAST_WORD.min(self.0.options.timeout), self.withdraw(&txn)).await {
+            Ok(Some(Ending::Refused(_, Refusal::Withdrawn))) => Err(error),
+            Ok(Some(ending)) => Ok((id, ending)),
+            Ok(None) | Err(_) => Err(Error::CommitUnknown(id)),
+        }
+    }
+
+    async fn deliver(&self, txn: &Transaction, delivery: &Delivery) -> Result<Ending> {
+        let ([(table, action, basis)], None) = (txn.writes.as_slice(), &txn.naming) else {
+            return self.drive(txn, delivery).await;
+        };
+        let write = Write { id: txn.id, action: action.clone(), basis: basis.clone(), part: None };
+        let answer = self.submit((*table).into(), Request::Write(write), delivery.clone()).await?;
+        Ok(Ending::of(&[answer]).unwrap_or(Ending::Forgotten))
+    }
+
+    /// Checks an edit against the commits since its basis, and moves its basis up to the head.
+    async fn catch_up(&self, edit: &mut Edit) -> Result<()> {
+        let Some(basis) = &mut edit.basis else { return Ok(()) };
+        let (log, mine) = (self.log(edit.table), edit.change.as_deref());
+        let head = log.refresh().await?;
+        let table = &head.state.table;
+        // A replay conflicts with its own first copy, and the committer tells it so.
+        let token = mine.and_then(|change| change.token.as_ref());
+        let saved = token.and_then(|token| Some((table.streams.get(&token.name)?.saved?.0, token)));
+        if saved.is_some_and(|(last, token)| last >= token.sequence) {
+            return Ok(());
+        }
+        let suspects = basis.version + 1..=conflict::last_suspect(mine, basis, table);
+        let mut batches = pin!(log.commits(&head, suspects));
+        while let Some(mut commits) = batches.try_next().await? {
+            let check = |theirs: &Change| conflict::check(mine, basis.read.as_ref(), theirs);
+            commits.retain(|commit| check(&commit.change) != Ok(None));
+            for some in commits.chunks(8) {
+                let unfetched = some.iter().filter(|c| check(&c.change) == Err(Unfetched));
+                let changes = unfetched.map(|c| c.change.clone()).chain(edit.change.clone());
+                self.fetch_sets(log.id, &changes.collect::<Vec<_>>()).await?;
+                for commit in some {
+                    if let Ok(Some(reason)) = check(&commit.change) {
+                        return Err(explain(&edit.name, Refusal::Conflict(commit.mark.version, reason)));
+                    }
+                }
+            }
+        }
+        basis.version = basis.version.max(table.mark.version);
+        Ok(())
+    }
+}
+
+fn check_name(name: &str) -> Result<()> {
+    if is_valid_name(name) {
+        return Ok(());
+    }
+    Err(Error::InvalidInput(format!(
+        "{name:?} is not a valid name: use letters, digits, '_', '-' and '.', and start with a letter"
+    )))
+}
+
+fn check_tables(edits: &[Edit]) -> Result<()> {
+    let tables: std::collections::BTreeSet<_> = edits.iter().map(|edit| edit.table).collect();
+    if tables.len() == edits.len() && (1..=MOST_TABLES).contains(&edits.len()) {
+        return Ok(());
+    }
+    Err(Error::InvalidInput(format!("a commit takes from 1 to {MOST_TABLES} different tables")))
+}
+
+pub(super) fn timed_out() -> Error {
+    Error::Unavailable("no committer answered in time; try again".to_owned())
+}
+
+/// The error for a refusal by the table with this name.
+pub fn explain(table: &str, refusal: Refusal) -> Error {
+    let message = format!("the commit to {table:?} was refused: {refusal}");
+    match refusal {
+        Refusal::Conflict(version, reason) => {
+            Error::Conflict { table: table.to_owned(), version, reason }
+        }
+        Refusal::BehindFence | Refusal::NotRetained(_) => Error::Expired(message),
+        Refusal::NoTable | Refusal::NameGone(_) => Error::NotFound(message),
+        Refusal::FileCommitted | Refusal::NameTaken(_) | Refusal::Replayed(..) => {
+            Error::AlreadyExists(message)
+        }
+        Refusal::Behind | Refusal::Outrun | Refusal::Withdrawn | Refusal::ClockAhead => {
+            Error::Unavailable(format!("{message}; try again"))
+        }
+        Refusal::Unsupported(_) => Error::Unsupported(message),
+        Refusal::Malformed => Error::InvalidInput(message),
+    }
+}

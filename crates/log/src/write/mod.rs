@@ -1,0 +1,11 @@
+//! Committing: from a caller's edits to a saved, refused or unknown outcome.
+
+mod checkpoint;
+mod clients;
+mod commit;
+mod resolve;
+mod transaction;
+
+pub(crate) use clients::Clients;
+pub use commit::{Edit, Saved};
+pub(crate) use transaction::{Ending, Transaction};

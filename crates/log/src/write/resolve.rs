@@ -1,0 +1,147 @@
+//! Settling outcomes that are unknown, and finding the first answer to a replay (R3).
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use futures::stream::{FuturesOrdered, StreamExt};
+use ledgerline_format::conflict::Reason;
+use ledgerline_format::{
+    Answer, CLOCK_LEAD, Checkpoint, Commit, CommitId, Error, Mark, Request, Result, Token, Version,
+};
+use tokio::time::timeout;
+
+use super::commit::timed_out;
+use super::{Edit, Ending, Saved, Transaction};
+use crate::committer::Delivery;
+use crate::{Head, Log, Logs, Target};
+
+impl Logs {
+    /// A commit's place, or None if it is not saved. Either way, the answer is then final.
+    pub async fn resolve(&self, id: CommitId) -> Result<Option<Mark>> {
+        self.objects().prepare_to_write().await?;
+        if self.log(id.table).refresh().await?.state.position == 0 {
+            return Err(Error::NotFound(format!("commit {id} belongs to no table of this lake")));
+        }
+        let withdraw = self.submit(id.table.into(), Request::Withdraw(id.request), Delivery::default());
+        match timeout(self.0.options.timeout, withdraw).await.map_err(|_| timed_out())?? {
+            Answer::Saved(mark) => Ok(Some(mark)),
+            Answer::Refused(_) => Ok(None),
+            _ => self.find_request(id).await,
+        }
+    }
+
+    /// Stops a request unless it is saved. A refusal by any one table is enough.
+    pub(super) async fn withdraw(&self, txn: &Transaction) -> Option<Ending> {
+        let ask = |&(table, ..): &(_, _, _)| {
+            self.submit(ledgerline_format::LogId::Table(table), Request::Withdraw(txn.id), Delivery::default())
+        };
+        let answers = txn.writes.iter().map(ask).collect::<FuturesOrdered<_>>();
+        let answers = answers.map(|answer| answer.ok()).collect::<Vec<_>>().await;
+        let undecided = Answer::Aborted(0);
+        Ending::of(&answers.into_iter().map(|a| a.unwrap_or(undecided.clone())).collect::<Vec<_>>())
+    }
+
+    /// The result of a commit that a log has forgotten, as far as its history tells.
+    pub(super) async fn search_for(&self, edits: &[Edit], id: CommitId) -> Result<Saved> {
+        let unknown = |_| Error::CommitUnknown(id);
+        if edits.iter().all(|edit| edit.change.is_none()) {
+            return Err(Error::CommitUnknown(id));
+        }
+        let Some(mark) = self.find_request(id).await.map_err(unknown)? else {
+            return Err(Error::Expired(
+                "the commit outlasted its table's grace period and was not saved; write it again".into(),
+            ));
+        };
+        let marks = self.sibling_marks(edits, id, mark).await.map_err(unknown)?;
+        Ok(Saved { id, marks, replayed: false })
+    }
+
+    /// Searches history for a request that can no longer be accepted.
+    async fn find_request(&self, id: CommitId) -> Result<Option<Mark>> {
+        let log = self.log(id.table);
+        let head = self.settled(&log).await?;
+        if head.state.queue.iter().any(|entry| entry.id == id.request) {
+            return Err(Error::CommitUnknown(id));
+        }
+        let earliest = id.request.stamp - CLOCK_LEAD;
+        let is_early = |checkpoint: &Checkpoint| checkpoint.mark.time < earliest;
+        let floor = head.floors.checkpoint();
+        let is_whole = floor.as_ref().is_none_or(is_early);
+        let start = if is_whole { log.checkpoint_where(&head, is_early).await? } else { floor };
+        let first = start.map_or(0, |start| start.mark.version + 1);
+        match first_commit(&log, &head, first, |commit| commit.request == id.request).await? {
+            None if !is_whole => Err(Error::CommitUnknown(id)),
+            found => Ok(found.map(|commit| commit.mark)),
+        }
+    }
+
+    /// The commit that saved the batch of `edits[index]`, whose writer last saved at `last`.
+    pub(super) async fn first_answer(&self, edits: &[Edit], index: usize, last: Mark) -> Result<Saved> {
+        let edit = edits.get(index).ok_or_else(timed_out)?;
+        let token = edit.change.as_ref().and_then(|c| c.token.as_ref()).ok_or_else(timed_out)?;
+        let log = self.log(edit.table);
+        let head = self.settled(&log).await?;
+        let (first, is_whole) = batch_lies_after(&log, &head, token).await?;
+        let sequence = |commit: &Commit| {
+            commit.change.token.as_ref().filter(|t| t.name == token.name).map(|t| t.sequence)
+        };
+        let found = first_commit(&log, &head, first, |c| sequence(c) >= Some(token.sequence)).await?;
+        let (request, mark) = match found {
+            Some(commit) if sequence(&commit) == Some(token.sequence) => (commit.request, commit.mark),
+            _ if is_whole => {
+                let (table, version) = (edit.name.clone(), last.version);
+                return Err(Error::Conflict { table, version, reason: Reason::Sequence });
+            }
+            // Its own commit has expired. The writer's last one is a version that includes it.
+            _ => (self.0.clients.begin(self.objects()), last),
+        };
+        let id = CommitId { table: edit.table, request };
+        Ok(Saved { id, marks: self.sibling_marks(edits, id, mark).await?, replayed: true })
+    }
+
+    /// A commit's mark in each of its tables, found by the one time that they share (R8).
+    async fn sibling_marks(&self, edits: &[Edit], id: CommitId, mark: Mark) -> Result<Vec<Mark>> {
+        try_join_all(edits.iter().map(async |edit| match edit.table {
+            table if table == id.table => Ok(mark),
+            table => Ok(self.view(table, Target::AsOf(mark.time)).await?.mark),
+        }))
+        .await
+    }
+}
+
+async fn first_commit(
+    log: &Arc<Log>,
+    head: &Head,
+    from: Version,
+    wanted: impl Fn(&Commit) -> bool,
+) -> Result<Option<Commit>> {
+    let mut batches = pin!(log.commits(head, from..=Version::MAX));
+    while let Some(commits) = batches.try_next().await? {
+        if let Some(commit) = commits.into_iter().find(&wanted) {
+            return Ok(Some(commit));
+        }
+    }
+    Ok(None)
+}
+
+/// A version from which to look for a writer's batch, and whether it cannot lie any earlier.
+async fn batch_lies_after(log: &Log, head: &Head, token: &Token) -> Result<(Version, bool)> {
+    let lowest = head.floors.checkpoint().map_or(1, |floor| floor.number);
+    let mut number = head.state.checkpoints.next_number();
+    // Replays are nearly always recent, so step back from the head in growing strides.
+    for stride in (0..).map(|doublings| 1u64 << doublings) {
+        if number <= lowest {
+            break;
+        }
+        number = number.saturating_sub(stride).max(lowest);
+        let Some(checkpoint) = log.checkpoint_where(head, |c| c.number <= number).await? else { break };
+        let root = log.root(checkpoint).await?.ok_or_else(timed_out)?;
+        let saved = root.state.table.streams.get(&token.name).and_then(|stream| stream.saved);
+        if saved.is_none_or(|(sequence, _)| sequence < token.sequence) {
+            return Ok((checkpoint.mark.version + 1, true));
+        }
+    }
+    Ok(head.floors.checkpoint().map_or((0, true), |floor| (floor.mark.version + 1, false)))
+}

@@ -1,0 +1,147 @@
+//! Driving a transaction: a part in each table's log, then one verdict in the lake log (R4, R5).
+//!
+//! The driver holds nothing. Any number may drive the same transaction, and any may die at any step.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use ledgerline_format::{
+    Action, Answer, Basis, LogId, Mark, Naming, Part, Proposal, Refusal, Request, RequestId, Result,
+    TableId, Ticket, TxnId, Undecided, Verdict, Write,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Logs;
+use crate::committer::Delivery;
+
+/// Well within the time that the lake remembers verdicts.
+const FRESH_ENOUGH: Duration = Duration::from_secs(5);
+/// A proposal that waits this long is behind a transaction whose driver is gone.
+const PATIENCE: Duration = Duration::from_millis(900);
+
+/// One request over one or more tables.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Transaction {
+    pub id: RequestId,
+    pub writes: Vec<(TableId, Action, Option<Basis>)>,
+    pub naming: Option<Naming>,
+}
+
+/// How a request ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Ending {
+    /// With its mark in each table.
+    Saved(Vec<Mark>),
+    /// By the table at this index.
+    Refused(usize, Refusal),
+    /// Only history can say.
+    Forgotten,
+}
+
+impl Ending {
+    /// What the answers of all the tables add up to. None calls for another attempt.
+    pub fn of(answers: &[Answer]) -> Option<Self> {
+        let mut marks = Vec::new();
+        for (index, answer) in answers.iter().enumerate() {
+            match answer {
+                Answer::Saved(mark) => marks.push(*mark),
+                Answer::Refused(refusal) => return Some(Self::Refused(index, refusal.clone())),
+                _ => {}
+            }
+        }
+        if marks.len() == answers.len() {
+            return Some(Self::Saved(marks));
+        }
+        answers.contains(&Answer::Forgotten).then_some(Self::Forgotten)
+    }
+}
+
+impl Logs {
+    /// Drives a transaction from this process, to its end.
+    pub(crate) async fn drive_here(&self, txn: &Transaction, delivery: &Delivery) -> Result<Ending> {
+        let mut attempt = 0;
+        loop {
+            let answers = self.attempt(txn, attempt, delivery).await?;
+            if let Some(ending) = Ending::of(&answers) {
+                return Ok(ending);
+            }
+            let aborted = answers.iter().filter_map(|answer| match answer {
+                Answer::Aborted(last) => Some(*last),
+                _ => None,
+            });
+            attempt = aborted.fold(attempt, u32::max).saturating_add(1);
+        }
+    }
+
+    /// Each table's answer to one attempt, once that attempt has a verdict.
+    async fn attempt(&self, txn: &Transaction, attempt: u32, delivery: &Delivery) -> Result<Vec<Answer>> {
+        let id = TxnId { request: txn.id, attempt };
+        let tables: Arc<[_]> = txn.writes.iter().map(|(table, ..)| *table).collect();
+        let since = self.lake().recent(FRESH_ENOUGH).await?.state.position;
+        let part = Part { attempt, since, tables: tables.clone() };
+        let answers = try_join_all(txn.writes.iter().cloned().map(|(table, action, basis)| {
+            let write = Write { id: txn.id, action, basis, part: Some(part.clone()) };
+            self.submit(table.into(), Request::Write(write), delivery.clone())
+        }))
+        .await?;
+
+        let tickets: Vec<Ticket> = answers.iter().filter_map(ticket).collect();
+        if tickets.is_empty() {
+            return Ok(answers);
+        }
+        let proposal = Proposal::new(id, tables.clone(), &tickets, txn.naming.clone());
+        let verdict = if tickets.len() == tables.len() {
+            self.propose(proposal, delivery).await?
+        } else {
+            self.abort(proposal.subject).await?
+        };
+
+        try_join_all(tables.iter().zip(answers).map(async |(&table, answer)| match answer {
+            Answer::Placed(_) => {
+                let outcome = Request::Outcome(id, verdict.clone());
+                self.submit(table.into(), outcome, Delivery::default()).await
+            }
+            answer => Ok(answer),
+        }))
+        .await
+    }
+
+    async fn propose(&self, proposal: Proposal, delivery: &Delivery) -> Result<Option<Verdict>> {
+        let ahead = proposal.ahead.clone();
+        let clear_the_way = async {
+            for patience in (1..).map(|round| PATIENCE * round) {
+                tokio::time::sleep(patience).await;
+                let is_due = |part: &&Undecided| PATIENCE * part.txn.attempt.min(8) < patience;
+                join_all(ahead.iter().filter(is_due).map(|part| self.abort(*part))).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = self.submit(LogId::Lake, Request::Propose(proposal), delivery.clone()) => {
+                Ok(verdict(answer?))
+            }
+            () = clear_the_way => Ok(None),
+        }
+    }
+
+    /// A part's verdict, which is abort unless it had one. None if the lake has forgotten.
+    async fn abort(&self, part: Undecided) -> Result<Option<Verdict>> {
+        Ok(verdict(self.submit(LogId::Lake, Request::Abort(part), Delivery::default()).await?))
+    }
+}
+
+fn ticket(answer: &Answer) -> Option<Ticket> {
+    match answer {
+        Answer::Placed(ticket) => Some(ticket.clone()),
+        _ => None,
+    }
+}
+
+fn verdict(answer: Answer) -> Option<Verdict> {
+    match answer {
+        Answer::Decided(verdict) => Some(verdict),
+        _ => None,
+    }
+}
