@@ -222,7 +222,8 @@ impl Objects {
             let modified = probe.ok_or_else(|| Error::missing(layout::PROBE))?.modified;
             Ok(Calibration::new(sent, self.env.now(), Instant::now(), modified))
         };
-        let (calibration, creation) = futures::try_join!(read, self.create(layout::PROBE))?;
+        let (calibration, creation) =
+            futures::try_join!(read, self.create(layout::PROBE, Bytes::new()))?;
         if creation == Creation::Created {
             return Err(no_put_if_absent());
         }
@@ -234,7 +235,8 @@ impl Objects {
     pub async fn test_racing_writes(&self) -> Result<()> {
         let keys: Vec<_> =
             (0..4).map(|_| format!("{}-{}", layout::PROBE, self.unique_name())).collect();
-        let rounds = keys.iter().map(|key| try_join_all((0..8).map(|_| self.create(key))));
+        let rounds =
+            keys.iter().map(|key| try_join_all((0..8).map(|_| self.create(key, Bytes::new()))));
         let rounds = try_join_all(rounds).await?;
         self.delete(&keys).await?;
         let winners = |round: &Vec<_>| round.iter().filter(|c| **c == Creation::Created).count();
@@ -246,12 +248,14 @@ impl Objects {
         sleep(self.env.jitter(span)).await;
     }
 
-    async fn create(&self, key: &str) -> Result<Creation> {
+    /// Puts if absent, for callers who need not know whose object a contested key holds.
+    pub async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation> {
+        let plan = self.plan(&self.writes, Haste::Normal, bytes.len() as u64);
         let attempt = || {
-            let (bucket, key) = (self.bucket.clone(), key.to_owned());
-            async move { bucket.create(&key, Bytes::new()).await }
+            let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
+            async move { bucket.create(&key, bytes).await }
         };
-        Ok(race(&self.env, self.plan(&self.writes, Haste::Normal, 0), attempt).await?)
+        Ok(race(&self.env, plan, attempt).await?)
     }
 
     fn plan(&self, latency: &Arc<Latency>, haste: Haste, bytes: u64) -> Plan {

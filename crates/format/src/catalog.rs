@@ -76,6 +76,13 @@ pub struct Verdict {
     pub ruling: Ruling,
 }
 
+impl Verdict {
+    /// Whether it is this part's. A part placed after an abort was forgotten needs a new one.
+    pub fn decides(&self, part: Undecided) -> bool {
+        self.txn == part.txn && self.position > part.since
+    }
+}
+
 /// What a verdict says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

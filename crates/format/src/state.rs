@@ -131,10 +131,20 @@ impl State {
     /// Applies a verdict. The commits come out the same whenever this is done, so a reader may
     /// do it to a copy of the state long before the log has the note.
     pub fn note(&mut self, verdict: &Verdict, commits: &mut impl Extend<Commit>) {
-        let place = self.queue.iter().position(|entry| entry.txn() == Some(verdict.txn));
+        let place =
+            self.queue.iter().position(|e| e.undecided().is_some_and(|p| verdict.decides(p)));
         if let Some(entry) = place.and_then(|place| self.queue.get_mut(place)) {
-            entry.verdict.get_or_insert_with(|| verdict.clone());
+            entry.verdict = Some(verdict.clone());
             self.drain(commits);
+        }
+    }
+
+    /// In the lake log: a [`Part::since`] for this attempt. Another driver may have got its verdict
+    /// already, and the verdict must still come later than `since`, or readers would not look for it.
+    pub fn since_for(&self, txn: TxnId) -> Position {
+        match self.catalog.answer(Undecided { txn, since: self.position }) {
+            Some(Answer::Decided(verdict)) => verdict.position.saturating_sub(1),
+            _ => self.position,
         }
     }
 

@@ -10,6 +10,8 @@
 //! Two invariants hold throughout. Nothing leaves this crate until a later floor read has
 //! confirmed it (R1). And clocks decide only when to wait, retry or give up.
 
+#![warn(clippy::disallowed_methods)]
+
 mod committer;
 mod log;
 mod logs;
@@ -20,4 +22,4 @@ mod write;
 pub use log::{Base, Log};
 pub use logs::{Logs, Options, Stats, Via};
 pub use read::{Cut, Floors, Head, Replay, Run, Target, View};
-pub use write::{Edit, Saved};
+pub use write::{Edit, Saved, explain};

@@ -66,7 +66,12 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { via: Via::Auto, timeout: Duration::from_secs(60), checkpoint_every: 32, network: None }
+        Self {
+            via: Via::Auto,
+            timeout: Duration::from_secs(60),
+            checkpoint_every: 32,
+            network: None,
+        }
     }
 }
 
@@ -118,12 +123,17 @@ struct Open {
 impl Logs {
     /// Makes no request.
     pub fn new(objects: Objects, options: Options) -> Self {
-        let network = options.network.clone().filter(|_| matches!(options.via, Via::Auto | Via::Relay));
+        let network =
+            options.network.clone().filter(|_| matches!(options.via, Via::Auto | Via::Relay));
         let relays = network.map(|network| Relays::new(objects.clone(), network, None));
         Self::with_relays(objects, options, relays)
     }
 
-    pub(crate) fn with_relays(objects: Objects, options: Options, relays: Option<Arc<Relays>>) -> Self {
+    pub(crate) fn with_relays(
+        objects: Objects,
+        options: Options,
+        relays: Option<Arc<Relays>>,
+    ) -> Self {
         Self(Arc::new(Shared {
             manifests: Manifests::new(objects.clone()),
             objects,

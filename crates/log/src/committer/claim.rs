@@ -162,7 +162,8 @@ impl Committer {
             self.sweeper.start();
         }
         // If the winner makes no sense, reading it again finds out why.
-        if let Some(winner) = codec::decode(winner).ok().filter(|winner| tip.state.precedes(winner)) {
+        if let Some(winner) = codec::decode(winner).ok().filter(|winner| tip.state.precedes(winner))
+        {
             tip.apply(&winner);
         }
         self.start_read(async move { log.read_on(tip, staleness).await });

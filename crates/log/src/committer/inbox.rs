@@ -102,14 +102,19 @@ impl Committer {
             self.sweeper.width = 0;
             return;
         }
-        let Some(tip) = self.tip.as_ref().filter(|tip| self.tactics.leads(&tip.state)) else { return };
+        let Some(tip) = self.tip.as_ref().filter(|tip| self.tactics.leads(&tip.state)) else {
+            return;
+        };
         let objects = self.log.objects.clone();
         let (lanes, every) = match self.sweeper.width {
             0 if self.tactics.is_unbeatable() => (BELL + 1, BELL_EVERY),
             0 => return,
-            width => (width, (objects.usual_write() * ROUND_IN_WRITES).max(Duration::from_millis(30))),
+            width => {
+                (width, (objects.usual_write() * ROUND_IN_WRITES).max(Duration::from_millis(30)))
+            }
         };
-        if self.sweeper.is_probing || self.sweeper.last_round.is_some_and(|at| at.elapsed() < every) {
+        if self.sweeper.is_probing || self.sweeper.last_round.is_some_and(|at| at.elapsed() < every)
+        {
             return;
         }
         (self.sweeper.is_probing, self.sweeper.last_round) = (true, Some(Instant::now()));
@@ -151,7 +156,8 @@ impl Committer {
     pub(super) fn post(&mut self) {
         let Some(state) = self.tip.as_ref().map(|tip| tip.state.clone()) else { return };
         let sendable = self.unposted().filter(|waiter| waiter.delivery().send());
-        let (numbers, requests): (Vec<_>, _) = sendable.map(|w| (w.number, w.request.clone())).unzip();
+        let (numbers, requests): (Vec<_>, _) =
+            sendable.map(|w| (w.number, w.request.clone())).unzip();
         self.mark_posted(&numbers, Some(None));
         let (objects, log) = (self.log.objects.clone(), self.log.id);
         self.logs.stats().posted.fetch_add(1, Relaxed);
@@ -190,7 +196,8 @@ async fn put_in_lane(
             return Some(lane);
         }
         // The next slot is nearly always free, but a refusal may be a 409 on a slot still empty.
-        let is_taken = async { matches!(objects.get(&key, None, Haste::Prompt).await, Ok(Some(_))) };
+        let is_taken =
+            async { matches!(objects.get(&key, None, Haste::Prompt).await, Ok(Some(_))) };
         if tries > 1 && state.sweeping > 0 && is_taken.await {
             slot += 1;
         } else {

@@ -190,7 +190,8 @@ impl Committer {
     /// Readers in this process may have seen further.
     fn adopt_shared_head(&mut self) {
         let Some(shared) = self.log.cached() else { return };
-        let is_ahead = |mine: Option<&Head>| mine.is_none_or(|m| m.state.position < shared.state.position);
+        let is_ahead =
+            |mine: Option<&Head>| mine.is_none_or(|m| m.state.position < shared.state.position);
         if !self.is_moving && is_ahead(self.tip.as_ref()) {
             self.tactics.saw(&shared.state, self.log.staleness());
             self.tip = Some(Head::clone(&shared));

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_format::{
-    Answer, Commit, LogId, Request, Result, State, TxnId, Undecided, Verdict,
-};
+use ledgerline_format::{Answer, Commit, LogId, Request, Result, State, TxnId, Undecided, Verdict};
 use tokio::time::Instant;
 
 use super::{Committer, Delivery, Event};
@@ -40,8 +38,8 @@ impl Parts {
 
     /// The verdicts that `state` has yet to note.
     pub fn known_for(&self, state: &State) -> Vec<Verdict> {
-        let known = state.undecided().filter_map(|part| self.verdicts.get(&part.txn));
-        known.map(|(verdict, _)| verdict.clone()).collect()
+        let known = |part: Undecided| self.verdicts.get(&part.txn).filter(|(v, _)| v.decides(part));
+        state.undecided().filter_map(known).map(|(verdict, _)| verdict.clone()).collect()
     }
 
     /// `state` as it will be once it has noted them.
@@ -70,14 +68,19 @@ impl Committer {
 
     pub(super) fn watch_parts(&mut self) {
         let Some(tip) = self.tip.as_ref().filter(|_| !self.waiters.is_empty()) else { return };
-        if tip.state.queue.is_empty() && self.parts.watched.is_empty() && self.parts.verdicts.is_empty() {
+        if tip.state.queue.is_empty()
+            && self.parts.watched.is_empty()
+            && self.parts.verdicts.is_empty()
+        {
             return;
         }
         let (now, objects, parts) = (Instant::now(), &self.log.objects, &mut self.parts);
         let mut watched = BTreeMap::new();
         for entry in &tip.state.queue {
             let Some(part) = entry.undecided() else { continue };
-            if let Some((_, used)) = parts.verdicts.get_mut(&part.txn) {
+            if let Some((verdict, used)) = parts.verdicts.get_mut(&part.txn)
+                && verdict.decides(part)
+            {
                 *used = now;
                 continue;
             }
@@ -138,7 +141,8 @@ impl Committer {
         (self.parts.is_looking, self.parts.looked) = (false, Some(Instant::now()));
         // An abort that got no answer is tried again.
         let watched = &self.parts.watched;
-        let is_stuck = |txn: &TxnId| watched.iter().any(|(p, (_, due))| p.txn == *txn && due.elapsed() > KEEP);
+        let is_stuck =
+            |txn: &TxnId| watched.iter().any(|(p, (_, due))| p.txn == *txn && due.elapsed() > KEEP);
         self.parts.is_aborting.retain(|txn| !is_stuck(txn));
         match verdicts {
             Ok(verdicts) if verdicts.is_empty() => {}

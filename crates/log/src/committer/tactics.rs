@@ -146,7 +146,9 @@ impl Tactics {
         };
         match () {
             () if segment.records.iter().all(|record| matches!(record, Record::Note(_))) => 0,
-            () if self.load >= 3.0 || self.is_relay && segment.records.iter().any(holds_others) => 3,
+            () if self.load >= 3.0 || self.is_relay && segment.records.iter().any(holds_others) => {
+                3
+            }
             () if self.load >= 1.5 => 2,
             () => 1,
         }

@@ -61,7 +61,15 @@ pub(crate) struct Waiter {
 impl Waiter {
     pub(super) fn new(request: Request, caller: Option<Caller>) -> Self {
         let arrived = Instant::now();
-        Self { number: 0, request, arrived, is_fetching: false, posted: None, caller, is_finished: false }
+        Self {
+            number: 0,
+            request,
+            arrived,
+            is_fetching: false,
+            posted: None,
+            caller,
+            is_finished: false,
+        }
     }
 
     pub(super) fn is_wanted(&self) -> bool {

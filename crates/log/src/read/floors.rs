@@ -49,7 +49,8 @@ impl Log {
             _ => vec![known.count],
         };
         for leaps in [1, 4].into_iter().chain(std::iter::repeat(12)) {
-            let keys: Vec<_> = numbers.iter().map(|&number| layout::floor(self.id, number)).collect();
+            let keys: Vec<_> =
+                numbers.iter().map(|&number| layout::floor(self.id, number)).collect();
             let found = try_join_all(keys.iter().map(|key| self.objects.read(key, haste))).await?;
             for (&number, floor) in numbers.iter().zip(&found) {
                 floor.inspect(|floor| known.saw(number, *floor));

@@ -114,7 +114,8 @@ impl Log {
     async fn open_above(&self, mut floors: Floors) -> Result<Head> {
         let lowest = floors.checkpoint();
         // Most logs are short and have no hint, so their first segments are fetched meanwhile.
-        let (hint, first) = futures::join!(self.hint(), self.probe(1, 6 * u64::from(lowest.is_none())));
+        let (hint, first) =
+            futures::join!(self.hint(), self.probe(1, 6 * u64::from(lowest.is_none())));
         let hint = hint?.filter(|hint| !floors.cover(hint.checkpoint.position));
         floors.hear_of(hint.map_or(0, |hint| hint.floors));
         let mut start = None;

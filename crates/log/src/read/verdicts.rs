@@ -73,7 +73,11 @@ impl Logs {
         let later = log.refresh().await?;
         let position = lake.state.position;
         let unnoted = later.state.undecided().filter(|part| lapsed.contains(part));
-        verdicts.extend(unnoted.map(|part| Verdict { txn: part.txn, position, ruling: Ruling::Abort }));
+        verdicts.extend(unnoted.map(|part| Verdict {
+            txn: part.txn,
+            position,
+            ruling: Ruling::Abort,
+        }));
         Ok((verdicts, Some(later)))
     }
 

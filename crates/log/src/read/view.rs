@@ -210,7 +210,8 @@ impl Logs {
         let (base, tail) = if version_of(checkpoint) >= head.tail.start() {
             let base = cheapest_base(log, head, checkpoint).await?;
             let commits = head.tail.commits().iter().take_while(|c| limit.includes(c.mark));
-            let after = base.checkpoint.map(|base| base.mark.version).filter(|_| base.definition.is_some());
+            let after =
+                base.checkpoint.map(|base| base.mark.version).filter(|_| base.definition.is_some());
             (base, commits.filter(|commit| Some(commit.mark.version) > after).cloned().collect())
         } else {
             let tail = replay_to(log, head, checkpoint, limit).await?;
@@ -219,7 +220,8 @@ impl Logs {
         let redefined = tail.iter().rev().find_map(|commit| commit.change.definition.clone());
         let definition = redefined.or_else(|| base.definition.clone());
         let mark = tail.last().map(|commit| commit.mark).or(base.checkpoint.map(|base| base.mark));
-        let (Some(definition), Some(mark), ledgerline_format::LogId::Table(table)) = (definition, mark, log.id)
+        let (Some(definition), Some(mark), ledgerline_format::LogId::Table(table)) =
+            (definition, mark, log.id)
         else {
             return Err(Error::NotFound("the table did not exist at that time".to_owned()));
         };

@@ -40,13 +40,18 @@ pub struct Unreachable {
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "lives only to be encoded or taken apart")]
 enum Call {
     /// Are you there, and can you reach the bucket?
     Ping,
     /// A commit to this log is coming.
     Announce(LogId),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
-    Submit { log: LogId, request: Request, forwarded: bool },
+    Submit {
+        log: LogId,
+        request: Request,
+        forwarded: bool,
+    },
     Drive(Transaction),
 }
 

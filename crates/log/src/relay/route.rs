@@ -49,7 +49,13 @@ struct Known {
 
 impl Relays {
     pub fn new(objects: Objects, network: Arc<dyn Network>, me: Option<Member>) -> Arc<Self> {
-        Arc::new(Self { objects, network, me, known: Mutex::default(), reading: Default::default() })
+        Arc::new(Self {
+            objects,
+            network,
+            me,
+            known: Mutex::default(),
+            reading: Default::default(),
+        })
     }
 
     /// Whether this process is a relay.
@@ -67,7 +73,9 @@ impl Relays {
         let relays = self.clone();
         tokio::spawn(async move {
             if let Some(relay) = relays.owner(log).await {
-                relays.call(&relay, codec::encode(&Call::Announce(log)), &Delivery::default()).await;
+                relays
+                    .call(&relay, codec::encode(&Call::Announce(log)), &Delivery::default())
+                    .await;
             }
         });
     }
@@ -96,7 +104,8 @@ impl Relays {
             let relays = self.clone();
             tokio::spawn(async move {
                 let _ = relays.read_roster().await;
-                futures::future::join_all(relays.suspects().iter().map(|relay| relays.ping(relay))).await;
+                futures::future::join_all(relays.suspects().iter().map(|relay| relays.ping(relay)))
+                    .await;
                 relays.known.lock().is_rereading = false;
             });
         }
@@ -212,7 +221,9 @@ impl Logs {
                 continue;
             };
             match relays.call(&relay, codec::encode(&call()), delivery).await {
-                Some(Reply::Gone) => return Err(Error::NotFound("the table was dropped".to_owned())),
+                Some(Reply::Gone) => {
+                    return Err(Error::NotFound("the table was dropped".to_owned()));
+                }
                 Some(Reply::Failed(why)) if must => return Err(Error::Unavailable(why)),
                 // If the fault is the table's, this process's committer will meet it and name it.
                 Some(Reply::Failed(_)) => break,

@@ -35,7 +35,12 @@ pub struct Relay {
 
 impl Relay {
     /// A relay that others call at `address`. It serves once [`Self::run`] has reached the bucket.
-    pub fn new(objects: Objects, options: Options, network: Arc<dyn Network>, address: &str) -> Self {
+    pub fn new(
+        objects: Objects,
+        options: Options,
+        network: Arc<dyn Network>,
+        address: &str,
+    ) -> Self {
         let me = Member { address: address.to_owned() };
         let relays = Relays::new(objects.clone(), network, Some(me.clone()));
         let options = Options { via: Via::Auto, ..options };
@@ -70,8 +75,10 @@ impl Relay {
         let objects = self.logs.objects();
         objects.prepare_to_write().await?;
         let listed = self.relays.read_roster().await?;
-        let is_kept = |peer: &&Member| silent.get(peer).is_none_or(|at| at.elapsed() < STRIKE_AFTER);
-        let mut members: Vec<_> = listed.iter().filter(is_kept).chain([&self.me]).cloned().collect();
+        let is_kept =
+            |peer: &&Member| silent.get(peer).is_none_or(|at| at.elapsed() < STRIKE_AFTER);
+        let mut members: Vec<_> =
+            listed.iter().filter(is_kept).chain([&self.me]).cloned().collect();
         members.sort();
         members.dedup();
         if members != listed {
@@ -81,8 +88,15 @@ impl Relay {
 
         let peers = members.iter().filter(|peer| **peer != self.me);
         join_all(peers.map(|peer| self.relays.ping(peer))).await;
-        let since = |peer: Member| (peer.clone(), silent.get(&peer).copied().unwrap_or_else(Instant::now));
-        *silent = self.relays.suspects().into_iter().filter(|peer| members.contains(peer)).map(since).collect();
+        let since =
+            |peer: Member| (peer.clone(), silent.get(&peer).copied().unwrap_or_else(Instant::now));
+        *silent = self
+            .relays
+            .suspects()
+            .into_iter()
+            .filter(|peer| members.contains(peer))
+            .map(since)
+            .collect();
         Ok(())
     }
 

@@ -88,7 +88,9 @@ impl Logs {
         let table = self.table_id(name).await?;
         let change = Change { operation: Operation::Drop, ..Change::default() };
         let naming = Naming { table, from: Some(name.to_owned()), to: None };
-        self.commit_naming(vec![Edit::blind(table, name, Some(change))], Some(naming)).await.map(drop)
+        self.commit_naming(vec![Edit::blind(table, name, Some(change))], Some(naming))
+            .await
+            .map(drop)
     }
 
     /// The table that has this name now.
@@ -105,7 +107,8 @@ impl Logs {
         self.objects().prepare_to_write().await?;
         let id = self.0.clients.begin(self.objects());
         let request = Request::Write(Write { id, action, basis: None, part: None });
-        let answer = timeout(self.0.options.timeout, self.submit(log, request, Delivery::default()));
+        let answer =
+            timeout(self.0.options.timeout, self.submit(log, request, Delivery::default()));
         let outcome = match answer.await.map_err(|_| timed_out())?? {
             Answer::Saved(mark) => Ok(mark),
             Answer::Refused(refusal) => Err(refusal),
@@ -207,7 +210,10 @@ impl Logs {
                 self.fetch_sets(log.id, &changes.collect::<Vec<_>>()).await?;
                 for commit in some {
                     if let Ok(Some(reason)) = check(&commit.change) {
-                        return Err(explain(&edit.name, Refusal::Conflict(commit.mark.version, reason)));
+                        return Err(explain(
+                            &edit.name,
+                            Refusal::Conflict(commit.mark.version, reason),
+                        ));
                     }
                 }
             }

@@ -7,5 +7,5 @@ mod resolve;
 mod transaction;
 
 pub(crate) use clients::Clients;
-pub use commit::{Edit, Saved};
+pub use commit::{Edit, Saved, explain};
 pub(crate) use transaction::{Ending, Transaction};

@@ -24,7 +24,8 @@ impl Logs {
         if self.log(id.table).refresh().await?.state.position == 0 {
             return Err(Error::NotFound(format!("commit {id} belongs to no table of this lake")));
         }
-        let withdraw = self.submit(id.table.into(), Request::Withdraw(id.request), Delivery::default());
+        let withdraw =
+            self.submit(id.table.into(), Request::Withdraw(id.request), Delivery::default());
         match timeout(self.0.options.timeout, withdraw).await.map_err(|_| timed_out())?? {
             Answer::Saved(mark) => Ok(Some(mark)),
             Answer::Refused(_) => Ok(None),
@@ -35,7 +36,11 @@ impl Logs {
     /// Stops a request unless it is saved. A refusal by any one table is enough.
     pub(super) async fn withdraw(&self, txn: &Transaction) -> Option<Ending> {
         let ask = |&(table, ..): &(_, _, _)| {
-            self.submit(ledgerline_format::LogId::Table(table), Request::Withdraw(txn.id), Delivery::default())
+            self.submit(
+                ledgerline_format::LogId::Table(table),
+                Request::Withdraw(txn.id),
+                Delivery::default(),
+            )
         };
         let answers = txn.writes.iter().map(ask).collect::<FuturesOrdered<_>>();
         let answers = answers.map(|answer| answer.ok()).collect::<Vec<_>>().await;
@@ -51,7 +56,8 @@ impl Logs {
         }
         let Some(mark) = self.find_request(id).await.map_err(unknown)? else {
             return Err(Error::Expired(
-                "the commit outlasted its table's grace period and was not saved; write it again".into(),
+                "the commit outlasted its table's grace period and was not saved; write it again"
+                    .into(),
             ));
         };
         let marks = self.sibling_marks(edits, id, mark).await.map_err(unknown)?;
@@ -78,7 +84,12 @@ impl Logs {
     }
 
     /// The commit that saved the batch of `edits[index]`, whose writer last saved at `last`.
-    pub(super) async fn first_answer(&self, edits: &[Edit], index: usize, last: Mark) -> Result<Saved> {
+    pub(super) async fn first_answer(
+        &self,
+        edits: &[Edit],
+        index: usize,
+        last: Mark,
+    ) -> Result<Saved> {
         let edit = edits.get(index).ok_or_else(timed_out)?;
         let token = edit.change.as_ref().and_then(|c| c.token.as_ref()).ok_or_else(timed_out)?;
         let log = self.log(edit.table);
@@ -87,9 +98,12 @@ impl Logs {
         let sequence = |commit: &Commit| {
             commit.change.token.as_ref().filter(|t| t.name == token.name).map(|t| t.sequence)
         };
-        let found = first_commit(&log, &head, first, |c| sequence(c) >= Some(token.sequence)).await?;
+        let found =
+            first_commit(&log, &head, first, |c| sequence(c) >= Some(token.sequence)).await?;
         let (request, mark) = match found {
-            Some(commit) if sequence(&commit) == Some(token.sequence) => (commit.request, commit.mark),
+            Some(commit) if sequence(&commit) == Some(token.sequence) => {
+                (commit.request, commit.mark)
+            }
             _ if is_whole => {
                 let (table, version) = (edit.name.clone(), last.version);
                 return Err(Error::Conflict { table, version, reason: Reason::Sequence });
@@ -136,7 +150,9 @@ async fn batch_lies_after(log: &Log, head: &Head, token: &Token) -> Result<(Vers
             break;
         }
         number = number.saturating_sub(stride).max(lowest);
-        let Some(checkpoint) = log.checkpoint_where(head, |c| c.number <= number).await? else { break };
+        let Some(checkpoint) = log.checkpoint_where(head, |c| c.number <= number).await? else {
+            break;
+        };
         let root = log.root(checkpoint).await?.ok_or_else(timed_out)?;
         let saved = root.state.table.streams.get(&token.name).and_then(|stream| stream.saved);
         if saved.is_none_or(|(sequence, _)| sequence < token.sequence) {

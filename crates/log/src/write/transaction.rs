@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
-    Action, Answer, Basis, LogId, Mark, Naming, Part, Proposal, Refusal, Request, RequestId, Result,
-    TableId, Ticket, TxnId, Undecided, Verdict, Write,
+    Action, Answer, Basis, LogId, Mark, Naming, Part, Proposal, Refusal, Request, RequestId,
+    Result, TableId, Ticket, TxnId, Undecided, Verdict, Write,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,7 +60,11 @@ impl Ending {
 
 impl Logs {
     /// Drives a transaction from this process, to its end.
-    pub(crate) async fn drive_here(&self, txn: &Transaction, delivery: &Delivery) -> Result<Ending> {
+    pub(crate) async fn drive_here(
+        &self,
+        txn: &Transaction,
+        delivery: &Delivery,
+    ) -> Result<Ending> {
         let mut attempt = 0;
         loop {
             let answers = self.attempt(txn, attempt, delivery).await?;
@@ -76,10 +80,15 @@ impl Logs {
     }
 
     /// Each table's answer to one attempt, once that attempt has a verdict.
-    async fn attempt(&self, txn: &Transaction, attempt: u32, delivery: &Delivery) -> Result<Vec<Answer>> {
+    async fn attempt(
+        &self,
+        txn: &Transaction,
+        attempt: u32,
+        delivery: &Delivery,
+    ) -> Result<Vec<Answer>> {
         let id = TxnId { request: txn.id, attempt };
         let tables: Arc<[_]> = txn.writes.iter().map(|(table, ..)| *table).collect();
-        let since = self.lake().recent(FRESH_ENOUGH).await?.state.position;
+        let since = self.lake().recent(FRESH_ENOUGH).await?.state.since_for(id);
         let part = Part { attempt, since, tables: tables.clone() };
         let answers = try_join_all(txn.writes.iter().cloned().map(|(table, action, basis)| {
             let write = Write { id: txn.id, action, basis, part: Some(part.clone()) };
