@@ -15,12 +15,15 @@ const KNOWN_FEATURES: &[&str] = &[];
 pub struct Definition {
     /// Rises by one with each change to the definition.
     pub revision: u32,
-    /// Files written under an earlier revision than this cannot be read under this one.
+    /// New files written under an earlier revision than this are refused: they would be misread.
     pub reads_from_revision: u32,
     /// The columns, in order.
     pub fields: Vec<Field>,
     /// The next unused id, for fields and partition fields alike. Ids start at 1.
     pub next_column: ColumnId,
+    /// The names that fields have given up, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_names: Vec<FormerName>,
     /// How rows are split between files.
     pub partition_by: Vec<PartitionField>,
     /// The columns that identify a row to an upsert.
@@ -78,6 +81,19 @@ pub struct Field {
     pub kind: Type,
     /// Whether it may be null.
     pub nullable: bool,
+}
+
+/// A name that a field had until it was renamed or dropped. Imported files still use it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FormerName {
+    /// The field.
+    pub id: ColumnId,
+    /// The struct that held it, or 0 for a column.
+    pub parent: ColumnId,
+    /// The name.
+    pub name: String,
+    /// The first revision in which it no longer had the name.
+    pub until: u32,
 }
 
 /// The types of fields. They mean what Arrow's types of the same names mean.

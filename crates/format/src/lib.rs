@@ -34,7 +34,8 @@ pub use catalog::{Catalog, NamedPin, Naming, Proposal, Ruling, Verdict};
 pub use change::{Change, Commit, DataFile, LiveFile, Location, Mark, Operation, RowIds, Token};
 pub use checkpoint::{Checkpoint, Checkpoints, Floor, Hint, Root, Step};
 pub use definition::{
-    Definition, Field, Isolation, PartitionField, TimeUnit, Transform, Type, is_valid_name,
+    Definition, Field, FormerName, Isolation, PartitionField, TimeUnit, Transform, Type,
+    is_valid_name,
 };
 pub use error::{CommitId, Error, Result};
 pub use ids::{

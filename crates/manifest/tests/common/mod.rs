@@ -27,6 +27,7 @@ impl History {
         let definition = Definition {
             revision: 0,
             reads_from_revision: 0,
+            former_names: Vec::new(),
             fields: Vec::new(),
             next_column: PARTITION + 1,
             partition_by: vec![partition],

@@ -1,0 +1,245 @@
+//! Fits arrays to a table's fields: a user's on the way in, and a file's on the way out.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, FixedSizeListArray, ListArray, MapArray, RecordBatch,
+    RecordBatchOptions, StructArray, new_null_array,
+};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field as ArrowField, Fields, SchemaRef};
+use arrow::error::ArrowError;
+use ledgerline_format::{ColumnId, Field, FormerName, Result, Type};
+
+use crate::types::{Form, leaf_type, stored_id};
+use crate::{define, invalid, widens};
+
+/// Where arrays come from, which decides how fields are matched and how far values are trusted.
+#[derive(Clone, Copy, Debug)]
+pub enum Origin<'a> {
+    /// By name. A cast must lose nothing, and a field that the table lacks is an error.
+    User,
+    /// By name, and in the table's shape already.
+    Table,
+    /// By field id.
+    File,
+    /// By the names that fields had at this revision.
+    Import(u32, &'a [FormerName]),
+}
+
+impl Origin<'_> {
+    /// Which of `given` holds `field`, a member of the struct `parent`.
+    pub fn find(self, given: &Fields, parent: ColumnId, field: &Field) -> Option<usize> {
+        given.iter().position(|candidate| match self {
+            Self::User | Self::Table => *candidate.name() == field.name,
+            Self::File => stored_id(candidate) == Some(field.id),
+            Self::Import(revision, former_names) => {
+                let former = former_names.iter().find(|former| {
+                    former.until > revision
+                        && former.parent == parent
+                        && former.name == *candidate.name()
+                });
+                former.map_or(*candidate.name() == field.name, |former| former.id == field.id)
+            }
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Conform<'a> {
+    pub origin: Origin<'a>,
+    pub form: Form,
+}
+
+impl Conform<'_> {
+    /// `schema` must be `fields` in the form asked for.
+    pub fn batch(
+        self,
+        batch: &RecordBatch,
+        fields: &[Field],
+        schema: &SchemaRef,
+    ) -> Result<RecordBatch> {
+        let rows = batch.num_rows();
+        let columns =
+            self.members(batch.schema_ref().fields(), batch.columns(), rows, 0, fields)?;
+        let mut paired = fields.iter().zip(&columns);
+        if let Some((field, _)) = paired.find(|(f, column)| !f.nullable && column.null_count() > 0)
+        {
+            return Err(invalid(format!("the column {:?} cannot be null", field.name)));
+        }
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(invalid)
+    }
+
+    fn members(
+        self,
+        given: &Fields,
+        arrays: &[ArrayRef],
+        rows: usize,
+        parent: ColumnId,
+        fields: &[Field],
+    ) -> Result<Vec<ArrayRef>> {
+        let places: Vec<_> = fields.iter().map(|f| self.origin.find(given, parent, f)).collect();
+        if matches!(self.origin, Origin::User)
+            && places.iter().flatten().count() < given.len()
+            && let Some(extra) = (0..given.len()).find(|index| !places.contains(&Some(*index)))
+        {
+            let name = given[extra].name();
+            define::column(fields, name)?;
+            return Err(invalid(format!("the column {name:?} is given twice")));
+        }
+        let member = |(field, place): (&Field, Option<usize>)| match place {
+            Some(index) => self.array(&arrays[index], field),
+            None if field.nullable => Ok(new_null_array(&self.form.data_type(&field.kind), rows)),
+            None => Err(invalid(format!("the required column {:?} is missing", field.name))),
+        };
+        fields.iter().zip(places).map(member).collect()
+    }
+
+    pub fn array(self, array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
+        let misfit = |error: ArrowError| invalid(format!("in {:?}: {error}", field.name));
+        match (array.data_type(), &field.kind) {
+            (DataType::Null, kind) => Ok(new_null_array(&self.form.data_type(kind), array.len())),
+            (DataType::Dictionary(_, values), _) => {
+                self.array(&cast(array, values).map_err(misfit)?, field)
+            }
+            (DataType::RunEndEncoded(_, values), _) => {
+                self.array(&cast(array, values.data_type()).map_err(misfit)?, field)
+            }
+            (DataType::Struct(given), Type::Struct(fields)) => {
+                let (array, rows) = (array.as_struct(), array.len());
+                let members = self.members(given, array.columns(), rows, field.id, fields)?;
+                let built =
+                    StructArray::try_new(self.form.fields(fields), members, array.nulls().cloned());
+                Ok(Arc::new(built.map_err(misfit)?))
+            }
+            (_, Type::List(item)) => {
+                let list = self.as_list(array, field)?;
+                let (_, offsets, values, nulls) = list.into_parts();
+                let values = self.array(&values, item)?;
+                let built = ListArray::try_new(self.form.item(item), offsets, values, nulls);
+                Ok(Arc::new(built.map_err(misfit)?))
+            }
+            (given, Type::FixedList(item, length)) => {
+                let inner = item_of(given).ok_or_else(|| self.mismatch(array, field))?;
+                let fixed =
+                    cast(array, &DataType::FixedSizeList(inner, *length)).map_err(misfit)?;
+                let fixed = fixed.as_fixed_size_list();
+                let (values, nulls) = (self.array(fixed.values(), item)?, fixed.nulls().cloned());
+                let built =
+                    FixedSizeListArray::try_new(self.form.item(item), *length, values, nulls);
+                Ok(Arc::new(built.map_err(misfit)?))
+            }
+            (_, Type::Map { key, value }) => {
+                let (_, offsets, pairs, nulls) = self.as_list(array, field)?.into_parts();
+                let Some([keys, values]) = pairs.as_struct_opt().map(StructArray::columns) else {
+                    return Err(self.mismatch(array, field));
+                };
+                let parts = vec![self.array(keys, key)?, self.array(values, value)?];
+                let fields = Fields::from(vec![self.form.field(key), self.form.field(value)]);
+                let pairs = StructArray::try_new(fields, parts, None).map_err(misfit)?;
+                let entries = self.form.entries(key, value);
+                Ok(Arc::new(
+                    MapArray::try_new(entries, offsets, pairs, nulls, false).map_err(misfit)?,
+                ))
+            }
+            _ => self.leaf(array, field),
+        }
+    }
+
+    fn as_list(self, array: &ArrayRef, field: &Field) -> Result<ListArray> {
+        let list = match (array.data_type(), item_of(array.data_type())) {
+            (DataType::List(_), _) => Ok(array.as_list().clone()),
+            (DataType::Map(entries, _), _) => {
+                let map = array.as_map();
+                let (offsets, pairs) = (map.offsets().clone(), Arc::new(map.entries().clone()));
+                ListArray::try_new(entries.clone(), offsets, pairs, map.nulls().cloned())
+            }
+            (_, Some(item)) => {
+                cast(array, &DataType::List(item)).map(|list| list.as_list().clone())
+            }
+            (_, None) => return Err(self.mismatch(array, field)),
+        };
+        list.map_err(|error| invalid(format!("in {:?}: {error}", field.name)))
+    }
+
+    fn leaf(self, array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
+        let wanted = self.form.data_type(&field.kind);
+        if *array.data_type() == wanted {
+            return Ok(array.clone());
+        }
+        let misfit = |error| invalid(format!("{:?} must be {wanted}: {error}", field.name));
+        if !matches!(self.origin, Origin::User) {
+            return cast(&in_utc(array, &wanted).map_err(misfit)?, &wanted).map_err(misfit);
+        }
+        let given = match leaf_type(array.data_type()) {
+            Some(given) if is_same_sort(&given, &field.kind) => given,
+            // A frame's column that holds only nulls may have any type.
+            _ if array.null_count() == array.len() && !array.is_empty() => {
+                return Ok(new_null_array(&wanted, array.len()));
+            }
+            _ => return Err(self.mismatch(array, field)),
+        };
+        let converted = cast(array, &wanted).map_err(misfit)?;
+        let is_exact = (widens(&given, &field.kind) && given != Type::Date)
+            || cast(&converted, array.data_type())
+                .is_ok_and(|back| back.as_ref() == array.as_ref());
+        if !is_exact {
+            let (name, given) = (&field.name, array.data_type());
+            return Err(invalid(format!(
+                "{name:?} must be {wanted}, which cannot hold these {given} values exactly: \
+                 cast them first"
+            )));
+        }
+        Ok(converted)
+    }
+
+    fn mismatch(self, array: &ArrayRef, field: &Field) -> ledgerline_format::Error {
+        let (name, wanted) = (&field.name, self.form.data_type(&field.kind));
+        invalid(format!("{name:?} must be {wanted}, not {}: cast it first", array.data_type()))
+    }
+}
+
+/// Fails where Arrow's default would put a null.
+pub fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
+    cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() })
+}
+
+/// A file's timestamps count from the epoch in UTC even if it does not say so, as with INT96.
+fn in_utc(array: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
+    match (array.data_type(), wanted) {
+        (DataType::Timestamp(unit, None), DataType::Timestamp(_, Some(_))) => {
+            cast(array, &DataType::Timestamp(*unit, Some("+00:00".into())))
+        }
+        _ => Ok(array.clone()),
+    }
+}
+
+fn item_of(list: &DataType) -> Option<Arc<ArrowField>> {
+    match list {
+        DataType::List(item)
+        | DataType::LargeList(item)
+        | DataType::ListView(item)
+        | DataType::LargeListView(item)
+        | DataType::FixedSizeList(item, _) => {
+            Some(Arc::new(item.as_ref().clone().with_nullable(true)))
+        }
+        _ => None,
+    }
+}
+
+/// Whether values of the two types mean the same sort of thing, so that a cast is no guess.
+pub fn is_same_sort(a: &Type, b: &Type) -> bool {
+    let sort = |kind: &Type| match kind {
+        Type::Boolean => "truth",
+        Type::String => "text",
+        Type::Binary | Type::FixedBinary(_) => "bytes",
+        Type::Date | Type::Timestamp { zone: None, .. } => "local time",
+        Type::Timestamp { .. } => "instant",
+        Type::Time(_) => "time of day",
+        Type::Duration(_) => "duration",
+        Type::List(_) | Type::FixedList(..) | Type::Struct(_) | Type::Map { .. } => "nested",
+        _ => "number",
+    };
+    sort(a) == sort(b)
+}

@@ -1,0 +1,127 @@
+//! Rows to Parquet bytes. Row groups are encoded apart from their files, so many can be at once.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
+use bytes::Bytes;
+use ledgerline_format::{Bounds, ColumnBounds, DataFile, Field, Location, Result, Value};
+use parquet::arrow::ArrowSchemaConverter;
+use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
+use parquet::file::metadata::ParquetMetaData;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::TypePtr;
+
+use crate::conform::{Conform, Origin};
+use crate::shape::ROW_ID_FIELD;
+use crate::types::Form;
+use crate::{Shape, WriteOptions, invalid, stats};
+
+/// A file that is being put together in memory.
+pub type OpenFile = SerializedFileWriter<Vec<u8>>;
+/// An encoded row group.
+pub type Group = Vec<ArrowColumnChunk>;
+
+#[derive(Debug)]
+pub struct Encoder {
+    shape: Shape,
+    options: WriteOptions,
+    fields: Vec<Field>,
+    schema: SchemaRef,
+    root: TypePtr,
+    properties: Arc<WriterProperties>,
+    columns: ArrowRowGroupWriterFactory,
+}
+
+impl Encoder {
+    pub fn new(shape: Shape, options: WriteOptions) -> Result<Self> {
+        let mut fields = shape.definition().fields.clone();
+        fields.extend(options.store_row_ids.then(|| ROW_ID_FIELD.clone()));
+        let schema = Arc::new(Schema::new(Form::Stored.fields(&fields)));
+        let parquet = ArrowSchemaConverter::new().schema_root("table").convert(&schema);
+        let root = parquet.map_err(invalid)?.root_schema_ptr();
+        let properties = WriterProperties::builder()
+            .set_compression(options.compression)
+            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_offset_index_disabled(true);
+        let properties = Arc::new(properties.build());
+        let pattern = OpenFile::new(Vec::new(), root.clone(), properties.clone());
+        let columns =
+            pattern.and_then(|file| ArrowRowGroupWriterFactory::try_new(&file, schema.clone()));
+        let columns = columns.map_err(invalid)?;
+        Ok(Self { shape, options, fields, schema, root, properties, columns })
+    }
+
+    pub fn encode(&self, batches: Vec<RecordBatch>) -> Result<Group> {
+        let mut writers = self.columns.create_column_writers(0).map_err(invalid)?;
+        let conform = Conform { origin: Origin::Table, form: Form::Stored };
+        for batch in batches {
+            let batch = conform.batch(&batch, &self.fields, &self.schema)?;
+            let mut writers = writers.iter_mut();
+            for (field, column) in self.schema.fields().iter().zip(batch.columns()) {
+                let leaves = compute_leaves(field, column).map_err(invalid)?;
+                for (leaf, writer) in leaves.iter().zip(&mut writers) {
+                    writer.write(leaf).map_err(invalid)?;
+                }
+            }
+        }
+        writers.into_iter().map(|writer| writer.close().map_err(invalid)).collect()
+    }
+
+    /// Puts row groups together, and describes the file as lying at `location`.
+    pub fn assemble(
+        &self,
+        groups: Vec<Group>,
+        partition: Vec<ColumnBounds>,
+        location: Location,
+    ) -> Result<(Bytes, DataFile)> {
+        let (bytes, metadata) = self.concatenate(groups).map_err(invalid)?;
+        let of = |field: &Field| {
+            let root = self.fields.iter().position(|other| other.id == field.id)?;
+            let groups = stats::by_row_group(&metadata, root, self.schema.field(root), field)?;
+            stats::summarise(&self.shape, field, groups)
+        };
+        let columns = stats::recorded(&self.shape, self.options.bounds_columns).filter_map(of);
+        let stored_ids = match self.options.store_row_ids.then(|| of(&ROW_ID_FIELD)) {
+            None => None,
+            Some(Some(ColumnBounds {
+                min: Some(Value::Int(low @ 0..)),
+                max: Some(Value::Int(high)),
+                ..
+            })) => Some((low.cast_unsigned(), high.cast_unsigned())),
+            Some(_) => return Err(invalid("the rows' ids are missing or negative")),
+        };
+        let file = DataFile {
+            location,
+            bytes: bytes.len() as u64,
+            rows: metadata.file_metadata().num_rows().unsigned_abs(),
+            revision: self.shape.definition().revision,
+            bounds: Bounds(columns.chain(partition).collect()),
+            stored_ids,
+        };
+        Ok((bytes.into(), file))
+    }
+
+    fn concatenate(
+        &self,
+        groups: Vec<Group>,
+    ) -> parquet::errors::Result<(Vec<u8>, ParquetMetaData)> {
+        let footer_guess = groups.len() * self.fields.len() * 256;
+        let buffer =
+            Vec::with_capacity(groups.iter().map(size).sum::<u64>() as usize + footer_guess);
+        let mut file = OpenFile::new(buffer, self.root.clone(), self.properties.clone())?;
+        for group in groups {
+            let mut writer = file.next_row_group()?;
+            group.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut writer))?;
+            writer.close()?;
+        }
+        let metadata = file.finish()?;
+        Ok((std::mem::take(file.inner_mut()), metadata))
+    }
+}
+
+/// How many bytes of a file a row group takes.
+pub fn size(group: &Group) -> u64 {
+    group.iter().map(|chunk| chunk.close().bytes_written).sum()
+}

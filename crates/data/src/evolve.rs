@@ -1,0 +1,133 @@
+//! Changes to a definition. None needs a file rewritten.
+//!
+//! A `path` is a column's name, or names joined by dots for a field within one. The parts of lists
+//! and maps are called `element`, `key` and `value`.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field as ArrowField};
+use ledgerline_format::{ColumnId, Definition, Error, Field, FormerName, Result, Type};
+
+use crate::types::{Numbering, leaf_type};
+use crate::{arrow_type, define, invalid, widens};
+
+/// The next revision, after `edit`.
+pub fn revise(
+    definition: &Definition,
+    edit: impl FnOnce(&mut Definition) -> Result<()>,
+) -> Result<Definition> {
+    let mut next = Definition { revision: definition.revision + 1, ..definition.clone() };
+    edit(&mut next)?;
+    define::check(&next)?;
+    Ok(next)
+}
+
+/// Adds a column, or a field to the struct at `within`. Existing rows hold null in it.
+pub fn add(next: &mut Definition, within: Option<&str>, field: &ArrowField) -> Result<()> {
+    if !field.is_nullable() {
+        return Err(invalid(format!("{:?} must be nullable, for existing rows", field.name())));
+    }
+    let new = Numbering(&mut next.next_column).fields(&[Arc::new(field.clone())], 0)?;
+    let (parent, siblings) = match within {
+        Some(path) => members(find(&mut next.fields, path)?)?,
+        None => (0, &mut next.fields),
+    };
+    require_unused(siblings, field.name())?;
+    siblings.extend(new);
+    note_taken(next, parent, field.name());
+    Ok(())
+}
+
+/// Gives a field another name.
+pub fn rename(next: &mut Definition, path: &str, name: &str) -> Result<()> {
+    let (parent, siblings, index) = place(&mut next.fields, path)?;
+    require_unused(siblings, name)?;
+    let field = &mut siblings[index];
+    let former = std::mem::replace(&mut field.name, name.to_owned());
+    next.former_names.push(FormerName { id: field.id, parent, name: former, until: next.revision });
+    note_taken(next, parent, name);
+    Ok(())
+}
+
+/// Removes a field. Its id is never used again.
+pub fn remove(next: &mut Definition, path: &str) -> Result<()> {
+    let (parent, siblings, index) = place(&mut next.fields, path)?;
+    let Field { id, name, .. } = siblings.remove(index);
+    if siblings.is_empty() {
+        return Err(invalid(format!("{path:?} is the last field, so it cannot be dropped")));
+    }
+    if next.key.contains(&id) || next.partition_by.iter().any(|field| field.source == id) {
+        return Err(invalid(format!("{path:?} is a key or a partition, so it cannot be dropped")));
+    }
+    next.former_names.push(FormerName { id, parent, name, until: next.revision });
+    Ok(())
+}
+
+/// Gives a field a type that holds all of its present type's values.
+pub fn widen(next: &mut Definition, path: &str, to: &DataType) -> Result<()> {
+    let field = find(&mut next.fields, path)?;
+    field.kind = leaf_type(to).filter(|to| widens(&field.kind, to)).ok_or_else(|| {
+        invalid(format!(
+            "{path:?} cannot widen from {} to {to}: only integers, floats and a decimal's \
+             precision can grow",
+            arrow_type(&field.kind)
+        ))
+    })?;
+    Ok(())
+}
+
+/// A writer that missed this revision would put a reused name's values under the name's old id.
+fn note_taken(next: &mut Definition, parent: ColumnId, name: &str) {
+    if next.former_names.iter().any(|former| former.parent == parent && former.name == name) {
+        next.reads_from_revision = next.revision;
+    }
+}
+
+fn require_unused(siblings: &[Field], name: &str) -> Result<()> {
+    if name.is_empty() {
+        return Err(invalid("a column's name cannot be empty"));
+    }
+    if siblings.iter().any(|field| field.name == name) {
+        return Err(Error::AlreadyExists(format!("there is already a column {name:?}")));
+    }
+    Ok(())
+}
+
+fn members(field: &mut Field) -> Result<(ColumnId, &mut Vec<Field>)> {
+    match &mut field.kind {
+        Type::Struct(fields) => Ok((field.id, fields)),
+        _ => Err(invalid(format!("{:?} is not a struct", field.name))),
+    }
+}
+
+/// The struct that holds the field at `path`, that struct's fields, and which of them it is.
+fn place<'a>(
+    fields: &'a mut Vec<Field>,
+    path: &str,
+) -> Result<(ColumnId, &'a mut Vec<Field>, usize)> {
+    let is_column = fields.iter().any(|field| field.name == path);
+    let ((parent, siblings), name) = match path.rsplit_once('.') {
+        Some((within, name)) if !is_column => (members(find(fields, within)?)?, name),
+        _ => ((0, fields), path),
+    };
+    let index = siblings.iter().position(|field| field.name == name);
+    Ok((parent, siblings, index.ok_or_else(|| not_found(path))?))
+}
+
+fn find<'a>(fields: &'a mut [Field], path: &str) -> Result<&'a mut Field> {
+    let is_column = fields.iter().any(|field| field.name == path);
+    let (candidates, name): (Vec<&mut Field>, _) = match path.rsplit_once('.') {
+        Some((within, name)) if !is_column => match &mut find(fields, within)?.kind {
+            Type::Struct(fields) => (fields.iter_mut().collect(), name),
+            Type::List(item) | Type::FixedList(item, _) => (vec![item], name),
+            Type::Map { key, value } => (vec![key, value], name),
+            _ => (Vec::new(), name),
+        },
+        _ => (fields.iter_mut().collect(), path),
+    };
+    candidates.into_iter().find(|field| field.name == name).ok_or_else(|| not_found(path))
+}
+
+fn not_found(path: &str) -> Error {
+    Error::NotFound(format!("there is no column {path:?}"))
+}

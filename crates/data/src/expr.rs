@@ -1,0 +1,176 @@
+//! SQL expressions over a table's columns. DataFusion parses and evaluates them.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, DataFusionError};
+use datafusion::execution::context::ExecutionProps;
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::prelude::SessionConfig;
+use ledgerline_format::{Error, Field, Filter, Result, Time};
+
+use crate::conform::{Conform, Origin, cast};
+use crate::types::{Form, is_nested};
+use crate::{Shape, arrow_type, filter_for, invalid};
+
+/// Only a source of functions and settings. A process that never filters never makes it.
+static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
+    let mut config = SessionConfig::new();
+    config.options_mut().sql_parser.enable_ident_normalization = false;
+    SessionStateBuilder::new().with_config(config).with_default_features().build()
+});
+
+/// Parses an expression. Column names are case-sensitive.
+pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
+    let bad = |problem| invalid(format!("cannot read the expression {sql:?}: {problem}"));
+    let dialect = SESSION.config_options().sql_parser.dialect;
+    let parsed =
+        SESSION.sql_to_expr_with_alias(sql, &dialect).map_err(|e| bad(e.strip_backtrace()))?;
+    if let Some(stray) = &parsed.alias {
+        return Err(bad(format!("{stray} is unexpected")));
+    }
+    let schema = frame(shape.schema())?;
+    SESSION.create_logical_expr_from_sql_expr(parsed, &schema).map_err(|e| bad(e.strip_backtrace()))
+}
+
+/// A condition on rows.
+#[derive(Clone, Debug)]
+pub struct Predicate {
+    expr: Expr,
+    filter: Filter,
+}
+
+impl Predicate {
+    /// Checks that `expr` is a condition on the table's columns. `now()` in it means `now`.
+    pub fn new(shape: &Shape, expr: Expr, now: Time) -> Result<Self> {
+        let schema = frame(shape.schema())?;
+        let expr = resolve(shape, expr, now)?;
+        let kind = expr.get_type(&schema).map_err(bad_expression)?;
+        if !matches!(kind, DataType::Boolean | DataType::Null) {
+            return Err(invalid(format!("{expr} is of type {kind}, and a condition is needed")));
+        }
+        let expr = expr.cast_to(&DataType::Boolean, &schema).map_err(bad_expression)?;
+        compile(&expr, shape.schema())?;
+        Ok(Self { filter: filter_for(shape, &expr), expr })
+    }
+
+    /// The condition, with its types settled and its constants folded.
+    pub fn expr(&self) -> &Expr {
+        &self.expr
+    }
+
+    /// What bounds can tell of it.
+    pub fn filter(&self) -> &Filter {
+        &self.filter
+    }
+
+    /// The names of the columns that it reads.
+    pub fn columns(&self) -> Vec<String> {
+        let mut names: Vec<_> = self.expr.column_refs().iter().map(|c| c.name.clone()).collect();
+        names.sort_unstable();
+        names
+    }
+
+    /// Whether it is true of every row of a batch.
+    pub fn holds_for(&self, batch: &RecordBatch) -> Result<bool> {
+        let matches = test(&compile(&self.expr, batch.schema_ref())?, batch)?;
+        Ok(matches.true_count() == batch.num_rows())
+    }
+}
+
+/// The new values of an update.
+#[derive(Clone, Debug)]
+pub struct Assignments {
+    shape: Shape,
+    values: Vec<Option<Arc<dyn PhysicalExpr>>>,
+}
+
+impl Assignments {
+    /// Each pair is a column and its new value, which is computed from the row as it was.
+    pub fn new(shape: &Shape, pairs: Vec<(String, Expr)>, now: Time) -> Result<Self> {
+        let mut values = vec![None; shape.schema().fields().len()];
+        if pairs.is_empty() {
+            return Err(invalid("an update needs a column to set"));
+        }
+        for (name, expr) in pairs {
+            crate::define::column(&shape.definition().fields, &name)?;
+            let value = compile(&resolve(shape, expr, now)?, shape.schema())?;
+            if values[shape.schema().index_of(&name).map_err(invalid)?].replace(value).is_some() {
+                return Err(invalid(format!("the column {name:?} is set twice")));
+            }
+        }
+        Ok(Self { shape: shape.clone(), values })
+    }
+
+    /// The rows after the update. `batch` starts with the table's columns, in order.
+    pub fn apply(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let fields = self.shape.definition().fields.iter();
+        let columns = fields.zip(&self.values).zip(batch.columns()).map(|((field, value), old)| {
+            let column = match value {
+                Some(value) => assign(&evaluate(value, batch)?, field)?,
+                None => old.clone(),
+            };
+            Ok((&field.name, column))
+        });
+        let updated = RecordBatch::try_from_iter(columns.collect::<Result<Vec<_>>>()?);
+        self.shape.conform(&updated.map_err(invalid)?)
+    }
+}
+
+/// Casts as SQL's assignment does: it may round or parse, and fails on overflow.
+fn assign(array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
+    if is_nested(&field.kind) {
+        return Conform { origin: Origin::User, form: Form::Plain }.array(array, field);
+    }
+    let converted = cast(array, &arrow_type(&field.kind));
+    converted.map_err(|error| invalid(format!("cannot set {:?}: {error}", field.name)))
+}
+
+fn resolve(shape: &Shape, expr: Expr, now: Time) -> Result<Expr> {
+    let schema = Arc::new(frame(shape.schema())?);
+    let context = SimplifyContext::builder()
+        .with_schema(schema.clone())
+        .with_query_execution_start_time(chrono::DateTime::from_timestamp_micros(now.0));
+    let simplifier = ExprSimplifier::new(context.build());
+    let unqualified = expr.transform(|expr| match expr {
+        Expr::Column(column) => Ok(Transformed::yes(Column::new_unqualified(column.name).into())),
+        other => Ok(Transformed::no(other)),
+    });
+    let coerced = unqualified.and_then(|expr| simplifier.coerce(expr.data, &schema));
+    coerced.and_then(|expr| simplifier.simplify(expr)).map_err(bad_expression)
+}
+
+pub fn compile(expr: &Expr, schema: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
+    datafusion::physical_expr::create_physical_expr(
+        expr,
+        &frame(schema)?,
+        &ExecutionProps::new(),
+        &Default::default(),
+    )
+    .map_err(bad_expression)
+}
+
+/// Which rows meet a condition. Null counts as no.
+pub fn test(condition: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<BooleanArray> {
+    let answers = evaluate(condition, batch)?;
+    answers.as_boolean_opt().cloned().ok_or_else(|| invalid("a condition is needed"))
+}
+
+fn evaluate(expr: &Arc<dyn PhysicalExpr>, batch: &RecordBatch) -> Result<ArrayRef> {
+    let value = expr.evaluate(batch).and_then(|value| value.into_array(batch.num_rows()));
+    value.map_err(bad_expression)
+}
+
+fn frame(schema: &SchemaRef) -> Result<DFSchema> {
+    DFSchema::try_from(schema.clone()).map_err(bad_expression)
+}
+
+fn bad_expression(error: DataFusionError) -> Error {
+    invalid(format!("bad expression: {}", error.strip_backtrace()))
+}

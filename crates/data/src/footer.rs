@@ -1,0 +1,211 @@
+//! Opens a Parquet file in a bucket, and fetches parts of it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::Fields;
+use bytes::{Buf, Bytes};
+use futures::future::try_join_all;
+use ledgerline_bucket::{Haste, Objects};
+use ledgerline_format::{Bounds, ColumnBounds, DataFile, Error, Field, Location, Result};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::errors::ParquetError;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{FooterTail, ParquetMetaDataReader};
+use parquet::file::reader::{ChunkReader, Length};
+
+use crate::conform::{Conform, Origin};
+use crate::types::Form;
+use crate::work::decode;
+use crate::{Shape, WriteOptions, invalid, stats};
+
+/// A file up to this long is read with one request, whatever is wanted of it.
+const SMALL_FILE_BYTES: u64 = 2 << 20;
+const TAIL_BYTES: u64 = 128 << 10;
+/// Fetching a gap this long costs less than another request.
+const GAP_BYTES: u64 = 512 << 10;
+const REQUEST_BYTES: u64 = 16 << 20;
+
+/// Where a file's bytes are.
+#[derive(Clone, Debug)]
+pub struct Source {
+    /// Its bucket, which for an imported file is not the lake's.
+    pub objects: Objects,
+    /// Its key there.
+    pub key: String,
+}
+
+impl Source {
+    /// A whole file is asked for without a range, so that one that was cut short is an answer.
+    async fn get(&self, range: Range<u64>, length: u64) -> Result<Bytes> {
+        let wanted = range.end - range.start;
+        let range = (wanted < length || length > TAIL_BYTES).then_some(range);
+        let object = self.objects.get(&self.key, range, Haste::Normal).await?;
+        let bytes = object.ok_or_else(|| Error::missing(&self.key))?.bytes;
+        if bytes.len() as u64 != wanted {
+            return Err(Error::corrupt(&self.key, format!("it should be {length} bytes long")));
+        }
+        Ok(bytes)
+    }
+}
+
+/// The parts of a file that have been fetched, each with its offset.
+#[derive(Clone, Debug)]
+pub struct Fetched {
+    length: u64,
+    parts: Vec<(u64, Bytes)>,
+}
+
+impl Fetched {
+    fn from(&self, start: u64, length: u64) -> Option<Bytes> {
+        let reaching = self.parts.iter().filter_map(|(offset, bytes)| {
+            let skip = usize::try_from(start.checked_sub(*offset)?).ok()?;
+            (bytes.len().checked_sub(skip)? as u64 >= length).then(|| bytes.slice(skip..))
+        });
+        reaching.max_by_key(Bytes::len)
+    }
+}
+
+impl Length for Fetched {
+    fn len(&self) -> u64 {
+        self.length
+    }
+}
+
+impl ChunkReader for Fetched {
+    type T = bytes::buf::Reader<Bytes>;
+
+    fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
+        self.from(start, 0).map(Buf::reader).ok_or_else(outside)
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
+        self.from(start, length as u64).map(|bytes| bytes.slice(..length)).ok_or_else(outside)
+    }
+}
+
+fn outside() -> ParquetError {
+    ParquetError::General("a page lies outside its column".to_owned())
+}
+
+/// A file whose footer has been read.
+#[derive(Debug)]
+pub struct Footer {
+    pub source: Source,
+    pub metadata: ArrowReaderMetadata,
+    tail: Fetched,
+}
+
+impl Footer {
+    pub async fn read(source: Source, length: u64) -> Result<Self> {
+        let start = if length <= SMALL_FILE_BYTES { 0 } else { length - TAIL_BYTES };
+        let mut tail = source.get(start..length, length).await?;
+        let damaged = || Error::corrupt(&source.key, "it does not end as a Parquet file does");
+        let ending = tail.last_chunk().and_then(|ending| FooterTail::try_new(ending).ok());
+        let footer_bytes = ending.ok_or_else(damaged)?.metadata_length() + FOOTER_SIZE;
+        if footer_bytes > tail.len() {
+            let start = length.checked_sub(footer_bytes as u64).ok_or_else(damaged)?;
+            tail = source.get(start..length, length).await?;
+        }
+        let metadata = decode(&source.key, || {
+            let thrift = &tail[tail.len() - footer_bytes..tail.len() - FOOTER_SIZE];
+            let metadata = Arc::new(ParquetMetaDataReader::decode_metadata(thrift)?);
+            ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new())
+        })?;
+        let tail = Fetched { length, parts: vec![(length - tail.len() as u64, tail)] };
+        Ok(Self { source, metadata, tail })
+    }
+
+    pub fn fields(&self) -> &Fields {
+        self.metadata.schema().fields()
+    }
+
+    /// How many rows each row group holds.
+    pub fn group_rows(&self) -> impl Iterator<Item = u64> {
+        self.metadata.metadata().row_groups().iter().map(|group| group.num_rows().unsigned_abs())
+    }
+
+    /// What each row group holds of a column, if the file has it and says.
+    pub fn bounds(&self, origin: Origin<'_>, field: &Field) -> Option<Vec<ColumnBounds>> {
+        let root = origin.find(self.fields(), 0, field)?;
+        let metadata = self.metadata.metadata();
+        let bounds =
+            || Ok::<_, Error>(stats::by_row_group(metadata, root, &self.fields()[root], field));
+        decode(&self.source.key, bounds).ok()?
+    }
+
+    /// Fetches these top-level columns of one row group. Also gives their decoded size, roughly.
+    pub async fn fetch(&self, group: usize, roots: &[usize]) -> Result<(Fetched, u64)> {
+        let (schema, length) = (self.metadata.parquet_schema(), self.tail.length);
+        let chunks = self.metadata.metadata().row_group(group).columns().iter().enumerate();
+        let (mut ranges, mut decoded) = (Vec::<Range<u64>>::new(), 0_u64);
+        for (_, chunk) in
+            chunks.filter(|(leaf, _)| roots.contains(&schema.get_column_root_idx(*leaf)))
+        {
+            let (start, bytes) = decode(&self.source.key, || Ok::<_, Error>(chunk.byte_range()))?;
+            let end = start.checked_add(bytes).filter(|end| *end <= length);
+            let end = end.ok_or_else(|| Error::corrupt(&self.source.key, outside()))?;
+            decoded = decoded.saturating_add(chunk.uncompressed_size().unsigned_abs());
+            match ranges.last_mut() {
+                _ if self.tail.from(start, bytes).is_some() => {}
+                Some(last)
+                    if (last.end..last.end + GAP_BYTES).contains(&start)
+                        && end - last.start <= REQUEST_BYTES =>
+                {
+                    last.end = end;
+                }
+                _ => ranges.push(start..end),
+            }
+        }
+        let get =
+            async |range: Range<u64>| Ok((range.start, self.source.get(range, length).await?));
+        let mut parts: Vec<_> =
+            try_join_all(ranges.into_iter().map(get)).await.map_err(|e: Error| e)?;
+        parts.extend(self.tail.parts.iter().cloned());
+        Ok((Fetched { length, parts }, decoded))
+    }
+}
+
+/// Describes a file that something else wrote, from its footer, if the table can read it.
+///
+/// An imported file is matched by name, and any other by field id. It gets no partition values.
+pub async fn describe(
+    shape: &Shape,
+    source: Source,
+    location: Location,
+    bytes: u64,
+) -> Result<DataFile> {
+    let (footer, definition) = (Footer::read(source, bytes).await?, shape.definition());
+    let origin =
+        if matches!(location, Location::Imported(_)) { Origin::User } else { Origin::File };
+    let misfit =
+        |problem: String| invalid(format!("{} does not fit: {problem}", footer.source.key));
+    let no_rows = RecordBatch::new_empty(footer.metadata.schema().clone());
+    let conform = Conform { origin, form: Form::Plain };
+    conform
+        .batch(&no_rows, &definition.fields, shape.schema())
+        .map_err(|e| misfit(e.to_string()))?;
+    for field in &definition.fields {
+        let given = origin.find(footer.fields(), 0, field).map(|root| &footer.fields()[root]);
+        if given.is_some_and(|given| !crate::types::always_fits(given.data_type(), &field.kind)) {
+            return Err(misfit(format!("the table's type for {:?} is narrower", field.name)));
+        }
+        let nulls = footer.bounds(origin, field).is_some_and(|all| all.iter().any(|b| b.nulls));
+        if (!field.nullable || definition.key.contains(&field.id))
+            && given.is_none_or(|given| given.is_nullable() && nulls)
+        {
+            return Err(misfit(format!("it may hold nulls in {:?}", field.name)));
+        }
+    }
+    let recorded = stats::recorded(shape, WriteOptions::of(definition)?.bounds_columns);
+    let bounds = recorded.filter_map(|f| stats::summarise(shape, f, footer.bounds(origin, f)?));
+    Ok(DataFile {
+        location,
+        bytes,
+        rows: footer.group_rows().fold(0, u64::saturating_add),
+        revision: definition.revision,
+        bounds: Bounds(bounds.collect()),
+        stored_ids: None,
+    })
+}

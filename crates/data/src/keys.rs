@@ -1,0 +1,200 @@
+//! The keys of an upsert, in 16 bytes each however long they are.
+//!
+//! Rows match by a 128-bit hash. Its low half goes in the commit, where a collision can only
+//! cause a needless conflict.
+
+use std::collections::BTreeSet;
+use std::hash::Hasher;
+use std::ops::Bound::Included;
+
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::util::display::array_value_to_string;
+use ledgerline_format::{ColumnId, Field, Filter, KeySet, Result, Transform, Value};
+use siphasher::sip128::{Hasher128, SipHasher13};
+
+use crate::value::{Cell, for_each};
+use crate::{Shape, invalid, partition};
+
+/// More ranges skip more files, and take longer to test against each.
+const MOST_RANGES: usize = 128;
+
+/// The hash of each row's key. `batch` must hold the key's columns, in the table's types.
+pub fn key_hashes(shape: &Shape, batch: &RecordBatch) -> Result<Vec<u128>> {
+    let mut hashers = vec![SipHasher13::new(); batch.num_rows()];
+    for field in shape.key() {
+        for_each(column(batch, field)?, |row, cell| match cell {
+            Cell::Whole(whole) => hashers[row].write(&whole.to_le_bytes()),
+            Cell::Float(float) => hashers[row].write(&float.to_le_bytes()),
+            Cell::Bytes(bytes) => {
+                hashers[row].write(&(bytes.len() as u64).to_le_bytes());
+                hashers[row].write(bytes);
+            }
+        });
+    }
+    Ok(hashers.iter().map(|hasher| hasher.finish128().as_u128()).collect())
+}
+
+fn column<'a>(batch: &'a RecordBatch, field: &Field) -> Result<&'a arrow::array::ArrayRef> {
+    let missing = || invalid(format!("the key column {:?} is missing", field.name));
+    batch.column_by_name(&field.name).ok_or_else(missing)
+}
+
+/// Gathers the keys of rows as they stream past.
+#[derive(Debug)]
+pub struct KeyCollector {
+    shape: Shape,
+    hashes: Vec<u128>,
+    /// For each key column, ascending and disjoint ranges that cover its values.
+    ranges: Vec<Vec<(Value, Value)>>,
+    buckets: BTreeSet<(ColumnId, i64)>,
+}
+
+impl KeyCollector {
+    /// Fails if the table has no key.
+    pub fn new(shape: &Shape) -> Result<Self> {
+        let ranges: Vec<_> = shape.key().map(|_| Vec::new()).collect();
+        if ranges.is_empty() {
+            return Err(invalid("an upsert needs a table that was created with a key"));
+        }
+        Ok(Self { shape: shape.clone(), hashes: Vec::new(), ranges, buckets: BTreeSet::new() })
+    }
+
+    /// Notes the keys of rows that are in the table's shape.
+    pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
+        self.hashes.extend(key_hashes(&self.shape, batch)?);
+        for (field, ranges) in self.shape.key().zip(&mut self.ranges) {
+            let mut cells = Vec::with_capacity(batch.num_rows());
+            for_each(column(batch, field)?, |_, cell| cells.push(cell));
+            for partition in &self.shape.definition().partition_by {
+                if partition.source == field.id
+                    && matches!(partition.transform, Transform::Bucket(_))
+                {
+                    let bucket =
+                        |cell: &Cell<'_>| partition::apply(partition.transform, &field.kind, *cell);
+                    self.buckets.extend(cells.iter().filter_map(bucket).map(|b| (partition.id, b)));
+                }
+            }
+            let known = ranges.iter().map(|(low, high)| (low.into(), high.into()));
+            let covered = cover(known.chain(cells.into_iter().map(|cell| (cell, cell))).collect());
+            *ranges = covered.into_iter().map(|(low, high)| (low.into(), high.into())).collect();
+        }
+        Ok(())
+    }
+
+    /// Fails if two rows had the same key. `sample` is searched for an example to name.
+    pub fn finish(mut self, sample: Option<&RecordBatch>) -> Result<Keys> {
+        self.hashes.sort_unstable();
+        let repeats: BTreeSet<_> =
+            self.hashes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect();
+        if !repeats.is_empty() {
+            let example = sample.and_then(|batch| self.name_one(batch, &repeats));
+            let (count, example) = (repeats.len(), example.unwrap_or_default());
+            return Err(invalid(format!(
+                "{count} of the keys to upsert are in more than one row{example}: keep one row of each"
+            )));
+        }
+        let columns = self.shape.key().zip(self.ranges).map(|(field, ranges)| {
+            let range = |(low, high)| Filter::Between(field.id, Included(low), Included(high));
+            Filter::Or(ranges.into_iter().map(range).collect())
+        });
+        let buckets: Vec<_> = self.buckets.into_iter().collect();
+        let buckets =
+            buckets.chunk_by(|a, b| a.0 == b.0).filter(|all| all.len() <= 1024).map(|all| {
+                Filter::Or(
+                    all.iter()
+                        .map(|(id, bucket)| Filter::equals(*id, Value::Int(*bucket)))
+                        .collect(),
+                )
+            });
+        let filter = Filter::And(columns.chain(buckets).collect());
+        Ok(Keys::new(self.shape, self.hashes, filter))
+    }
+
+    fn name_one(&self, batch: &RecordBatch, repeats: &BTreeSet<u128>) -> Option<String> {
+        let row = key_hashes(&self.shape, batch).ok()?.iter().position(|h| repeats.contains(h))?;
+        let part = |field: &Field| {
+            let value = array_value_to_string(batch.column_by_name(&field.name)?, row).ok()?;
+            Some(format!("{} = {value}", field.name))
+        };
+        Some(format!(
+            ", such as {}",
+            self.shape.key().map(part).collect::<Option<Vec<_>>>()?.join(" and ")
+        ))
+    }
+}
+
+/// At most [`MOST_RANGES`] ranges that cover the given ones, leaving open the widest gaps.
+fn cover<'a>(mut ranges: Vec<(Cell<'a>, Cell<'a>)>) -> Vec<(Cell<'a>, Cell<'a>)> {
+    ranges.sort_unstable_by(|a, b| a.0.partial_cmp(&b.0).unwrap_or(std::cmp::Ordering::Equal));
+    ranges.dedup_by(|next, kept| {
+        let overlaps = next.0 <= kept.1;
+        if overlaps && next.1 > kept.1 {
+            kept.1 = next.1;
+        }
+        overlaps
+    });
+    if ranges.len() <= MOST_RANGES {
+        return ranges;
+    }
+    let gap = |at: usize| (std::cmp::Reverse(distance(ranges[at - 1].1, ranges[at].0)), at);
+    let mut gaps: Vec<_> = (1..ranges.len()).map(gap).collect();
+    gaps.select_nth_unstable(MOST_RANGES - 1);
+    let mut cuts: Vec<_> = gaps[..MOST_RANGES - 1].iter().map(|(_, at)| *at).collect();
+    cuts.extend([0, ranges.len()]);
+    cuts.sort_unstable();
+    cuts.windows(2).map(|cut| (ranges[cut[0]].0, ranges[cut[1] - 1].1)).collect()
+}
+
+fn distance(a: Cell<'_>, b: Cell<'_>) -> u128 {
+    match (a, b) {
+        (Cell::Whole(a), Cell::Whole(b)) => a.abs_diff(b),
+        (Cell::Bytes(a), Cell::Bytes(b)) => {
+            u128::MAX - a.iter().zip(b).take_while(|(a, b)| a == b).count() as u128
+        }
+        _ => 0,
+    }
+}
+
+/// A set of distinct keys.
+#[derive(Debug)]
+pub struct Keys {
+    shape: Shape,
+    hashes: Vec<u128>,
+    /// Where the hashes with each prefix begin. They are evenly spread, so few share a prefix.
+    starts: Vec<usize>,
+    prefix_bits: u32,
+    filter: Filter,
+}
+
+impl Keys {
+    fn new(shape: Shape, hashes: Vec<u128>, filter: Filter) -> Self {
+        let prefix_bits = (hashes.len() / 4).max(2).ilog2();
+        let mut starts = vec![0; (1 << prefix_bits) + 1];
+        for hash in &hashes {
+            starts[(hash >> (128 - prefix_bits)) as usize + 1] += 1;
+        }
+        for prefix in 1..starts.len() {
+            starts[prefix] += starts[prefix - 1];
+        }
+        Self { shape, hashes, starts, prefix_bits, filter }
+    }
+
+    /// A filter that every row with one of these keys meets.
+    pub fn filter(&self) -> &Filter {
+        &self.filter
+    }
+
+    /// What a commit records of them.
+    pub fn key_set(&self) -> KeySet {
+        self.hashes.iter().map(|hash| *hash as u64).collect()
+    }
+
+    /// Which rows have one of these keys.
+    pub fn find(&self, batch: &RecordBatch) -> Result<BooleanArray> {
+        let contains = |hash: &u128| {
+            let prefix = (hash >> (128 - self.prefix_bits)) as usize;
+            self.hashes[self.starts[prefix]..self.starts[prefix + 1]].contains(hash)
+        };
+        Ok(key_hashes(&self.shape, batch)?.iter().map(contains).collect::<Vec<_>>().into())
+    }
+}

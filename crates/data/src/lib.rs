@@ -1,0 +1,43 @@
+//! Rows in and out of Parquet files. Knows a table's definition, and nothing of logs.
+//!
+//! A [`Shape`] is a definition as Arrow sees it. A [`Writer`] turns batches into [`DataFile`]s, and
+//! a [`Reader`] turns files back into batches under any later definition. A [`Predicate`] picks
+//! rows, and gives the [`Filter`] that skips files. `docs/format-data.md` is the specification.
+//!
+//! [`DataFile`]: ledgerline_format::DataFile
+//! [`Filter`]: ledgerline_format::Filter
+
+mod conform;
+mod define;
+mod encode;
+pub mod evolve;
+mod expr;
+mod footer;
+mod keys;
+mod partition;
+mod prune;
+mod read;
+mod shape;
+mod stats;
+mod types;
+mod value;
+mod work;
+mod write;
+
+pub use define::{TableOptions, define};
+pub use expr::{Assignments, Predicate, parse};
+pub use footer::{Source, describe};
+pub use keys::{KeyCollector, Keys, key_hashes};
+pub use partition::partition_text;
+pub use prune::filter_for;
+pub use read::{Batches, Reader, row_ids};
+pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};
+pub use stats::batch_bounds;
+pub use types::{arrow_type, widens};
+pub use write::{Folder, WriteOptions, Writer};
+
+use ledgerline_format::Error;
+
+fn invalid(problem: impl std::fmt::Display) -> Error {
+    Error::InvalidInput(problem.to_string())
+}

@@ -1,0 +1,159 @@
+//! From an expression to a [`Filter`]. Whatever is not understood here matches every row.
+
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::expr::InList;
+use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, Like, Operator, TryCast};
+use ledgerline_format::{Field, Filter, Transform, Type, Value};
+
+use crate::types::leaf_type;
+use crate::value::value_at;
+use crate::{Shape, partition, widens};
+
+/// A filter that every row for which `expr` is true meets. `expr`'s types must be settled.
+pub fn filter_for(shape: &Shape, expr: &Expr) -> Filter {
+    Pruner(shape).rows_where(expr, true)
+}
+
+/// The rows in which a column has this value. Names the bucket, if the column is bucketed.
+pub fn equals(shape: &Shape, field: &Field, value: &Value) -> Filter {
+    let partitions = shape.definition().partition_by.iter();
+    let buckets = partitions
+        .filter(|p| p.source == field.id && matches!(p.transform, Transform::Bucket(_)))
+        .filter_map(|p| {
+            let bucket = partition::apply(p.transform, &field.kind, value.into())?;
+            Some(Filter::equals(p.id, Value::Int(bucket)))
+        });
+    all([between(field, Included(value.clone()), Included(value.clone()))]
+        .into_iter()
+        .chain(buckets))
+}
+
+fn all(parts: impl IntoIterator<Item = Filter>) -> Filter {
+    let parts: Vec<_> = parts.into_iter().filter(|part| *part != Filter::ALL).collect();
+    <[_; 1]>::try_from(parts).map_or_else(Filter::And, |[only]| only)
+}
+
+fn any(parts: impl IntoIterator<Item = Filter>) -> Filter {
+    let parts: Vec<_> = parts.into_iter().collect();
+    if parts.contains(&Filter::ALL) { Filter::ALL } else { Filter::Or(parts) }
+}
+
+/// SQL holds the two zeros equal, and bounds do not, so a range that ends at zero takes in both.
+fn between(field: &Field, low: Bound<Value>, high: Bound<Value>) -> Filter {
+    let end = |end: Bound<Value>, zero: f64| match end {
+        Included(Value::Float(0.0)) | Excluded(Value::Float(0.0)) => Included(Value::Float(zero)),
+        other => other,
+    };
+    Filter::Between(field.id, end(low, -0.0), end(high, 0.0))
+}
+
+struct Pruner<'a>(&'a Shape);
+
+impl Pruner<'_> {
+    /// The rows for which `expr` may be `truth`. Where it is null it is neither true nor false.
+    fn rows_where(&self, expr: &Expr, truth: bool) -> Filter {
+        self.understood(expr, truth).unwrap_or(Filter::ALL)
+    }
+
+    fn understood(&self, expr: &Expr, truth: bool) -> Option<Filter> {
+        let join = |parts: Vec<Filter>, every: bool| if every { all(parts) } else { any(parts) };
+        Some(match expr {
+            Expr::Literal(ScalarValue::Boolean(value), _) if *value != Some(truth) => Filter::NONE,
+            Expr::Not(inner) => self.rows_where(inner, !truth),
+            Expr::Column(_) => {
+                let field = self.column(expr).filter(|field| field.kind == Type::Boolean)?;
+                Filter::equals(field.id, Value::Int(truth.into()))
+            }
+            Expr::IsTrue(inner) if truth => self.rows_where(inner, true),
+            Expr::IsFalse(inner) if truth => self.rows_where(inner, false),
+            Expr::IsNull(inner) | Expr::IsNotNull(inner) => {
+                let field = self.column(inner)?;
+                match matches!(expr, Expr::IsNull(_)) == truth {
+                    true => Filter::Null(field.id),
+                    false => between(field, Unbounded, Unbounded),
+                }
+            }
+            Expr::BinaryExpr(BinaryExpr {
+                left,
+                op: op @ (Operator::And | Operator::Or),
+                right,
+            }) => {
+                let parts = vec![self.rows_where(left, truth), self.rows_where(right, truth)];
+                join(parts, (*op == Operator::And) == truth)
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+                let op = if truth { *op } else { op.negate()? };
+                self.compare(left, op, right).or_else(|| self.compare(right, op.swap()?, left))?
+            }
+            Expr::Between(Between { expr, negated, low, high }) if *negated != truth => all([
+                self.compare(expr, Operator::GtEq, low)?,
+                self.compare(expr, Operator::LtEq, high)?,
+            ]),
+            Expr::InList(InList { expr, list, negated }) => {
+                let op = if *negated == truth { Operator::NotEq } else { Operator::Eq };
+                let parts = list.iter().map(|item| self.compare(expr, op, item));
+                join(parts.collect::<Option<_>>()?, op == Operator::NotEq)
+            }
+            Expr::Like(like) if like.negated != truth => self.prefix(like)?,
+            _ => return None,
+        })
+    }
+
+    fn compare(&self, column: &Expr, op: Operator, constant: &Expr) -> Option<Filter> {
+        let field = self.column(column)?;
+        let value = constant_for(field, constant)?;
+        let below = |end: fn(Value) -> Bound<Value>| between(field, Unbounded, end(value.clone()));
+        let above = |end: fn(Value) -> Bound<Value>| between(field, end(value.clone()), Unbounded);
+        Some(match op {
+            Operator::Eq | Operator::IsNotDistinctFrom => equals(self.0, field, &value),
+            Operator::NotEq => any([below(Excluded), above(Excluded)]),
+            Operator::Lt => below(Excluded),
+            Operator::LtEq => below(Included),
+            Operator::Gt => above(Excluded),
+            Operator::GtEq => above(Included),
+            _ => return None,
+        })
+    }
+
+    /// Text that matches a pattern starts with whatever comes before the pattern's first wildcard.
+    fn prefix(&self, like: &Like) -> Option<Filter> {
+        let field = self.column(&like.expr).filter(|field| field.kind == Type::String)?;
+        let is_plain = !like.case_insensitive && like.escape_char.is_none();
+        let Value::Bytes(pattern) = constant_for(field, &like.pattern).filter(|_| is_plain)? else {
+            return None;
+        };
+        let prefix = pattern.split(|byte| b"%_\\".contains(byte)).next()?;
+        let end = |bytes: Vec<u8>| Value::Bytes(bytes.into());
+        let beyond = [prefix, &[u8::MAX]].concat();
+        Some(between(field, Included(end(prefix.to_vec())), Excluded(end(beyond))))
+    }
+
+    /// The column that `expr` is, under any casts that leave its values as they are.
+    fn column(&self, expr: &Expr) -> Option<&Field> {
+        match expr {
+            Expr::Column(column) => self.0.column(&column.name).ok(),
+            Expr::Cast(Cast { expr, field: to }) | Expr::TryCast(TryCast { expr, field: to }) => {
+                let field = self.column(expr).filter(|_| matches!(**expr, Expr::Column(_)))?;
+                let to = leaf_type(to.data_type()).filter(|to| *to != Type::Date)?;
+                widens(&field.kind, &to).then_some(field)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A constant's value, if it counts in the column's own unit and has a place in the order.
+fn constant_for(field: &Field, expr: &Expr) -> Option<Value> {
+    let Expr::Literal(scalar, _) = expr else { return None };
+    let is_comparable = match (&field.kind, leaf_type(&scalar.data_type())?) {
+        (Type::Date, _) => matches!(scalar, ScalarValue::Date32(_)),
+        (Type::Timestamp { unit, zone }, Type::Timestamp { unit: other, zone: other_zone }) => {
+            *unit == other && zone.is_some() == other_zone.is_some()
+        }
+        (kind, other) => widens(kind, &other),
+    };
+    let value = value_at(&scalar.to_array().ok().filter(|_| is_comparable)?, 0)?;
+    (!matches!(value, Value::Float(float) if float.is_nan())).then_some(value)
+}

@@ -1,0 +1,290 @@
+//! Streams the live rows of data files, in order and in bounded memory.
+//!
+//! Footers are fetched well ahead, and a few row groups are fetched and decoded at once.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, RecordBatchOptions};
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::{Int64Type, SchemaRef};
+use datafusion::physical_expr::PhysicalExpr;
+use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
+use ledgerline_format::{
+    Bounds, Error, Field, Filter, IdSet, LiveFile, Location, Result, RowId, RowIds,
+};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+
+use crate::conform::{Conform, Origin};
+use crate::footer::{Footer, Source};
+use crate::shape::{ROW_ID_FIELD, plain_schema};
+use crate::types::Form;
+use crate::work::{Task, compute, decode, parallelism};
+use crate::{Predicate, ROW_ID, ROW_ID_COLUMN, Shape, expr, invalid};
+
+const BATCH_ROWS: usize = 64 << 10;
+/// A row group is decoded this much at a time, as another engine's may be huge.
+const BURST_BYTES: usize = 32 << 20;
+
+/// Rows on their way from one place to another.
+pub type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// The ids in a batch that was read with [`ROW_ID_COLUMN`].
+pub fn row_ids(batch: &RecordBatch) -> impl Iterator<Item = RowId> {
+    let ids =
+        batch.column_by_name(ROW_ID_COLUMN).and_then(|ids| ids.as_primitive_opt::<Int64Type>());
+    ids.into_iter().flat_map(|ids| ids.values().iter().map(|id| id.cast_unsigned()))
+}
+
+/// What to read from files.
+#[derive(Clone, Debug)]
+pub struct Reader {
+    shape: Shape,
+    /// The columns to give.
+    schema: SchemaRef,
+    /// Those and the predicate's, without the row ids. These come from files.
+    fields: Vec<Field>,
+    fields_schema: SchemaRef,
+    /// The same, with the row ids last if they are needed.
+    working_schema: SchemaRef,
+    /// Where in the working schema each column to give is.
+    projection: Vec<usize>,
+    predicate: Option<Arc<dyn PhysicalExpr>>,
+    filter: Filter,
+    dead: Arc<IdSet>,
+    only: Option<Arc<IdSet>>,
+    parallelism: usize,
+}
+
+impl Reader {
+    /// Reads the named columns, which may include [`ROW_ID_COLUMN`], of the rows that match.
+    pub fn new(shape: &Shape, columns: &[String], predicate: Option<&Predicate>) -> Result<Self> {
+        let given = columns.iter().map(|name| shape.column(name).cloned());
+        let given = given.collect::<Result<Vec<_>>>()?;
+        let tested = predicate.map(Predicate::columns).unwrap_or_default();
+        let is_needed =
+            |field: &&Field| columns.contains(&field.name) || tested.contains(&field.name);
+        let fields: Vec<_> = shape.definition().fields.iter().filter(is_needed).cloned().collect();
+        let working = fields.iter().chain(Some(&*ROW_ID_FIELD).filter(is_needed));
+        let working_schema = plain_schema(&working.cloned().collect::<Vec<_>>());
+        let place = |name: &String| working_schema.index_of(name).map_err(invalid);
+        Ok(Self {
+            shape: shape.clone(),
+            schema: plain_schema(&given),
+            fields_schema: plain_schema(&fields),
+            fields,
+            projection: columns.iter().map(place).collect::<Result<_>>()?,
+            predicate: predicate.map(|p| expr::compile(p.expr(), &working_schema)).transpose()?,
+            working_schema,
+            filter: predicate.map_or(Filter::ALL, |predicate| predicate.filter().clone()),
+            dead: Arc::default(),
+            only: None,
+            parallelism: parallelism(),
+        })
+    }
+
+    /// Leaves out the rows with these ids.
+    pub fn without(self, dead: Arc<IdSet>) -> Self {
+        Self { dead, ..self }
+    }
+
+    /// Leaves out all rows but those with these ids.
+    pub fn only(self, ids: Arc<IdSet>) -> Self {
+        Self { only: Some(ids), ..self }
+    }
+
+    /// Also skips the row groups that cannot match `filter`. Other rows that fail it are still given.
+    pub fn skipping(self, filter: Filter) -> Self {
+        Self { filter: Filter::And(vec![self.filter, filter]), ..self }
+    }
+
+    /// Takes only its share of the machine, for when `readers` run side by side.
+    pub fn one_of(self, readers: usize) -> Self {
+        Self { parallelism: (self.parallelism / readers.max(1)).max(2), ..self }
+    }
+
+    /// The schema of its batches.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// The rows of `files`, in order. No batch is empty, and none spans two files.
+    pub fn read(
+        self,
+        files: impl Stream<Item = Result<(LiveFile, Source)>> + Send + 'static,
+    ) -> Batches {
+        let (ahead, reader) = (self.parallelism, Arc::new(self));
+        let opened =
+            files.map_ok(move |(file, source)| Task::spawn(reader.clone().open(file, source)));
+        let groups = opened.try_buffered(ahead * 4).map_ok(|groups| stream::iter(groups).map(Ok));
+        let started = groups.try_flatten().map_ok(|group: Group| Task::spawn(group.start()));
+        started.try_buffered(ahead).try_flatten().boxed()
+    }
+
+    async fn open(self: Arc<Self>, file: LiveFile, source: Source) -> Result<Vec<Group>> {
+        let footer = Footer::read(source, file.file.bytes).await?;
+        if footer.group_rows().fold(0, u64::saturating_add) != file.file.rows {
+            let problem = format!("it should hold {} rows", file.file.rows);
+            return Err(Error::corrupt(&footer.source.key, problem));
+        }
+        let origin = self.origin(&file);
+        let mut bounds = vec![Bounds::default(); footer.group_rows().count()];
+        for field in self.shape.definition().fields.iter().filter(|f| names(&self.filter, f)) {
+            let columns = footer.bounds(origin, field).into_iter().flatten();
+            bounds.iter_mut().zip(columns).for_each(|(group, column)| group.0.push(column));
+        }
+        let has_dead = self.dead.range_cardinality(file.row_range()) > 0;
+        let needs_ids = has_dead || self.only.is_some() || self.gives_ids();
+        let stores_ids = needs_ids && matches!(file.row_ids(), RowIds::Stored(_));
+        let wanted = self.fields.iter().chain(stores_ids.then_some(&*ROW_ID_FIELD));
+        let roots = wanted.filter_map(|field| origin.find(footer.fields(), 0, field)).collect();
+        let mut next_row = file.first_row;
+        let open = Arc::new(OpenFile { reader: self, file, footer, roots, has_dead, needs_ids });
+        let groups = open.footer.group_rows().enumerate().filter_map(|(index, rows)| {
+            let ids = next_row..next_row.saturating_add(rows);
+            next_row = ids.end;
+            let is_counted = open.file.file.stored_ids.is_none();
+            let holds = |set: &IdSet| set.range_cardinality(ids.clone());
+            let is_spent = is_counted
+                && (holds(&open.reader.dead) == rows
+                    || open.reader.only.as_deref().is_some_and(|only| holds(only) == 0));
+            let is_wanted = !is_spent && open.reader.filter.may_match(&bounds[index]);
+            is_wanted.then(|| Group { open: open.clone(), index, unread: ids })
+        });
+        Ok(groups.collect())
+    }
+
+    fn origin(&self, file: &LiveFile) -> Origin<'_> {
+        match file.file.location {
+            Location::Imported(_) => {
+                Origin::Import(file.file.revision, &self.shape.definition().former_names)
+            }
+            _ => Origin::File,
+        }
+    }
+
+    fn gives_ids(&self) -> bool {
+        self.working_schema.fields().len() > self.fields.len()
+    }
+}
+
+fn names(filter: &Filter, field: &Field) -> bool {
+    match filter {
+        Filter::And(parts) | Filter::Or(parts) => parts.iter().any(|part| names(part, field)),
+        Filter::Null(column) | Filter::Between(column, ..) => *column == field.id,
+    }
+}
+
+struct OpenFile {
+    reader: Arc<Reader>,
+    file: LiveFile,
+    footer: Footer,
+    /// The file's top-level columns that are read.
+    roots: Vec<usize>,
+    has_dead: bool,
+    needs_ids: bool,
+}
+
+/// A row group, and how far it has been read.
+struct Group {
+    open: Arc<OpenFile>,
+    index: usize,
+    /// The ids of the rows still to come, if they are counted.
+    unread: Range<RowId>,
+}
+
+type Unfinished = (Group, ParquetRecordBatchReader);
+
+impl Group {
+    /// Fetches it and decodes its first rows. The rest are decoded as they are asked for.
+    async fn start(self) -> Result<Batches> {
+        let OpenFile { footer, roots, .. } = &*self.open;
+        let (fetched, bytes) = footer.fetch(self.index, roots).await?;
+        let rows = footer.group_rows().nth(self.index).unwrap_or_default();
+        // Wide rows come in shorter batches, which keeps a column of text within 32-bit offsets.
+        let batch_rows = BATCH_ROWS.min((rows.saturating_mul(8 << 20) / bytes.max(1)) as usize);
+        let decoder = decode(&footer.source.key, || {
+            let metadata = footer.metadata.clone();
+            let columns = ProjectionMask::roots(metadata.parquet_schema(), roots.iter().copied());
+            ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, metadata)
+                .with_row_groups(vec![self.index])
+                .with_projection(columns)
+                .with_batch_size(batch_rows.max(1))
+                .build()
+        })?;
+        let effort = bytes.max(rows.saturating_mul(roots.len() as u64));
+        let (first, rest) = compute(effort, move || self.burst(decoder)).await?;
+        let rest = stream::try_unfold(rest, move |rest| async move {
+            let Some((group, decoder)) = rest else { return Ok(None) };
+            compute(effort, move || group.burst(decoder)).await.map(Some)
+        });
+        let bursts = stream::iter([Ok(first)]).chain(rest);
+        Ok(bursts.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
+    }
+
+    fn burst(
+        mut self,
+        mut decoder: ParquetRecordBatchReader,
+    ) -> Result<(Vec<RecordBatch>, Option<Unfinished>)> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        while bytes < BURST_BYTES {
+            let key = &self.open.footer.source.key;
+            let Some(stored) = decode(key, || decoder.next().transpose())? else {
+                if self.unread.start != self.unread.end {
+                    return Err(Error::corrupt(key, "a row group has the wrong number of rows"));
+                }
+                return Ok((batches, None));
+            };
+            let batch = self.refine(&stored)?;
+            self.unread.start += stored.num_rows() as u64;
+            bytes += batch.get_array_memory_size();
+            batches.extend((batch.num_rows() > 0).then_some(batch));
+        }
+        Ok((batches, Some((self, decoder))))
+    }
+
+    /// Turns what the file stores into what was asked for.
+    fn refine(&self, stored: &RecordBatch) -> Result<RecordBatch> {
+        let OpenFile { reader, file, footer, has_dead, needs_ids, .. } = &*self.open;
+        let corrupt = |error: Error| Error::corrupt(&footer.source.key, error);
+        let conform = Conform { origin: reader.origin(file), form: Form::Plain };
+        let shaped =
+            conform.batch(stored, &reader.fields, &reader.fields_schema).map_err(corrupt)?;
+        let ids = needs_ids.then(|| self.ids(stored)).transpose().map_err(corrupt)?;
+        let (_, mut columns, rows) = shaped.into_parts();
+        columns.extend(
+            ids.clone().filter(|_| reader.gives_ids()).map(|ids| Arc::new(ids) as ArrayRef),
+        );
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch =
+            RecordBatch::try_new_with_options(reader.working_schema.clone(), columns, &options);
+        let mut batch = batch.map_err(invalid)?;
+        // Dead rows go first: a predicate must not fail on a row that is no longer there.
+        if let Some(ids) = ids.filter(|_| *has_dead || reader.only.is_some()) {
+            let keep = BooleanArray::from_unary(&ids, |id| {
+                let id = id.cast_unsigned();
+                !reader.dead.contains(id)
+                    && reader.only.as_ref().is_none_or(|only| only.contains(id))
+            });
+            batch = filter_record_batch(&batch, &keep).map_err(invalid)?;
+        }
+        let given = batch.project(&reader.projection).map_err(invalid)?;
+        match &reader.predicate {
+            Some(predicate) if batch.num_rows() > 0 => {
+                filter_record_batch(&given, &expr::test(predicate, &batch)?).map_err(invalid)
+            }
+            _ => Ok(given),
+        }
+    }
+
+    fn ids(&self, stored: &RecordBatch) -> Result<Int64Array> {
+        if self.open.file.file.stored_ids.is_none() {
+            let first = self.unread.start.cast_signed();
+            return Ok((first..first.saturating_add(stored.num_rows() as i64)).collect());
+        }
+        let column = Origin::File.find(stored.schema_ref().fields(), 0, &ROW_ID_FIELD);
+        let ids = column.and_then(|column| stored.column(column).as_primitive_opt().cloned());
+        ids.ok_or_else(|| invalid(format!("it lacks its row ids, field {ROW_ID}")))
+    }
+}

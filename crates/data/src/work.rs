@@ -1,0 +1,72 @@
+//! Running work beside the caller.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use ledgerline_format::{Error, Result};
+use tokio::task::JoinHandle;
+
+/// Less work than this costs more to hand to a thread than to do.
+const INLINE_BYTES: u64 = 256 << 10;
+
+/// A task that runs whether or not it is polled, and stops when dropped.
+#[derive(Debug)]
+pub struct Task<T>(JoinHandle<Result<T>>);
+
+impl<T: Send + 'static> Task<T> {
+    pub fn spawn(work: impl Future<Output = Result<T>> + Send + 'static) -> Self {
+        Self(tokio::spawn(work))
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.0.is_finished()
+    }
+}
+
+impl<T> Future for Task<T> {
+    type Output = Result<T>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<T>> {
+        Pin::new(&mut self.0).poll(context).map(|joined| joined.map_err(stopped)?)
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+fn stopped(error: tokio::task::JoinError) -> Error {
+    Error::Unavailable(format!("a background task stopped: {error}"))
+}
+
+/// Computes on about `bytes` of input without holding up the tasks that commit.
+pub async fn compute<T: Send + 'static>(
+    bytes: u64,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    if bytes <= INLINE_BYTES {
+        return work();
+    }
+    tokio::task::spawn_blocking(work).await.map_err(stopped)?
+}
+
+/// Decodes part of the file at `key`. Parquet's decoders may panic on damaged input.
+pub fn decode<T, E: std::fmt::Display>(
+    key: &str,
+    work: impl FnOnce() -> Result<T, E>,
+) -> Result<T> {
+    match catch_unwind(AssertUnwindSafe(work)) {
+        Ok(result) => result.map_err(|error| Error::corrupt(key, error)),
+        Err(_) => Err(Error::corrupt(key, "it cannot be decoded")),
+    }
+}
+
+/// How many row groups to encode or decode at once. Each holds tens of megabytes.
+pub fn parallelism() -> usize {
+    static CORES: std::sync::LazyLock<usize> =
+        std::sync::LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    CORES.clamp(4, 16)
+}

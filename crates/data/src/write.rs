@@ -1,0 +1,254 @@
+//! Streams rows into data files, in bounded memory.
+//!
+//! Rows pass through four stages, each with a limit: they wait by partition for a row group's
+//! worth, are encoded, wait for a file's worth, and are uploaded with one put.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use ledgerline_bucket::{Haste, Objects};
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{ColumnBounds, DataFile, Definition, FileName, Location, Result, TableId};
+use parking_lot::Mutex;
+use parquet::basic::{Compression, ZstdLevel};
+
+use crate::encode::{self, Encoder, Group};
+use crate::work::{Task, compute, parallelism};
+use crate::{Shape, invalid, partition};
+
+const SLICE_ROWS: usize = 64 << 10;
+const SLICE_BYTES: u64 = 8 << 20;
+const GROUP_BYTES: u64 = 16 << 20;
+/// Beyond this, over all partitions, the fullest one moves on early.
+const WAITING_BYTES: u64 = 256 << 20;
+const UPLOADING_BYTES: u64 = 256 << 20;
+const MOST_UPLOADS: usize = 64;
+
+/// How files are written.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteOptions {
+    /// A file is closed once it is this long.
+    pub target_bytes: u64,
+    /// Whether rows come with their ids, to be stored with them, as in a compaction.
+    pub store_row_ids: bool,
+    /// How pages are compressed.
+    pub compression: Compression,
+    /// How many columns, beyond keys and partitions, get bounds in the log.
+    pub bounds_columns: usize,
+}
+
+impl WriteOptions {
+    /// What a table's properties ask for.
+    pub fn of(definition: &Definition) -> Result<Self> {
+        let property = |name| definition.properties.get(name).map(String::as_str);
+        let compression = match property("compression") {
+            None | Some("snappy") => Compression::SNAPPY,
+            Some("zstd") => Compression::ZSTD(ZstdLevel::default()),
+            Some("none") => Compression::UNCOMPRESSED,
+            Some(_) => return Err(invalid("compression must be snappy, zstd or none")),
+        };
+        let bounds_columns = property("bounds-columns").map_or(Ok(16), str::parse);
+        let bounds_columns =
+            bounds_columns.map_err(|_| invalid("bounds-columns must be a count"))?;
+        Ok(Self { target_bytes: 64 << 20, store_row_ids: false, compression, bounds_columns })
+    }
+}
+
+/// A table's data folder. Keep one for as long as possible: the table remembers the names that it
+/// has committed, and those from one folder handle take next to no room.
+#[derive(Clone, Debug)]
+pub struct Folder {
+    objects: Objects,
+    table: TableId,
+    next: Arc<Mutex<(u64, u32)>>,
+}
+
+impl Folder {
+    /// Makes no request.
+    pub fn new(objects: Objects, table: TableId) -> Self {
+        Self { objects, table, next: Arc::default() }
+    }
+
+    fn name(&self) -> FileName {
+        let (origin, number) = &mut *self.next.lock();
+        if *number == 0 {
+            *origin = self.objects.env().random();
+        }
+        let name = FileName { stamp: self.objects.now(), origin: *origin, number: *number };
+        *number = number.wrapping_add(1);
+        name
+    }
+}
+
+/// Things held for one partition, and their size.
+#[derive(Debug)]
+struct Pile<T> {
+    partition: Vec<ColumnBounds>,
+    items: Vec<T>,
+    bytes: u64,
+}
+
+/// A pile for each partition.
+#[derive(Debug)]
+struct Piles<T> {
+    piles: BTreeMap<Vec<u8>, Pile<T>>,
+    bytes: u64,
+}
+
+impl<T> Piles<T> {
+    const EMPTY: Self = Self { piles: BTreeMap::new(), bytes: 0 };
+
+    /// Adds to a pile, and takes one out if it has reached `full` or all together are too large.
+    fn add(&mut self, key: Vec<u8>, more: Pile<T>, full: u64) -> Option<(Vec<u8>, Pile<T>)> {
+        let empty = Pile { partition: more.partition, items: Vec::new(), bytes: 0 };
+        let pile = self.piles.entry(key.clone()).or_insert(empty);
+        pile.items.extend(more.items);
+        pile.bytes += more.bytes;
+        self.bytes += more.bytes;
+        let key = if pile.bytes >= full {
+            key
+        } else if self.bytes > WAITING_BYTES.max(full) {
+            self.piles.iter().max_by_key(|(_, pile)| pile.bytes)?.0.clone()
+        } else {
+            return None;
+        };
+        self.piles.remove_entry(&key).inspect(|(_, pile)| self.bytes -= pile.bytes)
+    }
+}
+
+/// Writes data files. They mean nothing until committed, and cleanup takes them if they never are.
+#[derive(Debug)]
+pub struct Writer {
+    folder: Folder,
+    shape: Shape,
+    target_bytes: u64,
+    encoder: Arc<Encoder>,
+    rows: Piles<RecordBatch>,
+    encoding: VecDeque<Task<(Vec<u8>, Pile<Group>)>>,
+    groups: Piles<Group>,
+    uploading: VecDeque<(u64, Task<DataFile>)>,
+    files: Vec<DataFile>,
+}
+
+impl Writer {
+    /// Makes no request.
+    pub fn new(folder: Folder, shape: Shape, options: WriteOptions) -> Result<Self> {
+        Ok(Self {
+            folder,
+            target_bytes: options.target_bytes.max(1),
+            encoder: Arc::new(Encoder::new(shape.clone(), options)?),
+            shape,
+            rows: Piles::EMPTY,
+            encoding: VecDeque::new(),
+            groups: Piles::EMPTY,
+            uploading: VecDeque::new(),
+            files: Vec::new(),
+        })
+    }
+
+    /// Writes a user's rows, after [`Shape::conform`].
+    pub async fn write(&mut self, batch: &RecordBatch) -> Result<()> {
+        for slice in slices(batch) {
+            self.write_shaped(&self.shape.conform(&slice)?).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes rows that are in the table's shape, with a column of row ids if those are stored.
+    pub async fn write_shaped(&mut self, batch: &RecordBatch) -> Result<()> {
+        for slice in slices(batch).filter(|slice| slice.num_rows() > 0) {
+            for share in partition::split(&self.shape, slice)? {
+                let bytes = weight(&share.rows);
+                let more = Pile { partition: share.bounds, items: vec![share.rows], bytes };
+                if let Some(full) =
+                    self.rows.add(share.key, more, GROUP_BYTES.min(self.target_bytes))
+                {
+                    self.encode(full).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every file is in the bucket.
+    pub async fn finish(mut self) -> Result<Vec<DataFile>> {
+        while let Some(rest) = self.rows.piles.pop_first() {
+            self.encode(rest).await?;
+        }
+        while !self.encoding.is_empty() {
+            self.collect_group().await?;
+        }
+        while let Some((_, rest)) = self.groups.piles.pop_first() {
+            self.upload(rest).await?;
+        }
+        for (_, upload) in self.uploading {
+            self.files.push(upload.await?);
+        }
+        Ok(self.files)
+    }
+
+    async fn encode(&mut self, (key, rows): (Vec<u8>, Pile<RecordBatch>)) -> Result<()> {
+        let encoder = self.encoder.clone();
+        self.encoding.push_back(Task::spawn(compute(rows.bytes, move || {
+            let group = encoder.encode(rows.items)?;
+            let bytes = encode::size(&group);
+            Ok((key, Pile { partition: rows.partition, items: vec![group], bytes }))
+        })));
+        while self.encoding.len() > parallelism()
+            || self.encoding.front().is_some_and(Task::is_finished)
+        {
+            self.collect_group().await?;
+        }
+        Ok(())
+    }
+
+    async fn collect_group(&mut self) -> Result<()> {
+        let Some(oldest) = self.encoding.pop_front() else { return Ok(()) };
+        let (key, group) = oldest.await?;
+        match self.groups.add(key, group, self.target_bytes) {
+            Some((_, full)) => self.upload(full).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn upload(&mut self, groups: Pile<Group>) -> Result<()> {
+        while (self.uploading.len() >= MOST_UPLOADS
+            || self.uploading.iter().map(|(bytes, _)| bytes).sum::<u64>() > UPLOADING_BYTES)
+            && let Some((_, oldest)) = self.uploading.pop_front()
+        {
+            self.files.push(oldest.await?);
+        }
+        let Folder { objects, table, .. } = self.folder.clone();
+        // A file's name carries the store's time, so the store's clock must be known by now.
+        objects.prepare_to_write().await?;
+        let (name, encoder, bytes) = (self.folder.name(), self.encoder.clone(), groups.bytes);
+        let upload = Task::spawn(async move {
+            let assemble =
+                move || encoder.assemble(groups.items, groups.partition, Location::Own(name));
+            let (content, file) = compute(bytes, assemble).await?;
+            let key = layout::file(table.into(), Area::Data, name);
+            objects.put(&key, content, Haste::Normal).await?;
+            Ok(file)
+        });
+        self.uploading.push_back((bytes, upload));
+        Ok(())
+    }
+}
+
+/// About how much memory a batch's own rows take.
+fn weight(batch: &RecordBatch) -> u64 {
+    let column = |array: &arrow::array::ArrayRef| {
+        const OVERHEAD: usize = 256;
+        OVERHEAD + array.to_data().get_slice_memory_size().unwrap_or_default()
+    };
+    batch.columns().iter().map(column).sum::<usize>() as u64
+}
+
+/// Cuts a batch into pieces that are each small. An empty batch is one piece.
+fn slices(batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> + use<> {
+    let (batch, rows) = (batch.clone(), batch.num_rows());
+    let pieces = weight(&batch).div_ceil(SLICE_BYTES).max(1) as usize;
+    let step = rows.div_ceil(pieces).clamp(1024, SLICE_ROWS);
+    (0..rows.max(1)).step_by(step).map(move |first| batch.slice(first, step.min(rows - first)))
+}

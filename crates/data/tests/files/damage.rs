@@ -1,0 +1,29 @@
+use ledgerline_bucket::Haste;
+use ledgerline_format::Error;
+
+use crate::{Fixture, json, schema};
+
+#[tokio::test]
+async fn a_damaged_file_never_panics_or_gives_fewer_rows() {
+    let rows = json(&schema(&[("n", "Int64"), ("l", "List(Utf8)")]), r#"{"n": 1, "l": ["a"]} {}"#);
+    let mut table = Fixture::new(&rows, &[]);
+    table.write(&rows).await.unwrap();
+    let key = table.source(&table.files[0].file.location).key;
+    let whole = table.objects.get(&key, None, Haste::Idle).await.unwrap().unwrap().bytes;
+
+    for at in 0..whole.len() {
+        table.objects.put(&key, whole.slice(..at), Haste::Idle).await.unwrap();
+        assert!(matches!(table.read_all().await, Err(Error::Corrupt { key: k, .. }) if k == key));
+        for flip in [0x01, 0x04, 0x80] {
+            let mut altered = whole.to_vec();
+            altered[at] ^= flip;
+            table.objects.put(&key, altered.into(), Haste::Idle).await.unwrap();
+            match table.read_all().await {
+                Ok(read) => assert_eq!(read.num_rows(), 2, "byte {at}"),
+                Err(error) => assert!(matches!(error, Error::Corrupt { .. }), "{error:?}"),
+            }
+        }
+    }
+    table.objects.delete(std::slice::from_ref(&key)).await.unwrap();
+    assert_eq!(table.read_all().await, Err(Error::missing(&key)));
+}
