@@ -120,6 +120,9 @@ impl Logs {
 
     async fn commit_naming(&self, mut edits: Vec<Edit>, naming: Option<Naming>) -> Result<Saved> {
         check_tables(&edits)?;
+        if let (Some(relays), None) = (&self.0.relays, &naming) {
+            edits.iter().for_each(|edit| relays.announce(edit.table.into()));
+        }
         self.objects().prepare_to_write().await?;
         let deadline = Instant::now() + self.0.options.timeout;
         // A merge compares its large sets on its own time, and leaves the committer the last moments.

@@ -1,0 +1,178 @@
+//! A lake in memory on Tokio's paused clock, with as many processes and relays as a test wants.
+
+#![allow(dead_code, clippy::unwrap_used, reason = "shared by the tests and the example")]
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use ledgerline_bucket::testing::{Counts, Faults, Faulty, Profile};
+use ledgerline_bucket::{Env, Memory, Objects, Policy};
+use ledgerline_format::{
+    Bounds, Change, DataFile, Definition, Isolation, Location, Result, TableId,
+};
+use ledgerline_log::relay::{Network, Relay, Unreachable};
+use ledgerline_log::{Edit, Logs, Options, Saved, Via};
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+
+pub struct World {
+    pub memory: Arc<Memory>,
+    pub faults: Faults,
+    pub hedge: bool,
+    pub wires: Arc<Wires>,
+    began: Instant,
+    seed: AtomicU64,
+    buckets: Mutex<Vec<Arc<Faulty>>>,
+}
+
+#[derive(Clone)]
+pub struct Process {
+    pub logs: Logs,
+    pub bucket: Arc<Faulty>,
+}
+
+impl World {
+    pub fn new(profile: Profile, seed: u64) -> Self {
+        let began = Instant::now();
+        Self {
+            memory: Arc::new(Memory::new(Env::simulated(0, began))),
+            faults: Faults { profile, ..Faults::default() },
+            hedge: true,
+            wires: Arc::default(),
+            began,
+            seed: AtomicU64::new(seed << 32),
+            buckets: Mutex::default(),
+        }
+    }
+
+    pub fn env(&self) -> Env {
+        Env::simulated(self.seed.fetch_add(1, Ordering::Relaxed), self.began)
+    }
+
+    fn objects(&self) -> (Objects, Arc<Faulty>) {
+        let bucket = Faulty::new(self.memory.clone(), self.env(), self.faults);
+        self.buckets.lock().push(bucket.clone());
+        let policy = Policy { hedge: self.hedge, ..Policy::default() };
+        (Objects::new(bucket.clone(), self.env(), policy), bucket)
+    }
+
+    pub fn process(&self, via: Via) -> Process {
+        let (objects, bucket) = self.objects();
+        let options = Options { via, network: Some(self.wires.clone()), ..Options::default() };
+        Process { logs: Logs::new(objects, options), bucket }
+    }
+
+    pub async fn start_relay(&self, address: &str) -> Arc<Relay> {
+        let (objects, bucket) = self.objects();
+        let relay = Arc::new(Relay::new(objects, Options::default(), self.wires.clone(), address));
+        let running = relay.clone();
+        let beat = tokio::spawn(async move { drop(running.run().await) });
+        let host = Host { relay: relay.clone(), bucket, beat };
+        self.wires.hosts.lock().insert(address.to_owned(), host);
+        while !relay.is_ready() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        relay
+    }
+
+    /// The requests of every process since the last call.
+    pub fn take_counts(&self) -> Counts {
+        self.buckets.lock().iter().map(|bucket| bucket.take_counts()).fold(
+            Counts::default(),
+            |a, b| Counts {
+                gets: a.gets + b.gets,
+                creates: a.creates + b.creates,
+                puts: a.puts + b.puts,
+                lists: a.lists + b.lists,
+                ..a
+            },
+        )
+    }
+}
+
+impl Process {
+    pub async fn create(&self, name: &str) -> TableId {
+        self.logs.create_table(name, definition()).await.unwrap().id.table
+    }
+
+    /// An append of one file, which is never uploaded.
+    pub async fn staged(&self, table: TableId) -> Change {
+        let name = self.logs.data_names(table).await.unwrap()();
+        let (location, bounds) = (Location::Own(name), Bounds::default());
+        let file = DataFile { location, bytes: 1, rows: 10, revision: 0, bounds, stored_ids: None };
+        Change { add: vec![file], ..Change::default() }
+    }
+
+    pub async fn append(&self, tables: &[TableId]) -> Result<Saved> {
+        let mut edits = Vec::new();
+        for &table in tables {
+            edits.push(edit(table, self.staged(table).await));
+        }
+        self.logs.commit(edits).await
+    }
+}
+
+pub fn edit(table: TableId, change: Change) -> Edit {
+    Edit { table, name: "t".to_owned(), change: Some(Arc::new(change)), basis: None }
+}
+
+pub fn definition() -> Definition {
+    Definition {
+        revision: 0,
+        reads_from_revision: 0,
+        fields: Vec::new(),
+        next_column: 1,
+        partition_by: Vec::new(),
+        key: Vec::new(),
+        retention: Duration::from_secs(3600),
+        grace: Duration::from_secs(3600),
+        isolation: Isolation::default(),
+        properties: BTreeMap::new(),
+        reader_features: Vec::new(),
+        writer_features: Vec::new(),
+    }
+}
+
+struct Host {
+    relay: Arc<Relay>,
+    bucket: Arc<Faulty>,
+    beat: JoinHandle<()>,
+}
+
+/// A network with a millisecond's delay each way.
+#[derive(Default)]
+pub struct Wires {
+    hosts: Mutex<BTreeMap<String, Host>>,
+}
+
+impl Wires {
+    /// From now on the relay answers nothing, and none of its requests reaches the bucket.
+    pub fn freeze(&self, address: &str) {
+        let host = self.hosts.lock().remove(address).unwrap();
+        host.beat.abort();
+        host.bucket.set(|faults| faults.errors = 1.0);
+    }
+}
+
+#[async_trait]
+impl Network for Wires {
+    async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
+        let relay = || self.hosts.lock().get(address).map(|host| host.relay.clone());
+        sleep(Duration::from_millis(1)).await;
+        let Some(serving) = relay() else { return std::future::pending().await };
+        let reply = serving.serve(&call).await;
+        sleep(Duration::from_millis(1)).await;
+        if relay().is_some() { Ok(reply) } else { std::future::pending().await }
+    }
+}
+
+impl std::fmt::Debug for Wires {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Wires")
+    }
+}

@@ -1,0 +1,91 @@
+//! A writer's way to the relays.
+
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use ledgerline_bucket::Objects;
+use ledgerline_log::relay::{Network, Unreachable};
+use parking_lot::Mutex;
+use reqwest::{Client, StatusCode};
+use tokio::time::Instant;
+
+use crate::{CALL, pass};
+
+/// A pass's secret, once its object is written.
+type Pass = Shared<BoxFuture<'static, Option<Arc<str>>>>;
+
+/// Calls relays over HTTP. Costs nothing until the first call.
+pub struct Http {
+    objects: Objects,
+    /// Apart, because loading the system's certificates is slow and plain HTTP needs none.
+    plain: OnceLock<Result<Client, String>>,
+    secure: OnceLock<Result<Client, String>>,
+    /// Oldest first. The older serves while the newer is being written.
+    passes: Mutex<Vec<(Instant, Pass)>>,
+}
+
+impl Http {
+    /// A client that proves itself by writing to `objects`.
+    pub fn new(objects: Objects) -> Arc<Self> {
+        let (plain, secure) = Default::default();
+        Arc::new(Self { objects, plain, secure, passes: Mutex::default() })
+    }
+
+    fn client(&self, address: &str) -> Result<&Client, &String> {
+        let build =
+            |builder: reqwest::ClientBuilder| builder.no_proxy().build().map_err(|e| e.to_string());
+        if address.starts_with("https:") {
+            self.secure.get_or_init(|| build(Client::builder())).as_ref()
+        } else {
+            self.plain.get_or_init(|| build(Client::builder().tls_certs_only([]))).as_ref()
+        }
+    }
+
+    fn pass(&self) -> Pass {
+        let mut passes = self.passes.lock();
+        passes.retain(|(at, pass)| {
+            at.elapsed() < pass::LIFETIME * 3 / 4 && pass.peek() != Some(&None)
+        });
+        if passes.last().is_none_or(|(at, _)| at.elapsed() > pass::LIFETIME / 2) {
+            let objects = self.objects.clone();
+            let pass =
+                async move { pass::issue(&objects).await.ok().map(Arc::from) }.boxed().shared();
+            tokio::spawn(pass.clone());
+            passes.push((Instant::now(), pass));
+        }
+        passes[0].1.clone()
+    }
+}
+
+#[async_trait]
+impl Network for Http {
+    async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
+        let unsent =
+            |reason: &str| Unreachable { reason: reason.to_owned(), may_have_arrived: false };
+        let failed = |error: reqwest::Error| Unreachable {
+            may_have_arrived: !error.is_connect() && !error.is_builder(),
+            reason: error.to_string(),
+        };
+        let secret = self.pass().await.ok_or_else(|| unsent("a pass could not be written"))?;
+        let client = self.client(address).map_err(|why| unsent(why))?;
+        let request = client.post(format!("{address}{CALL}")).bearer_auth(&secret).body(call);
+        let response = request.send().await.map_err(failed)?;
+        match response.status() {
+            StatusCode::UNAUTHORIZED => {
+                self.passes.lock().retain(|(_, pass)| pass.peek() != Some(&Some(secret.clone())));
+                Err(unsent("the relay does not know this pass; it may serve another lake"))
+            }
+            _ => response.error_for_status().map_err(failed)?.bytes().await.map_err(failed),
+        }
+    }
+}
+
+/// Shows no secret.
+impl std::fmt::Debug for Http {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Http").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,12 @@
+//! The relay over HTTP. Its logic is in [`ledgerline_log::relay`]; here are its sockets and its lock.
+
+mod client;
+mod metrics;
+mod pass;
+mod server;
+
+pub use client::Http;
+pub use server::{Args, serve};
+
+/// The path that calls are posted to.
+const CALL: &str = "/v1/call";

@@ -1,0 +1,58 @@
+//! What a relay reports at `/metrics`.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline_log::Logs;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+pub struct Metrics {
+    pub call_seconds: Histogram,
+    pub unauthorized: Counter,
+    pub overloaded: Counter,
+}
+
+impl Metrics {
+    pub fn new(logs: Logs) -> (Self, Registry) {
+        let metrics = Self {
+            call_seconds: Histogram::new(exponential_buckets(0.005, 2.0, 12)),
+            unauthorized: Counter::default(),
+            overloaded: Counter::default(),
+        };
+        let mut registry = Registry::with_prefix("ledgerline_relay");
+        registry.register("call_seconds", "How long calls took", metrics.call_seconds.clone());
+        registry.register("unauthorized", "Calls with no valid pass", metrics.unauthorized.clone());
+        registry.register("overloaded", "Calls turned away", metrics.overloaded.clone());
+        registry.register_collector(Box::new(Committers(logs)));
+        (metrics, registry)
+    }
+}
+
+#[derive(Debug)]
+struct Committers(Logs);
+
+impl Collector for Committers {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let stats = self.0.stats();
+        for (name, help, count) in [
+            ("positions_won", "Segments written", &stats.won),
+            ("positions_lost", "Claims lost to another committer", &stats.lost),
+            ("records", "Records written", &stats.records),
+            ("inbox_slots_swept", "Posts taken from inboxes", &stats.swept),
+            ("aborts", "Overdue transactions that it asked to abort", &stats.aborts),
+            ("checkpoints", "Checkpoints recorded", &stats.checkpoints),
+        ] {
+            let counter = ConstCounter::new(count.load(Relaxed));
+            counter.encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                counter.metric_type(),
+            )?)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,77 @@
+//! Proof that a caller may write to the lake, with no secret to hand out.
+//!
+//! A writer makes up a secret and writes an empty object named by its hash. The relay admits
+//! whoever knows a secret whose object exists and is recent. A reader can list the hashes but not
+//! undo them, and a writer whose credentials are revoked is shut out when its pass runs out.
+
+use std::collections::HashMap;
+use std::fmt::Write;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_bucket::{Haste, Objects};
+use ledgerline_format::{Result, Time};
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+use tokio::sync::Semaphore;
+
+const FOLDER: &str = "lake/passes/";
+pub const LIFETIME: Duration = Duration::from_secs(3600);
+/// Keeps strangers from turning the relay's bucket budget against it.
+const CHECKS_AT_ONCE: usize = 256;
+
+fn key(secret: &str) -> String {
+    Sha256::digest(secret).iter().fold(FOLDER.to_owned(), |mut key, byte| {
+        let _ = write!(key, "{byte:02x}");
+        key
+    })
+}
+
+/// Makes a new pass, and returns its secret.
+pub async fn issue(objects: &Objects) -> Result<String> {
+    let secret = format!("{:016x}{:016x}", objects.env().random(), objects.env().random());
+    objects.put(&key(&secret), Bytes::new(), Haste::Prompt).await?;
+    Ok(secret)
+}
+
+/// Checks passes.
+pub struct Gate {
+    objects: Objects,
+    /// When each pass that has been checked runs out, by key.
+    admitted: Mutex<HashMap<String, Time>>,
+    checking: Semaphore,
+}
+
+impl Gate {
+    pub fn new(objects: Objects) -> Self {
+        Self { objects, admitted: Mutex::default(), checking: Semaphore::new(CHECKS_AT_ONCE) }
+    }
+
+    pub async fn admits(&self, secret: &str) -> Result<bool> {
+        let key = key(secret);
+        if let Some(expires) = self.admitted.lock().get(&key) {
+            return Ok(self.objects.now() < *expires);
+        }
+        let _turn = self.checking.acquire().await;
+        let Some(pass) = self.objects.get(&key, None, Haste::Prompt).await? else {
+            return Ok(false);
+        };
+        let expires = pass.modified + LIFETIME;
+        self.admitted.lock().insert(key, expires);
+        Ok(self.objects.now() < expires)
+    }
+
+    /// Forgets and deletes the passes that have run out.
+    pub async fn tidy(&self) -> Result<()> {
+        let now = self.objects.now();
+        self.admitted.lock().retain(|_, expires| now < *expires);
+        let mut after = None;
+        loop {
+            let page = self.objects.list(FOLDER, after.as_deref()).await?;
+            let Some(last) = page.last() else { return Ok(()) };
+            after = Some(last.key.clone());
+            let old = page.into_iter().filter(|pass| pass.modified + LIFETIME < now);
+            self.objects.delete(&old.map(|pass| pass.key).collect::<Vec<_>>()).await?;
+        }
+    }
+}

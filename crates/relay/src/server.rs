@@ -1,0 +1,134 @@
+//! The relay's HTTP face.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::routing::{get, post};
+use ledgerline_bucket::Objects;
+use ledgerline_format::Result;
+use ledgerline_log::Options;
+use ledgerline_log::relay::Relay;
+use ledgerline_serve::Listen;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+
+use crate::metrics::Metrics;
+use crate::pass::{self, Gate};
+use crate::{CALL, Http};
+
+const LARGEST_CALL: usize = 64 << 20;
+/// Larger calls queue for a few places of their own, so they never hold up ordinary commits.
+const ORDINARY_CALL: u64 = 256 << 10;
+const LARGE_CALLS_AT_ONCE: usize = 4;
+const CALLS_AT_ONCE: usize = 32_768;
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How to run a relay.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// Where it listens.
+    #[command(flatten)]
+    pub listen: Listen,
+    /// The URL at which writers reach it, if that is not where it listens.
+    #[arg(long, value_name = "URL")]
+    pub advertise: Option<String>,
+}
+
+struct Service {
+    relay: Relay,
+    gate: Gate,
+    metrics: Metrics,
+    calls: Semaphore,
+    large_calls: Semaphore,
+}
+
+/// Runs a relay until `stop` is done, then leaves the roster and finishes what it has begun.
+pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>) -> Result<()> {
+    let server = args.listen.bind(true).await?;
+    let address = args.advertise.unwrap_or_else(|| server.url());
+    let network = Http::new(objects.clone());
+    let relay =
+        Relay::new(objects.clone(), Options::default(), network, address.trim_end_matches('/'));
+    let (metrics, registry) = Metrics::new(relay.logs().clone());
+    let service = Arc::new(Service {
+        relay,
+        gate: Gate::new(objects.clone()),
+        metrics,
+        calls: Semaphore::new(CALLS_AT_ONCE),
+        large_calls: Semaphore::new(LARGE_CALLS_AT_ONCE),
+    });
+    let routes = Router::new()
+        .route(CALL, post(call))
+        .route("/health", get(health))
+        .route("/metrics", ledgerline_serve::metrics(registry))
+        .with_state(service.clone());
+
+    let mut ended = Ok(());
+    let life = async {
+        ended = tokio::select! {
+            error = service.relay.run() => Err(error),
+            never = tidy_passes(&service.gate, &objects) => match never {},
+            () = stop => timeout(Duration::from_secs(2), service.relay.leave()).await.unwrap_or(Ok(())),
+        };
+    };
+    server.run(routes, life).await?;
+    let _ = timeout(Duration::from_secs(5), service.relay.logs().close()).await;
+    ended
+}
+
+async fn tidy_passes(gate: &Gate, objects: &Objects) -> std::convert::Infallible {
+    loop {
+        objects.pause(pass::LIFETIME / 2).await;
+        if let Err(error) = gate.tidy().await {
+            tracing::warn!(%error, "old passes could not be deleted");
+        }
+    }
+}
+
+async fn health(State(service): State<Arc<Service>>) -> (StatusCode, &'static str) {
+    match service.relay.is_ready() {
+        true => (StatusCode::OK, "ok\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "out of touch with the bucket\n"),
+    }
+}
+
+async fn call(
+    State(service): State<Arc<Service>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Bytes, StatusCode> {
+    let began = Instant::now();
+    let Ok(_place) = service.calls.try_acquire() else {
+        service.metrics.overloaded.inc();
+        return Err(StatusCode::SERVICE_UNAVAILABLE);
+    };
+    service.authorize(&headers).await?;
+    let _large_place = match body.size_hint().upper() {
+        Some(bytes) if bytes <= ORDINARY_CALL => None,
+        _ => Some(service.large_calls.acquire().await),
+    };
+    let call = timeout(UPLOAD_TIMEOUT, to_bytes(body, LARGEST_CALL)).await;
+    let call = call.map_err(|_| StatusCode::REQUEST_TIMEOUT)?;
+    let reply = service.relay.serve(&call.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?).await;
+    service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());
+    Ok(reply)
+}
+
+impl Service {
+    async fn authorize(&self, headers: &HeaderMap) -> Result<(), StatusCode> {
+        let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let is_admitted = match value.and_then(|value| value.strip_prefix("Bearer ")) {
+            Some(secret) => self.gate.admits(secret).await,
+            None => Ok(false),
+        };
+        if is_admitted.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)? {
+            return Ok(());
+        }
+        self.metrics.unauthorized.inc();
+        Err(StatusCode::UNAUTHORIZED)
+    }
+}
