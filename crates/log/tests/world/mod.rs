@@ -129,6 +129,7 @@ pub fn definition() -> Definition {
         next_column: 1,
         partition_by: Vec::new(),
         key: Vec::new(),
+        former_names: Vec::new(),
         retention: Duration::from_secs(3600),
         grace: Duration::from_secs(3600),
         isolation: Isolation::default(),
