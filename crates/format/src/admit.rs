@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::conflict::{self, Reason, Unfetched};
 use crate::{
-    Action, Basis, Change, Entry, Operation, Outcome, Record, Refusal, Request, Ruling, State,
-    Tail, Token, Undecided, Verdict, Version, Write, is_valid_name,
+    Action, Basis, Change, Entry, Operation, Record, Refusal, Request, Ruling, State, Tail, Token,
+    Undecided, Verdict, Version, Write, is_valid_name,
 };
 
 /// No commit's time is further than this before its request's stamp, whatever the clocks do.
@@ -44,7 +44,6 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
     if state.answer(request).is_some() {
         return Admission::Logged;
     }
-    let is_queued = |id| matches!(state.outcome(id), Some(Outcome::Queued(_)));
     match request {
         Request::Outcome(..) => Admission::Logged,
         Request::Propose(proposal) if state.catalog.is_waiting(proposal.subject.txn) => {
@@ -58,11 +57,11 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
                 Verdict { txn: part.txn, position: state.position, ruling: Ruling::Abort };
             Admission::Append(Record::Verdict(verdict, Arc::default()))
         }
-        Request::Withdraw(id) if is_queued(*id) => Admission::Blocked(None),
+        Request::Withdraw(id) if state.is_queued(*id) => Admission::Blocked(None),
         Request::Withdraw(id) => {
             Admission::Append(Record::Refused { id: *id, refusal: Refusal::Withdrawn })
         }
-        Request::Write(write) if is_queued(write.id) => match write.part {
+        Request::Write(write) if state.is_queued(write.id) => match write.part {
             Some(_) => Admission::Blocked(None),
             None => Admission::Logged,
         },

@@ -143,6 +143,11 @@ impl Catalog {
         }
     }
 
+    /// The position of the newest forgotten verdict.
+    pub fn horizon(&self) -> Position {
+        self.horizon
+    }
+
     pub(crate) fn is_waiting(&self, txn: TxnId) -> bool {
         self.waiting.contains_key(&txn)
     }

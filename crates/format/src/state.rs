@@ -192,7 +192,17 @@ impl State {
             Some(Outcome::Aborted(last)) if *last >= attempt? => Some(Answer::Aborted(*last)),
             Some(Outcome::Queued(last)) if *last > attempt? => Some(Answer::Aborted(*last - 1)),
             Some(Outcome::Queued(_)) => None,
-            Some(Outcome::Aborted(_)) | None => self.is_closed_to(id).then_some(Answer::Forgotten),
+            Some(Outcome::Aborted(_)) | None => {
+                (self.is_closed_to(id) && !self.is_queued(id)).then_some(Answer::Forgotten)
+            }
+        }
+    }
+
+    /// Whether a request is in the queue, even if its client has since moved on.
+    pub(crate) fn is_queued(&self, id: RequestId) -> bool {
+        match self.outcome(id) {
+            Some(outcome) => matches!(outcome, Outcome::Queued(_)),
+            None => self.is_closed_to(id) && self.queue.iter().any(|entry| entry.id == id),
         }
     }
 

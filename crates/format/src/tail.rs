@@ -45,12 +45,13 @@ impl Tail {
 
     /// Drops commits up to `through`, but keeps up to `spare` that are no older than `recent`.
     pub fn trim(&mut self, through: Version, recent: Time, spare: usize) {
-        while let Some(Commit { mark, .. }) = self.commits.front() {
+        // Version 0 goes only with version 1, or the tail would seem to reach the table's start.
+        while let Some(Commit { mark, .. }) = self.commits.iter().find(|c| c.mark.version > 0) {
             if mark.version > through || (mark.time >= recent && self.commits.len() <= spare) {
                 return;
             }
             self.after = mark.version;
-            self.commits.pop_front();
+            while self.commits.pop_front().is_some_and(|commit| commit.mark.version == 0) {}
         }
     }
 }

@@ -72,14 +72,19 @@ impl Committer {
             records: Vec::new(),
         };
         let is_resigning = self.is_resigning();
+        let horizon = head.state.catalog.horizon();
         head.state.begin(&segment);
+        // Moving the horizon answers requests without a record, but only if it reaches the log.
+        let moves_horizon = head.state.catalog.horizon() > horizon;
         let mut draft = Draft { segment, head, deliveries: Vec::new() };
         for verdict in self.parts.known_for(&draft.head.state) {
             draft.push(Record::Note(verdict));
         }
         let notes = draft.segment.records.len();
+        draft.push_due_verdicts();
         self.admit_waiters(&mut draft);
-        let has_news = draft.segment.records.len() > notes || !draft.segment.lanes.is_empty();
+        let has_news =
+            moves_horizon || draft.segment.records.len() > notes || !draft.segment.lanes.is_empty();
         (has_news || is_resigning || notes > 0 && self.are_notes_due()).then_some(draft)
     }
 

@@ -108,7 +108,7 @@ async fn search(log: &Arc<Log>, lake: &Head, part: Undecided) -> Result<Option<V
     while let Some(run) = replay.next().await? {
         for record in run.segments.into_iter().flat_map(|segment| segment.records) {
             match record {
-                Record::Verdict(verdict, _) if verdict.txn == part.txn => return Ok(Some(verdict)),
+                Record::Verdict(verdict, _) if verdict.decides(part) => return Ok(Some(verdict)),
                 _ => {}
             }
         }
