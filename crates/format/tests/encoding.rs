@@ -1,0 +1,97 @@
+//! Frames, sets and names: what is written is read back, and nothing else is believed.
+
+use std::collections::BTreeSet;
+
+use ledgerline_format::codec::{self, DecodeError, Framed};
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{
+    ClientId, CommitId, FileName, Floor, IdSet, KeySet, LogId, RequestId, Root, Segment, TableId,
+    Time,
+};
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+/// A frame with a true checksum, around any header and body.
+fn frame(version: u8, kind: u8, packing: u8, body: &[u8]) -> Vec<u8> {
+    let checked = [&[version, kind, packing], body].concat();
+    [b"LDGL".as_slice(), &crc32c::crc32c(&checked).to_le_bytes(), &checked].concat()
+}
+
+/// Small enough to be stored plainly, or large enough to be packed.
+fn keys() -> impl Strategy<Value = KeySet> {
+    prop::collection::vec(any::<u64>(), 0..600).prop_map(KeySet::from_iter)
+}
+
+proptest! {
+    #[test]
+    fn sets_are_read_back(keys in keys(), ids in prop::collection::vec(any::<u64>(), 0..50)) {
+        let ids = IdSet::from_iter(ids);
+        prop_assert_eq!(codec::decode(&codec::encode(&keys)), Ok(keys));
+        prop_assert_eq!(codec::decode(&codec::encode(&ids)), Ok(ids));
+    }
+
+    #[test]
+    fn any_flipped_bit_or_cut_is_noticed(keys in keys(), at in any::<Index>(), bit in 0..8u8) {
+        let mut bytes = codec::encode(&keys).to_vec();
+        let at = at.index(bytes.len());
+        prop_assert!(codec::decode::<KeySet>(&bytes[..at]).is_err());
+        bytes[at] ^= 1 << bit;
+        let result = codec::decode::<KeySet>(&bytes);
+        prop_assert!(matches!(result, Err(DecodeError::Checksum | DecodeError::NotFramed)));
+    }
+
+    #[test]
+    fn a_senseless_body_is_an_error(body in any::<Vec<u8>>(), packing in 0..3u8) {
+        prop_assert!(codec::decode::<Segment>(&frame(1, Segment::KIND, packing, &body)).is_err());
+        prop_assert!(codec::decode::<Root>(&frame(1, Root::KIND, packing, &body)).is_err());
+    }
+
+    #[test]
+    fn key_sets_agree_with_plain_sets(
+        few in prop::collection::btree_set(0..2000u64, 0..6),
+        many in prop::collection::btree_set(0..2000u64, 0..500),
+    ) {
+        let keys = |set: &BTreeSet<u64>| set.iter().rev().chain(set).copied().collect::<KeySet>();
+        prop_assert_eq!(keys(&many).len(), many.len());
+        prop_assert_eq!(keys(&few).is_disjoint(&keys(&many)), few.is_disjoint(&many));
+        prop_assert_eq!(keys(&many).is_disjoint(&keys(&few)), few.is_disjoint(&many));
+        prop_assert!(few.iter().all(|key| keys(&many).contains(*key) == many.contains(key)));
+    }
+
+    #[test]
+    fn file_names_are_read_back_and_sort_by_age(
+        stamps in [0..i64::MAX, 0..i64::MAX],
+        origin in any::<u64>(),
+        number in any::<u32>(),
+    ) {
+        let [a, b] = stamps.map(|stamp| FileName { stamp: Time(stamp), origin, number });
+        let log = LogId::Table(TableId(1));
+        let key = |name| layout::file(log, Area::Data, name);
+        prop_assert_eq!(layout::file_name(log, Area::Data, &key(a)), Some(a));
+        prop_assert_eq!(layout::file_name(LogId::Lake, Area::Data, &key(a)), None);
+        prop_assert_eq!(key(a).cmp(&key(b)), a.cmp(&b));
+    }
+
+    #[test]
+    fn commit_ids_are_read_back((table, stamp, client, sequence) in any::<(u64, i64, u64, u64)>()) {
+        let request = RequestId { stamp: Time(stamp), client: ClientId(client), sequence };
+        let id = CommitId { table: TableId(table), request };
+        prop_assert_eq!(id.to_string().parse(), Ok(id));
+    }
+}
+
+#[test]
+fn another_kind_or_a_later_version_is_told_apart_from_damage() {
+    assert_eq!(codec::decode::<KeySet>(&codec::encode(&Floor::Gone)), Err(DecodeError::WrongKind));
+    let later = frame(codec::VERSION + 1, Floor::KIND, 0, b"");
+    assert_eq!(codec::decode::<Floor>(&later), Err(DecodeError::TooNew(codec::VERSION + 1)));
+}
+
+#[test]
+fn key_hashes_out_of_order_are_refused() {
+    let body =
+        |hashes: [u64; 2]| [&[0xc4, 16], hashes.map(u64::to_le_bytes).as_flattened()].concat();
+    let decode = |hashes| codec::decode::<KeySet>(&frame(1, KeySet::KIND, 0, &body(hashes)));
+    assert_eq!(decode([1, 2]), Ok(KeySet::from_iter([1, 2])));
+    assert!(matches!(decode([2, 1]), Err(DecodeError::Malformed(_))));
+}

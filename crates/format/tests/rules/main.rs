@@ -1,0 +1,11 @@
+//! The committer's rules and replay, driven one request at a time.
+
+#![allow(clippy::unwrap_used, clippy::panic)]
+
+mod bookkeeping;
+mod catalog;
+mod conflicts;
+mod log;
+mod once;
+mod parts;
+mod replay;
