@@ -1,0 +1,55 @@
+//! The searches: who takes part in each, and which rare branches it must reach.
+
+mod cleanup;
+mod log;
+mod removals;
+mod requests;
+mod transactions;
+
+use crate::cleanup::{Cleanup, Job};
+use crate::log::{Log, Size};
+use crate::requests::{Requests, Sent};
+use crate::rules::{Rule, Rules};
+use crate::search::{Order, Report, search};
+use crate::transactions::{Cast, Transactions};
+
+/// One exhaustive search.
+pub struct Case {
+    /// Its model, and what sets it apart.
+    pub name: &'static str,
+    /// Whether it is small enough for the test suite.
+    pub is_short: bool,
+    setup: Setup,
+    branches: &'static [&'static str],
+}
+
+enum Setup {
+    Log(Size),
+    Cleanup(&'static [Job]),
+    Requests(&'static [Sent]),
+    Transactions(Cast),
+}
+
+impl Case {
+    /// Every search.
+    pub fn all() -> impl Iterator<Item = &'static Self> {
+        [log::CASES, requests::CASES, transactions::CASES, cleanup::CASES].into_iter().flatten()
+    }
+
+    /// The search with this name.
+    pub fn named(name: &str) -> Option<&'static Self> {
+        Self::all().find(|case| case.name == name)
+    }
+
+    /// Searches until a promise breaks or no states are left.
+    pub fn run(&self, without: Option<Rule>) -> Report {
+        let rules = Rules { without };
+        let order = if without.is_some() { Order::BreadthFirst } else { Order::DepthFirst };
+        match self.setup {
+            Setup::Log(size) => search(Log { size, rules }, self.branches, order),
+            Setup::Cleanup(jobs) => search(Cleanup::new(jobs, rules), self.branches, order),
+            Setup::Requests(sent) => search(Requests::new(sent, rules), self.branches, order),
+            Setup::Transactions(cast) => search(Transactions { cast, rules }, self.branches, order),
+        }
+    }
+}

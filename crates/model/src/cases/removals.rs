@@ -1,0 +1,57 @@
+//! What goes wrong without each rule. The searches are only worth as much as this table.
+
+use crate::rules::Rule;
+use crate::search::Promise::{self, AllOrNone, Conflicts, Exact, Fresh, Kept, Progress, Saved};
+
+impl Rule {
+    /// A short search that notices the rule's removal, and the promise that breaks first.
+    ///
+    /// There is no such promise for a rule that proved needless for safety.
+    pub fn witness(self) -> (&'static str, Option<Promise>) {
+        let (search, promise) = match self {
+            Self::FloorAfterPut | Self::ChainSegments | Self::FloorBelowHead => {
+                ("log/zombies", Saved)
+            }
+            Self::FloorAfterEnd => ("log/zombies", Fresh),
+            Self::FloorBeforeDelete
+            | Self::FloorsRise
+            | Self::ClaimFloors
+            | Self::KeepLastFloor => ("log/zombies", Kept),
+            Self::FenceRefusesFiles
+            | Self::FenceBeforeDelete
+            | Self::FenceWaitsForParts
+            | Self::OwnFence
+            | Self::SpareYoungFiles => ("cleanup/two-cleaners", Kept),
+            Self::KeepPinned | Self::PinsAsOfFence | Self::RetainedOrPinned => {
+                ("cleanup/restores", Kept)
+            }
+            Self::PinOutlivesBase | Self::CheckpointFollowsNewest => ("cleanup/checkpoints", Kept),
+            Self::RememberOutcomes
+            | Self::RefuseLowerSequences
+            | Self::FenceRefusesRequests
+            | Self::DuplicateBeforeFence
+            | Self::LogRefusals
+            | Self::BatchInOrder
+            | Self::AcknowledgeInOrder => ("requests/retries", Saved),
+            Self::UndecidedCounts => ("transactions/conflict", Conflicts),
+            Self::RetryAfterAbort => return ("transactions/write-skew", None),
+            Self::VerdictChecksNames | Self::DropIsFinal => ("transactions/names", Conflicts),
+            Self::FirstVerdictWins => ("transactions/cycle", Saved),
+            Self::BreakCycles => ("transactions/cycle", Progress),
+            Self::AllPartsSaved
+            | Self::VerdictsInOrder
+            | Self::LakeFirst
+            | Self::CutAtLakePosition
+            | Self::TimeAfterTables
+            | Self::RoomForUntimed => ("transactions/cycle", AllOrNone),
+            Self::Horizon
+            | Self::AbortOnlySavedParts
+            | Self::SearchHistory
+            | Self::TrimOnlyNoted => ("transactions/forgetting", Saved),
+            Self::SinceBeforeVerdict => ("transactions/forgetting", Progress),
+            Self::VerdictAfterSince => ("transactions/forgetting", Exact),
+            Self::RereadTable => ("transactions/forgetting", Fresh),
+        };
+        (search, Some(promise))
+    }
+}

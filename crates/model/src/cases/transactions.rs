@@ -1,0 +1,147 @@
+//! The searches of [`crate::transactions`].
+
+use super::{Case, Setup};
+use crate::transactions::{Cast, Job};
+use crate::work::Work::{self, Append, Create, Delete, Read};
+
+const fn commit(parts: &'static [(usize, Work)]) -> Job {
+    Job { parts, is_transaction: false, naming: None }
+}
+
+const fn transaction(parts: &'static [(usize, Work)]) -> Job {
+    Job { is_transaction: true, ..commit(parts) }
+}
+
+const fn naming(
+    parts: &'static [(usize, Work)],
+    from: Option<&'static str>,
+    to: Option<&'static str>,
+) -> Job {
+    Job { naming: Some((from, to)), ..transaction(parts) }
+}
+
+const APPEND_TO_BOTH: Job = transaction(&[(0, Append), (1, Append)]);
+const DELETE_FROM_BOTH: Job = transaction(&[(0, Delete(1)), (1, Delete(1))]);
+const APPEND: Job = commit(&[(0, Append)]);
+const TWO_TABLES: Cast = Cast {
+    tables: &[Some("a"), Some("b")],
+    jobs: &[],
+    attempts: 1,
+    generations: 0,
+    has_reader: true,
+};
+
+pub const CASES: &[Case] = &[
+    Case {
+        name: "transactions/cycle",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND_TO_BOTH, APPEND],
+            ..TWO_TABLES
+        }),
+        branches: &[
+            "a cycle is broken",
+            "a waiting proposal gets its turn",
+            "a part arrives after its verdict",
+            "a reader overlays a verdict",
+            "a snapshot cuts off a noted commit",
+        ],
+    },
+    Case {
+        name: "transactions/conflict",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            jobs: &[DELETE_FROM_BOTH, DELETE_FROM_BOTH],
+            attempts: 2,
+            has_reader: false,
+            ..TWO_TABLES
+        }),
+        branches: &["a write is refused", "a second attempt commits"],
+    },
+    Case {
+        name: "transactions/write-skew",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            jobs: &[transaction(&[(0, Read), (1, Append)]), transaction(&[(0, Append), (1, Read)])],
+            attempts: 2,
+            has_reader: false,
+            ..TWO_TABLES
+        }),
+        branches: &["a cycle is broken", "a write is refused"],
+    },
+    Case {
+        name: "transactions/forgetting",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND],
+            generations: 2,
+            ..TWO_TABLES
+        }),
+        branches: &[
+            "a proposal is behind the horizon",
+            "a committer aborts a part whose verdict is lost",
+            "a reader aborts a part whose verdict is lost",
+            "a commit verdict is trimmed under a reader",
+        ],
+    },
+    Case {
+        name: "transactions/names",
+        is_short: true,
+        setup: Setup::Transactions(Cast {
+            tables: &[Some("a"), None],
+            jobs: &[
+                naming(&[(0, Work::Nothing)], Some("a"), Some("b")),
+                naming(&[(0, Work::Drop)], Some("a"), None),
+                naming(&[(1, Create)], None, Some("b")),
+                APPEND,
+            ],
+            ..TWO_TABLES
+        }),
+        branches: &["a verdict refuses a name", "a write is refused"],
+    },
+    Case {
+        name: "transactions/retries",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND_TO_BOTH, APPEND],
+            attempts: 2,
+            ..TWO_TABLES
+        }),
+        branches: &["a cycle is broken", "a second attempt commits"],
+    },
+    Case {
+        name: "transactions/ring",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            tables: &[Some("a"), Some("b"), Some("c")],
+            jobs: &[
+                APPEND_TO_BOTH,
+                transaction(&[(1, Append), (2, Append)]),
+                transaction(&[(2, Append), (0, Append)]),
+            ],
+            ..TWO_TABLES
+        }),
+        branches: &["a cycle is broken"],
+    },
+    Case {
+        name: "transactions/forgotten-retry",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND],
+            attempts: 2,
+            generations: 2,
+            ..TWO_TABLES
+        }),
+        branches: &["a second attempt commits", "a proposal is behind the horizon"],
+    },
+    Case {
+        name: "transactions/forgotten-cycle",
+        is_short: false,
+        setup: Setup::Transactions(Cast {
+            jobs: &[APPEND_TO_BOTH, APPEND_TO_BOTH],
+            generations: 2,
+            ..TWO_TABLES
+        }),
+        branches: &["a cycle is broken", "a commit verdict is trimmed under a reader"],
+    },
+];

@@ -1,0 +1,216 @@
+//! A log whose appends are atomic, run by the shipped [`admit`] and [`State`].
+//!
+//! [`crate::log`] shows that claiming positions in a bucket amounts to this. A table's position
+//! never moves here, so that histories with the same effect are one state.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_format::{
+    Admission, Commit, Record, Request, RequestId, State, Tail, Time, Verdict, Version, admit,
+};
+use serde::Serialize;
+
+use crate::rules::{Rule, Rules};
+
+/// Bounds the memory that each thread spends on remembered steps.
+const REMEMBERED_STEPS: usize = 50_000;
+
+/// A value that is compared and hashed by a digest of its encoding.
+pub struct Digested<T>(Arc<T>, u64);
+
+impl<T: Serialize> Digested<T> {
+    pub fn new(value: T) -> Self {
+        let digest = digest(&value);
+        Self(Arc::new(value), digest)
+    }
+}
+
+fn digest(value: &impl Serialize) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    rmp_serde::to_vec(value).ok().hash(&mut hasher);
+    hasher.finish()
+}
+
+impl<T> Clone for Digested<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone(), self.1)
+    }
+}
+
+impl<T> Deref for Digested<T> {
+    type Target = T;
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T> PartialEq for Digested<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.1 == other.1
+    }
+}
+
+impl<T> Eq for Digested<T> {}
+
+impl<T> Hash for Digested<T> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.1.hash(hasher);
+    }
+}
+
+impl<T> fmt::Debug for Digested<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "#{:x}", self.1)
+    }
+}
+
+/// A log's state, and its whole history for the promises to be checked against.
+#[derive(Clone, Default, Serialize)]
+pub struct Contents {
+    pub state: State,
+    #[serde(serialize_with = "encode_commits")]
+    pub commits: Vec<Commit>,
+    pub verdicts: Vec<Verdict>,
+}
+
+fn encode_commits<S: serde::Serializer>(commits: &[Commit], to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(commits.iter().map(|commit| (commit.mark, commit.request, &commit.change)))
+}
+
+impl Contents {
+    /// The commit that a request made.
+    pub fn commit(&self, id: RequestId) -> Option<&Commit> {
+        self.commits.iter().find(|commit| commit.request == id)
+    }
+
+    fn record(&mut self, record: &Record) {
+        self.state.record(record, &mut self.commits);
+        if let Record::Verdict(verdict, _) = record {
+            self.verdicts.push(verdict.clone());
+        }
+    }
+
+    fn admit(&self, request: &Request, committer: Committer) -> Option<Record> {
+        let newest = self.state.table.mark.version;
+        let start: Version = if committer.is_cold { newest } else { 0 };
+        let mut tail = Tail::new(start);
+        tail.extend(self.commits.iter().filter(|commit| commit.mark.version > start).cloned());
+        let (state, request) = committer.rules.blindfold(&self.state, request);
+        match admit(&state, &tail, &request) {
+            Admission::Append(record) => Some(record),
+            Admission::Logged | Admission::Blocked(_) | Admission::Fetch(_) => None,
+        }
+    }
+
+    fn begin_lake_segment(&mut self, after: Duration) {
+        let (position, time) = (self.state.position + 1, self.state.time + after);
+        self.state.begin(&crate::work::empty_segment(position, time));
+    }
+
+    fn rule_on_waiting(&mut self, rules: Rules) {
+        while let Some(record) = self.state.catalog.due(self.state.position, self.state.time) {
+            let breaks_cycle = matches!(&record, Record::Verdict(verdict, _)
+                if verdict.ruling == ledgerline_format::Ruling::Abort);
+            if breaks_cycle && rules.lacks(Rule::BreakCycles) {
+                return;
+            }
+            self.record(&record);
+        }
+    }
+}
+
+/// How one committer differs from another.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Committer {
+    pub rules: Rules,
+    /// It holds no recent commits, so it sends back what a warm one would check.
+    pub is_cold: bool,
+}
+
+impl From<Rules> for Committer {
+    fn from(rules: Rules) -> Self {
+        Self { rules, is_cold: false }
+    }
+}
+
+/// A log.
+pub type Ledger = Digested<Contents>;
+
+impl Ledger {
+    /// An empty log, whose committers' clocks stand at `time`.
+    pub fn empty(time: Time) -> Self {
+        let mut contents = Contents::default();
+        contents.state.begin(&crate::work::empty_segment(1, time));
+        Self::new(contents)
+    }
+
+    /// Writes a segment to a table's log, for a batch of requests.
+    pub fn submit(&self, batch: &[&Request], committer: impl Into<Committer>) -> Self {
+        let committer = committer.into();
+        self.step(&("submit", batch, committer), |next| {
+            for request in batch {
+                let basis =
+                    if committer.rules.lacks(Rule::BatchInOrder) { &**self } else { &*next };
+                if let Some(record) = basis.admit(request, committer) {
+                    next.record(&record);
+                }
+            }
+        })
+    }
+
+    /// Writes a segment to the lake log, unless the request needs none.
+    pub fn submit_to_lake(&self, request: &Request, rules: Rules) -> Self {
+        self.step(&("lake", request, rules), |next| {
+            next.begin_lake_segment(Duration::ZERO);
+            let Some(record) = next.admit(request, rules.into()) else {
+                return next.clone_from(self);
+            };
+            next.record(&record);
+            next.rule_on_waiting(rules);
+        })
+    }
+
+    /// Writes a segment to the lake log after a long silence.
+    pub fn age(&self, rules: Rules) -> Self {
+        self.step(&("age", rules), |next| {
+            next.begin_lake_segment(Duration::from_secs(3600));
+            next.rule_on_waiting(rules);
+        })
+    }
+
+    /// Puts a verdict into the lake's state, as if from before the history that is checked.
+    pub fn presuppose(&self, verdict: &Verdict) -> Self {
+        self.step(&("presuppose", verdict), |next| {
+            next.state.record(&Record::Verdict(verdict.clone(), Arc::default()), &mut Vec::new());
+        })
+    }
+
+    /// Notes a verdict, in the log or in a copy of it.
+    pub fn note(&self, verdict: &Verdict) -> Self {
+        self.step(&("note", verdict), |next| next.record(&Record::Note(verdict.clone())))
+    }
+
+    /// Many worlds share a log, so each step of a log is worked out once and then looked up.
+    fn step(&self, inputs: &impl Serialize, change: impl FnOnce(&mut Contents)) -> Self {
+        thread_local! {
+            static STEPS: RefCell<HashMap<(u64, u64), Ledger>> = RefCell::default();
+        }
+        STEPS.with_borrow_mut(|steps| {
+            if steps.len() >= REMEMBERED_STEPS {
+                steps.clear();
+            }
+            let work_out = || {
+                let mut next = Contents::clone(self);
+                change(&mut next);
+                Some(Self::new(next)).filter(|next| next != self).unwrap_or_else(|| self.clone())
+            };
+            steps.entry((self.1, digest(inputs))).or_insert_with(work_out).clone()
+        })
+    }
+}

@@ -1,0 +1,224 @@
+//! The rules of the protocol, each of which a search can do without.
+//!
+//! The shipped code has no switches. A rule that lives in it is removed by hiding from
+//! [`ledgerline_format::admit`] whatever that rule looks at.
+
+use std::fmt;
+
+use ledgerline_format::{Action, Catalog, Position, Request, State, Time};
+use serde::Serialize;
+
+macro_rules! rules {
+    ($($number:literal { $($(#[doc = $doc:literal])+ $rule:ident,)* })*) => {
+        /// One clause of R1 to R8.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+        pub enum Rule {
+            $($($(#[doc = $doc])+ $rule,)*)*
+        }
+
+        impl Rule {
+            /// Which of R1 to R8 it belongs to.
+            pub fn number(self) -> u8 {
+                match self {
+                    $($(Self::$rule)|* => $number,)*
+                }
+            }
+        }
+    };
+}
+
+rules! {
+    1 {
+        /// A won put counts only after a later floor read.
+        FloorAfterPut,
+        /// A 404 counts only after a later floor read.
+        FloorAfterEnd,
+        /// A segment is replayed only on top of the parent that it names.
+        ChainSegments,
+        /// A floor is published before anything under it is deleted.
+        FloorBeforeDelete,
+        /// Each floor is higher than the last.
+        FloorsRise,
+        /// A floor is claimed with put-if-absent.
+        ClaimFloors,
+        /// A floor stays under the head.
+        FloorBelowHead,
+        /// A dropped table's last floor stays for ever.
+        KeepLastFloor,
+    }
+    2 {
+        /// The log accepts no new file that began before the fence.
+        FenceRefusesFiles,
+        /// A cleaner's fence is in the log before it deletes.
+        FenceBeforeDelete,
+        /// A cleaner waits for the verdict of every part ahead of its fence.
+        FenceWaitsForParts,
+        /// A cleaner goes by its own fence, and not by a later one that it has not waited for.
+        OwnFence,
+        /// A file that the log does not name is deleted only if it began before the fence.
+        SpareYoungFiles,
+        /// What a pin refers to is not deleted.
+        KeepPinned,
+        /// A cleaner honours the pins that were in force at its fence, even if released since.
+        PinsAsOfFence,
+        /// A pin or a restore of a version that is neither retained nor pinned is refused.
+        RetainedOrPinned,
+        /// A pin counts only if the checkpoint that it shares pieces with was not yet retired.
+        PinOutlivesBase,
+        /// A checkpoint is refused unless its parent is the newest.
+        CheckpointFollowsNewest,
+    }
+    3 {
+        /// A table remembers each client's last outcome.
+        RememberOutcomes,
+        /// A sequence number lower than the client's last is never applied.
+        RefuseLowerSequences,
+        /// A request that began before the fence, and so may be forgotten, is never applied.
+        FenceRefusesRequests,
+        /// A remembered outcome is looked for before the fence is.
+        DuplicateBeforeFence,
+        /// A refusal is final only once it is in the log.
+        LogRefusals,
+        /// Each request in a batch is checked against those ahead of it.
+        BatchInOrder,
+    }
+    4 {
+        /// A transaction that has a verdict gets no other.
+        FirstVerdictWins,
+        /// For conflicts, an undecided part counts as committed.
+        UndecidedCounts,
+        /// A transaction that began before the horizon gets no commit verdict.
+        Horizon,
+        /// A part's `since` is chosen to lie before any verdict that the lake remembers for it.
+        SinceBeforeVerdict,
+        /// An abort from before a part's `since` does not decide that part.
+        VerdictAfterSince,
+        /// An abort carries the `since` of a saved part.
+        AbortOnlySavedParts,
+        /// A verdict checks the names that it changes.
+        VerdictChecksNames,
+        /// A drop refuses all later commits.
+        DropIsFinal,
+        /// The next attempt waits for the last one's abort.
+        RetryAfterAbort,
+    }
+    5 {
+        /// A commit verdict needs all its parts saved.
+        AllPartsSaved,
+        /// A commit verdict waits for the verdicts of the parts ahead of its own.
+        VerdictsInOrder,
+        /// The lake's committer aborts one transaction of each cycle.
+        BreakCycles,
+    }
+    6 {
+        /// A commit is acknowledged only when every part ahead of it has a verdict.
+        AcknowledgeInOrder,
+    }
+    7 {
+        /// A snapshot reads the lake log once, before any table.
+        LakeFirst,
+        /// A snapshot leaves out commits that rest on a verdict past its lake position.
+        CutAtLakePosition,
+        /// A verdict that the lake's state has forgotten is looked for in its segments.
+        SearchHistory,
+        /// A lost verdict counts as an abort only if a later read of the table shows no note.
+        RereadTable,
+        /// The lake log is trimmed only past commit verdicts that all their tables have noted.
+        TrimOnlyNoted,
+    }
+    8 {
+        /// A verdict's time is later than that of each of its tables.
+        TimeAfterTables,
+        /// A verdict's time leaves room for the commits ahead that have no time yet.
+        RoomForUntimed,
+    }
+}
+
+impl Rule {
+    /// Every rule.
+    pub fn all() -> impl Iterator<Item = Self> {
+        <Self as clap::ValueEnum>::value_variants().iter().copied()
+    }
+}
+
+impl fmt::Display for Rule {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("R{} {self:?}", self.number()))
+    }
+}
+
+/// The rules in force: all of them, or all but one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub(crate) struct Rules {
+    pub without: Option<Rule>,
+}
+
+impl Rules {
+    pub const ALL: Self = Self { without: None };
+
+    pub fn lacks(self, rule: Rule) -> bool {
+        self.without == Some(rule)
+    }
+
+    pub fn has(self, rule: Rule) -> bool {
+        !self.lacks(rule)
+    }
+
+    /// What a committer that lacks a rule sees of the state and of a request.
+    pub fn blindfold(self, state: &State, request: &Request) -> (State, Request) {
+        let (mut state, mut request) = (state.clone(), request.clone());
+        if let Some(rule) = self.without {
+            hide_state(rule, &mut state, &request);
+            hide_request(rule, &state, &mut request);
+        }
+        (state, request)
+    }
+}
+
+fn hide_state(rule: Rule, state: &mut State, request: &Request) {
+    match (rule, request) {
+        (Rule::FenceRefusesFiles | Rule::FenceRefusesRequests, _) => state.fence.stamp = Time(0),
+        (Rule::RetainedOrPinned, _) => state.fence.oldest = 0,
+        (Rule::RememberOutcomes, _) => forget_clients(state),
+        (Rule::RefuseLowerSequences, Request::Write(write))
+            if state.outcome(write.id).is_none() =>
+        {
+            forget_clients(state);
+        }
+        (Rule::UndecidedCounts, _) => state.queue.clear(),
+        (Rule::FirstVerdictWins, Request::Propose(proposal)) if proposal.ahead.is_empty() => {
+            let names = state.catalog.names.clone();
+            state.catalog = Catalog::default();
+            state.catalog.names = names;
+        }
+        (Rule::VerdictChecksNames, Request::Propose(proposal)) => {
+            if let Some(naming) = &proposal.naming {
+                let name = naming.from.clone().unwrap_or_default();
+                state.catalog.names = [(name, naming.table)].into_iter().collect();
+            }
+        }
+        (Rule::DropIsFinal, _) => state.table.dropped = false,
+        _ => {}
+    }
+}
+
+fn hide_request(rule: Rule, state: &State, request: &mut Request) {
+    match (rule, request) {
+        (Rule::Horizon, Request::Propose(proposal)) => proposal.subject.since = Position::MAX,
+        (Rule::VerdictsInOrder, Request::Propose(proposal)) => proposal.ahead.clear(),
+        (Rule::TimeAfterTables, Request::Propose(proposal)) => proposal.time = Time(0),
+        (Rule::RoomForUntimed, Request::Propose(proposal)) => proposal.untimed = 0,
+        (Rule::CheckpointFollowsNewest, Request::Write(write)) => {
+            if let Action::Checkpoint(checkpoint) = &mut write.action {
+                checkpoint.number = state.checkpoints.next_number();
+            }
+        }
+        _ => {}
+    }
+}
+
+fn forget_clients(state: &mut State) {
+    let old = std::mem::take(state);
+    (state.position, state.time, state.fence) = (old.position, old.time, old.fence);
+    (state.table, state.queue) = (old.table, old.queue);
+}

@@ -1,0 +1,332 @@
+//! Transactions across tables: parts, verdicts, names, times and snapshots (R4 to R8).
+//!
+//! Drivers keep no state but their tickets. Any part or proposal that could have been sent may
+//! arrive at any later time, which covers crashes, pauses, hedged copies and a second driver.
+
+mod promises;
+mod reader;
+
+use ledgerline_format::{
+    Answer, Naming, Position, Proposal, Request, RequestId, Ruling, TableId, Ticket, Time, TxnId,
+    Undecided, Verdict,
+};
+
+use self::reader::Reader;
+use crate::ledger::{Digested, Ledger};
+use crate::rules::{Rule, Rules};
+use crate::search::{Promise, Protocol, Remarks};
+use crate::work::{self, Work};
+
+/// Table 0's committers run this far ahead of all the others.
+const FAST_CLOCK: Time = Time(1000);
+
+/// A transaction, or a commit to one table.
+#[derive(Clone, Copy)]
+pub struct Job {
+    /// Each of its tables, and what it does there.
+    pub parts: &'static [(usize, Work)],
+    pub is_transaction: bool,
+    /// The name that its first table gives up, and the one that it takes.
+    pub naming: Option<(Option<&'static str>, Option<&'static str>)>,
+}
+
+/// Who takes part in one search.
+#[derive(Clone, Copy)]
+pub struct Cast {
+    /// The name of each table, or None for one that has yet to be created.
+    pub tables: &'static [Option<&'static str>],
+    pub jobs: &'static [Job],
+    /// How many attempts each transaction may make.
+    pub attempts: u32,
+    /// How many generations of verdicts may pass. The lake log is trimmed only if some do.
+    pub generations: u8,
+    /// Whether someone takes a snapshot.
+    pub has_reader: bool,
+}
+
+pub struct Transactions {
+    pub cast: Cast,
+    pub rules: Rules,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    lake: Ledger,
+    /// The lake log's segments up to here are gone.
+    floor: Position,
+    generations: u8,
+    tables: Vec<Ledger>,
+    /// The tickets that drivers hold, sorted by attempt and table.
+    tickets: Vec<(TxnId, usize, Digested<Ticket>)>,
+    reader: Reader,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Send { job: usize, attempt: u32, table: usize },
+    Propose { job: usize, attempt: u32 },
+    TimeOut { job: usize, attempt: u32, table: usize },
+    GiveUp { job: usize, attempt: u32 },
+    Note { job: usize, attempt: u32, table: usize },
+    NextGeneration,
+    TrimLake(Position),
+    Read(reader::Step),
+}
+
+/// What the lake log says of a part.
+enum Lookup {
+    Pending,
+    Found(Verdict),
+    /// It will get no verdict from now on, but may have had one that is trimmed.
+    Lost,
+}
+
+fn request_id(job: usize) -> RequestId {
+    work::id(job as u64, 1, 0)
+}
+
+fn job_of(id: RequestId) -> usize {
+    id.client.0 as usize
+}
+
+fn txn(job: usize, attempt: u32) -> TxnId {
+    TxnId { request: request_id(job), attempt }
+}
+
+fn abort(part: Undecided) -> Verdict {
+    Verdict { txn: part.txn, position: part.since + 1, ruling: Ruling::Abort }
+}
+
+fn is_commit(verdict: &Verdict) -> bool {
+    matches!(verdict.ruling, Ruling::Commit { .. })
+}
+
+fn look_up(lake: &Ledger, floor: Position, part: Undecided) -> Lookup {
+    let is_wanted = |v: &Verdict| v.decides(part) && v.position > floor;
+    match lake.state.catalog.answer(part) {
+        Some(Answer::Decided(verdict)) if verdict.decides(part) => Lookup::Found(verdict),
+        Some(Answer::Forgotten) => match lake.verdicts.iter().find(|verdict| is_wanted(verdict)) {
+            Some(verdict) => Lookup::Found(verdict.clone()),
+            None if floor <= part.since => Lookup::Found(abort(part)),
+            None => Lookup::Lost,
+        },
+        _ => Lookup::Pending,
+    }
+}
+
+fn naming(table: usize, (from, to): (Option<&str>, Option<&str>)) -> Naming {
+    Naming { table: TableId(table as u64), from: from.map(Into::into), to: to.map(Into::into) }
+}
+
+impl World {
+    fn undecided(&self, txn: TxnId, table: usize) -> Option<Undecided> {
+        self.tables[table].state.undecided().find(|part| part.txn == txn)
+    }
+
+    fn tickets_of(&self, txn: TxnId) -> impl Iterator<Item = &Ticket> {
+        self.tickets.iter().filter(move |(held, ..)| *held == txn).map(|(.., ticket)| &**ticket)
+    }
+
+    /// Whether the lake log has ruled that this attempt may be followed by another.
+    fn has_aborted(&self, txn: TxnId) -> bool {
+        let is_past_horizon = |ticket: &Ticket| {
+            self.lake.state.catalog.answer(Undecided { txn, since: ticket.since }).is_some()
+        };
+        match self.lake.verdicts.iter().find(|verdict| verdict.txn == txn) {
+            Some(verdict) => verdict.ruling == Ruling::Abort,
+            None => self.tickets_of(txn).any(is_past_horizon),
+        }
+    }
+}
+
+impl Transactions {
+    fn steps_of_job(&self, world: &World, job: usize, steps: &mut Vec<Step>) {
+        let Job { parts, is_transaction, .. } = self.cast.jobs[job];
+        for attempt in 0..if is_transaction { self.cast.attempts } else { 1 } {
+            let txn = txn(job, attempt);
+            for &(table, _) in parts {
+                steps.push(Step::Send { job, attempt, table });
+                if world.undecided(txn, table).is_some() {
+                    steps.push(Step::TimeOut { job, attempt, table });
+                    steps.push(Step::Note { job, attempt, table });
+                }
+            }
+            let needed = if self.rules.lacks(Rule::AllPartsSaved) { 1 } else { parts.len() };
+            if world.tickets_of(txn).count() >= needed {
+                steps.push(Step::Propose { job, attempt });
+            }
+            if is_transaction && self.rules.lacks(Rule::AbortOnlySavedParts) {
+                steps.push(Step::GiveUp { job, attempt });
+            }
+            if !world.has_aborted(txn) && self.rules.has(Rule::RetryAfterAbort) {
+                return;
+            }
+        }
+    }
+
+    /// The latest `since` that a driver of this attempt can have chosen.
+    fn since(&self, world: &World, txn: TxnId) -> Position {
+        match &world.lake.state {
+            // With no horizon to compare it to, it would only split worlds that act alike.
+            _ if self.cast.generations == 0 => 0,
+            lake if self.rules.lacks(Rule::SinceBeforeVerdict) => lake.position,
+            lake => lake.since_for(txn),
+        }
+    }
+
+    fn send(&self, world: &mut World, txn: TxnId, table: usize, remarks: &mut Remarks) {
+        let job = self.cast.jobs[job_of(txn.request)];
+        let Some((_, work)) = job.parts.iter().find(|(at, _)| *at == table) else { return };
+        let part = job.is_transaction.then(|| work::part(txn.attempt, self.since(world, txn)));
+        let request = work.request(txn.request, part);
+        world.tables[table] = world.tables[table].submit(&[&request], self.rules);
+        let place = world.tickets.binary_search_by_key(&(txn, table), |(txn, at, _)| (*txn, *at));
+        match (world.tables[table].state.answer(&request), place) {
+            (Some(Answer::Placed(ticket)), Err(place)) => {
+                let is_late = world.lake.verdicts.iter().any(|verdict| verdict.txn == txn);
+                remarks.reach_if(is_late, "a part arrives after its verdict");
+                world.tickets.insert(place, (txn, table, Digested::new(ticket)));
+            }
+            (Some(Answer::Refused(_)), _) => remarks.reach("a write is refused"),
+            _ => {}
+        }
+    }
+
+    fn propose(&self, world: &mut World, txn: TxnId, remarks: &mut Remarks) {
+        let job = self.cast.jobs[job_of(txn.request)];
+        let tickets: Vec<Ticket> = world.tickets_of(txn).cloned().collect();
+        let naming = job.naming.map(|names| naming(job.parts[0].0, names));
+        let request = Request::Propose(Proposal::new(txn, [].into(), &tickets, naming));
+        let decided = world.lake.verdicts.len();
+        world.lake = world.lake.submit_to_lake(&request, self.rules);
+        for verdict in &world.lake.verdicts[decided..] {
+            remarks.reach(match verdict.ruling {
+                Ruling::Abort => "a cycle is broken",
+                Ruling::Refuse(_) => "a verdict refuses a name",
+                Ruling::Commit { .. } if verdict.txn != txn => "a waiting proposal gets its turn",
+                Ruling::Commit { .. } if txn.attempt > 0 => "a second attempt commits",
+                Ruling::Commit { .. } => continue,
+            });
+        }
+        let is_forgotten = world.lake.state.answer(&request) == Some(Answer::Forgotten);
+        remarks.reach_if(is_forgotten, "a proposal is behind the horizon");
+    }
+
+    /// A committer's put succeeds only on the state that it read, which stands for a later read.
+    fn note(&self, world: &mut World, part: Undecided, table: usize, remarks: &mut Remarks) {
+        let verdict = match self.look_up(&world.lake, world.floor, part) {
+            Lookup::Pending => return,
+            Lookup::Found(verdict) => verdict,
+            Lookup::Lost => {
+                remarks.reach("a committer aborts a part whose verdict is lost");
+                abort(part)
+            }
+        };
+        world.tables[table] = world.tables[table].note(&verdict);
+    }
+
+    fn look_up(&self, lake: &Ledger, floor: Position, part: Undecided) -> Lookup {
+        let floor = if self.rules.has(Rule::SearchHistory) { floor } else { Position::MAX };
+        match lake.state.catalog.answer(part) {
+            Some(Answer::Decided(verdict)) if self.rules.lacks(Rule::VerdictAfterSince) => {
+                Lookup::Found(Verdict { position: verdict.position.max(part.since + 1), ..verdict })
+            }
+            _ => look_up(lake, floor, part),
+        }
+    }
+
+    /// A committer that has waited too long aborts a part, which must then stop holding it up.
+    fn time_out(&self, world: &mut World, part: Undecided, remarks: &mut Remarks) {
+        world.lake = world.lake.submit_to_lake(&Request::Abort(part), self.rules);
+        let is_pending = matches!(look_up(&world.lake, world.floor, part), Lookup::Pending);
+        remarks.require(Promise::Progress, !is_pending);
+    }
+
+    fn may_trim(&self, world: &World, through: Position) -> bool {
+        let is_noted = |verdict: &Verdict| {
+            (0..world.tables.len()).all(|table| world.undecided(verdict.txn, table).is_none())
+        };
+        let mut commits = world.lake.verdicts.iter().filter(|verdict| is_commit(verdict));
+        commits.all(|verdict| verdict.position > through || is_noted(verdict))
+            || self.rules.lacks(Rule::TrimOnlyNoted)
+    }
+
+    /// Drops the tickets that can no longer lead anywhere, so that more worlds are alike.
+    fn drop_spent_tickets(&self, world: &mut World) {
+        if self.cast.generations == 0 && self.rules == Rules::ALL {
+            let verdicts = &world.lake.verdicts;
+            world.tickets.retain(|(txn, ..)| verdicts.iter().all(|verdict| verdict.txn != *txn));
+        }
+    }
+}
+
+impl Protocol for Transactions {
+    type World = World;
+    type Step = Step;
+
+    fn start(&self) -> World {
+        let mut lake = Ledger::empty(Time(0));
+        let mut tables = Vec::new();
+        for (table, name) in self.cast.tables.iter().enumerate() {
+            let clock = if table == 0 { FAST_CLOCK } else { Time(0) };
+            tables.push(name.map_or_else(|| Ledger::empty(clock), |_| work::new_table(clock)));
+            if name.is_some() {
+                let naming = Some(Box::new(naming(table, (None, *name))));
+                let ruling = Ruling::Commit { time: Time(0), naming };
+                lake = lake.presuppose(&Verdict { txn: txn(100 + table, 0), position: 0, ruling });
+            }
+        }
+        let reader = if self.cast.has_reader { Reader::Idle } else { Reader::Done };
+        World { lake, floor: 0, generations: 0, tables, tickets: Vec::new(), reader }
+    }
+
+    fn steps(&self, world: &World) -> Vec<Step> {
+        let mut steps = Vec::from_iter(world.reader.next_step().map(Step::Read));
+        for job in 0..self.cast.jobs.len() {
+            self.steps_of_job(world, job, &mut steps);
+        }
+        if world.generations < self.cast.generations {
+            steps.push(Step::NextGeneration);
+        }
+        if world.generations > 0 {
+            let floors = world.floor + 1..=world.lake.state.position;
+            steps.extend(floors.filter(|at| self.may_trim(world, *at)).map(Step::TrimLake));
+        }
+        steps
+    }
+
+    fn take(&self, world: &mut World, step: Step, remarks: &mut Remarks) {
+        let before = world.clone();
+        match step {
+            Step::Send { job, attempt, table } => {
+                self.send(world, txn(job, attempt), table, remarks)
+            }
+            Step::Propose { job, attempt } => self.propose(world, txn(job, attempt), remarks),
+            Step::TimeOut { job, attempt, table } => {
+                if let Some(part) = world.undecided(txn(job, attempt), table) {
+                    self.time_out(world, part, remarks);
+                }
+            }
+            Step::GiveUp { job, attempt } => {
+                let txn = txn(job, attempt);
+                let request = Request::Abort(Undecided { txn, since: self.since(world, txn) });
+                world.lake = world.lake.submit_to_lake(&request, self.rules);
+            }
+            Step::Note { job, attempt, table } => {
+                if let Some(part) = world.undecided(txn(job, attempt), table) {
+                    self.note(world, part, table, remarks);
+                }
+            }
+            Step::NextGeneration => {
+                world.generations += 1;
+                world.lake = world.lake.age(self.rules);
+            }
+            Step::TrimLake(through) => world.floor = through,
+            Step::Read(_) => self.read(world, remarks),
+        }
+        self.drop_spent_tickets(world);
+        if (&world.lake, &world.tables) != (&before.lake, &before.tables) {
+            self.check_logs(&before, world, remarks);
+        }
+    }
+}

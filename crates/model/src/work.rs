@@ -1,0 +1,144 @@
+//! The requests that the models' writers make.
+
+use std::sync::Arc;
+
+use ledgerline_format::{
+    Action, Attached, Basis, Bounds, Change, ClientId, DataFile, Definition, Filter, IdSet,
+    Isolation, Location, Operation, Part, Position, Request, RequestId, Segment, Time, Token,
+    Write,
+};
+
+use crate::ledger::Ledger;
+use crate::rules::Rules;
+
+/// What a write does to a table that it read at version 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    Create,
+    Drop,
+    Append,
+    /// Deletes the row with this id.
+    Delete(u64),
+    /// Writes the key with this hash.
+    Upsert(u64),
+    /// Rewrites the file with this id.
+    Compact(u64),
+    /// Appends a named writer's first batch, as the instance with this epoch.
+    FirstBatch(u64),
+    /// Reads every row, and changes none.
+    Read,
+    /// Takes a place in the log and no more.
+    Nothing,
+}
+
+impl Work {
+    /// Whether it must not succeed after `earlier`. Written without sight of the shipped rules.
+    pub fn is_barred_by(self, earlier: Self) -> bool {
+        match (earlier, self) {
+            (Self::Drop, later) => later != Self::Nothing,
+            (Self::FirstBatch(_), Self::FirstBatch(_)) => true,
+            (Self::Delete(_) | Self::Upsert(_) | Self::Compact(_), _) => earlier == self,
+            _ => false,
+        }
+    }
+
+    pub fn request(self, id: RequestId, part: Option<Part>) -> Request {
+        let action = self.change().map_or(Action::Nothing, |change| Action::Change(change.into()));
+        let basis = match self {
+            Self::Read => Some(Basis { version: 0, read: Some(Filter::ALL) }),
+            Self::Delete(_) | Self::Upsert(_) | Self::Compact(_) => {
+                Some(Basis { version: 0, read: None })
+            }
+            _ => None,
+        };
+        Request::Write(Write { id, action, basis, part })
+    }
+
+    fn change(self) -> Option<Change> {
+        let of = |operation| Change { operation, ..Change::default() };
+        // Imported files have no names for the table to remember, so only R3 stops a repeat.
+        let add = || vec![data_file(Location::Imported(String::new()))];
+        Some(match self {
+            Self::Read | Self::Nothing => return None,
+            Self::Create => Change { definition: Some(definition()), ..of(Operation::Create) },
+            Self::Drop => of(Operation::Drop),
+            Self::Append => Change { add: add(), ..of(Operation::Append) },
+            Self::Delete(row) => Change {
+                kill: Some(Attached::Inline(IdSet::from([row]))),
+                taken: vec![Bounds::default()],
+                ..of(Operation::Delete)
+            },
+            Self::Upsert(key) => Change {
+                add: add(),
+                keys: Some(Attached::Inline([key].into_iter().collect())),
+                ..of(Operation::Upsert)
+            },
+            Self::Compact(file) => Change { remove: IdSet::from([file]), ..of(Operation::Compact) },
+            Self::FirstBatch(epoch) => Change {
+                add: add(),
+                token: Some(Token { name: "stream".into(), epoch, sequence: 1 }),
+                ..of(Operation::Append)
+            },
+        })
+    }
+}
+
+pub const fn id(client: u64, sequence: u64, stamp: i64) -> RequestId {
+    RequestId { stamp: Time(stamp), client: ClientId(client), sequence }
+}
+
+pub fn bookkeeping(id: RequestId, action: Action) -> Request {
+    Request::Write(Write { id, action, basis: None, part: None })
+}
+
+pub fn part(attempt: u32, since: Position) -> Part {
+    Part { attempt, since, tables: Arc::default() }
+}
+
+/// A table at version 0, whose committers' clocks stand at `time`.
+pub fn new_table(time: Time) -> Ledger {
+    Ledger::empty(time).submit(&[&Work::Create.request(id(100, 1, 0), None)], Rules::ALL)
+}
+
+pub fn data_file(location: Location) -> DataFile {
+    DataFile {
+        location,
+        bytes: 1,
+        rows: 1,
+        revision: 0,
+        bounds: Bounds::default(),
+        stored_ids: None,
+    }
+}
+
+pub fn empty_segment(position: Position, time: Time) -> Segment {
+    Segment {
+        position,
+        id: 0,
+        parent: 0,
+        time,
+        checkpoint: None,
+        floors: 0,
+        sweeping: 0,
+        lanes: Vec::new(),
+        records: Vec::new(),
+    }
+}
+
+fn definition() -> Arc<Definition> {
+    Arc::new(Definition {
+        revision: 0,
+        reads_from_revision: 0,
+        fields: Vec::new(),
+        next_column: 1,
+        partition_by: Vec::new(),
+        key: Vec::new(),
+        former_names: Vec::new(),
+        retention: std::time::Duration::ZERO,
+        grace: std::time::Duration::ZERO,
+        isolation: Isolation::default(),
+        properties: std::collections::BTreeMap::new(),
+        reader_features: Vec::new(),
+        writer_features: Vec::new(),
+    })
+}
