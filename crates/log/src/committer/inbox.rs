@@ -21,7 +21,7 @@ const FIRST_WIDTH: Lane = 128;
 const NARROWEST: Lane = 16;
 const WIDEST: Lane = 1024;
 /// Every waiting writer reads every segment, so fewer and fuller ones are far cheaper.
-const ROUND_IN_WRITES: u32 = 3;
+const ROUND_IN_WRITES: u32 = 4;
 /// A committer too busy to be beaten probes this lane, where rivals ask it to start sweeping.
 const BELL: Lane = 0;
 const BELL_EVERY: Duration = Duration::from_millis(200);

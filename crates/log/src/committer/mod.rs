@@ -182,6 +182,7 @@ impl Committer {
         match self.next_move() {
             Move::Wait => {}
             Move::Read => self.read(),
+            Move::Peek => self.peek(),
             Move::Claim => self.claim(),
             Move::Post => self.post(),
         }
@@ -232,6 +233,18 @@ impl Committer {
                 Some(tip) => log.read_on(tip, staleness).await,
                 None => log.open(Floors::default()).await,
             }
+        });
+    }
+
+    fn peek(&mut self) {
+        let (log, Some(mut tip)) = (self.log.clone(), self.tip.clone()) else { return };
+        self.start_read(async move {
+            match log.segment(tip.state.position + 1, Haste::Normal).await {
+                Ok(None) => {}
+                Ok(Some(next)) if tip.state.precedes(&next) => tip.apply(&next),
+                _ => return log.read_on(tip, Duration::ZERO).await,
+            }
+            Ok(tip)
         });
     }
 

@@ -100,7 +100,12 @@ impl Committer {
     }
 
     fn look_for_verdicts(&mut self, now: Instant) {
-        let wait = if self.tactics.is_relay { RELAY_LOOKS_AFTER } else { LOOK_EVERY };
+        let wait = match &self.tip {
+            _ if self.tactics.is_relay => RELAY_LOOKS_AFTER,
+            // The sweeper looks for everyone, and notes what it finds.
+            Some(tip) if self.tactics.trusts_sweeper(&tip.state) => PATIENCE,
+            _ => Duration::ZERO,
+        };
         let parts = &mut self.parts;
         if parts.is_looking
             || parts.looked.is_some_and(|looked| now - looked < LOOK_EVERY)

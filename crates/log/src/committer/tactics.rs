@@ -20,7 +20,10 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
 pub(super) enum Move {
     Wait,
+    /// Read to the head.
     Read,
+    /// Read the next position only.
+    Peek,
     Claim,
     Post,
 }
@@ -149,7 +152,7 @@ impl Tactics {
             () if self.load >= 3.0 || self.is_relay && segment.records.iter().any(holds_others) => {
                 3
             }
-            () if self.load >= 1.5 => 2,
+            () if self.load >= 1.5 || self.is_relay => 2,
             () => 1,
         }
     }
@@ -191,7 +194,7 @@ impl Tactics {
     }
 
     /// Whether another committer has promised to sweep, and has not fallen silent.
-    fn trusts_sweeper(&self, state: &State) -> bool {
+    pub fn trusts_sweeper(&self, state: &State) -> bool {
         self.uses_inbox
             && state.sweeping > 0
             && !self.leads(state)
@@ -202,8 +205,7 @@ impl Tactics {
 
 impl Committer {
     pub(super) fn are_notes_due(&self) -> bool {
-        // A blocked request may be waiting for just these.
-        self.logs.0.closing.is_cancelled() || self.tactics.moved.elapsed() > NOTE_AFTER
+        self.sweeper.is_on() || self.logs.0.closing.is_cancelled() || self.tactics.moved.elapsed() > NOTE_AFTER
     }
 
     pub(super) fn next_move(&mut self) -> Move {
@@ -254,8 +256,11 @@ impl Committer {
             return if may_be_behind && !is_fresh { Move::Read } else { Move::Claim };
         }
         // The answer will come from another committer's segment, if from any.
-        let poll = if tactics.leads(state) { beat * 5 } else { beat * 2 / 3 };
-        if tactics.staleness() > poll { Move::Read } else { Move::Wait }
+        match tactics.staleness() {
+            staleness if staleness > beat * 6 => Move::Read,
+            staleness if staleness > beat / 2 && !tactics.leads(state) => Move::Peek,
+            _ => Move::Wait,
+        }
     }
 
     fn reopen(&mut self, floors: Floors) {
