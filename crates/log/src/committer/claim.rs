@@ -59,6 +59,9 @@ impl Committer {
     /// The next segment, unless there is nothing to put in one.
     fn draft(&mut self) -> Option<Draft> {
         let mut head = self.tip.clone()?;
+        if head.state.sweeping > 0 && self.tactics.takes_over(&head.state) {
+            self.sweeper.start(head.state.sweeping);
+        }
         let objects = &self.log.objects;
         let segment = Segment {
             position: head.state.position + 1,
@@ -164,7 +167,7 @@ impl Committer {
         let (log, Some(mut tip)) = (self.log.clone(), self.tip.clone()) else { return };
         let staleness = self.tactics.staleness();
         if self.tactics.lost() {
-            self.sweeper.start();
+            self.sweeper.start(tip.state.sweeping);
         }
         // If the winner makes no sense, reading it again finds out why.
         if let Some(winner) = codec::decode(winner).ok().filter(|winner| tip.state.precedes(winner))

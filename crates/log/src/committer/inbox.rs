@@ -17,15 +17,16 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{Committer, Event, Waiter};
 
-const FIRST_WIDTH: Lane = 128;
 const NARROWEST: Lane = 16;
 const WIDEST: Lane = 1024;
-/// Every waiting writer reads every segment, so fewer and fuller ones are far cheaper.
-const ROUND_IN_WRITES: u32 = 4;
+/// With fewer posts than this in the time of a write, writers do better by claiming for themselves.
+const WORTH_SWEEPING: f64 = 0.3;
+/// The rate of posts is averaged over about this many writes.
+const MEMORY: f64 = 16.0;
 /// A committer too busy to be beaten probes this lane, where rivals ask it to start sweeping.
 const BELL: Lane = 0;
 const BELL_EVERY: Duration = Duration::from_millis(200);
-const TRIES_PER_POST: u64 = 12;
+const TRIES_PER_POST: u64 = 8;
 
 /// What a round of probes found: each slot's lane, number and requests.
 pub(super) type Found = Vec<(Lane, u64, Vec<Request>)>;
@@ -38,11 +39,13 @@ pub(super) struct Posted(Vec<u64>, Option<Lane>);
 pub(super) struct Sweeper {
     /// How many lanes it sweeps.
     width: Lane,
-    /// A running mean of the slots found in a round.
-    level: f64,
+    /// A running mean of the posts that arrive in the time of a write.
+    rate: f64,
     /// The next slot of each lane that it has taken from.
     cursors: BTreeMap<Lane, u64>,
-    last_round: Option<Instant>,
+    /// When the last round began, and how long after the one before.
+    last_round: Option<(Instant, Duration)>,
+    is_overflowing: bool,
     is_probing: bool,
 }
 
@@ -55,9 +58,12 @@ impl Sweeper {
         self.width
     }
 
-    pub fn start(&mut self) {
+    /// Begins to sweep, as widely as the sweeper before it did.
+    pub fn start(&mut self, inherited: Lane) {
         if !self.is_on() {
-            (self.width, self.level) = (FIRST_WIDTH, 6.0);
+            self.width = inherited.clamp(NARROWEST, WIDEST);
+            self.rate = f64::from(self.width) / 32.0;
+            self.last_round = None;
         }
     }
 
@@ -72,19 +78,33 @@ impl Sweeper {
         cursors.filter(|&(lane, next)| next > state.next_slot(lane)).collect()
     }
 
-    /// Keeps about one lane in five busy, and stops when writers would do better on their own.
-    fn adapt(&mut self, found: usize) {
-        if found > 0 {
-            self.start();
+    /// Every writer reads every segment, so the more writers there are, the fewer rounds pay.
+    fn period(&self, beat: Duration) -> Duration {
+        match self.width {
+            _ if self.is_overflowing => Duration::ZERO,
+            0 => BELL_EVERY,
+            1..=32 => beat * 3 / 2,
+            33..=128 => beat * 3,
+            _ => beat * 4,
         }
-        self.level = 0.8 * self.level + 0.2 * found as f64;
+    }
+
+    /// Keeps most lanes free, and stops when few posts come.
+    fn adapt(&mut self, found: usize, beat: Duration) {
+        if found > 0 {
+            self.start(0);
+        }
+        let beats = self.last_round.map_or(0.0, |(_, since)| since.div_duration_f64(beat));
+        self.rate = self.rate * (-beats / MEMORY).exp() + found as f64 / MEMORY;
         let width = usize::from(self.width);
-        if found * 2 > width {
-            self.width = (found * 4).next_power_of_two().min(WIDEST.into()) as Lane;
-            self.level = found as f64;
-        } else if self.level < 1.0 {
+        self.is_overflowing = found * 3 > width * 2 && self.width < WIDEST;
+        if found * 3 > width {
+            let wider = found * if self.is_overflowing { 12 } else { 4 };
+            self.width = wider.next_power_of_two().min(WIDEST.into()) as Lane;
+            self.rate = self.rate.max(f64::from(self.width) / 48.0);
+        } else if self.rate < WORTH_SWEEPING {
             self.width = 0;
-        } else if self.level * 16.0 < width as f64 {
+        } else if self.rate * 56.0 < width as f64 {
             self.width = NARROWEST.max(self.width / 2);
         }
     }
@@ -106,18 +126,18 @@ impl Committer {
             return;
         };
         let objects = self.log.objects.clone();
-        let (lanes, every) = match self.sweeper.width {
-            0 if self.tactics.is_unbeatable() => (BELL + 1, BELL_EVERY),
+        let lanes = match self.sweeper.width {
+            0 if self.tactics.is_unbeatable() => BELL + 1,
             0 => return,
-            width => {
-                (width, (objects.usual_write() * ROUND_IN_WRITES).max(Duration::from_millis(30)))
-            }
+            width => width,
         };
-        if self.sweeper.is_probing || self.sweeper.last_round.is_some_and(|at| at.elapsed() < every)
-        {
+        let since = self.sweeper.last_round.map(|(began, _)| began.elapsed());
+        let period = self.sweeper.period(self.tactics.beat());
+        if self.sweeper.is_probing || since.is_some_and(|since| since < period) {
             return;
         }
-        (self.sweeper.is_probing, self.sweeper.last_round) = (true, Some(Instant::now()));
+        self.sweeper.is_probing = true;
+        self.sweeper.last_round = Some((Instant::now(), since.unwrap_or_default()));
         let taken = |lane| self.sweeper.cursors.get(&lane).copied().unwrap_or(0);
         let cursors = (0..lanes).map(|lane| (lane, taken(lane).max(tip.state.next_slot(lane))));
         let round = probe_lanes(objects, self.log.id, cursors.collect());
@@ -130,7 +150,7 @@ impl Committer {
             return;
         }
         self.logs.stats().swept.fetch_add(found.len() as u64, Relaxed);
-        self.sweeper.adapt(found.len());
+        self.sweeper.adapt(found.len(), self.tactics.beat());
         for (lane, slot, requests) in found {
             self.sweeper.cursors.insert(lane, slot + 1);
             requests.into_iter().for_each(|request| self.enter(Waiter::new(request, None)));
@@ -144,7 +164,8 @@ impl Committer {
             self.tip.as_ref().is_some_and(|tip| {
                 let is_astray = |(at, lane): (Instant, Option<Lane>)| {
                     let width = tip.state.sweeping;
-                    at.elapsed() > self.tactics.overdue() || width > 0 && lane >= Some(width)
+                    let is_unswept = width > 0 && lane >= Some(width);
+                    at.elapsed() > self.tactics.overdue() / if is_unswept { 5 } else { 1 }
                 };
                 waiter.is_own()
                     && waiter.posted.is_none_or(is_astray)
@@ -178,7 +199,7 @@ impl Committer {
     }
 }
 
-/// Finds a free slot. A slot is never skipped: the sweeper would not look past the gap.
+/// Tries lanes until one is free, and only ever at its cursor: the sweeper never looks past a gap.
 async fn put_in_lane(
     objects: &Objects,
     log: LogId,
@@ -186,23 +207,17 @@ async fn put_in_lane(
     requests: Vec<Request>,
 ) -> Option<Lane> {
     let bytes = codec::encode(&Post { id: objects.env().random(), requests });
-    let width = if state.sweeping > 0 { state.sweeping } else { FIRST_WIDTH };
-    let random_lane = || (objects.env().random() % u64::from(width)) as Lane;
-    let mut lane = if state.sweeping > 0 { random_lane() } else { BELL };
-    let mut slot = state.next_slot(lane);
-    for tries in 1..=TRIES_PER_POST {
-        let key = layout::inbox_slot(log, lane, slot);
+    let width = state.sweeping.max(NARROWEST);
+    for tries in 0..TRIES_PER_POST {
+        // When lane after lane is taken, the sweeper is about to find the same, and widen.
+        let lanes = if tries < 3 { width } else { width.saturating_mul(16).min(WIDEST) };
+        let lane = match state.sweeping {
+            0 if tries == 0 => BELL,
+            _ => (objects.env().random() % u64::from(lanes)) as Lane,
+        };
+        let key = layout::inbox_slot(log, lane, state.next_slot(lane));
         if objects.create(&key, bytes.clone()).await.ok()? == Creation::Created {
             return Some(lane);
-        }
-        // The next slot is nearly always free, but a refusal may be a 409 on a slot still empty.
-        let is_taken =
-            async { matches!(objects.get(&key, None, Haste::Prompt).await, Ok(Some(_))) };
-        if tries > 1 && state.sweeping > 0 && is_taken.await {
-            slot += 1;
-        } else {
-            lane = random_lane();
-            slot = state.next_slot(lane);
         }
     }
     None

@@ -163,6 +163,9 @@ impl Committer {
         }
         // A new write nearly never has an answer yet, and looking costs a pass over all waiters.
         self.has_news |= !matches!(waiter.request, Request::Write(_)) || !self.is_moving;
+        if self.waiters.is_empty() {
+            self.tactics.woke();
+        }
         waiter.number = self.next_waiter;
         self.next_waiter += 1;
         self.waiters.push(waiter);

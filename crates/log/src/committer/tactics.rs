@@ -39,6 +39,8 @@ pub(super) struct Tactics {
     position: Position,
     moved: Instant,
     checked: Instant,
+    /// Since when it has had reason to expect a segment from a sweeper.
+    hopeful: Instant,
     /// Whether the last look at the log found the work of others.
     is_shared: bool,
     /// Claims lost in a row, not counting those made on an old tip.
@@ -66,6 +68,7 @@ impl Tactics {
             position: 0,
             moved: now,
             checked: now,
+            hopeful: now,
             is_shared: false,
             losses: 0,
             was_tip_fresh: false,
@@ -99,7 +102,7 @@ impl Tactics {
     }
 
     /// The unit of its timers: about one write.
-    fn beat(&self) -> Duration {
+    pub fn beat(&self) -> Duration {
         self.objects.usual_write().max(Duration::from_millis(25))
     }
 
@@ -164,18 +167,29 @@ impl Tactics {
             return false;
         }
         self.losses += 1;
-        if !self.is_relay {
+        if !self.is_relay && self.losses > 1 {
             let slots = if self.uses_inbox { 2 } else { 1 << self.losses.min(8) };
             let backoff = (self.objects.usual_write() * slots).min(LONGEST_BACKOFF);
             self.not_before = Instant::now() + self.objects.env().jitter(backoff) - backoff / 2;
         }
-        self.uses_inbox
+        // One loss is bad luck, but for a new process it is often the first sign of a storm.
+        self.uses_inbox && (self.losses > 1 || self.mine.is_none())
+    }
+
+    /// Whether a segment on top of `state` would displace a sweeper that writers are counting on.
+    pub fn takes_over(&self, state: &State) -> bool {
+        self.uses_inbox && !self.leads(state) && self.objects.now().since(state.time) < PROMISE
+    }
+
+    /// It has a request again, after having none.
+    pub fn woke(&mut self) {
+        self.hopeful = Instant::now();
     }
 
     pub fn posted(&mut self, succeeded: bool) {
         // The sweeper's silence counts from now, and its answer cannot come sooner than this.
-        self.moved = Instant::now();
-        self.not_before = self.moved + self.beat() * if succeeded { 2 } else { 1 };
+        self.hopeful = Instant::now();
+        self.not_before = self.hopeful + self.beat() * if succeeded { 2 } else { 1 };
     }
 
     pub fn had_nothing_to_write(&mut self) {
@@ -195,11 +209,8 @@ impl Tactics {
 
     /// Whether another committer has promised to sweep, and has not fallen silent.
     pub fn trusts_sweeper(&self, state: &State) -> bool {
-        self.uses_inbox
-            && state.sweeping > 0
-            && !self.leads(state)
-            && self.moved.elapsed() < (self.beat() * 7).mul_f64(self.tolerance)
-            && self.objects.now().since(state.time) < PROMISE
+        let silence = self.moved.max(self.hopeful).elapsed();
+        state.sweeping > 0 && self.takes_over(state) && silence < (self.beat() * 10).mul_f64(self.tolerance)
     }
 }
 
