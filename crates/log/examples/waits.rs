@@ -54,6 +54,7 @@ async fn write(me: Process, tables: Arc<[TableId]>, start: Instant) -> Vec<(&'st
         }
         let class = match chosen[..] {
             _ if waits.is_empty() => "first",
+            _ if due < 4.0 => "early",
             [table] if table == tables[0] => "hot",
             [_] => "other",
             _ => "multi",

@@ -31,8 +31,11 @@ const TRIES_PER_POST: u64 = 8;
 /// What a round of probes found: each slot's lane, number and requests.
 pub(super) type Found = Vec<(Lane, u64, Vec<Request>)>;
 
-/// The end of a post: the waiters in it, and its lane unless it failed.
-pub(super) struct Posted(Vec<u64>, Option<Lane>);
+/// A lane, and a slot of it.
+pub(super) type Slot = (Lane, u64);
+
+/// The end of a post: the waiters in it, and its slot unless it failed.
+pub(super) struct Posted(Vec<u64>, Option<Slot>);
 
 /// A committer's side of the inbox.
 #[derive(Default)]
@@ -182,14 +185,18 @@ impl Committer {
         self.mark_posted(&numbers, Some(None));
         let (objects, log) = (self.log.objects.clone(), self.log.id);
         self.logs.stats().posted.fetch_add(1, Relaxed);
+        let slots = match self.tactics.take_own_slot(&state) {
+            Some(slot) => vec![slot],
+            None => free_slots(&objects, &state),
+        };
         self.work.push(Box::pin(async move {
-            Event::Posted(Posted(numbers, put_in_lane(&objects, log, &state, requests).await))
+            Event::Posted(Posted(numbers, put_in_first(&objects, log, slots, requests).await))
         }));
     }
 
-    pub(super) fn posted(&mut self, Posted(numbers, lane): Posted) {
-        self.mark_posted(&numbers, lane.map(Some));
-        self.tactics.posted(lane.is_some());
+    pub(super) fn posted(&mut self, Posted(numbers, slot): Posted) {
+        self.mark_posted(&numbers, slot.map(|(lane, _)| Some(lane)));
+        self.tactics.posted(slot);
     }
 
     fn mark_posted(&mut self, numbers: &[u64], lane: Option<Option<Lane>>) {
@@ -199,25 +206,31 @@ impl Committer {
     }
 }
 
-/// Tries lanes until one is free, and only ever at its cursor: the sweeper never looks past a gap.
-async fn put_in_lane(
-    objects: &Objects,
-    log: LogId,
-    state: &State,
-    requests: Vec<Request>,
-) -> Option<Lane> {
-    let bytes = codec::encode(&Post { id: objects.env().random(), requests });
+/// Slots to try in turn, each at its lane's cursor: the sweeper never looks past a gap.
+fn free_slots(objects: &Objects, state: &State) -> Vec<Slot> {
     let width = state.sweeping.max(NARROWEST);
-    for tries in 0..TRIES_PER_POST {
+    let lanes = (0..TRIES_PER_POST).map(|tries| {
         // When lane after lane is taken, the sweeper is about to find the same, and widen.
         let lanes = if tries < 3 { width } else { width.saturating_mul(16).min(WIDEST) };
-        let lane = match state.sweeping {
+        match state.sweeping {
             0 if tries == 0 => BELL,
             _ => (objects.env().random() % u64::from(lanes)) as Lane,
-        };
-        let key = layout::inbox_slot(log, lane, state.next_slot(lane));
+        }
+    });
+    lanes.map(|lane| (lane, state.next_slot(lane))).collect()
+}
+
+async fn put_in_first(
+    objects: &Objects,
+    log: LogId,
+    slots: Vec<Slot>,
+    requests: Vec<Request>,
+) -> Option<Slot> {
+    let bytes = codec::encode(&Post { id: objects.env().random(), requests });
+    for (lane, slot) in slots {
+        let key = layout::inbox_slot(log, lane, slot);
         if objects.create(&key, bytes.clone()).await.ok()? == Creation::Created {
-            return Some(lane);
+            return Some((lane, slot));
         }
     }
     None

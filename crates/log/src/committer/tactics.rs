@@ -7,6 +7,7 @@ use ledgerline_format::{Position, Record, Segment, State};
 use tokio::time::Instant;
 
 use super::Committer;
+use super::inbox::Slot;
 use crate::read::Floors;
 use crate::{Logs, Via};
 
@@ -16,6 +17,8 @@ const NOTE_AFTER: Duration = Duration::from_millis(500);
 const PROMISE: Duration = Duration::from_secs(4);
 /// After this many losses in a row, the winner is too quick to beat and is asked to sweep.
 const OUTPACED: u32 = 3;
+/// After this long, others have probably used the lane of its last post.
+const OWN_LANE_FOR: Duration = Duration::from_secs(3);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
 pub(super) enum Move {
@@ -51,6 +54,7 @@ pub(super) struct Tactics {
     /// A running mean of the records in its segments.
     load: f64,
     not_before: Instant,
+    last_post: Option<(Slot, Instant)>,
     /// How long this committer lets a sweeper be silent. Random, so that one of many steps in.
     tolerance: f64,
     /// The number of the next waiter when the last draft came out empty, if nothing happened since.
@@ -75,6 +79,7 @@ impl Tactics {
             streak: 0,
             load: 1.0,
             not_before: now,
+            last_post: None,
             tolerance: objects.env().jitter(Duration::from_secs(1)).as_secs_f64() + 0.5,
             drafted_through: None,
             next_waiter: 0,
@@ -110,8 +115,8 @@ impl Tactics {
     pub fn saw(&mut self, state: &State, age: Duration) {
         let now = Instant::now();
         self.checked = now.checked_sub(age).unwrap_or(self.checked);
+        self.is_shared = self.mine.is_some() && !self.leads(state);
         if state.position != self.position {
-            self.is_shared = self.mine.is_some() && !self.leads(state);
             (self.position, self.moved, self.streak) = (state.position, now, 0);
             self.try_again();
         }
@@ -136,7 +141,7 @@ impl Tactics {
         let now = Instant::now();
         (self.mine, self.position) = (Some(segment.id), segment.position);
         (self.moved, self.checked, self.losses) = (now, now, 0);
-        self.is_shared &= self.was_tip_fresh && self.streak == 0;
+        self.is_shared &= self.streak == 0;
         self.try_again();
         match self.copies(segment) {
             0 => Haste::Idle,
@@ -186,10 +191,27 @@ impl Tactics {
         self.hopeful = Instant::now();
     }
 
-    pub fn posted(&mut self, succeeded: bool) {
-        // The sweeper's silence counts from now, and its answer cannot come sooner than this.
-        self.hopeful = Instant::now();
-        self.not_before = self.hopeful + self.beat() * if succeeded { 2 } else { 1 };
+    pub fn posted(&mut self, slot: Option<Slot>) {
+        let now = Instant::now();
+        self.last_post = slot.map(|slot| (slot, now));
+        if slot.is_some() {
+            // The sweeper's silence counts from now, and its answer cannot come sooner than this.
+            (self.hopeful, self.not_before) = (now, now + self.beat() * 3 / 2);
+        }
+    }
+
+    /// The slot after its last post. Writers that keep to their lanes soon stop colliding, and
+    /// need not read the cursors before they post.
+    fn own_slot(&self, state: &State) -> Option<Slot> {
+        let ((lane, slot), at) = self.last_post?;
+        (at.elapsed() < OWN_LANE_FOR && lane < state.sweeping)
+            .then(|| (lane, state.next_slot(lane).max(slot + 1)))
+    }
+
+    pub fn take_own_slot(&mut self, state: &State) -> Option<Slot> {
+        let slot = self.own_slot(state);
+        self.last_post = None;
+        slot
     }
 
     pub fn had_nothing_to_write(&mut self) {
@@ -210,13 +232,17 @@ impl Tactics {
     /// Whether another committer has promised to sweep, and has not fallen silent.
     pub fn trusts_sweeper(&self, state: &State) -> bool {
         let silence = self.moved.max(self.hopeful).elapsed();
-        state.sweeping > 0 && self.takes_over(state) && silence < (self.beat() * 10).mul_f64(self.tolerance)
+        state.sweeping > 0
+            && self.takes_over(state)
+            && silence < (self.beat() * 10).mul_f64(self.tolerance)
     }
 }
 
 impl Committer {
     pub(super) fn are_notes_due(&self) -> bool {
-        self.sweeper.is_on() || self.logs.0.closing.is_cancelled() || self.tactics.moved.elapsed() > NOTE_AFTER
+        self.sweeper.is_on()
+            || self.logs.0.closing.is_cancelled()
+            || self.tactics.moved.elapsed() > NOTE_AFTER
     }
 
     pub(super) fn next_move(&mut self) -> Move {
@@ -259,7 +285,11 @@ impl Committer {
             && !(tactics.losses == 0 && self.waiters.iter().any(is_overdue));
         let is_outpaced = tactics.uses_inbox && tactics.losses >= OUTPACED;
         if (follows || is_outpaced) && self.unposted().next().is_some() {
-            return if is_fresh { Move::Post } else { Move::Read };
+            return if is_fresh || tactics.own_slot(state).is_some() {
+                Move::Post
+            } else {
+                Move::Read
+            };
         }
         let may_be_behind = tactics.is_shared || state.sweeping > 0 && !tactics.leads(state);
         let can_write = tactics.drafted_through != Some(self.next_waiter);
