@@ -76,6 +76,29 @@ pub fn widen(next: &mut Definition, path: &str, to: &DataType) -> Result<()> {
     Ok(())
 }
 
+/// Brings back the columns of an earlier revision. Only that revision's files may stay.
+pub fn revert(next: &mut Definition, earlier: &Definition) {
+    let (mut now, mut then) = (Vec::new(), Vec::new());
+    list_names(&next.fields, 0, next.revision, &mut now);
+    list_names(&earlier.fields, 0, next.revision, &mut then);
+    next.former_names.extend(now.into_iter().filter(|name| !then.contains(name)));
+    next.fields.clone_from(&earlier.fields);
+    next.reads_from_revision = next.revision;
+}
+
+fn list_names(fields: &[Field], parent: ColumnId, until: u32, names: &mut Vec<FormerName>) {
+    for field in fields {
+        names.push(FormerName { id: field.id, parent, name: field.name.clone(), until });
+        let mut within = |fields: &[Field]| list_names(fields, field.id, until, names);
+        match &field.kind {
+            Type::Struct(fields) => within(fields),
+            Type::List(item) | Type::FixedList(item, _) => within(&[*item.clone()]),
+            Type::Map { key, value } => within(&[*key.clone(), *value.clone()]),
+            _ => {}
+        }
+    }
+}
+
 /// A writer that missed this revision would put a reused name's values under the name's old id.
 fn note_taken(next: &mut Definition, parent: ColumnId, name: &str) {
     if next.former_names.iter().any(|former| former.parent == parent && former.name == name) {

@@ -13,9 +13,10 @@ use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::prelude::SessionConfig;
-use ledgerline_format::{Error, Field, Filter, Result, Time};
+use ledgerline_format::{Bounds, Error, Field, Filter, Result, Time};
 
 use crate::conform::{Conform, Origin, cast};
+use crate::prune::filter_against;
 use crate::types::{Form, is_nested};
 use crate::{Shape, arrow_type, filter_for, invalid};
 
@@ -44,6 +45,7 @@ pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
 pub struct Predicate {
     expr: Expr,
     filter: Filter,
+    against: Filter,
 }
 
 impl Predicate {
@@ -57,7 +59,7 @@ impl Predicate {
         }
         let expr = expr.cast_to(&DataType::Boolean, &schema).map_err(bad_expression)?;
         compile(&expr, shape.schema())?;
-        Ok(Self { filter: filter_for(shape, &expr), expr })
+        Ok(Self { filter: filter_for(shape, &expr), against: filter_against(shape, &expr), expr })
     }
 
     /// The condition, with its types settled and its constants folded.
@@ -68,6 +70,11 @@ impl Predicate {
     /// What bounds can tell of it.
     pub fn filter(&self) -> &Filter {
         &self.filter
+    }
+
+    /// Whether it must be true of every row within `bounds`.
+    pub fn covers(&self, bounds: &Bounds) -> bool {
+        !self.against.may_match(bounds)
     }
 
     /// The names of the columns that it reads.
@@ -106,6 +113,13 @@ impl Assignments {
             }
         }
         Ok(Self { shape: shape.clone(), values })
+    }
+
+    /// Whether it sets a column of the table's key.
+    pub fn sets_key(&self) -> bool {
+        let definition = self.shape.definition();
+        let mut columns = definition.fields.iter().zip(&self.values);
+        columns.any(|(field, value)| value.is_some() && definition.key.contains(&field.id))
     }
 
     /// The rows after the update. `batch` starts with the table's columns, in order.

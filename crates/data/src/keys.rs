@@ -9,7 +9,7 @@ use std::ops::Bound::Included;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::util::display::array_value_to_string;
-use ledgerline_format::{ColumnId, Field, Filter, KeySet, Result, Transform, Value};
+use ledgerline_format::{ColumnId, Field, Filter, Result, Transform, Value};
 use siphasher::sip128::{Hasher128, SipHasher13};
 
 use crate::value::{Cell, for_each};
@@ -47,6 +47,8 @@ pub struct KeyCollector {
     /// For each key column, ascending and disjoint ranges that cover its values.
     ranges: Vec<Vec<(Value, Value)>>,
     buckets: BTreeSet<(ColumnId, i64)>,
+    /// Where to look for a repeated key to name.
+    sample: Option<RecordBatch>,
 }
 
 impl KeyCollector {
@@ -56,11 +58,19 @@ impl KeyCollector {
         if ranges.is_empty() {
             return Err(invalid("an upsert needs a table that was created with a key"));
         }
-        Ok(Self { shape: shape.clone(), hashes: Vec::new(), ranges, buckets: BTreeSet::new() })
+        Ok(Self {
+            shape: shape.clone(),
+            hashes: Vec::new(),
+            ranges,
+            buckets: BTreeSet::new(),
+            sample: None,
+        })
     }
 
-    /// Notes the keys of rows that are in the table's shape.
-    pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
+    /// Notes the keys of rows that are in `shape`, which may be a later one than before.
+    pub fn add(&mut self, shape: &Shape, batch: &RecordBatch) -> Result<()> {
+        self.shape = shape.clone();
+        self.sample.get_or_insert_with(|| batch.clone());
         self.hashes.extend(key_hashes(&self.shape, batch)?);
         for (field, ranges) in self.shape.key().zip(&mut self.ranges) {
             let mut cells = Vec::with_capacity(batch.num_rows());
@@ -81,13 +91,13 @@ impl KeyCollector {
         Ok(())
     }
 
-    /// Fails if two rows had the same key. `sample` is searched for an example to name.
-    pub fn finish(mut self, sample: Option<&RecordBatch>) -> Result<Keys> {
+    /// Fails if two rows had the same key.
+    pub fn finish(mut self) -> Result<Keys> {
         self.hashes.sort_unstable();
         let repeats: BTreeSet<_> =
             self.hashes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect();
         if !repeats.is_empty() {
-            let example = sample.and_then(|batch| self.name_one(batch, &repeats));
+            let example = self.sample.as_ref().and_then(|batch| self.name_one(batch, &repeats));
             let (count, example) = (repeats.len(), example.unwrap_or_default());
             return Err(invalid(format!(
                 "{count} of the keys to upsert are in more than one row{example}: keep one row of each"
@@ -107,7 +117,7 @@ impl KeyCollector {
                 )
             });
         let filter = Filter::And(columns.chain(buckets).collect());
-        Ok(Keys::new(self.shape, self.hashes, filter))
+        Ok(Keys::new(self.hashes, filter))
     }
 
     fn name_one(&self, batch: &RecordBatch, repeats: &BTreeSet<u128>) -> Option<String> {
@@ -158,7 +168,6 @@ fn distance(a: Cell<'_>, b: Cell<'_>) -> u128 {
 /// A set of distinct keys.
 #[derive(Debug)]
 pub struct Keys {
-    shape: Shape,
     hashes: Vec<u128>,
     /// Where the hashes with each prefix begin. They are evenly spread, so few share a prefix.
     starts: Vec<usize>,
@@ -167,7 +176,7 @@ pub struct Keys {
 }
 
 impl Keys {
-    fn new(shape: Shape, hashes: Vec<u128>, filter: Filter) -> Self {
+    fn new(hashes: Vec<u128>, filter: Filter) -> Self {
         let prefix_bits = (hashes.len() / 4).max(2).ilog2();
         let mut starts = vec![0; (1 << prefix_bits) + 1];
         for hash in &hashes {
@@ -176,7 +185,7 @@ impl Keys {
         for prefix in 1..starts.len() {
             starts[prefix] += starts[prefix - 1];
         }
-        Self { shape, hashes, starts, prefix_bits, filter }
+        Self { hashes, starts, prefix_bits, filter }
     }
 
     /// A filter that every row with one of these keys meets.
@@ -184,17 +193,17 @@ impl Keys {
         &self.filter
     }
 
-    /// What a commit records of them.
-    pub fn key_set(&self) -> KeySet {
-        self.hashes.iter().map(|hash| *hash as u64).collect()
+    /// Their hashes, ascending.
+    pub fn hashes(&self) -> &[u128] {
+        &self.hashes
     }
 
     /// Which rows have one of these keys.
-    pub fn find(&self, batch: &RecordBatch) -> Result<BooleanArray> {
+    pub fn find(&self, shape: &Shape, batch: &RecordBatch) -> Result<BooleanArray> {
         let contains = |hash: &u128| {
             let prefix = (hash >> (128 - self.prefix_bits)) as usize;
             self.hashes[self.starts[prefix]..self.starts[prefix + 1]].contains(hash)
         };
-        Ok(key_hashes(&self.shape, batch)?.iter().map(contains).collect::<Vec<_>>().into())
+        Ok(key_hashes(shape, batch)?.iter().map(contains).collect::<Vec<_>>().into())
     }
 }

@@ -30,11 +30,11 @@ pub use footer::{Source, describe};
 pub use keys::{KeyCollector, Keys, key_hashes};
 pub use partition::partition_text;
 pub use prune::filter_for;
-pub use read::{Batches, Reader, row_ids};
+pub use read::{Batches, FileBatches, Reader, row_ids};
 pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};
 pub use stats::batch_bounds;
 pub use types::{arrow_type, widens};
-pub use write::{Folder, WriteOptions, Writer};
+pub use write::{Folder, WriteOptions, Writer, slices};
 
 use ledgerline_format::Error;
 

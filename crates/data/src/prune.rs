@@ -16,6 +16,13 @@ pub fn filter_for(shape: &Shape, expr: &Expr) -> Filter {
     Pruner(shape).rows_where(expr, true)
 }
 
+/// A filter that every row for which `expr` is false or null meets.
+pub fn filter_against(shape: &Shape, expr: &Expr) -> Filter {
+    let columns = expr.column_refs().into_iter().filter_map(|c| shape.column(&c.name).ok());
+    let nulls = columns.map(|field| Filter::Null(field.id));
+    any(nulls.chain([Pruner(shape).rows_where(expr, false)]))
+}
+
 /// The rows in which a column has this value. Names the bucket, if the column is bucketed.
 pub fn equals(shape: &Shape, field: &Field, value: &Value) -> Filter {
     let partitions = shape.definition().partition_by.iter();
@@ -52,7 +59,7 @@ fn between(field: &Field, low: Bound<Value>, high: Bound<Value>) -> Filter {
 struct Pruner<'a>(&'a Shape);
 
 impl Pruner<'_> {
-    /// The rows for which `expr` may be `truth`. Where it is null it is neither true nor false.
+    /// The rows for which `expr` may be `truth`, or may be null though no column is.
     fn rows_where(&self, expr: &Expr, truth: bool) -> Filter {
         self.understood(expr, truth).unwrap_or(Filter::ALL)
     }
@@ -60,7 +67,7 @@ impl Pruner<'_> {
     fn understood(&self, expr: &Expr, truth: bool) -> Option<Filter> {
         let join = |parts: Vec<Filter>, every: bool| if every { all(parts) } else { any(parts) };
         Some(match expr {
-            Expr::Literal(ScalarValue::Boolean(value), _) if *value != Some(truth) => Filter::NONE,
+            Expr::Literal(ScalarValue::Boolean(value), _) if *value == Some(!truth) => Filter::NONE,
             Expr::Not(inner) => self.rows_where(inner, !truth),
             Expr::Column(_) => {
                 let field = self.column(expr).filter(|field| field.kind == Type::Boolean)?;

@@ -11,7 +11,7 @@ use arrow::datatypes::{Int64Type, SchemaRef};
 use datafusion::physical_expr::PhysicalExpr;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use ledgerline_format::{
-    Bounds, Error, Field, Filter, IdSet, LiveFile, Location, Result, RowId, RowIds,
+    Bounds, Error, Field, FileId, Filter, IdSet, LiveFile, Location, Result, RowId, RowIds,
 };
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
@@ -29,6 +29,9 @@ const BURST_BYTES: usize = 32 << 20;
 
 /// Rows on their way from one place to another.
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// Rows, each batch with the id of its file.
+pub type FileBatches = BoxStream<'static, Result<(FileId, RecordBatch)>>;
 
 /// The ids in a batch that was read with [`ROW_ID_COLUMN`].
 pub fn row_ids(batch: &RecordBatch) -> impl Iterator<Item = RowId> {
@@ -109,11 +112,19 @@ impl Reader {
         &self.schema
     }
 
-    /// The rows of `files`, in order. No batch is empty, and none spans two files.
+    /// The rows of `files`, in order. No batch is empty.
     pub fn read(
         self,
         files: impl Stream<Item = Result<(LiveFile, Source)>> + Send + 'static,
     ) -> Batches {
+        self.read_by_file(files).map_ok(|(_, batch)| batch).boxed()
+    }
+
+    /// Like [`Self::read`], and says which file each batch is from.
+    pub fn read_by_file(
+        self,
+        files: impl Stream<Item = Result<(LiveFile, Source)>> + Send + 'static,
+    ) -> FileBatches {
         let (ahead, reader) = (self.parallelism, Arc::new(self));
         let opened =
             files.map_ok(move |(file, source)| Task::spawn(reader.clone().open(file, source)));
@@ -198,8 +209,9 @@ type Unfinished = (Group, ParquetRecordBatchReader);
 
 impl Group {
     /// Fetches it and decodes its first rows. The rest are decoded as they are asked for.
-    async fn start(self) -> Result<Batches> {
-        let OpenFile { footer, roots, .. } = &*self.open;
+    async fn start(self) -> Result<FileBatches> {
+        let OpenFile { footer, roots, file: LiveFile { id, .. }, .. } = &*self.open;
+        let id = *id;
         let (fetched, bytes) = footer.fetch(self.index, roots).await?;
         let rows = footer.group_rows().nth(self.index).unwrap_or_default();
         // Wide rows come in shorter batches, which keeps a column of text within 32-bit offsets.
@@ -220,7 +232,8 @@ impl Group {
             compute(effort, move || group.burst(decoder)).await.map(Some)
         });
         let bursts = stream::iter([Ok(first)]).chain(rest);
-        Ok(bursts.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
+        let batches = bursts.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten();
+        Ok(batches.map_ok(move |batch| (id, batch)).boxed())
     }
 
     fn burst(

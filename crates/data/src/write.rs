@@ -10,7 +10,6 @@ use arrow::array::RecordBatch;
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{ColumnBounds, DataFile, Definition, FileName, Location, Result, TableId};
-use parking_lot::Mutex;
 use parquet::basic::{Compression, ZstdLevel};
 
 use crate::encode::{self, Encoder, Group};
@@ -55,30 +54,15 @@ impl WriteOptions {
     }
 }
 
-/// A table's data folder. Keep one for as long as possible: the table remembers the names that it
-/// has committed, and those from one folder handle take next to no room.
-#[derive(Clone, Debug)]
+/// A table's data folder.
+#[derive(Clone)]
 pub struct Folder {
-    objects: Objects,
-    table: TableId,
-    next: Arc<Mutex<(u64, u32)>>,
-}
-
-impl Folder {
-    /// Makes no request.
-    pub fn new(objects: Objects, table: TableId) -> Self {
-        Self { objects, table, next: Arc::default() }
-    }
-
-    fn name(&self) -> FileName {
-        let (origin, number) = &mut *self.next.lock();
-        if *number == 0 {
-            *origin = self.objects.env().random();
-        }
-        let name = FileName { stamp: self.objects.now(), origin: *origin, number: *number };
-        *number = number.wrapping_add(1);
-        name
-    }
+    /// The bucket.
+    pub objects: Objects,
+    /// The table.
+    pub table: TableId,
+    /// Gives a name that was never used before.
+    pub names: Arc<dyn Fn() -> FileName + Send + Sync>,
 }
 
 /// Things held for one partition, and their size.
@@ -118,7 +102,6 @@ impl<T> Piles<T> {
 }
 
 /// Writes data files. They mean nothing until committed, and cleanup takes them if they never are.
-#[derive(Debug)]
 pub struct Writer {
     folder: Folder,
     shape: Shape,
@@ -219,10 +202,8 @@ impl Writer {
         {
             self.files.push(oldest.await?);
         }
-        let Folder { objects, table, .. } = self.folder.clone();
-        // A file's name carries the store's time, so the store's clock must be known by now.
-        objects.prepare_to_write().await?;
-        let (name, encoder, bytes) = (self.folder.name(), self.encoder.clone(), groups.bytes);
+        let Folder { objects, table, names } = self.folder.clone();
+        let (name, encoder, bytes) = (names(), self.encoder.clone(), groups.bytes);
         let upload = Task::spawn(async move {
             let assemble =
                 move || encoder.assemble(groups.items, groups.partition, Location::Own(name));
@@ -246,7 +227,7 @@ fn weight(batch: &RecordBatch) -> u64 {
 }
 
 /// Cuts a batch into pieces that are each small. An empty batch is one piece.
-fn slices(batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> + use<> {
+pub fn slices(batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> + use<> {
     let (batch, rows) = (batch.clone(), batch.num_rows());
     let pieces = weight(&batch).div_ceil(SLICE_BYTES).max(1) as usize;
     let step = rows.div_ceil(pieces).clamp(1024, SLICE_ROWS);

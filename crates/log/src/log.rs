@@ -85,7 +85,8 @@ impl Log {
         }
         let calls = self.refresh_calls.load(Ordering::SeqCst);
         let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
-        let head = self.publish(self.read_confirmed(from).await?);
+        // Boxed because nearly every future holds this one, some several times over.
+        let head = self.publish(Box::pin(self.read_confirmed(from)).await?);
         *refreshed_for = calls;
         Ok(head)
     }

@@ -130,12 +130,12 @@ fn collected_keys_are_all_found_and_covered() {
     let keys: Vec<i64> = (0..3000).map(|n| (n * n * 7) % 1_000_003 * 2).chain([1 << 40]).collect();
     let shape = shape(&schema, &["n"]);
     let mut collector = KeyCollector::new(&shape).unwrap();
-    keys.chunks(500).for_each(|chunk| collector.add(&rows(chunk)).unwrap());
-    let collected = collector.finish(None).unwrap();
+    keys.chunks(500).for_each(|chunk| collector.add(&shape, &rows(chunk)).unwrap());
+    let collected = collector.finish().unwrap();
 
     let may_match =
         |key| collected.filter().may_match(&ledgerline_data::batch_bounds(&shape, &rows(&[key])));
     assert!(keys.iter().all(|key| may_match(*key)) && !may_match(1 << 30));
-    assert_eq!(collected.find(&rows(&keys)).unwrap().true_count(), keys.len());
-    assert_eq!(collected.find(&rows(&[1, 3, -2])).unwrap().true_count(), 0);
+    assert_eq!(collected.find(&shape, &rows(&keys)).unwrap().true_count(), keys.len());
+    assert_eq!(collected.find(&shape, &rows(&[1, 3, -2])).unwrap().true_count(), 0);
 }

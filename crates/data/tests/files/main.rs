@@ -43,7 +43,9 @@ impl Fixture {
     }
 
     async fn write(&mut self, batch: &RecordBatch) -> Result<()> {
-        let folder = Folder::new(self.objects.clone(), TABLE);
+        let objects = self.objects.clone();
+        let names = Arc::new(move || objects.unique_name());
+        let folder = Folder { objects: self.objects.clone(), table: TABLE, names };
         let mut writer = Writer::new(folder, self.shape.clone(), self.options)?;
         match self.options.store_row_ids {
             true => writer.write_shaped(batch).await?,

@@ -99,6 +99,11 @@ proptest! {
         let expected = (0..rows.num_rows()).filter(matches).count();
         let read = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(async {
             table.write(&rows).await.unwrap();
+            for live in table.files.iter().filter(|live| predicate.covers(&live.file.bounds)) {
+                let reader = Reader::new(&table.shape, &[], Some(&predicate)).unwrap();
+                let read = table.read(reader, std::slice::from_ref(live)).await.unwrap();
+                assert_eq!(read.num_rows() as u64, live.file.rows, "{}", predicate.expr());
+            }
             table.files.retain(|live| predicate.filter().may_match(&live.file.bounds));
             table.read(Reader::new(&table.shape, &[], Some(&predicate)).unwrap(), &table.files).await
         });

@@ -71,7 +71,7 @@ macro_rules! ask {
         loop {
             let (manifests, base) = (view.logs.manifests(), &view.base.manifest);
             match manifests.$question(view.table, base, &view.tail, $($argument),*).await {
-                Err(error @ Error::Corrupt { .. }) => view = view.rebased(error).await?,
+                Err(error @ Error::Corrupt { .. }) => view = Box::pin(view.rebased(error)).await?,
                 result => break result,
             }
         }

@@ -1,0 +1,242 @@
+//! The rows that each commit inserted, deleted and updated.
+//!
+//! Nothing extra is written for this: row ids and keys tell it all after the fact.
+
+use std::collections::{BTreeMap, HashSet};
+use std::ops::Bound::{Included, Unbounded};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_data::{Batches, Reader, key_hashes};
+use ledgerline_format::{Attached, Bounds, Change, ColumnBounds, Commit, Filter, IdSet, Mark};
+use ledgerline_manifest::fetch;
+
+use crate::{LiveFile, Operation, Plan, Result, Table, TableView, Target, Version, invalid};
+
+const COMMITS_AT_ONCE: usize = 8;
+
+/// The changes in a range of versions, in the columns of the last of them.
+///
+/// Three more columns follow: `_change_type`, `_commit_version` and `_commit_timestamp`. The type
+/// is `insert`, `delete`, `update_preimage` or `update_postimage`. Commits come in order, and each
+/// gives its old rows before its new ones.
+#[derive(Clone, Debug)]
+pub struct Changes {
+    after: Version,
+    through: TableView,
+    schema: SchemaRef,
+}
+
+impl Table {
+    /// The changes after one version, up to and including another or else the latest.
+    pub async fn changes(&self, after: Version, through: Option<Version>) -> Result<Changes> {
+        let last = self.view(through.map_or(Target::Latest, Target::Version));
+        // The first version is opened only to learn that it is retained.
+        let (_, through) = futures::try_join!(self.view(Target::Version(after)), last)?;
+        if after > through.version() {
+            return Err(invalid(format!("version {after} is later than {}", through.version())));
+        }
+        let time = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
+        let added = [
+            ("_change_type", DataType::Utf8),
+            ("_commit_version", DataType::UInt64),
+            ("_commit_timestamp", time),
+        ];
+        let added = added.map(|(name, kind)| Arc::new(Field::new(name, kind, false)));
+        let fields: Vec<_> = through.schema().fields().iter().cloned().chain(added).collect();
+        Ok(Changes { after, through, schema: Arc::new(Schema::new(fields)) })
+    }
+}
+
+/// Which rows of a commit are the two sides of an update.
+#[derive(Clone)]
+enum Updated {
+    None,
+    All,
+    Keys(Arc<HashSet<u128>>),
+}
+
+/// Some of the rows in some files.
+#[derive(Clone, Default)]
+struct Selection {
+    files: Vec<LiveFile>,
+    /// None for all of them.
+    ids: Option<Arc<IdSet>>,
+}
+
+impl Changes {
+    /// The last version that it covers.
+    pub fn through(&self) -> Version {
+        self.through.version()
+    }
+
+    /// The schema of its batches.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// Its rows.
+    pub fn stream(&self) -> Batches {
+        let this = self.clone();
+        let batches = async move {
+            let table = this.through.table();
+            let (log, head) = (table.lake.logs().log(table.id), table.head().await?);
+            let runs = log.commits(&head, this.after + 1..=this.through()).map_ok(|mut commits| {
+                commits.retain(|commit| commit.change.operation != Operation::Compact);
+                let runs = commits.chunk_by(|a, b| a.change.is_blind() && b.change.is_blind());
+                stream::iter(runs.map(|run| Ok(run.to_vec())).collect::<Vec<_>>())
+            });
+            let streams = runs.try_flatten().map_ok(move |run| this.clone().of_run(run));
+            Result::<_>::Ok(streams.try_buffered(COMMITS_AT_ONCE).try_flatten())
+        };
+        stream::once(batches).try_flatten().boxed()
+    }
+
+    /// All its rows at once.
+    pub async fn collect(&self) -> Result<Vec<RecordBatch>> {
+        self.stream().try_collect().await
+    }
+
+    /// The changes of one commit that took rows away, or of many that only added some.
+    async fn of_run(self, run: Vec<Commit>) -> Result<Batches> {
+        if let [commit] = run.as_slice()
+            && !commit.change.is_blind()
+        {
+            return self.of_commit(commit).await;
+        }
+        let (mut plan, mut marks) = (Plan::default(), BTreeMap::new());
+        for commit in &run {
+            marks.extend(commit.added().map(|live| (live.id, commit.mark)));
+            plan.files.extend(commit.added());
+        }
+        let batches = self.through.read_by_file(self.reader(&self.through.shape().names())?, plan);
+        let label = move |(file, batch)| self.label(batch, marks[&file], &Updated::None, false);
+        Ok(batches.map(move |batch| label(batch?)).boxed())
+    }
+
+    async fn of_commit(self, commit: &Commit) -> Result<Batches> {
+        let (mark, change) = (commit.mark, &commit.change);
+        if change.definition.is_some() {
+            return Err(invalid(format!(
+                "version {} restored earlier columns: read that version whole, and the changes after it",
+                mark.version
+            )));
+        }
+        let before = self.through.table().view(Target::Version(mark.version - 1)).await?;
+        let (gone, back) = difference(&before, change).await?;
+        let new = Selection { files: commit.added().collect(), ids: None };
+        let updated = match change.operation {
+            Operation::Update => Updated::All,
+            Operation::Upsert | Operation::Merge if !before.definition().key.is_empty() => {
+                let (old, new) =
+                    futures::try_join!(self.keys(gone.clone()), self.keys(new.clone()))?;
+                Updated::Keys(Arc::new(&old & &new))
+            }
+            _ => Updated::None,
+        };
+        let (mut parts, columns) = (Vec::new(), self.through.shape().names());
+        for (rows, is_old) in [(gone, true), (back, false), (new, false)] {
+            let (this, updated) = (self.clone(), updated.clone());
+            let batches = self.read(&before, &columns, rows)?;
+            parts.push(batches.map(move |batch| this.label(batch?, mark, &updated, is_old)));
+        }
+        Ok(stream::iter(parts).flatten().boxed())
+    }
+
+    fn reader(&self, columns: &[String]) -> Result<Reader> {
+        Reader::new(self.through.shape(), columns, None)
+    }
+
+    /// Reading through `view` lets a missing file be put down to that version's expiry.
+    fn read(&self, view: &TableView, columns: &[String], rows: Selection) -> Result<Batches> {
+        let reader = rows.ids.into_iter().fold(self.reader(columns)?, Reader::only);
+        Ok(view.read(reader, Plan { files: rows.files, ..Plan::default() }))
+    }
+
+    async fn keys(&self, rows: Selection) -> Result<HashSet<u128>> {
+        let shape = self.through.shape();
+        let columns: Vec<_> = shape.key().map(|field| field.name.clone()).collect();
+        let (mut batches, mut keys) = (self.read(&self.through, &columns, rows)?, HashSet::new());
+        while let Some(batch) = batches.try_next().await? {
+            keys.extend(key_hashes(shape, &batch)?);
+        }
+        Ok(keys)
+    }
+
+    fn label(
+        &self,
+        batch: RecordBatch,
+        mark: Mark,
+        updated: &Updated,
+        is_old: bool,
+    ) -> Result<RecordBatch> {
+        let rows = batch.num_rows();
+        let is_update = match updated {
+            Updated::None | Updated::All => vec![matches!(updated, Updated::All); rows],
+            Updated::Keys(keys) => {
+                key_hashes(self.through.shape(), &batch)?.iter().map(|k| keys.contains(k)).collect()
+            }
+        };
+        let kinds = is_update.into_iter().map(|is_update| match (is_update, is_old) {
+            (false, false) => "insert",
+            (false, true) => "delete",
+            (true, true) => "update_preimage",
+            (true, false) => "update_postimage",
+        });
+        let added: [ArrayRef; 3] = [
+            Arc::new(StringArray::from_iter_values(kinds)),
+            Arc::new(UInt64Array::from_value(mark.version, rows)),
+            Arc::new(TimestampMicrosecondArray::from_value(mark.time.0, rows).with_timezone("UTC")),
+        ];
+        RecordBatch::try_new(self.schema.clone(), [batch.columns(), &added].concat())
+            .map_err(invalid)
+    }
+}
+
+/// The older rows that a change takes away, and those that it brings back.
+async fn difference(before: &TableView, change: &Change) -> Result<(Selection, Selection)> {
+    let (kill, retire) =
+        futures::try_join!(ids(before, &change.kill), ids(before, &change.retire))?;
+    let touches = |set: &IdSet, live: &LiveFile| set.range_cardinality(live.row_range()) > 0;
+    let mut files = before.files(&within(&change.taken)).await?;
+    files.retain(|f| change.remove.contains(f.id) || touches(&kill, f) || touches(&retire, f));
+    let (removed, staying): (Vec<_>, Vec<_>) =
+        files.iter().cloned().partition(|live| change.remove.contains(live.id));
+
+    let (plan, removed, staying_ids, revived) = futures::try_join!(
+        before.plan_for([files.as_slice(), &change.revive].concat()),
+        before.row_ids(&removed),
+        before.row_ids(&staying),
+        before.row_ids(&change.revive),
+    )?;
+    let live_before = (removed | &staying_ids) - &*plan.dead;
+    let live_after = (revived | staying_ids) - ((&*plan.dead - retire) | kill);
+    let select = |mut files: Vec<LiveFile>, ids: IdSet| {
+        files.retain(|live| touches(&ids, live));
+        Selection { files, ids: Some(Arc::new(ids)) }
+    };
+    let after = [staying.as_slice(), &change.revive].concat();
+    Ok((select(files, &live_before - &live_after), select(after, live_after - live_before)))
+}
+
+async fn ids(view: &TableView, set: &Option<Attached<IdSet>>) -> Result<IdSet> {
+    let Some(set) = set else { return Ok(IdSet::new()) };
+    match fetch(view.table().lake.logs().objects(), view.table().id, set).await {
+        Ok(ids) => Ok(ids.clone()),
+        Err(error) => Err(view.log_view().explain(error).await),
+    }
+}
+
+/// A filter that every row within any of these bounds meets. With none, any row may be meant.
+fn within(bounds: &[Bounds]) -> Filter {
+    let column = |column: &ColumnBounds| {
+        let [low, high] =
+            [&column.min, &column.max].map(|end| end.clone().map_or(Unbounded, Included));
+        let nulls = column.nulls.then_some(Filter::Null(column.column));
+        Filter::Or(nulls.into_iter().chain([Filter::Between(column.column, low, high)]).collect())
+    };
+    let each = |bounds: &Bounds| Filter::And(bounds.0.iter().map(column).collect());
+    if bounds.is_empty() { Filter::ALL } else { Filter::Or(bounds.iter().map(each).collect()) }
+}

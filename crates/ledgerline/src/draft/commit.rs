@@ -1,0 +1,123 @@
+//! From drafts to a commit.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use futures::future::{join_all, try_join_all};
+use ledgerline_data::Reader;
+use ledgerline_format::{Basis, Change, DataFile, Filter, IdSet};
+use ledgerline_log::Edit;
+use ledgerline_manifest::{attach_ids, attach_keys};
+
+use super::Draft;
+use crate::alter::is_out_of_date;
+use crate::view::Overlay;
+use crate::{Commit, Error, LiveFile, Plan, Reason, Result, Table, invalid, writers};
+
+/// Commits a write that stands alone.
+pub async fn commit_one(draft: Draft) -> Result<Commit> {
+    let saved = commit(vec![draft]).await?.pop();
+    saved.map(|(_, commit)| commit).ok_or_else(|| invalid("there is nothing to commit"))
+}
+
+/// Commits all the drafts or none. Gives the commit of each table that was written to.
+pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
+    drafts.retain(|draft| draft.operation.is_some() || !draft.reads.lock().is_empty());
+    let Some(written) = drafts.iter().find(|draft| draft.operation.is_some()) else {
+        return Ok(Vec::new());
+    };
+    let logs = written.table.lake.logs().clone();
+    try_join_all(drafts.iter_mut().map(Draft::drop_own_dead_rows)).await?;
+    let saved = loop {
+        let edits = try_join_all(drafts.iter().map(Draft::edit)).await?;
+        match logs.commit(edits).await {
+            Err(Error::Conflict { reason: Reason::SameFile, .. })
+                if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
+            {
+                drafts.iter_mut().for_each(Draft::keep_files);
+            }
+            Err(error) if is_out_of_date(&error) => {
+                join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
+                return Err(error);
+            }
+            result => break result?,
+        }
+    };
+    let written = drafts.into_iter().zip(saved.marks).filter(|(d, _)| d.operation.is_some());
+    let commits = written.map(|(draft, mark)| {
+        let mut commit = Commit { replayed: saved.replayed, ..Commit::at(saved.id, mark) };
+        if !saved.replayed {
+            commit.rows_added = draft.overlay.added.iter().map(|live| live.file.rows).sum();
+            commit.rows_removed = draft.overlay.killed.len() + draft.removed_live.len();
+        }
+        (draft.table, commit)
+    });
+    Ok(commits.collect())
+}
+
+impl Draft {
+    /// The draft's own rows have no ids yet to be killed by, so their files are written again.
+    async fn drop_own_dead_rows(&mut self) -> Result<()> {
+        if self.overlay.killed.range_cardinality(Overlay::FIRST_ID..) == 0 {
+            return Ok(());
+        }
+        let (view, dead) = (self.view().await?, Arc::new(self.overlay.killed.clone()));
+        let is_intact = |live: &LiveFile| dead.range_cardinality(live.row_range()) == 0;
+        let (mut added, files): (Vec<_>, _) =
+            self.overlay.added.iter().cloned().partition(is_intact);
+        let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
+        let mut batches = view.read(reader, Plan { files, dead });
+        let mut writer = self.stager().await?.writer()?;
+        while let Some(batch) = batches.try_next().await? {
+            writer.write_shaped(&batch).await?;
+        }
+        let unnumbered = |file: DataFile| LiveFile { id: 0, first_row: 0, file };
+        added.extend(writer.finish().await?.into_iter().map(unnumbered));
+        let overlay = Arc::make_mut(&mut self.overlay);
+        overlay.added = added;
+        overlay.killed.remove_range(Overlay::FIRST_ID..);
+        Ok(())
+    }
+
+    /// A compaction has moved rows that an overwrite takes away. Their ids still find them.
+    fn keep_files(&mut self) {
+        let overlay = Arc::make_mut(&mut self.overlay);
+        overlay.removed.clear();
+        overlay.killed |= std::mem::take(&mut self.removed_live);
+        self.removed_dead.clear();
+    }
+
+    async fn edit(&self) -> Result<Edit> {
+        let read =
+            Some(self.reads.lock().clone()).filter(|reads| !reads.is_empty()).map(Filter::Or);
+        Ok(Edit {
+            table: self.table.id,
+            name: self.table.name().to_owned(),
+            change: self.change().await?.map(Arc::new),
+            basis: self.base.as_ref().map(|base| Basis { version: base.mark.version, read }),
+        })
+    }
+
+    async fn change(&self) -> Result<Option<Change>> {
+        let Some(operation) = self.operation else { return Ok(None) };
+        self.token.iter().try_for_each(|token| writers::check_name(&token.name))?;
+        let (objects, table) = (self.table.lake.logs().objects(), self.table.id);
+        let (kill, retire, keys) = futures::try_join!(
+            attach_ids(objects, table, self.overlay.killed.clone()),
+            attach_ids(objects, table, self.removed_dead.clone()),
+            attach_keys(objects, table, self.keys.iter().copied().collect()),
+        )?;
+        Ok(Some(Change {
+            operation,
+            add: self.overlay.added.iter().map(|live| live.file.clone()).collect(),
+            remove: IdSet::clone(&self.overlay.removed),
+            kill,
+            retire,
+            keys,
+            taken: self.taken.clone(),
+            replaces: (!self.replaces.is_empty()).then(|| Filter::Or(self.replaces.clone())),
+            token: self.token.clone(),
+            ..Change::default()
+        }))
+    }
+}

@@ -1,0 +1,145 @@
+//! The writes to one table that will be one commit.
+//!
+//! A draft reads its table at most once, and only when it has to. Each write works on that view
+//! with the earlier writes laid over it, and changes the draft only once nothing more can fail.
+
+mod commit;
+mod rows;
+
+use std::sync::Arc;
+
+use ledgerline_format::{Bounds, DataFile, Filter, IdSet};
+use ledgerline_log::{Cut, View};
+use tokio::sync::OnceCell;
+
+pub use commit::{commit, commit_one};
+
+use crate::stage::Stager;
+use crate::view::{Overlay, Reads};
+use crate::{
+    Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Rows, Staged, Table, TableView,
+    Target, Token, invalid,
+};
+
+/// The instant at which a transaction sees the lake, fixed by the first to ask.
+#[derive(Clone, Debug, Default)]
+pub struct SharedCut(Arc<OnceCell<Cut>>);
+
+impl SharedCut {
+    pub async fn get(&self, lake: &Lake) -> Result<&Cut> {
+        self.0.get_or_try_init(|| lake.logs().cut()).await
+    }
+}
+
+#[derive(Debug)]
+pub struct Draft {
+    table: Table,
+    /// None for a write that stands alone.
+    cut: Option<SharedCut>,
+    isolation: Isolation,
+    base: Option<View>,
+    reads: Reads,
+    /// None until something is written.
+    operation: Option<Operation>,
+    token: Option<Token>,
+    overlay: Arc<Overlay>,
+    /// The rows of the removed files that were live, and those that were dead.
+    removed_live: IdSet,
+    removed_dead: IdSet,
+    keys: Vec<u64>,
+    taken: Vec<Bounds>,
+    replaces: Vec<Filter>,
+}
+
+impl Draft {
+    pub fn new(table: &Table, cut: Option<SharedCut>, isolation: Isolation) -> Self {
+        Self {
+            table: table.clone(),
+            cut,
+            isolation,
+            base: None,
+            reads: Reads::default(),
+            operation: None,
+            token: None,
+            overlay: Arc::default(),
+            removed_live: IdSet::new(),
+            removed_dead: IdSet::new(),
+            keys: Vec::new(),
+            taken: Vec::new(),
+            replaces: Vec::new(),
+        }
+    }
+
+    pub fn alone(table: &Table) -> Self {
+        Self { token: table.token.clone(), ..Self::new(table, None, Isolation::default()) }
+    }
+
+    pub fn check_token(&self, token: Option<&Token>) -> Result<()> {
+        match (&self.token, token) {
+            (Some(first), Some(second)) if first != second => {
+                Err(invalid("a transaction takes one writer and sequence for each table"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Call it only once a write has succeeded, or a batch that failed would count as saved.
+    pub fn sign(&mut self, token: Option<&Token>) {
+        self.token = self.token.take().or_else(|| token.cloned());
+    }
+
+    /// The table as this draft has left it so far.
+    pub async fn view(&mut self) -> Result<TableView> {
+        let Table { lake, id, .. } = &self.table;
+        let base = match (&self.base, &self.cut) {
+            (Some(base), _) => base.clone(),
+            (None, Some(cut)) => cut.get(lake).await?.view(*id, Target::Latest).await?,
+            (None, None) => lake.logs().view(*id, Target::Latest).await?,
+        };
+        let definition = &base.definition;
+        let readable = definition.reads_from_revision..=definition.revision;
+        if !self.overlay.added.iter().all(|live| readable.contains(&live.file.revision)) {
+            let (table, version) = (self.table.name().to_owned(), base.mark.version);
+            return Err(Error::Conflict { table, version, reason: Reason::Definition });
+        }
+        let is_strict = self.isolation.max(definition.isolation) == Isolation::Serializable;
+        let mut view = TableView::new(self.table.clone(), self.base.insert(base).clone());
+        view.overlay = self.overlay.clone();
+        view.reads = is_strict.then(|| self.reads.clone());
+        Ok(view)
+    }
+
+    /// Once the draft has read the table, it writes the columns that it saw.
+    async fn stager(&self) -> Result<Stager> {
+        let seen = self.base.as_ref().map(|base| base.definition.clone());
+        Stager::new(&self.table, seen.map(ledgerline_data::Shape::new)).await
+    }
+
+    pub async fn append(&mut self, rows: Rows) -> Result<()> {
+        let staged = self.stager().await?.stage(rows, |_, _| Ok(())).await?;
+        self.add(vec![staged])
+    }
+
+    pub fn add(&mut self, staged: Vec<Staged>) -> Result<()> {
+        let is_ours = |staged: &Staged| {
+            staged.table == self.table.id && staged.files.iter().all(|f| f.stored_ids.is_none())
+        };
+        if !staged.iter().all(is_ours) {
+            return Err(invalid(format!("these rows were not staged for {:?}", self.table.name)));
+        }
+        self.record(Operation::Append, staged.into_iter().flat_map(|s| s.files).collect());
+        Ok(())
+    }
+
+    /// Notes a write and its new files.
+    fn record(&mut self, operation: Operation, files: Vec<DataFile>) {
+        let is_mixed = self.operation.is_some_and(|earlier| earlier != operation);
+        self.operation = Some(if is_mixed { Operation::Merge } else { operation });
+        let added = &mut Arc::make_mut(&mut self.overlay).added;
+        for file in files {
+            let next = |last: &LiveFile| last.first_row.saturating_add(last.file.rows);
+            let first_row = added.last().map_or(Overlay::FIRST_ID, next);
+            added.push(LiveFile { id: first_row, first_row, file });
+        }
+    }
+}

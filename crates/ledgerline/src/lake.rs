@@ -1,0 +1,191 @@
+//! A lake: a place in a bucket, and the tables in it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::datatypes::Schema;
+use ledgerline_bucket::{Bucket, Env, Objects, Policy};
+use ledgerline_data::{Folder, Source, define};
+use ledgerline_format::Location;
+use ledgerline_log::Logs;
+use ledgerline_log::relay::Network;
+use parking_lot::Mutex;
+
+use crate::{Commit, CommitId, Error, Result, Table, TableId, TableOptions, Via};
+
+/// How to reach a lake. Nothing here bears on safety.
+#[derive(Clone)]
+pub struct Options {
+    /// Credentials and endpoints, as `object_store` names them. The environment fills in the rest.
+    pub storage_options: BTreeMap<String, String>,
+    /// How commits reach a committer.
+    pub via: Via,
+    /// How long a commit, or any one request to the bucket, may take.
+    pub timeout: Duration,
+    /// Whether to send a second copy of a slow request.
+    pub hedge: bool,
+    /// A checkpoint is due after this many positions of a log.
+    pub checkpoint_every: u64,
+    /// The way to relays. Without one they are never looked for.
+    pub network: Option<Arc<dyn Network>>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let log = ledgerline_log::Options::default();
+        Self {
+            storage_options: BTreeMap::new(),
+            via: log.via,
+            timeout: log.timeout,
+            hedge: Policy::default().hedge,
+            checkpoint_every: log.checkpoint_every,
+            network: log.network,
+        }
+    }
+}
+
+/// A handle on a lake. Clones share caches and committers.
+#[derive(Clone)]
+pub struct Lake(Arc<Shared>);
+
+struct Shared {
+    /// Empty, or ends in a slash.
+    uri: String,
+    logs: Logs,
+    storage_options: BTreeMap<String, String>,
+    /// The buckets that hold imported files.
+    outside: Mutex<BTreeMap<String, Objects>>,
+}
+
+impl Lake {
+    /// Opens `s3://`, `gs://`, `az://`, `memory://` or a folder. Makes no request.
+    ///
+    /// An empty place becomes a lake on the first write.
+    pub fn open(uri: &str, options: Options) -> Result<Self> {
+        let bucket = ledgerline_bucket::open(uri, &options.storage_options)?;
+        let folder = std::path::absolute(uri).ok().filter(|_| !uri.contains("://"));
+        let uri = folder.map_or_else(|| uri.to_owned(), |folder| folder.display().to_string());
+        let uri = if uri.ends_with('/') { uri } else { uri + "/" };
+        Ok(Self::at(uri, bucket, Env::system(), options))
+    }
+
+    /// A lake in any bucket, with time and chance from `env`. Makes no request.
+    pub fn new(bucket: Arc<dyn Bucket>, env: Env, options: Options) -> Self {
+        Self::at(String::new(), bucket, env, options)
+    }
+
+    fn at(uri: String, bucket: Arc<dyn Bucket>, env: Env, options: Options) -> Self {
+        let Options { storage_options, via, timeout, hedge, checkpoint_every, network } = options;
+        let policy = Policy { patience: timeout.min(Policy::default().patience), hedge };
+        let options = ledgerline_log::Options { via, timeout, checkpoint_every, network };
+        let logs = Logs::new(Objects::new(bucket, env, policy), options);
+        Self(Arc::new(Shared { uri, logs, storage_options, outside: Mutex::default() }))
+    }
+
+    /// Where it lies, with a trailing slash. Empty for a lake made with [`Self::new`].
+    pub fn uri(&self) -> &str {
+        &self.0.uri
+    }
+
+    /// Its logs, for tools that work below the level of rows.
+    pub fn logs(&self) -> &Logs {
+        &self.0.logs
+    }
+
+    /// Creates a table, whose version 0 is empty.
+    pub async fn create_table(
+        &self,
+        name: &str,
+        schema: &Schema,
+        options: &TableOptions,
+    ) -> Result<Table> {
+        let saved = self.logs().create_table(name, define(schema, options)?).await?;
+        Ok(self.table_by_id(saved.id.table, name))
+    }
+
+    /// The table that has this name now. The handle stays with it if it is renamed.
+    pub async fn table(&self, name: &str) -> Result<Table> {
+        Ok(self.table_by_id(self.logs().table_id(name).await?, name))
+    }
+
+    /// A handle on a table whose id is known. Makes no request. `name` is used in errors.
+    pub fn table_by_id(&self, id: TableId, name: &str) -> Table {
+        Table { lake: self.clone(), id, name: name.into(), token: None }
+    }
+
+    /// All the tables, by name.
+    pub async fn tables(&self) -> Result<Vec<Table>> {
+        let head = self.logs().lake().refresh().await?;
+        Ok(head.state.catalog.names.iter().map(|(name, id)| self.table_by_id(*id, name)).collect())
+    }
+
+    /// Renames a table. Its history and its files stay as they are.
+    pub async fn rename_table(&self, from: &str, to: &str) -> Result<()> {
+        self.logs().rename_table(from, to).await
+    }
+
+    /// Drops a table. Cleanup removes its files once its retention is over.
+    pub async fn drop_table(&self, name: &str) -> Result<()> {
+        self.logs().drop_table(name).await
+    }
+
+    /// Settles an unknown outcome: the commit if it is saved, or None if it never will be.
+    pub async fn resolve(&self, id: CommitId) -> Result<Option<Commit>> {
+        Ok(self.logs().resolve(id).await?.map(|mark| Commit::at(id, mark)))
+    }
+
+    /// Waits for background work such as checkpoints. Skipping this loses nothing.
+    pub async fn close(&self) {
+        self.logs().close().await;
+    }
+
+    /// Where to read a data file from.
+    pub fn source(&self, table: TableId, location: &Location) -> Result<Source> {
+        let objects = self.logs().objects();
+        match (location.key(table), location) {
+            (None, Location::Imported(uri)) => self.source_outside(uri),
+            (key, _) => Ok(Source { objects: objects.clone(), key: key.unwrap_or_default() }),
+        }
+    }
+
+    /// The URI or path by which other tools can open a data file.
+    pub fn path(&self, table: TableId, location: &Location) -> String {
+        match location {
+            Location::Imported(uri) => uri.clone(),
+            inside => format!("{}{}", self.uri(), inside.key(table).unwrap_or_default()),
+        }
+    }
+
+    fn source_outside(&self, uri: &str) -> Result<Source> {
+        let objects = self.logs().objects();
+        if let Some(key) = uri.strip_prefix(self.uri()).filter(|key| !key.contains("://"))
+            && !key.starts_with('/')
+        {
+            return Ok(Source { objects: objects.clone(), key: key.to_owned() });
+        }
+        let path = uri.find("://").map_or(0, |scheme| scheme + 3);
+        let slash = uri[path..].find('/').ok_or_else(|| Error::corrupt(uri, "it is no URI"))?;
+        let (root, key) = uri.split_at(path + slash + 1);
+        let mut outside = self.0.outside.lock();
+        if !outside.contains_key(root) {
+            let bucket = ledgerline_bucket::open(root, &self.0.storage_options)?;
+            let opened = Objects::new(bucket, objects.env().clone(), objects.policy());
+            outside.insert(root.to_owned(), opened);
+        }
+        Ok(Source { objects: outside[root].clone(), key: key.to_owned() })
+    }
+
+    /// Where a table's new data files go.
+    pub async fn folder(&self, table: TableId) -> Result<Folder> {
+        let names = Arc::new(self.logs().data_names(table).await?);
+        Ok(Folder { objects: self.logs().objects().clone(), table, names })
+    }
+}
+
+/// Leaves out the storage options, which may hold secrets.
+impl std::fmt::Debug for Lake {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Lake").field(&self.uri()).finish()
+    }
+}

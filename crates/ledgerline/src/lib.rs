@@ -1,0 +1,67 @@
+//! Transactional tables on plain object storage, with no server holding the truth.
+//!
+//! ```
+//! use ledgerline::arrow::array::record_batch;
+//! use ledgerline::{Lake, Options, ScanOptions, TableOptions};
+//! # use ledgerline::arrow::{self, datatypes as arrow_schema};
+//!
+//! # #[tokio::main(flavor = "current_thread")]
+//! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let rows = record_batch!(("id", Int64, [1, 2]), ("kg", Float64, [7.5, 80.0]))?;
+//! let lake = Lake::open("memory://", Options::default())?;
+//! let table = lake.create_table("shipments", &rows.schema(), &TableOptions::default()).await?;
+//! let commit = table.append(rows).await?;
+//! table.delete("kg > 50").await?;
+//!
+//! assert_eq!(table.scan(ScanOptions::default()).await?.count().await?, 1);
+//! assert_eq!(table.scan(ScanOptions::version(commit.version)).await?.count().await?, 2);
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! A [`Lake`] hands out [`Table`]s, which always act on the latest version. Reads go through a
+//! [`TableView`], which never moves. Writes are gathered in a draft for each table, and a
+//! [`Transaction`] commits several drafts as one. All handles are cheap to clone and share.
+
+#![warn(clippy::disallowed_methods)]
+
+mod alter;
+mod changes;
+mod draft;
+mod history;
+mod input;
+mod lake;
+mod provider;
+mod restore;
+mod scan;
+mod snapshot;
+mod stage;
+mod table;
+mod transaction;
+mod view;
+mod writers;
+
+pub use changes::Changes;
+pub use history::HistoryEntry;
+pub use input::{Expression, Rows};
+pub use lake::{Lake, Options};
+pub use ledgerline_data::{Batches, TableOptions, partition_text};
+pub use ledgerline_format::conflict::Reason;
+pub use ledgerline_format::{
+    CommitId, Definition, Error, Isolation, LiveFile, Operation, Result, TableId, Time, Token,
+    Version,
+};
+pub use ledgerline_log::{Target, Via};
+pub use provider::{from_datafusion, to_datafusion};
+pub use scan::{Scan, ScanOptions};
+pub use snapshot::Snapshot;
+pub use stage::Staged;
+pub use table::{Commit, Table};
+pub use transaction::{Transaction, TransactionTable};
+pub use view::{Plan, TableView};
+pub use writers::WriterState;
+pub use {arrow, datafusion};
+
+fn invalid(problem: impl std::fmt::Display) -> Error {
+    Error::InvalidInput(problem.to_string())
+}

@@ -1,0 +1,99 @@
+//! Rows that are uploaded and not yet committed.
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use ledgerline_data::{Folder, Shape, WriteOptions, Writer, slices};
+use ledgerline_format::DataFile;
+use ledgerline_format::codec::{self, Framed};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result, Rows, Table, TableId, invalid};
+
+/// Files that are ready to be committed to one table, once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Staged {
+    /// The table.
+    pub table: TableId,
+    /// The files.
+    pub files: Vec<DataFile>,
+}
+
+impl Framed for Staged {
+    const KIND: u8 = b'W';
+}
+
+impl Staged {
+    /// How many rows it holds.
+    pub fn rows(&self) -> u64 {
+        self.files.iter().map(|file| file.rows).fold(0, u64::saturating_add)
+    }
+
+    /// A form to send to the process that commits.
+    pub fn to_bytes(&self) -> Bytes {
+        codec::encode(self)
+    }
+
+    /// Reads what [`Self::to_bytes`] gave.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        codec::decode(bytes).map_err(|error| invalid(format!("this is no staged write: {error}")))
+    }
+}
+
+/// Uploads a user's rows.
+pub(crate) struct Stager {
+    table: Table,
+    folder: Folder,
+    pub shape: Shape,
+    /// Whether the shape is only the last one seen, so that rows may fit a newer one.
+    may_be_stale: bool,
+}
+
+impl Stager {
+    /// Without a shape to keep to, takes the last one seen, so that a warm handle reads nothing.
+    pub async fn new(table: &Table, fixed: Option<Shape>) -> Result<Self> {
+        let may_be_stale = fixed.is_none();
+        let shape = async {
+            match fixed {
+                Some(shape) => Ok(shape),
+                None => table.lake.logs().definition(table.id).await.map(Shape::new),
+            }
+        };
+        let (shape, folder) = futures::try_join!(shape, table.lake.folder(table.id))?;
+        if let Some(feature) = shape.definition().unknown_writer_feature() {
+            return Err(Error::Unsupported(format!(
+                "upgrade to write tables that use {feature:?}"
+            )));
+        }
+        Ok(Self { table: table.clone(), folder, shape, may_be_stale })
+    }
+
+    /// `inspect` sees every row, in the table's shape, before it is written.
+    pub async fn stage(
+        mut self,
+        Rows(mut batches): Rows,
+        mut inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
+    ) -> Result<Staged> {
+        let (mut writer, mut files) = (self.writer()?, Vec::new());
+        while let Some(batch) = batches.try_next().await? {
+            for slice in slices(&batch) {
+                let mut shaped = self.shape.conform(&slice);
+                if shaped.is_err() && std::mem::take(&mut self.may_be_stale) {
+                    self.shape = Shape::new(self.table.definition().await?);
+                    files = std::mem::replace(&mut writer, self.writer()?).finish().await?;
+                    shaped = self.shape.conform(&slice);
+                }
+                let shaped = shaped?;
+                inspect(&self.shape, &shaped)?;
+                writer.write_shaped(&shaped).await?;
+            }
+        }
+        files.extend(writer.finish().await?);
+        Ok(Staged { table: self.table.id, files })
+    }
+
+    pub fn writer(&self) -> Result<Writer> {
+        let options = WriteOptions::of(self.shape.definition())?;
+        Writer::new(self.folder.clone(), self.shape.clone(), options)
+    }
+}

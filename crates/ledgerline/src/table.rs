@@ -1,0 +1,159 @@
+//! A table, always at its latest version.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use ledgerline_data::Shape;
+use ledgerline_format::Mark;
+use ledgerline_log::Head;
+
+use crate::draft::{self, Draft};
+use crate::stage::Stager;
+use crate::{
+    CommitId, Definition, Error, Expression, Lake, Result, Rows, Scan, ScanOptions, Staged,
+    TableId, TableView, Target, Time, Token, Version,
+};
+
+/// A saved commit to one table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Commit {
+    /// The version that it made.
+    pub version: Version,
+    /// Its time, by which `as_of` finds it.
+    pub timestamp: Time,
+    /// Its id, which all the tables of a transaction share.
+    pub id: CommitId,
+    /// Whether its named writer had saved it before, so that this call added nothing.
+    pub replayed: bool,
+    /// How many rows this call wrote. An update counts here and in `rows_removed`.
+    pub rows_added: u64,
+    /// How many rows this call deleted or replaced.
+    pub rows_removed: u64,
+}
+
+impl Commit {
+    pub(crate) fn at(id: CommitId, mark: Mark) -> Self {
+        let (version, timestamp) = (mark.version, mark.time);
+        Self { version, timestamp, id, replayed: false, rows_added: 0, rows_removed: 0 }
+    }
+}
+
+/// A handle on a table. Every write makes one version, even if it changes no row.
+#[derive(Clone, Debug)]
+pub struct Table {
+    pub(crate) lake: Lake,
+    pub(crate) id: TableId,
+    pub(crate) name: Arc<str>,
+    pub(crate) token: Option<Token>,
+}
+
+impl Table {
+    /// Its lake.
+    pub fn lake(&self) -> &Lake {
+        &self.lake
+    }
+
+    /// Its identity, which outlives its name.
+    pub fn id(&self) -> TableId {
+        self.id
+    }
+
+    /// The name that it was opened by.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Its latest version.
+    pub async fn version(&self) -> Result<Version> {
+        Ok(self.head().await?.state.table.mark.version)
+    }
+
+    /// Its latest schema and settings.
+    pub async fn definition(&self) -> Result<Arc<Definition>> {
+        self.head().await?.state.table.definition.clone().ok_or_else(|| self.gone())
+    }
+
+    /// Its latest schema.
+    pub async fn schema(&self) -> Result<SchemaRef> {
+        Ok(Shape::new(self.definition().await?).schema().clone())
+    }
+
+    /// The table at one version.
+    pub async fn view(&self, target: Target) -> Result<TableView> {
+        Ok(TableView::new(self.clone(), self.lake.logs().view(self.id, target).await?))
+    }
+
+    /// Fixes a version to read. Files are not looked at until the scan is used.
+    pub async fn scan(&self, options: ScanOptions) -> Result<Scan> {
+        self.view(options.target).await?.scan(options.columns, options.filter)
+    }
+
+    /// A handle whose write is applied exactly once, however often it is made.
+    pub fn once(&self, token: Token) -> Self {
+        Self { token: Some(token), ..self.clone() }
+    }
+
+    /// Adds rows. This reads nothing, and conflicts with no change of rows.
+    pub async fn append(&self, rows: impl Into<Rows>) -> Result<Commit> {
+        self.commit([self.stage(rows).await?]).await
+    }
+
+    /// Uploads rows without adding them. Commit them, from any process, within the grace period.
+    pub async fn stage(&self, rows: impl Into<Rows>) -> Result<Staged> {
+        Stager::new(self, None).await?.stage(rows.into(), |_, _| Ok(())).await
+    }
+
+    /// Adds staged rows, as one commit.
+    pub async fn commit(&self, staged: impl IntoIterator<Item = Staged>) -> Result<Commit> {
+        let mut draft = Draft::alone(self);
+        draft.add(staged.into_iter().collect())?;
+        draft::commit_one(draft).await
+    }
+
+    /// Writes rows in place of those with the same keys. No key may be given twice.
+    pub async fn upsert(&self, rows: impl Into<Rows>) -> Result<Commit> {
+        let mut draft = Draft::alone(self);
+        draft.upsert(rows.into()).await?;
+        draft::commit_one(draft).await
+    }
+
+    /// Deletes the rows for which a condition is true.
+    pub async fn delete(&self, filter: impl Into<Expression>) -> Result<Commit> {
+        let mut draft = Draft::alone(self);
+        draft.delete(filter.into()).await?;
+        draft::commit_one(draft).await
+    }
+
+    /// Sets columns, in the rows for which `filter` is true or else in all.
+    pub async fn update(
+        &self,
+        values: Vec<(String, Expression)>,
+        filter: Option<Expression>,
+    ) -> Result<Commit> {
+        let mut draft = Draft::alone(self);
+        draft.update(values, filter).await?;
+        draft::commit_one(draft).await
+    }
+
+    /// Replaces the rows for which `filter` is true, or else all. The new rows must meet it too.
+    pub async fn overwrite(
+        &self,
+        rows: impl Into<Rows>,
+        filter: Option<Expression>,
+    ) -> Result<Commit> {
+        let mut draft = Draft::alone(self);
+        draft.overwrite(rows.into(), filter).await?;
+        draft::commit_one(draft).await
+    }
+
+    /// Its log, with every commit acknowledged before this call.
+    pub(crate) async fn head(&self) -> Result<Arc<Head>> {
+        let logs = self.lake.logs();
+        let head = logs.settled(&logs.log(self.id)).await?;
+        if head.state.table.exists() { Ok(head) } else { Err(self.gone()) }
+    }
+
+    fn gone(&self) -> Error {
+        Error::NotFound(format!("the table {:?} was dropped", self.name))
+    }
+}

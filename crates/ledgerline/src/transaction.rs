@@ -1,0 +1,173 @@
+//! Writes to several tables that are saved together or not at all.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{MappedMutexGuard, MutexGuard};
+
+use crate::draft::{self, Draft, SharedCut};
+use crate::{
+    Commit, Error, Expression, Isolation, Lake, Result, Rows, Scan, Staged, Table, TableId,
+    TableView, Token, invalid,
+};
+
+/// Empty once the transaction has ended.
+type Slot = Arc<tokio::sync::Mutex<Option<Draft>>>;
+
+/// Holds no lock and writes to no log until it commits, so dropping it is an abort.
+///
+/// It reads each table at the version that it first finds, with its own writes laid over that.
+/// Another transaction is in all of those versions or in none.
+#[derive(Clone, Debug)]
+pub struct Transaction {
+    lake: Lake,
+    isolation: Isolation,
+    cut: SharedCut,
+    /// None once it has ended.
+    tables: Arc<Mutex<Option<BTreeMap<TableId, Slot>>>>,
+}
+
+impl Lake {
+    /// Begins a transaction. Makes no request. A table's own isolation applies if it is stricter.
+    pub fn transaction(&self, isolation: Isolation) -> Transaction {
+        let tables = Arc::new(Mutex::new(Some(BTreeMap::new())));
+        Transaction { lake: self.clone(), isolation, cut: SharedCut::default(), tables }
+    }
+}
+
+impl Transaction {
+    /// Its lake.
+    pub fn lake(&self) -> &Lake {
+        &self.lake
+    }
+
+    /// A table within the transaction. Only the first call makes a request.
+    pub async fn table(&self, name: &str) -> Result<TransactionTable> {
+        self.join(&self.lake.table_in(self.cut.get(&self.lake).await?, name)?)
+    }
+
+    /// Like [`Self::table`], for one that is open already. Appending to it then reads no log.
+    pub fn join(&self, table: &Table) -> Result<TransactionTable> {
+        if table.lake.uri() != self.lake.uri() {
+            return Err(invalid("a transaction cannot span two lakes"));
+        }
+        let (token, table) = (table.token.clone(), self.lake.table_by_id(table.id, table.name()));
+        let draft = || Some(Draft::new(&table, Some(self.cut.clone()), self.isolation));
+        let mut tables = self.tables.lock();
+        let slot = tables.as_mut().ok_or_else(ended)?.entry(table.id);
+        let slot = slot.or_insert_with(|| Arc::new(draft().into())).clone();
+        Ok(TransactionTable { table, slot, token })
+    }
+
+    /// Saves every write or none, and ends the transaction either way.
+    ///
+    /// Gives the commit of each table that was written to, by name. There may be up to 100 tables.
+    pub async fn commit(&self) -> Result<BTreeMap<String, Commit>> {
+        let commits = draft::commit(self.end().await?).await?;
+        Ok(commits.into_iter().map(|(table, commit)| (table.name().to_owned(), commit)).collect())
+    }
+
+    /// Ends the transaction, if it has not ended, and saves nothing. Cleanup takes its files.
+    pub async fn abort(&self) {
+        drop(self.end().await);
+    }
+
+    async fn end(&self) -> Result<Vec<Draft>> {
+        let tables = self.tables.lock().take().ok_or_else(ended)?;
+        let mut drafts = Vec::new();
+        for slot in tables.into_values() {
+            drafts.extend(slot.lock().await.take());
+        }
+        Ok(drafts)
+    }
+}
+
+fn ended() -> Error {
+    invalid("this transaction has ended: begin another")
+}
+
+/// A table within a transaction. Its writes mean what [`Table`]'s do. One that fails has no effect.
+#[derive(Clone, Debug)]
+pub struct TransactionTable {
+    table: Table,
+    slot: Slot,
+    token: Option<Token>,
+}
+
+impl TransactionTable {
+    /// The same table, outside the transaction.
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    /// A handle whose writes make the whole transaction apply exactly once.
+    pub fn once(&self, token: Token) -> Self {
+        Self { token: Some(token), ..self.clone() }
+    }
+
+    /// The table with the transaction's writes so far.
+    pub async fn view(&self) -> Result<TableView> {
+        self.draft().await?.view().await
+    }
+
+    /// Reads that view. Later writes do not show in the scan.
+    pub async fn scan(
+        &self,
+        columns: Option<Vec<String>>,
+        filter: Option<Expression>,
+    ) -> Result<Scan> {
+        self.view().await?.scan(columns, filter)
+    }
+
+    /// Adds rows.
+    pub async fn append(&self, rows: impl Into<Rows>) -> Result<()> {
+        let mut draft = self.draft_to_write().await?;
+        draft.append(rows.into()).await.map(|()| draft.sign(self.token.as_ref()))
+    }
+
+    /// Adds staged rows. Makes no request.
+    pub async fn commit(&self, staged: impl IntoIterator<Item = Staged>) -> Result<()> {
+        let staged = staged.into_iter().collect();
+        let mut draft = self.draft_to_write().await?;
+        draft.add(staged).map(|()| draft.sign(self.token.as_ref()))
+    }
+
+    /// Writes rows in place of those with the same keys.
+    pub async fn upsert(&self, rows: impl Into<Rows>) -> Result<()> {
+        let mut draft = self.draft_to_write().await?;
+        draft.upsert(rows.into()).await.map(|()| draft.sign(self.token.as_ref()))
+    }
+
+    /// Deletes the rows for which a condition is true.
+    pub async fn delete(&self, filter: impl Into<Expression>) -> Result<()> {
+        let mut draft = self.draft_to_write().await?;
+        draft.delete(filter.into()).await.map(|()| draft.sign(self.token.as_ref()))
+    }
+
+    /// Sets columns, in the rows for which `filter` is true or else in all.
+    pub async fn update(
+        &self,
+        values: Vec<(String, Expression)>,
+        filter: Option<Expression>,
+    ) -> Result<()> {
+        let mut draft = self.draft_to_write().await?;
+        draft.update(values, filter).await.map(|()| draft.sign(self.token.as_ref()))
+    }
+
+    /// Replaces the rows for which `filter` is true, or else all.
+    pub async fn overwrite(&self, rows: impl Into<Rows>, filter: Option<Expression>) -> Result<()> {
+        let mut draft = self.draft_to_write().await?;
+        draft.overwrite(rows.into(), filter).await.map(|()| draft.sign(self.token.as_ref()))
+    }
+
+    async fn draft(&self) -> Result<MappedMutexGuard<'_, Draft>> {
+        MutexGuard::try_map(self.slot.lock().await, Option::as_mut).map_err(|_| ended())
+    }
+
+    async fn draft_to_write(&self) -> Result<MappedMutexGuard<'_, Draft>> {
+        let draft = self.draft().await?;
+        draft.check_token(self.token.as_ref())?;
+        Ok(draft)
+    }
+}

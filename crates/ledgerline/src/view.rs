@@ -1,0 +1,191 @@
+//! A table at one version, with a transaction's own writes laid over it.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_data::{Batches, FileBatches, Predicate, ROW_ID_COLUMN, Reader, Shape, row_ids};
+use ledgerline_format::{Filter, IdSet, RowId, RowIds};
+use ledgerline_log::View;
+use parking_lot::Mutex;
+
+use crate::{Definition, Expression, LiveFile, Result, Table, Time, Version};
+
+/// What a transaction has done to a table so far.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Overlay {
+    /// Its own files. They and their rows have ids from [`Self::FIRST_ID`] until it commits.
+    pub added: Vec<LiveFile>,
+    pub removed: IdSet,
+    pub killed: IdSet,
+}
+
+impl Overlay {
+    pub const FIRST_ID: u64 = 1 << 62;
+}
+
+/// The filters of a serializable transaction's reads.
+pub(crate) type Reads = Arc<Mutex<Vec<Filter>>>;
+
+/// Files to read, and the dead rows among them.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    /// The files, oldest first.
+    pub files: Vec<LiveFile>,
+    /// Their dead rows, and perhaps others.
+    pub dead: Arc<IdSet>,
+}
+
+/// A table at one version. It never moves. It is also a DataFusion `TableProvider`.
+#[derive(Clone)]
+pub struct TableView {
+    table: Table,
+    pub(crate) view: View,
+    shape: Shape,
+    pub(crate) overlay: Arc<Overlay>,
+    pub(crate) reads: Option<Reads>,
+}
+
+impl TableView {
+    /// The rows of what a table's log shows.
+    pub fn new(table: Table, view: View) -> Self {
+        let shape = Shape::new(view.definition.clone());
+        Self { table, view, shape, overlay: Arc::default(), reads: None }
+    }
+
+    /// The table that it is a version of.
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    /// Its version.
+    pub fn version(&self) -> Version {
+        self.view.mark.version
+    }
+
+    /// The time of that version.
+    pub fn timestamp(&self) -> Time {
+        self.view.mark.time
+    }
+
+    /// The schema and settings of that version.
+    pub fn definition(&self) -> &Arc<Definition> {
+        self.shape.definition()
+    }
+
+    /// The schema of that version.
+    pub fn schema(&self) -> &SchemaRef {
+        self.shape.schema()
+    }
+
+    /// Its columns, for a [`Reader`].
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// What the log says of it, without any transaction's writes.
+    pub fn log_view(&self) -> &View {
+        &self.view
+    }
+
+    /// The files that may hold a row that meets `filter`, oldest first.
+    pub async fn files(&self, filter: &Filter) -> Result<Vec<LiveFile>> {
+        let mut files = self.view.files(filter).await?;
+        files.retain(|live| !self.overlay.removed.contains(live.id));
+        let own = self.overlay.added.iter().filter(|live| filter.may_match(&live.file.bounds));
+        files.extend(own.cloned());
+        Ok(files)
+    }
+
+    /// Those files with their dead rows.
+    pub async fn plan(&self, filter: &Filter) -> Result<Plan> {
+        self.plan_for(self.files(filter).await?).await
+    }
+
+    /// The dead rows of some of its files.
+    pub async fn plan_for(&self, files: Vec<LiveFile>) -> Result<Plan> {
+        let ranges: Vec<_> = files.iter().map(LiveFile::row_range).collect();
+        let dead = self.view.dead_rows(&ranges).await? | &self.overlay.killed;
+        Ok(Plan { files, dead: Arc::new(dead) })
+    }
+
+    /// Streams a plan's live rows.
+    pub fn read(&self, reader: Reader, plan: Plan) -> Batches {
+        self.read_by_file(reader, plan).map_ok(|(_, batch)| batch).boxed()
+    }
+
+    /// Like [`Self::read`], and says which file each batch is from.
+    pub fn read_by_file(&self, reader: Reader, Plan { mut files, dead }: Plan) -> FileBatches {
+        files.retain(|live| match live.row_ids() {
+            RowIds::Counted(ids) => dead.range_cardinality(ids) < live.file.rows,
+            RowIds::Stored(_) => true,
+        });
+        let (table, view) = (self.table.clone(), Arc::new(self.view.clone()));
+        let sources = stream::iter(files).map(move |live| {
+            let source = table.lake.source(table.id, &live.file.location)?;
+            Ok((live, source))
+        });
+        let batches = reader.without(dead).read_by_file(sources);
+        let explain = move |error| {
+            let view = view.clone();
+            async move { Err(view.explain(error).await) }
+        };
+        batches.or_else(explain).boxed()
+    }
+
+    /// The ids of all the rows in these files, dead or not. Reads only files that store them.
+    pub async fn row_ids(&self, files: &[LiveFile]) -> Result<IdSet> {
+        let (mut ids, mut stored) = (IdSet::new(), Plan::default());
+        for live in files {
+            match live.row_ids() {
+                RowIds::Counted(range) => drop(ids.insert_range(range)),
+                RowIds::Stored(_) => stored.files.push(live.clone()),
+            }
+        }
+        let reader = Reader::new(&self.shape, &[ROW_ID_COLUMN.to_owned()], None)?;
+        let mut batches = self.read(reader, stored);
+        while let Some(batch) = batches.try_next().await? {
+            ids.extend(row_ids(&batch));
+        }
+        Ok(ids)
+    }
+
+    /// How many live rows it holds. Reads no data file.
+    pub(crate) async fn rows(&self) -> Result<u64> {
+        if !self.overlay.removed.is_empty() {
+            let Plan { files, dead } = self.plan(&Filter::ALL).await?;
+            return Ok(self.row_ids(&files).await?.difference_len(&dead));
+        }
+        let all = [0..=RowId::MAX];
+        let (totals, dead) = futures::try_join!(self.view.totals(), self.view.dead_rows(&all))?;
+        let own: u64 = self.overlay.added.iter().map(|live| live.file.rows).sum();
+        Ok((totals.rows + own).saturating_sub(dead.len() + self.overlay.killed.len()))
+    }
+
+    pub(crate) fn predicate(&self, filter: Option<Expression>) -> Result<Option<Predicate>> {
+        let now = self.table.lake.logs().objects().now();
+        filter
+            .map(|filter| Predicate::new(&self.shape, filter.parse(&self.shape)?, now))
+            .transpose()
+    }
+
+    /// Tells a serializable transaction that its outcome may depend on these rows.
+    pub(crate) fn note_read(&self, filter: &Filter) {
+        let Some(reads) = &self.reads else { return };
+        let mut reads = reads.lock();
+        if !reads.contains(filter) {
+            reads.push(filter.clone());
+        }
+    }
+}
+
+/// What bounds can tell of a condition that may be absent.
+pub(crate) fn filter_of(predicate: Option<&Predicate>) -> Filter {
+    predicate.map_or(Filter::ALL, |predicate| predicate.filter().clone())
+}
+
+impl std::fmt::Debug for TableView {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("TableView").field(&self.table.name).field(&self.version()).finish()
+    }
+}

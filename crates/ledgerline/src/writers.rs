@@ -1,0 +1,56 @@
+//! Named writers, whose batches are saved exactly once.
+
+use ledgerline_format::{Action, Refusal};
+use ledgerline_log::explain;
+use serde::Serialize;
+
+use crate::{Error, Result, Table, Version, invalid};
+
+/// The table keeps every writer's name for ever.
+const LONGEST_NAME: usize = 255;
+const CLAIM_ATTEMPTS: usize = 16;
+
+/// What a table remembers of a named writer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct WriterState {
+    /// Writes with a lower epoch are refused. 0 until someone claims the name.
+    pub epoch: u64,
+    /// The last batch that was saved.
+    pub sequence: Option<u64>,
+    /// The version that saved it.
+    pub version: Option<Version>,
+}
+
+impl Table {
+    /// Where a named writer has got to.
+    pub async fn writer(&self, name: &str) -> Result<WriterState> {
+        check_name(name)?;
+        let stream = self.head().await?.state.table.streams.get(name).copied().unwrap_or_default();
+        let (sequence, version) = stream.saved.map(|(last, mark)| (last, mark.version)).unzip();
+        Ok(WriterState { epoch: stream.epoch, sequence, version })
+    }
+
+    /// Shuts out every earlier instance of a named writer.
+    ///
+    /// Write with the epoch returned, and resume after the sequence returned.
+    pub async fn claim_writer(&self, name: &str) -> Result<WriterState> {
+        for _ in 0..CLAIM_ATTEMPTS {
+            let epoch = self.writer(name).await?.epoch.saturating_add(1);
+            let claim = Action::Claim { name: name.to_owned(), epoch };
+            match self.lake.logs().record(self.id.into(), claim).await? {
+                // The old instance may have saved more before the claim stopped it.
+                Ok(_) => return Ok(WriterState { epoch, ..self.writer(name).await? }),
+                Err(Refusal::Conflict(..)) => {}
+                Err(refusal) => return Err(explain(self.name(), refusal)),
+            }
+        }
+        Err(Error::Unavailable(format!("others keep claiming the writer {name:?}; try again")))
+    }
+}
+
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    if (1..=LONGEST_NAME).contains(&name.len()) {
+        return Ok(());
+    }
+    Err(invalid(format!("a writer's name takes from 1 to {LONGEST_NAME} bytes")))
+}
