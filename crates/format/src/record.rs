@@ -23,6 +23,10 @@ pub struct Segment {
     pub parent: u64,
     /// Never before its parent's time.
     pub time: Time,
+    /// The random id of the process that wrote it.
+    pub by: u64,
+    /// Whether that process asks that the next position never be emptied, should another take it.
+    pub holds: bool,
     /// The newest checkpoint recorded before it.
     pub checkpoint: Option<Checkpoint>,
     /// How many floors its committer knew of.

@@ -23,6 +23,14 @@ pub struct State {
     pub time: Time,
     /// How many lanes of the inbox that segment's committer was sweeping.
     pub sweeping: Lane,
+    /// The process that holds the next position, if that segment asked to.
+    pub holder: Option<u64>,
+    /// The positions that cleanup must leave in place, by the process that each was taken from.
+    ///
+    /// A holder may be paused with its claim in hand. As long as the position stays occupied the
+    /// claim fails, so a holder whose claim succeeds knows without a floor read that it won.
+    #[serde(with = "pairs")]
+    pub kept: OrdMap<u64, Position>,
     /// The next slot of each inbox lane that has been used.
     #[serde(with = "pairs")]
     pub lanes: OrdMap<Lane, u64>,
@@ -104,6 +112,11 @@ impl State {
         self.segment = segment.id;
         self.time = segment.time;
         self.sweeping = segment.sweeping;
+        self.kept.remove(&segment.by);
+        if let Some(holder) = self.holder.filter(|holder| *holder != segment.by) {
+            self.kept.insert(holder, segment.position);
+        }
+        self.holder = segment.holds.then_some(segment.by);
         self.lanes.extend(segment.lanes.iter().copied());
         self.catalog.age(segment.position, segment.time);
     }
@@ -151,6 +164,11 @@ impl State {
     /// The parts with no verdict, in order.
     pub fn undecided(&self) -> impl Iterator<Item = Undecided> {
         self.queue.iter().filter_map(Entry::undecided)
+    }
+
+    /// Whether cleanup must leave this position in place.
+    pub fn keeps(&self, position: Position) -> bool {
+        self.kept.values().any(|kept| *kept == position)
     }
 
     /// The next slot of an inbox lane.

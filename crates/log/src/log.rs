@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::committer::Door;
-use crate::read::Head;
+use crate::read::{Floors, Head};
 
 const CACHED_BASES: usize = 48;
 /// A table remembers an origin's numbers until the origin falls silent, so none lasts for ever.
@@ -47,6 +47,7 @@ pub struct Log {
     /// Most recently used first.
     bases: Mutex<VecDeque<Arc<Base>>>,
     last_data_name: Mutex<Option<FileName>>,
+    pub(crate) last_floors: Mutex<Floors>,
     pub(crate) door: Mutex<Option<Door>>,
     pub(crate) is_checkpointing: AtomicBool,
 }
@@ -61,6 +62,7 @@ impl Log {
             refresh_calls: AtomicU64::default(),
             bases: Mutex::default(),
             last_data_name: Mutex::default(),
+            last_floors: Mutex::default(),
             door: Mutex::default(),
             is_checkpointing: AtomicBool::default(),
         }

@@ -102,6 +102,8 @@ pub struct Logs(pub(crate) Arc<Shared>);
 
 #[derive(Debug)]
 pub(crate) struct Shared {
+    /// This process, as its segments name it.
+    pub id: u64,
     pub objects: Objects,
     pub manifests: Manifests,
     pub options: Options,
@@ -135,6 +137,7 @@ impl Logs {
         relays: Option<Arc<Relays>>,
     ) -> Self {
         Self(Arc::new(Shared {
+            id: objects.env().random(),
             manifests: Manifests::new(objects.clone()),
             objects,
             options,

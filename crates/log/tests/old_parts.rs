@@ -29,6 +29,8 @@ async fn plant(logs: &Logs, log: LogId, record: impl FnOnce(Position) -> Record)
         time: logs.objects().now().max(state.time),
         checkpoint: None,
         floors: 0,
+        by: 0,
+        holds: false,
         sweeping: 0,
         lanes: Vec::new(),
         records: vec![record(position)],

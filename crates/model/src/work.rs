@@ -119,6 +119,8 @@ pub fn empty_segment(position: Position, time: Time) -> Segment {
         time,
         checkpoint: None,
         floors: 0,
+        by: 0,
+        holds: false,
         sweeping: 0,
         lanes: Vec::new(),
         records: Vec::new(),

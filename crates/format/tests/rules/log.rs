@@ -41,6 +41,8 @@ impl Log {
             time: time.max(self.state.time),
             checkpoint: None,
             floors: 0,
+            by: 0,
+            holds: false,
             sweeping: 0,
             lanes: Vec::new(),
             records: Vec::new(),

@@ -22,6 +22,8 @@ struct Draft {
     segment: Segment,
     head: Head,
     deliveries: Vec<Delivery>,
+    /// Whether this is the first claim of a position that this committer holds.
+    is_held: bool,
 }
 
 impl Draft {
@@ -45,7 +47,9 @@ pub(super) struct Claimed {
 
 impl Committer {
     pub(super) fn claim(&mut self) {
-        let Some(draft) = self.draft() else { return self.tactics.had_nothing_to_write() };
+        let Some(mut draft) = self.draft() else { return self.tactics.had_nothing_to_write() };
+        // Only the first: an earlier claim of its own may have landed, and been trimmed since.
+        draft.is_held = self.hold.take() == Some(draft.segment.parent);
         let key = layout::segment(self.log.id, draft.segment.position);
         let haste = self.tactics.claiming(&draft.segment);
         let objects = self.log.objects.clone();
@@ -68,6 +72,8 @@ impl Committer {
             id: objects.env().random(),
             parent: head.state.segment,
             time: objects.now().max(head.state.time),
+            by: self.logs.0.id,
+            holds: self.tactics.wants_to_hold(&head.state),
             checkpoint: head.state.checkpoints.newest(),
             floors: head.floors.count,
             sweeping: self.sweeper.width(),
@@ -79,7 +85,7 @@ impl Committer {
         head.state.begin(&segment);
         // Moving the horizon answers requests without a record, but only if it reaches the log.
         let moves_horizon = head.state.catalog.horizon() > horizon;
-        let mut draft = Draft { segment, head, deliveries: Vec::new() };
+        let mut draft = Draft { segment, head, deliveries: Vec::new(), is_held: false };
         for verdict in self.parts.known_for(&draft.head.state) {
             draft.push(Record::Note(verdict));
         }
@@ -146,20 +152,24 @@ impl Committer {
         }
     }
 
-    fn won(&mut self, Draft { segment, mut head, .. }: Draft) {
+    fn won(&mut self, Draft { segment, mut head, is_held, .. }: Draft) {
         self.logs.stats().won.fetch_add(1, Relaxed);
         self.logs.stats().records.fetch_add(segment.records.len() as u64, Relaxed);
         head.trim();
-        if let Some(tip) = self.tip.as_ref().filter(|tip| tip.floors.count > head.floors.count) {
-            head.floors = tip.floors;
-        }
+        head.floors = head.floors.or_later(*self.log.last_floors.lock());
         // Only every few positions, so that racing committers rarely write the same checkpoint.
         let every = self.logs.0.options.checkpoint_every;
         let lag = segment.position - head.state.checkpoints.newest().map_or(0, |c| c.position);
         self.is_checkpoint_due |= lag >= every && lag % every.div_ceil(4) == 0;
-        self.tip = Some(head);
+        self.tip = Some(head.clone());
+        self.hold = segment.holds.then_some(segment.id);
         let haste = self.tactics.won(&segment);
-        self.confirm(haste);
+        let parent = self.confirmed.as_ref().map(|parent| parent.state.segment);
+        if is_held && parent == Some(segment.parent) {
+            self.accept(head);
+        } else {
+            self.confirm(haste);
+        }
     }
 
     fn lost(&mut self, winner: &[u8]) {

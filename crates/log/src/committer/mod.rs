@@ -6,7 +6,8 @@
 //! It never answers from what it wrote. It answers from the *confirmed* head, by the same
 //! [`State::answer`](ledgerline_format::State::answer) that serves a request which another
 //! committer wrote. Meanwhile it builds on the unconfirmed *tip*, so the floor read of one
-//! segment overlaps the put of the next.
+//! segment overlaps the put of the next. A steady committer skips even that, by holding the next
+//! position: see [`State::kept`](ledgerline_format::State::kept).
 
 mod claim;
 mod inbox;
@@ -64,6 +65,8 @@ struct Committer {
     confirmed: Option<Arc<Head>>,
     /// The highest tip for which such a read has begun.
     confirming: Option<Position>,
+    /// The id of its last segment, if that holds the next position and it has yet to claim it.
+    hold: Option<u64>,
     /// Whether a claim or a read, of which there is one at a time, is under way.
     is_moving: bool,
     /// Whether something happened that may answer a waiter.
@@ -112,6 +115,7 @@ impl Committer {
             tip: None,
             confirmed: None,
             confirming: None,
+            hold: None,
             is_moving: false,
             has_news: false,
             waiters: Vec::new(),
@@ -298,12 +302,18 @@ impl Committer {
                 return self.stumble(&error);
             }
         };
-        if let Some(tip) = self.tip.as_mut().filter(|tip| tip.floors.count <= head.floors.count) {
-            tip.floors = head.floors;
+        if let Some(tip) = &mut self.tip {
+            tip.floors = head.floors.or_later(tip.floors);
         }
         if head.floors.cover(head.state.position) {
             return self.was_trimmed(&head);
         }
+        self.accept(head);
+    }
+
+    /// Takes `head` as confirmed.
+    fn accept(&mut self, head: Head) {
+        self.has_news = true;
         let head = self.log.publish(head);
         if std::mem::take(&mut self.is_checkpoint_due) {
             self.logs.checkpoint_in_background(&self.log, head.clone());
@@ -315,6 +325,9 @@ impl Committer {
     fn was_trimmed(&mut self, head: &Head) {
         self.logs.stats().trimmed.fetch_add(1, Relaxed);
         self.confirming = None;
+        if !self.tactics.leads(&head.state) || head.state.keeps(head.state.position) {
+            return;
+        }
         let objects = self.log.objects.clone();
         let stray = layout::segment(self.log.id, head.state.position);
         self.logs.0.tasks.spawn(async move { objects.delete(&[stray]).await });

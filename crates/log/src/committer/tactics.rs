@@ -19,6 +19,7 @@ const PROMISE: Duration = Duration::from_secs(4);
 const OUTPACED: u32 = 3;
 /// After this long, others have probably used the lane of its last post.
 const OWN_LANE_FOR: Duration = Duration::from_secs(3);
+const MOST_KEPT: usize = 1024;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
 pub(super) enum Move {
@@ -49,6 +50,8 @@ pub(super) struct Tactics {
     /// Claims lost in a row, not counting those made on an old tip.
     losses: u32,
     was_tip_fresh: bool,
+    /// How many positions in a row it has won.
+    run: u64,
     /// How many claims in a row began as the last one ended.
     streak: u32,
     /// A running mean of the records in its segments.
@@ -76,6 +79,7 @@ impl Tactics {
             is_shared: false,
             losses: 0,
             was_tip_fresh: false,
+            run: 0,
             streak: 0,
             load: 1.0,
             not_before: now,
@@ -90,6 +94,16 @@ impl Tactics {
     /// Whether this committer wrote the last segment of `state`.
     pub fn leads(&self, state: &State) -> bool {
         self.mine == Some(state.segment)
+    }
+
+    /// A hold saves a floor read on every segment, and leaves one object behind when its process
+    /// dies. So a writer asks only once it has had the log to itself, and nobody without limit.
+    pub fn wants_to_hold(&self, state: &State) -> bool {
+        if self.is_relay {
+            state.kept.len() < MOST_KEPT
+        } else {
+            self.leads(state) && self.run >= 3 && state.kept.len() < MOST_KEPT / 32
+        }
     }
 
     /// Whether it claims so steadily that a rival would never find a free position.
@@ -139,6 +153,7 @@ impl Tactics {
     /// Returns how to send the floor read.
     pub fn won(&mut self, segment: &Segment) -> Haste {
         let now = Instant::now();
+        self.run = if self.mine == Some(segment.parent) { self.run + 1 } else { 1 };
         (self.mine, self.position) = (Some(segment.id), segment.position);
         (self.moved, self.checked, self.losses) = (now, now, 0);
         self.is_shared &= self.streak == 0;

@@ -35,6 +35,11 @@ impl Floors {
         self.rumoured = self.rumoured.max(count);
     }
 
+    /// Whichever has seen more.
+    pub(crate) fn or_later(self, other: Self) -> Self {
+        if other.count > self.count { Self { rumoured: self.rumoured, ..other } } else { self }
+    }
+
     fn saw(&mut self, number: u64, floor: Floor) {
         self.count = number + 1;
         self.last = Some(floor);
@@ -43,7 +48,8 @@ impl Floors {
 
 impl Log {
     /// Every floor published before this call. One request, unless there is a new one.
-    pub async fn floors(&self, mut known: Floors, haste: Haste) -> Result<Floors> {
+    pub async fn floors(&self, known: Floors, haste: Haste) -> Result<Floors> {
+        let mut known = known.or_later(*self.last_floors.lock());
         let mut numbers = match std::mem::take(&mut known.rumoured).min(1 << 48) {
             rumoured if rumoured > known.count => vec![rumoured - 1, rumoured],
             _ => vec![known.count],
@@ -60,6 +66,8 @@ impl Log {
             }
             numbers = (0..leaps).map(|leap| known.count + 3u64.pow(leap) / 2).collect();
         }
+        let mut last = self.last_floors.lock();
+        *last = known.or_later(*last);
         Ok(known)
     }
 }

@@ -62,6 +62,14 @@ pub(super) struct Probed {
     pub ended: bool,
 }
 
+/// Whether to look past an empty position. A segment that the store has lost would pass for the
+/// head and hide every later commit, so a process looks when it first opens a log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Gaps {
+    Detect,
+    Ignore,
+}
+
 impl Log {
     /// Reads on from a head that is so stale, or from nothing, until a floor confirms the result.
     pub(crate) async fn read_confirmed(&self, from: Option<(Head, Duration)>) -> Result<Head> {
@@ -84,7 +92,7 @@ impl Log {
         let expected = head.positions_in(staleness, self.objects.now());
         let result = async {
             let head = if expected > FAR { self.leap(head).await? } else { head };
-            self.walk(head, (expected + 2).min(WIDEST)).await
+            self.walk(head, (expected + 2).min(WIDEST), Gaps::Ignore).await
         };
         match result.await {
             // Perhaps only the work of a paused writer, on positions that were trimmed.
@@ -114,8 +122,10 @@ impl Log {
     async fn open_above(&self, mut floors: Floors) -> Result<Head> {
         let lowest = floors.checkpoint();
         // Most logs are short and have no hint, so their first segments are fetched meanwhile.
-        let (hint, first) =
-            futures::join!(self.hint(), self.probe(1, 6 * u64::from(lowest.is_none())));
+        let (hint, first) = futures::join!(
+            self.hint(),
+            self.probe(1, 6 * u64::from(lowest.is_none()), Gaps::Detect)
+        );
         let hint = hint?.filter(|hint| !floors.cover(hint.checkpoint.position));
         floors.hear_of(hint.map_or(0, |hint| hint.floors));
         let mut start = None;
@@ -131,7 +141,7 @@ impl Log {
             }
         };
         let (head, ended) = self.extend(head, probed)?;
-        if ended { Ok(head) } else { self.walk(head, 32).await }
+        if ended { Ok(head) } else { self.walk(head, 32, Gaps::Detect).await }
     }
 
     async fn hint(&self) -> Result<Option<Hint>> {
@@ -144,7 +154,11 @@ impl Log {
     /// A checkpoint's state, fetched together with the segments after it.
     async fn start_at(&self, at: Checkpoint, floors: Floors) -> Result<Option<(Head, Probed)>> {
         let is_hot = self.objects.now().since(at.root.stamp) < Duration::from_secs(5);
-        let probe = self.probe(at.position.saturating_add(1), if is_hot { WIDEST } else { 36 });
+        let probe = self.probe(
+            at.position.saturating_add(1),
+            if is_hot { WIDEST } else { 36 },
+            Gaps::Detect,
+        );
         let (root, probed) = futures::try_join!(self.root(at), probe)?;
         Ok(root.map(|root| {
             let tail = Tail::new(root.state.table.mark.version);
@@ -152,10 +166,10 @@ impl Log {
         }))
     }
 
-    async fn walk(&self, mut head: Head, mut width: u64) -> Result<Head> {
+    async fn walk(&self, mut head: Head, mut width: u64, gaps: Gaps) -> Result<Head> {
         let mut walked = 0;
         loop {
-            let probed = self.probe(head.state.position + 1, width).await?;
+            let probed = self.probe(head.state.position + 1, width, gaps).await?;
             let ended;
             (head, ended) = self.extend(head, probed)?;
             if ended {
@@ -189,7 +203,7 @@ impl Log {
     }
 
     /// Fetches up to `count` positions at once, and keeps those before the first empty one.
-    pub(super) async fn probe(&self, first: Position, count: u64) -> Result<Probed> {
+    pub(super) async fn probe(&self, first: Position, count: u64, gaps: Gaps) -> Result<Probed> {
         let haste = if count <= 8 { Haste::Prompt } else { Haste::Normal };
         let positions = first..first.saturating_add(count);
         let mut gets: FuturesOrdered<_> = positions.map(|at| self.segment(at, haste)).collect();
@@ -197,11 +211,14 @@ impl Log {
         while let Some(found) = gets.next().await {
             match found? {
                 Some(segment) => segments.push(segment),
-                None if count <= 2 => return Ok(Probed { segments, ended: true }),
+                None if gaps == Gaps::Ignore => return Ok(Probed { segments, ended: true }),
                 None => {
-                    // A lost segment would pass for the head, and hide every commit after it.
-                    if gets.next().await.transpose()?.flatten().is_some() {
-                        let gap = first + segments.len() as u64;
+                    let gap = first + segments.len() as u64;
+                    let beyond = match gets.next().await {
+                        Some(beyond) => beyond?,
+                        None => self.segment(gap + 1, haste).await?,
+                    };
+                    if beyond.is_some() {
                         let filled = self.segment(gap, haste).await?;
                         segments.push(filled.ok_or_else(|| self.missing_segment(gap))?);
                     }

@@ -9,6 +9,7 @@ use ledgerline_format::{
     Checkpoint, Commit, Error, Position, Result, Segment, State, Step, Version,
 };
 
+use super::head::Gaps;
 use super::{Floors, Head};
 use crate::Log;
 
@@ -70,7 +71,7 @@ impl Replay {
             root.map(Some).ok_or_else(|| Error::missing(&log.root_key(from)))
         };
         let count = (self.until + 1).saturating_sub(first).min(self.width);
-        let (root, probed) = futures::try_join!(root, log.probe(first, count))?;
+        let (root, probed) = futures::try_join!(root, log.probe(first, count, Gaps::Ignore))?;
         if probed.ended {
             return Err(log.missing_segment(first + probed.segments.len() as u64));
         }
