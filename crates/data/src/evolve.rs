@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field as ArrowField};
 use ledgerline_format::{ColumnId, Definition, Error, Field, FormerName, Result, Type};
 
-use crate::types::{Numbering, leaf_type};
+use crate::types::{Numbering, is_nested, leaf_type};
 use crate::{arrow_type, define, invalid, widens};
 
 /// The next revision, after `edit`.
@@ -89,13 +89,27 @@ pub fn revert(next: &mut Definition, earlier: &Definition) {
 fn list_names(fields: &[Field], parent: ColumnId, until: u32, names: &mut Vec<FormerName>) {
     for field in fields {
         names.push(FormerName { id: field.id, parent, name: field.name.clone(), until });
-        let mut within = |fields: &[Field]| list_names(fields, field.id, until, names);
-        match &field.kind {
-            Type::Struct(fields) => within(fields),
-            Type::List(item) | Type::FixedList(item, _) => within(&[*item.clone()]),
-            Type::Map { key, value } => within(&[*key.clone(), *value.clone()]),
-            _ => {}
+        list_names(&children(&field.kind), field.id, until, names);
+    }
+}
+
+/// Whether every row that was written with the fields `written` can be read with `fields`.
+pub fn can_read(fields: &[Field], written: &[Field]) -> bool {
+    fields.iter().all(|field| match written.iter().find(|other| other.id == field.id) {
+        None => field.nullable,
+        Some(other) if is_nested(&field.kind) => {
+            can_read(&children(&field.kind), &children(&other.kind))
         }
+        Some(other) => widens(&other.kind, &field.kind),
+    })
+}
+
+fn children(kind: &Type) -> Vec<Field> {
+    match kind {
+        Type::Struct(fields) => fields.clone(),
+        Type::List(item) | Type::FixedList(item, _) => vec![*item.clone()],
+        Type::Map { key, value } => vec![*key.clone(), *value.clone()],
+        _ => Vec::new(),
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::{Batches, Reader, key_hashes};
+use ledgerline_data::{Batches, Reader, evolve, key_hashes};
 use ledgerline_format::{Attached, Bounds, Change, ColumnBounds, Commit, Filter, IdSet, Mark};
 use ledgerline_manifest::fetch;
 
@@ -38,6 +38,7 @@ impl Table {
         if after > through.version() {
             return Err(invalid(format!("version {after} is later than {}", through.version())));
         }
+        self.check_columns(after, &through).await?;
         let time = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
         let added = [
             ("_change_type", DataType::Utf8),
@@ -47,6 +48,22 @@ impl Table {
         let added = added.map(|(name, kind)| Arc::new(Field::new(name, kind, false)));
         let fields: Vec<_> = through.schema().fields().iter().cloned().chain(added).collect();
         Ok(Changes { after, through, schema: Arc::new(Schema::new(fields)) })
+    }
+
+    /// Only a restore can narrow a column, or bring back one that later rows cannot fill.
+    async fn check_columns(&self, after: Version, through: &TableView) -> Result<()> {
+        let logs = self.lake.logs();
+        let restores = logs.settled(&logs.log(self.id)).await?.state.table.restores.clone();
+        for &version in restores.iter().filter(|v| (after + 1..=through.version()).contains(v)) {
+            let before = self.view(Target::Version(version - 1)).await?;
+            if !evolve::can_read(&through.definition().fields, &before.definition().fields) {
+                return Err(invalid(format!(
+                    "version {version} restored columns that cannot hold the rows before it: \
+                     read that version whole, and the changes after it"
+                )));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -118,12 +135,6 @@ impl Changes {
 
     async fn of_commit(self, commit: &Commit) -> Result<Batches> {
         let (mark, change) = (commit.mark, &commit.change);
-        if change.definition.is_some() {
-            return Err(invalid(format!(
-                "version {} restored earlier columns: read that version whole, and the changes after it",
-                mark.version
-            )));
-        }
         let before = self.through.table().view(Target::Version(mark.version - 1)).await?;
         let (gone, back) = difference(&before, change).await?;
         let new = Selection { files: commit.added().collect(), ids: None };

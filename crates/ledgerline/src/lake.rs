@@ -27,7 +27,7 @@ pub struct Options {
     pub hedge: bool,
     /// A checkpoint is due after this many positions of a log.
     pub checkpoint_every: u64,
-    /// The way to relays. Without one they are never looked for.
+    /// The way to relays. [`Lake::open`] uses HTTP if none is given, and [`Lake::new`] does without.
     pub network: Option<Arc<dyn Network>>,
 }
 
@@ -42,6 +42,12 @@ impl Default for Options {
             checkpoint_every: log.checkpoint_every,
             network: log.network,
         }
+    }
+}
+
+impl Options {
+    fn policy(&self) -> Policy {
+        Policy { patience: self.timeout.min(Policy::default().patience), hedge: self.hedge }
     }
 }
 
@@ -62,24 +68,27 @@ impl Lake {
     /// Opens `s3://`, `gs://`, `az://`, `memory://` or a folder. Makes no request.
     ///
     /// An empty place becomes a lake on the first write.
-    pub fn open(uri: &str, options: Options) -> Result<Self> {
+    pub fn open(uri: &str, mut options: Options) -> Result<Self> {
         let bucket = ledgerline_bucket::open(uri, &options.storage_options)?;
         let folder = std::path::absolute(uri).ok().filter(|_| !uri.contains("://"));
         let uri = folder.map_or_else(|| uri.to_owned(), |folder| folder.display().to_string());
         let uri = if uri.ends_with('/') { uri } else { uri + "/" };
-        Ok(Self::at(uri, bucket, Env::system(), options))
+        let objects = Objects::new(bucket, Env::system(), options.policy());
+        if options.network.is_none() && !uri.starts_with("memory:") {
+            options.network = Some(ledgerline_relay::Http::new(objects.clone()));
+        }
+        Ok(Self::at(uri, objects, options))
     }
 
     /// A lake in any bucket, with time and chance from `env`. Makes no request.
     pub fn new(bucket: Arc<dyn Bucket>, env: Env, options: Options) -> Self {
-        Self::at(String::new(), bucket, env, options)
+        Self::at(String::new(), Objects::new(bucket, env, options.policy()), options)
     }
 
-    fn at(uri: String, bucket: Arc<dyn Bucket>, env: Env, options: Options) -> Self {
-        let Options { storage_options, via, timeout, hedge, checkpoint_every, network } = options;
-        let policy = Policy { patience: timeout.min(Policy::default().patience), hedge };
+    fn at(uri: String, objects: Objects, options: Options) -> Self {
+        let Options { storage_options, via, timeout, checkpoint_every, network, .. } = options;
         let options = ledgerline_log::Options { via, timeout, checkpoint_every, network };
-        let logs = Logs::new(Objects::new(bucket, env, policy), options);
+        let logs = Logs::new(objects, options);
         Self(Arc::new(Shared { uri, logs, storage_options, outside: Mutex::default() }))
     }
 
