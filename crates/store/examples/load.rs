@@ -1,0 +1,138 @@
+//! Puts a load on any S3 server and prints one line of JSON. `scripts/bench-store` drives it.
+//!
+//! The server is named by the `AWS_*` variables; `AWS_ENDPOINT_URL` may list several nodes.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use clap::{Parser, ValueEnum};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use rand::RngCore;
+use tokio::time::{Instant, sleep_until};
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Verb {
+    /// Put-if-absent of keys 0, 1, 2 and so on
+    Put,
+    /// Get of a random key below --keys
+    Get,
+    /// Get of a key that does not exist
+    Miss,
+}
+
+#[derive(Parser)]
+struct Load {
+    verb: Verb,
+    #[arg(long, default_value = "corvid")]
+    bucket: String,
+    #[arg(long, default_value = "load")]
+    prefix: String,
+    #[arg(long, default_value_t = 1024)]
+    bytes: usize,
+    #[arg(long, default_value_t = 10.0)]
+    seconds: f64,
+    /// Requests a second, each timed from when it was due; by default as fast as possible
+    #[arg(long)]
+    rate: Option<f64>,
+    #[arg(long, default_value_t = 512)]
+    connections: usize,
+    /// Puts stop after this many
+    #[arg(long, default_value_t = u64::MAX)]
+    keys: u64,
+}
+
+struct Run {
+    load: Load,
+    body: Bytes,
+    start: Instant,
+    next: AtomicU64,
+}
+
+impl Run {
+    /// The waits of one connection's requests. A failed request waits for ever.
+    async fn work(self: Arc<Self>, store: AmazonS3) -> Vec<Duration> {
+        let (load, mut waits) = (&self.load, Vec::new());
+        loop {
+            let number = self.next.fetch_add(1, Relaxed);
+            let due =
+                load.rate.map(|rate| self.start + Duration::from_secs_f64(number as f64 / rate));
+            let from = due.unwrap_or_else(Instant::now);
+            let all_put = matches!(load.verb, Verb::Put) && number >= load.keys;
+            if all_put || (from - self.start).as_secs_f64() > load.seconds {
+                return waits;
+            }
+            if let Some(due) = due {
+                sleep_until(due).await;
+            }
+            waits.push(if self.request(&store, number).await {
+                from.elapsed()
+            } else {
+                Duration::MAX
+            });
+        }
+    }
+
+    async fn request(&self, store: &AmazonS3, number: u64) -> bool {
+        let key = |number: u64| format!("{}/{}/{number:012}", self.load.prefix, number % 64).into();
+        match self.load.verb {
+            Verb::Put => store
+                .put_opts(&key(number), self.body.clone().into(), PutMode::Create.into())
+                .await
+                .is_ok(),
+            Verb::Get => match store.get(&key(rand::random_range(0..self.load.keys))).await {
+                Ok(found) => found.bytes().await.is_ok_and(|bytes| bytes.len() == self.body.len()),
+                Err(_) => false,
+            },
+            Verb::Miss => {
+                matches!(store.get(&key(!number)).await, Err(object_store::Error::NotFound { .. }))
+            }
+        }
+    }
+}
+
+#[tokio::main(worker_threads = 8)]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let load = Load::parse();
+    let connect = |endpoint: &str| {
+        let builder =
+            AmazonS3Builder::from_env().with_bucket_name(&load.bucket).with_allow_http(true);
+        let builder =
+            builder.with_config("aws_endpoint_url_s3".parse()?, endpoint).with_endpoint(endpoint);
+        builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }).build()
+    };
+    let stores = std::env::var("AWS_ENDPOINT_URL")?
+        .split(',')
+        .map(connect)
+        .collect::<Result<Vec<_>, _>>()?;
+    let mut body = vec![0; load.bytes];
+    rand::rng().fill_bytes(&mut body);
+    let run =
+        Arc::new(Run { load, body: body.into(), start: Instant::now(), next: AtomicU64::new(0) });
+    let workers = stores
+        .iter()
+        .cycle()
+        .take(run.load.connections)
+        .map(|store| tokio::spawn(run.clone().work(store.clone())));
+    let mut waits = futures::future::try_join_all(workers).await?.concat();
+    let seconds = run.start.elapsed().as_secs_f64();
+    waits.sort_unstable();
+    let done = waits.partition_point(|wait| *wait < Duration::MAX);
+    let ms = |share: f64| {
+        let wait = waits.get((waits.len().saturating_sub(1) as f64 * share) as usize);
+        wait.filter(|wait| **wait < Duration::MAX)
+            .map(|wait| (wait.as_micros() / 10) as f64 / 100.0)
+    };
+    let result = serde_json::json!({
+        "verb": format!("{:?}", run.load.verb).to_lowercase(),
+        "rate": run.load.rate,
+        "per_second": (done as f64 / seconds).round(),
+        "failed": waits.len() - done,
+        "p50_ms": ms(0.5), "p99_ms": ms(0.99), "p999_ms": ms(0.999), "max_ms": ms(1.0),
+    });
+    println!("{result}");
+    Ok(())
+}

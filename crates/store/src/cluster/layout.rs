@@ -1,0 +1,137 @@
+//! What `cluster up` made in a folder, kept there as `cluster.json`.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use super::Up;
+use super::process::{Process, free_ports};
+use crate::disk::replace_file;
+use crate::keys::{Keys, secret_in};
+use crate::{Error, Result};
+
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    pub dir: PathBuf,
+    pub bucket: String,
+    pub region: String,
+    /// Every node's endpoint, with commas between.
+    pub endpoint: String,
+    #[serde(flatten)]
+    pub keys: Keys,
+    pub lake: String,
+    /// What a client must trust, if the nodes serve TLS.
+    pub tls_ca: Option<PathBuf>,
+    pub nodes: Vec<Process>,
+    pub relays: Vec<Process>,
+    /// The flags that every node shares.
+    node_flags: Vec<String>,
+}
+
+impl Layout {
+    pub fn load(dir: &Path) -> Result<Self> {
+        let bytes = std::fs::read(dir.join("cluster.json"))
+            .map_err(|_| Error::NoCluster(dir.to_owned()))?;
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+
+    pub fn save(&self) -> Result<()> {
+        replace_file(&self.dir.join("cluster.json"), &serde_json::to_vec_pretty(self)?)
+    }
+
+    pub fn plan(dir: &Path, up: &Up) -> Result<Self> {
+        std::fs::create_dir_all(dir)?;
+        let (dir, tuning) = (dir.canonicalize()?, &up.tuning);
+        let ports = free_ports(up.nodes.into(), up.port);
+        let peers: Vec<_> = ports.iter().map(|port| format!("127.0.0.1:{port}")).collect();
+        let absolute = |path: Option<&PathBuf>| path.map(|path| path.canonicalize()).transpose();
+        let text = |path: Option<&PathBuf>| {
+            Ok::<_, Error>(absolute(path)?.map(|path| path.display().to_string()))
+        };
+        let flags = [
+            ("--peers", Some(peers.join(","))),
+            ("--secret-file", Some(dir.join("secret").display().to_string())),
+            ("--bucket", Some(tuning.bucket.join(","))),
+            ("--shards", tuning.shards.map(|shards| shards.to_string())),
+            ("--dead-after", Some(tuning.dead_after.to_string())),
+            ("--scrub-every", Some(tuning.scrub_every.to_string())),
+            ("--reserve-mib", tuning.reserve_mib.map(|mib| mib.to_string())),
+            ("--tls-cert", text(up.tls.tls_cert.as_ref())?),
+            ("--tls-key", text(up.tls.tls_key.as_ref())?),
+            ("--tls-ca", text(up.tls.tls_ca.as_ref())?),
+        ];
+        let bucket = tuning.bucket.first().cloned().unwrap_or_default();
+        let mut layout = Self {
+            lake: format!("s3://{bucket}/lake"),
+            bucket,
+            region: "us-east-1".into(),
+            endpoint: String::new(),
+            keys: Keys::derive(&secret_in(&dir.join("secret"))?),
+            tls_ca: absolute(up.tls.authorities())?,
+            nodes: Vec::new(),
+            relays: Vec::new(),
+            node_flags: flags
+                .into_iter()
+                .filter_map(|(flag, value)| Some([flag.into(), value?]))
+                .flatten()
+                .collect(),
+            dir,
+        };
+        ports.into_iter().try_for_each(|port| layout.add_node(port))?;
+        Ok(layout)
+    }
+
+    pub fn add_node(&mut self, port: u16) -> Result<()> {
+        let id = self.nodes.len() as u64 + 1;
+        let scheme = if self.tls_ca.is_some() { "https" } else { "http" };
+        let mut node = self.process("node", id, format!("{scheme}://127.0.0.1:{port}"))?;
+        let (id, dir, listen) =
+            (id.to_string(), node.dir.display().to_string(), format!("127.0.0.1:{port}"));
+        node.command.extend(
+            ["store", "serve", "--id", &id, "--dir", &dir, "--listen", &listen].map(String::from),
+        );
+        node.command.extend(self.node_flags.clone());
+        self.nodes.push(node);
+        self.endpoint =
+            self.nodes.iter().map(|node| node.endpoint.as_str()).collect::<Vec<_>>().join(",");
+        Ok(())
+    }
+
+    pub fn add_relay(&mut self, port: u16) -> Result<()> {
+        let listen = format!("127.0.0.1:{port}");
+        let mut relay =
+            self.process("relay", self.relays.len() as u64 + 1, format!("http://{listen}"))?;
+        relay
+            .command
+            .extend(["--lake", &self.lake, "relay", "--listen", &listen].map(String::from));
+        relay.env = self.client_env();
+        self.relays.push(relay);
+        Ok(())
+    }
+
+    pub fn client_env(&self) -> BTreeMap<String, String> {
+        let variables = [
+            ("AWS_ACCESS_KEY_ID", Some(self.keys.access_key_id.clone())),
+            ("AWS_SECRET_ACCESS_KEY", Some(self.keys.secret_access_key.clone())),
+            ("AWS_ENDPOINT_URL", Some(self.endpoint.clone())),
+            ("AWS_REGION", Some(self.region.clone())),
+            ("AWS_ALLOW_HTTP", self.tls_ca.is_none().then(|| "true".into())),
+            ("SSL_CERT_FILE", self.tls_ca.as_ref().map(|path| path.display().to_string())),
+        ];
+        variables.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()
+    }
+
+    fn process(&self, role: &str, id: u64, endpoint: String) -> Result<Process> {
+        Ok(Process {
+            id,
+            endpoint,
+            pid: None,
+            healthy: false,
+            dir: self.dir.join(format!("{role}-{id}")),
+            log: self.dir.join(format!("{role}-{id}.log")),
+            command: vec![std::env::current_exe()?.display().to_string()],
+            env: BTreeMap::new(),
+        })
+    }
+}

@@ -1,0 +1,77 @@
+//! Why a node or a cluster command stops.
+
+use std::path::PathBuf;
+
+/// A result with this crate's [`Error`].
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failure of the store itself. Refused requests get S3's errors instead.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// A file, socket or process call failed.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// The engine that holds the objects failed.
+    #[error("object storage: {0}")]
+    Objects(#[from] fjall::Error),
+    /// The engine that holds the Raft logs failed.
+    #[error("log storage: {0}")]
+    Log(#[from] raft_engine::Error),
+    /// Raft refused a step that must succeed.
+    #[error("consensus: {0}")]
+    Raft(#[from] raft::Error),
+    /// A stored or received record does not parse.
+    #[error("unreadable record: {0}")]
+    Decode(#[from] rmp_serde::decode::Error),
+    /// Stored data is missing or fails its checksum.
+    #[error("a replica is corrupt")]
+    Corrupt,
+    /// A JSON file or argument does not parse.
+    #[error("invalid JSON: {0}")]
+    Json(#[from] serde_json::Error),
+    /// An admin call to a node failed.
+    #[error("admin call failed: {0}")]
+    Admin(#[from] reqwest::Error),
+    /// The address to listen on is taken or not ours.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(String, std::io::Error),
+    /// A certificate or key cannot be used.
+    #[error("TLS: {0}")]
+    Tls(#[from] Box<dyn std::error::Error + Send + Sync>),
+    /// The flags contradict each other or the data folder.
+    #[error("{0}")]
+    Flags(&'static str),
+    /// The folder was not made by `cluster up`.
+    #[error("no cluster in {0}")]
+    NoCluster(PathBuf),
+    /// The cluster has no node with this number.
+    #[error("the cluster has no node {0}")]
+    NoNode(u64),
+    /// A process exited or did not become healthy in time.
+    #[error("a server did not start; see {0}")]
+    NotStarted(PathBuf),
+    /// One of the node's threads ended without being asked to.
+    #[error("a thread of the node died")]
+    ThreadDied,
+}
+
+impl Error {
+    /// Whether stored bytes are wrong, as opposed to the disk refusing a call.
+    pub(crate) fn is_corruption(&self) -> bool {
+        let garbled = |error: &std::io::Error| {
+            use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+            matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+        };
+        match self {
+            Self::Objects(fjall::Error::Io(error))
+            | Self::Objects(fjall::Error::Storage(fjall::LsmError::Io(error)))
+            | Self::Log(raft_engine::Error::Io(error)) => garbled(error),
+            Self::Objects(fjall::Error::Poisoned | fjall::Error::Locked)
+            | Self::Objects(fjall::Error::KeyspaceDeleted) => false,
+            Self::Log(raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_)) => true,
+            Self::Objects(_) | Self::Decode(_) | Self::Corrupt => true,
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Spreading the map. A node compares digests with a random other, often after news and seldom
+//! otherwise, so the cost per node does not grow with the cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::seq::IteratorRandom;
+use tokio::time::{sleep, timeout};
+
+use crate::map::NodeId;
+use crate::node::Node;
+use crate::peer::{Request, Response};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub async fn run(node: Arc<Node>) {
+    let mut changes = node.map_changes();
+    changes.mark_changed();
+    loop {
+        let news = timeout(Duration::from_secs(1), changes.changed()).await.is_ok();
+        let chosen =
+            others(&node).into_iter().choose_multiple(&mut rand::rng(), if news { 3 } else { 1 });
+        join_all(chosen.into_iter().map(|other| exchange(&node, other))).await;
+        if news {
+            let node = node.clone();
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || node.save_map()).await {
+                tracing::warn!(%error, "the map was not saved");
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+/// Tells every node that answers, at once.
+pub async fn broadcast(node: &Node) {
+    join_all(others(node).into_iter().map(|other| exchange(node, other))).await;
+}
+
+/// Leaves both nodes with the same map, and returns whether the other has room on its disk.
+pub async fn exchange(node: &Node, other: NodeId) -> Option<bool> {
+    let call =
+        async |request| timeout(PATIENCE, node.peers.call(other, request)).await.ok().flatten();
+    let digest = node.map().digest();
+    let Response::Hello { has_room, map } = call(Request::Hello { digest }).await? else {
+        return None;
+    };
+    if let Some(theirs) = map {
+        node.change_map(|own| own.merge(*theirs));
+        let merged = Box::new(node.map().clone());
+        call(Request::Merge(merged)).await?;
+    }
+    Some(has_room)
+}
+
+fn others(node: &Node) -> Vec<NodeId> {
+    node.map().addresses.keys().copied().filter(|other| *other != node.id).collect()
+}

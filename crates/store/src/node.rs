@@ -1,0 +1,229 @@
+//! The state that a node's tasks and threads share, and its answers to other nodes.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::cloud::{Counters, Throttle};
+use crate::codec::encode;
+use crate::disk::Disk;
+use crate::map::{Map, Members, NodeId, ShardId};
+use crate::peer::{Dialer, Peers, Request, Response};
+use crate::replica::{self, Refusal, Replicas, copy::Arrivals};
+use crate::router::Routes;
+use crate::shard::{self, Command, Proposal, Query, Ticket};
+use crate::{Error, Result};
+
+pub struct Node {
+    pub id: NodeId,
+    pub disk: Disk,
+    pub peers: Peers,
+    pub replicas: Replicas,
+    pub routes: Routes,
+    pub throttle: Throttle,
+    pub counters: Counters,
+    pub stopping: CancellationToken,
+    arrivals: Arrivals,
+    map: watch::Sender<Map>,
+    saving_map: Mutex<()>,
+    disk_full: AtomicBool,
+    failures: mpsc::UnboundedSender<Error>,
+    runtime: tokio::runtime::Handle,
+}
+
+impl Node {
+    /// Errors that the node cannot serve through are sent to `failures`.
+    pub fn start(
+        id: NodeId,
+        disk: Disk,
+        map: Map,
+        dialer: Dialer,
+        failures: mpsc::UnboundedSender<Error>,
+    ) -> Result<Arc<Self>> {
+        let (replicas, inbox) = Replicas::new(map.founding.shards);
+        let routes = Routes::new(map.founding);
+        let map = watch::Sender::new(map);
+        let node = Arc::new(Self {
+            id,
+            disk,
+            peers: Peers::new(map.subscribe(), dialer),
+            replicas,
+            routes,
+            throttle: Throttle::default(),
+            counters: Counters::default(),
+            stopping: CancellationToken::new(),
+            arrivals: Arrivals::default(),
+            map,
+            saving_map: Mutex::default(),
+            disk_full: AtomicBool::new(false),
+            failures,
+            runtime: tokio::runtime::Handle::current(),
+        });
+        node.save_map()?;
+        replica::start(&node, inbox)?;
+        Ok(node)
+    }
+
+    pub async fn handle(self: &Arc<Self>, request: Request) -> Response {
+        match request {
+            Request::Write { shard, ticket, command } => self.propose(shard, ticket, command).await,
+            Request::Read { shard, query } => self.read_latest(shard, query).await,
+            Request::Leader { shard } => {
+                let leads = self.replicas.leads(shard).await;
+                self.refuse(shard, leads.err().unwrap_or(Refusal::NotLeader(Some(self.id))))
+            }
+            Request::Standing { shard, asker } => self
+                .replicas
+                .standing(shard, asker)
+                .await
+                .map_or(Response::Failed, Response::Standing),
+            Request::Page { shard, generation, first, pairs } => {
+                self.blocking(move |node| {
+                    node.arrivals.page(node, shard, generation, first, &pairs)
+                })
+                .await
+            }
+            Request::Install { shard, generation, leader, term } => {
+                self.blocking(move |node| {
+                    node.arrivals.install(node, shard, generation, leader, term)
+                })
+                .await
+            }
+            Request::Hello { digest } => {
+                let map = self.map();
+                let map = (map.digest() != digest).then(|| Box::new(map.clone()));
+                Response::Hello { has_room: !self.is_disk_full(), map }
+            }
+            Request::Health if self.is_healthy().await => Response::Done,
+            Request::Health => Response::Failed,
+            Request::Merge(map) => {
+                self.change_map(|own| own.merge(*map));
+                Response::Done
+            }
+            Request::Demand { from, rates } => Response::Demand(self.throttle.total(from, rates)),
+        }
+    }
+
+    async fn propose(&self, shard: ShardId, ticket: Ticket, command: Command) -> Response {
+        let stores_bytes = command.payload().is_some();
+        let entry = encode(&Proposal { ticket, time: shard::now(), command }).into();
+        match self.replicas.propose(shard, entry, stores_bytes).await {
+            Ok(outcome) => Response::Written(outcome),
+            Err(refusal) => self.refuse(shard, refusal),
+        }
+    }
+
+    async fn read_latest(&self, shard: ShardId, query: Query) -> Response {
+        let current = match self.replicas.latest(shard).await {
+            Ok(current) => current,
+            Err(refusal) => return self.refuse(shard, refusal),
+        };
+        let generation = current.generation;
+        let answer = match query {
+            // A point read is cheaper than the trip to another thread.
+            Query::Object { .. } => current.answer(&query),
+            _ => spawn_blocking(move || current.answer(&query))
+                .await
+                .unwrap_or(Err(Error::ThreadDied)),
+        };
+        answer.map(Response::Read).unwrap_or_else(|error| {
+            if error.is_corruption() {
+                self.replicas.damaged(shard, generation, &error);
+            }
+            Response::Failed
+        })
+    }
+
+    fn refuse(&self, shard: ShardId, refusal: Refusal) -> Response {
+        match refusal {
+            Refusal::DiskFull => Response::DiskFull,
+            Refusal::NotLeader(leader) => {
+                Response::Redirect { leader, members: self.map().members(shard) }
+            }
+        }
+    }
+
+    async fn blocking(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<bool> + Send + 'static,
+    ) -> Response {
+        let node = self.clone();
+        match spawn_blocking(move || work(&node)).await {
+            Ok(Ok(true)) => Response::Done,
+            _ => Response::Failed,
+        }
+    }
+
+    /// Holds a lock: keep it for one statement.
+    pub fn map(&self) -> watch::Ref<'_, Map> {
+        self.map.borrow()
+    }
+
+    pub fn map_changes(&self) -> watch::Receiver<Map> {
+        self.map.subscribe()
+    }
+
+    pub fn change_map(&self, change: impl FnOnce(&mut Map)) {
+        self.map.send_if_modified(|map| {
+            let before = map.digest();
+            change(map);
+            map.digest() != before
+        });
+    }
+
+    pub fn learn(&self, shard: ShardId, members: &Members) {
+        if members.index > self.map().members(shard).index {
+            self.change_map(|map| map.learn(shard, members));
+        }
+    }
+
+    pub fn save_map(&self) -> Result<()> {
+        let _one_at_a_time = self.saving_map.lock();
+        let map = self.map().clone();
+        self.disk.save_map(&map)
+    }
+
+    pub async fn is_healthy(&self) -> bool {
+        let reports = self.replicas.reports().await;
+        !self.stopping.is_cancelled()
+            && reports.is_some_and(|reports| reports.iter().all(|report| report.serving))
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.disk_full.load(Relaxed)
+    }
+
+    pub fn set_disk_full(&self, full: bool) {
+        if self.disk_full.swap(full, Relaxed) != full {
+            tracing::warn!(full, "the disk's free space crossed the reserve");
+        }
+    }
+
+    pub fn fail(&self, error: Error) {
+        self.failures.send(error).ok();
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortOnDropHandle<()> {
+        AbortOnDropHandle::new(self.runtime.spawn(task))
+    }
+
+    /// Starts a thread that must run for as long as the node does.
+    pub fn spawn_thread(
+        self: &Arc<Self>,
+        name: &str,
+        work: impl FnOnce(&Arc<Self>) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let node = self.clone();
+        std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+            let ended = catch_unwind(AssertUnwindSafe(|| work(&node)));
+            node.fail(ended.ok().and_then(Result::err).unwrap_or(Error::ThreadDied));
+        })?;
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! The two ends of one connection between nodes.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use protobuf::Message as _;
+use raft::eraftpb::Message;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::codec::LengthDelimitedCodec;
+
+use super::{Dialer, Frame, Request, Response, Stream};
+use crate::codec::{decode, encode};
+use crate::map::NodeId;
+use crate::node::Node;
+
+/// Past this backlog frames are dropped, so that a frozen peer cannot fill our memory.
+const BACKLOG_BYTES: usize = 48 << 20;
+const LARGEST_FRAME_BYTES: usize = 64 << 20;
+const REDIAL_AFTER: Duration = Duration::from_millis(20);
+
+/// The calling end. It redials whenever it has something to send.
+#[derive(Clone)]
+pub struct Link {
+    frames: mpsc::UnboundedSender<Vec<u8>>,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    backlog: AtomicUsize,
+    next_call: AtomicU64,
+    waiting: Mutex<HashMap<u64, oneshot::Sender<Response>>>,
+}
+
+impl Link {
+    pub fn open(
+        node: NodeId,
+        address: String,
+        dialer: Arc<Dialer>,
+        runtime: &tokio::runtime::Handle,
+    ) -> Self {
+        let (frames, mut queue) = mpsc::unbounded_channel::<Vec<u8>>();
+        let link = Self { frames, shared: Arc::default() };
+        let shared = link.shared.clone();
+        runtime.spawn(async move {
+            while let Some(first) = queue.recv().await {
+                shared.backlog.fetch_sub(first.len(), Relaxed);
+                let ended = async {
+                    shared.converse(dialer.dial(node, &address).await?, first, &mut queue).await
+                };
+                match ended.await {
+                    Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                        tracing::warn!(node, address, %error, "refused");
+                    }
+                    ended => tracing::debug!(node, address, ?ended, "disconnected"),
+                }
+                while let Ok(frame) = queue.try_recv() {
+                    shared.backlog.fetch_sub(frame.len(), Relaxed);
+                }
+                shared.waiting.lock().clear();
+                tokio::time::sleep(REDIAL_AFTER).await;
+            }
+        });
+        link
+    }
+
+    pub(super) fn send(&self, frame: &Frame) -> bool {
+        if self.shared.backlog.load(Relaxed) > BACKLOG_BYTES {
+            return false;
+        }
+        let frame = encode(frame);
+        self.shared.backlog.fetch_add(frame.len(), Relaxed);
+        self.frames.send(frame).is_ok()
+    }
+
+    pub fn call(&self, request: Request, reply: oneshot::Sender<Response>) {
+        let id = self.shared.next_call.fetch_add(1, Relaxed);
+        self.shared.waiting.lock().insert(id, reply);
+        if !self.send(&Frame::Call(id, request)) {
+            self.shared.waiting.lock().remove(&id);
+        }
+    }
+}
+
+impl Shared {
+    async fn converse(
+        &self,
+        stream: impl Stream,
+        first: Vec<u8>,
+        queue: &mut mpsc::UnboundedReceiver<Vec<u8>>,
+    ) -> io::Result<()> {
+        let (input, output) = tokio::io::split(stream);
+        let replies = read_frames(input, |frame| {
+            if let Frame::Reply(id, response) = frame
+                && let Some(caller) = self.waiting.lock().remove(&id)
+            {
+                caller.send(response).ok();
+            }
+        });
+        let taken = |bytes| {
+            self.backlog.fetch_sub(bytes, Relaxed);
+        };
+        tokio::select! {
+            ended = replies => ended,
+            ended = write_frames(output, Some(first), queue, taken) => ended,
+        }
+    }
+}
+
+/// The called end. Returns when the connection ends.
+pub async fn serve(node: Arc<Node>, mut stream: impl Stream) -> io::Result<()> {
+    node.peers.dialer.accept(&mut stream, node.id).await?;
+    let (input, output) = tokio::io::split(stream);
+    let (replies, mut queue) = mpsc::unbounded_channel();
+    let requests = read_frames(input, |frame| match frame {
+        Frame::Raft { shard, fitness, message } => {
+            if let Ok(message) = Message::parse_from_carllerche_bytes(&message) {
+                node.replicas.deliver(shard, fitness, message);
+            }
+        }
+        Frame::Call(id, request) => {
+            let (node, replies) = (node.clone(), replies.clone());
+            tokio::spawn(async move {
+                replies.send(encode(&Frame::Reply(id, node.handle(request).await))).ok();
+            });
+        }
+        Frame::Reply(..) => {}
+    });
+    tokio::select! {
+        ended = requests => ended,
+        ended = write_frames(output, None, &mut queue, drop) => ended,
+    }
+}
+
+async fn read_frames(input: impl AsyncRead + Unpin, mut take: impl FnMut(Frame)) -> io::Result<()> {
+    let mut frames =
+        LengthDelimitedCodec::builder().max_frame_length(LARGEST_FRAME_BYTES).new_read(input);
+    while let Some(frame) = frames.next().await {
+        take(decode(&frame?).map_err(io::Error::other)?);
+    }
+    Ok(())
+}
+
+/// Flushes only when the queue is empty, so that a busy link makes few system calls.
+async fn write_frames(
+    output: impl AsyncWrite + Unpin,
+    mut next: Option<Vec<u8>>,
+    queue: &mut mpsc::UnboundedReceiver<Vec<u8>>,
+    taken: impl Fn(usize),
+) -> io::Result<()> {
+    let mut output = BufWriter::with_capacity(32 << 10, output);
+    loop {
+        while let Some(frame) = next {
+            output.write_u32(frame.len() as u32).await?;
+            output.write_all(&frame).await?;
+            next = queue.try_recv().ok().inspect(|frame| taken(frame.len()));
+        }
+        output.flush().await?;
+        let Some(frame) = queue.recv().await else { return Ok(()) };
+        taken(frame.len());
+        next = Some(frame);
+    }
+}

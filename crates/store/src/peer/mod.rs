@@ -1,0 +1,157 @@
+//! How nodes talk to each other: framed messages on connections that start as HTTP upgrades, so
+//! that a node needs one port.
+
+mod handshake;
+mod link;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use protobuf::Message as _;
+use raft::eraftpb::{Message, MessageType};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{oneshot, watch};
+
+pub use self::handshake::{Dialer, PATH, Stream};
+use self::link::Link;
+pub use self::link::serve;
+use crate::cloud::Demand;
+use crate::disk::Generation;
+use crate::map::{Map, Members, NodeId, ShardId};
+use crate::replica::{Fitness, Standing};
+use crate::shard::{Answer, Command, Outcome, Query, Ticket};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Write {
+        shard: ShardId,
+        ticket: Ticket,
+        command: Command,
+    },
+    Read {
+        shard: ShardId,
+        query: Query,
+    },
+    /// Answered with a redirect, to the node itself if it leads.
+    Leader {
+        shard: ShardId,
+    },
+    /// Asked by a replica that has just started.
+    Standing {
+        shard: ShardId,
+        asker: NodeId,
+    },
+    /// Part of a copy of a shard.
+    Page {
+        shard: ShardId,
+        generation: Generation,
+        first: bool,
+        pairs: Vec<(Bytes, Bytes)>,
+    },
+    /// Ends a copy. The leader's term lets the receiver refuse a deposed one.
+    Install {
+        shard: ShardId,
+        generation: Generation,
+        leader: NodeId,
+        term: u64,
+    },
+    Hello {
+        digest: u64,
+    },
+    /// Done if every replica on the node is serving.
+    Health,
+    Merge(Box<Map>),
+    Demand {
+        from: NodeId,
+        rates: Demand,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Response {
+    Written(Outcome),
+    Read(Answer),
+    /// Ask another replica. A write may still take effect.
+    Redirect {
+        leader: Option<NodeId>,
+        members: Members,
+    },
+    DiskFull,
+    Standing(Standing),
+    /// The map comes along if the digests differ.
+    Hello {
+        has_room: bool,
+        map: Option<Box<Map>>,
+    },
+    Demand(Demand),
+    Done,
+    Failed,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Frame {
+    Raft { shard: ShardId, fitness: Fitness, message: Bytes },
+    Call(u64, Request),
+    Reply(u64, Response),
+}
+
+/// Each lane is a connection of its own, so that no heartbeat or small read queues behind bulk.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Lane {
+    Control,
+    Appends,
+    Calls,
+    Bulk,
+}
+
+impl Request {
+    fn lane(&self) -> Lane {
+        match self {
+            Self::Write { command, .. } if command.payload() > Some(128 << 10) => Lane::Bulk,
+            Self::Read { query: Query::Piece(_), .. } | Self::Page { .. } => Lane::Bulk,
+            _ => Lane::Calls,
+        }
+    }
+}
+
+/// The connections from this node to the others. They open on first use.
+pub struct Peers {
+    links: RwLock<HashMap<(NodeId, Lane), Link>>,
+    map: watch::Receiver<Map>,
+    pub dialer: Arc<Dialer>,
+    runtime: tokio::runtime::Handle,
+}
+
+impl Peers {
+    pub fn new(map: watch::Receiver<Map>, dialer: Dialer) -> Self {
+        let runtime = tokio::runtime::Handle::current();
+        Self { links: RwLock::default(), map, dialer: Arc::new(dialer), runtime }
+    }
+
+    /// Sends a Raft message, or drops it if the peer is out of reach or far behind.
+    pub fn send(&self, shard: ShardId, fitness: Fitness, message: &Message) {
+        let append = message.msg_type == MessageType::MsgAppend;
+        let lane = if append { Lane::Appends } else { Lane::Control };
+        if let (Some(link), Ok(bytes)) = (self.link(message.to, lane), message.write_to_bytes()) {
+            link.send(&Frame::Raft { shard, fitness, message: bytes.into() });
+        }
+    }
+
+    /// Returns nothing if the connection fails. Waits for ever on a frozen peer.
+    pub async fn call(&self, node: NodeId, request: Request) -> Option<Response> {
+        let (reply, response) = oneshot::channel();
+        self.link(node, request.lane())?.call(request, reply);
+        response.await.ok()
+    }
+
+    fn link(&self, node: NodeId, lane: Lane) -> Option<Link> {
+        if let Some(link) = self.links.read().get(&(node, lane)) {
+            return Some(link.clone());
+        }
+        let address = self.map.borrow().addresses.get(&node)?.clone();
+        let open = || Link::open(node, address, self.dialer.clone(), &self.runtime);
+        Some(self.links.write().entry((node, lane)).or_insert_with(open).clone())
+    }
+}

@@ -1,0 +1,104 @@
+//! Copying a whole shard to a replica that its log cannot bring up to date.
+//!
+//! The copy goes a page at a time into a new keyspace. The old one stays until the new one is
+//! whole and synced.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fjall::Keyspace;
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::Input;
+use crate::Result;
+use crate::disk::Generation;
+use crate::map::{NodeId, ShardId};
+use crate::node::Node;
+use crate::peer::{Request, Response};
+use crate::shard::Machine;
+
+const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub async fn send(node: Arc<Node>, shard: ShardId, to: NodeId, term: u64) {
+    let sent = send_pages(&node, shard, to, term).await.is_some();
+    if !sent {
+        sleep(Duration::from_millis(500)).await;
+    }
+    node.replicas.tell(shard, Input::CopyEnded { to, sent });
+}
+
+async fn send_pages(node: &Node, shard: ShardId, to: NodeId, term: u64) -> Option<()> {
+    let (current, generation) = (node.replicas.view(shard)?, rand::random());
+    let call = async |request| {
+        let response = timeout(PAGE_TIMEOUT, node.peers.call(to, request)).await;
+        matches!(response, Ok(Some(Response::Done))).then_some(())
+    };
+    let mut after = Bytes::new();
+    loop {
+        let (view, first) = (current.clone(), after.is_empty());
+        let page = spawn_blocking(move || view.page(&after)).await.ok()?;
+        let pairs = page
+            .inspect_err(|error| node.replicas.damaged(shard, current.generation, error))
+            .ok()?;
+        let Some((last, _)) = pairs.last() else { break };
+        after = last.clone();
+        call(Request::Page { shard, generation, first, pairs }).await?;
+    }
+    call(Request::Install { shard, generation, leader: node.id, term }).await
+}
+
+/// The copies that this node is receiving, one for each shard at most. Kept in memory, so a
+/// restart makes the sender start again.
+#[derive(Default)]
+pub struct Arrivals(Mutex<HashMap<ShardId, (Generation, Keyspace)>>);
+
+impl Arrivals {
+    /// Returns whether the page was taken. Blocks.
+    pub fn page(
+        &self,
+        node: &Node,
+        shard: ShardId,
+        generation: Generation,
+        first: bool,
+        pairs: &[(Bytes, Bytes)],
+    ) -> Result<bool> {
+        let mut arrivals = self.0.lock();
+        if (first || node.is_disk_full())
+            && let Some((abandoned, _)) = arrivals.remove(&shard)
+        {
+            node.disk.drop_keyspace(shard, abandoned)?;
+        }
+        if first && !node.is_disk_full() {
+            arrivals.insert(shard, (generation, node.disk.create_keyspace(shard, generation)?));
+        }
+        let Some((_, keyspace)) = arrivals.get(&shard).filter(|(open, _)| *open == generation)
+        else {
+            return Ok(false);
+        };
+        let mut batch = node.disk.objects.batch();
+        pairs.iter().for_each(|(key, value)| batch.insert(keyspace, &key[..], &value[..]));
+        batch.commit()?;
+        Ok(true)
+    }
+
+    /// Returns whether the copy was whole. Blocks.
+    pub fn install(
+        &self,
+        node: &Node,
+        shard: ShardId,
+        generation: Generation,
+        leader: NodeId,
+        term: u64,
+    ) -> Result<bool> {
+        let arrived = self.0.lock().extract_if(|_, (open, _)| *open == generation).next();
+        let Some((_, (_, keyspace))) = arrived else { return Ok(false) };
+        node.disk.sync_objects()?;
+        let machine = Box::new(Machine::open(node.disk.objects.clone(), keyspace)?);
+        node.replicas.tell(shard, Input::Install { machine, generation, leader, term });
+        Ok(true)
+    }
+}

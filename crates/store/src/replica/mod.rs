@@ -1,0 +1,224 @@
+//! The replicas that a node holds, each a member of one shard's Raft group.
+//!
+//! Three threads serve them all. The driver steps Raft and never waits for a sync, so a slow disk
+//! does not look like a dead node. The syncer writes every replica's entries with one sync. The
+//! applier runs committed entries and publishes a view of each shard for readers.
+
+mod applier;
+pub mod copy;
+mod driver;
+pub mod janitor;
+mod log;
+mod member;
+pub mod placement;
+mod ready;
+mod rejoin;
+mod syncer;
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::eraftpb::Message;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{oneshot, watch};
+
+pub use self::driver::start;
+use self::member::Member;
+use self::placement::Step;
+pub use self::rejoin::Standing;
+use crate::disk::Generation;
+use crate::map::{Members, NodeId, ShardId};
+use crate::shard::{Machine, Outcome, View};
+
+/// Travels with every Raft message.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Fitness {
+    pub disk_full: bool,
+    /// Stopping, damaged or catching up: it should not be asked to lead.
+    pub unfit: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Refusal {
+    /// Carries the leader, if one is known.
+    NotLeader(Option<NodeId>),
+    DiskFull,
+}
+
+type Reply<T> = oneshot::Sender<Result<T, Refusal>>;
+
+/// A replica's state, for operators and for placement.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub shard: ShardId,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    pub members: Members,
+    pub last_index: u64,
+    /// It has a leader, and holds all that it may have acknowledged before it started.
+    pub serving: bool,
+    pub fitness: Fitness,
+    /// Empty unless this replica leads.
+    #[serde(skip)]
+    pub followers: Vec<Follower>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Follower {
+    pub node: NodeId,
+    pub silence: Duration,
+    pub caught_up: bool,
+    pub fitness: Fitness,
+}
+
+enum Event {
+    Shard(ShardId, Input),
+    Standing { shard: ShardId, asker: NodeId, reply: oneshot::Sender<Standing> },
+    Reports(oneshot::Sender<Vec<Report>>),
+    Synced(Vec<syncer::Receipt>),
+}
+
+/// Something for one replica to do.
+enum Input {
+    Message(Fitness, Box<Message>),
+    Propose {
+        entry: Bytes,
+        stores_bytes: bool,
+        reply: Reply<Outcome>,
+    },
+    /// Asks for an index that covers every write acknowledged so far.
+    ReadIndex(Reply<u64>),
+    Leader(Reply<()>),
+    Install {
+        machine: Box<Machine>,
+        generation: Generation,
+        leader: NodeId,
+        term: u64,
+    },
+    CopyEnded {
+        to: NodeId,
+        sent: bool,
+    },
+    /// The keyspace is synced up to this entry.
+    Compact {
+        generation: Generation,
+        through: u64,
+    },
+    /// Applies only if the members are still those that it was chosen for.
+    Steer {
+        members_index: u64,
+        step: Step,
+    },
+    Damaged(Generation),
+}
+
+/// A shard as last applied here, and the keyspace that it is in.
+pub struct Current {
+    pub generation: Generation,
+    pub view: View,
+}
+
+impl std::ops::Deref for Current {
+    type Target = View;
+
+    fn deref(&self) -> &View {
+        &self.view
+    }
+}
+
+/// The way in to the threads.
+pub struct Replicas {
+    events: mpsc::Sender<Event>,
+    views: Vec<watch::Sender<Option<Arc<Current>>>>,
+}
+
+/// The driver's end of [`Replicas`].
+pub struct Inbox(mpsc::Receiver<Event>);
+
+impl Replicas {
+    pub fn new(shards: u64) -> (Self, Inbox) {
+        let (events, inbox) = mpsc::channel();
+        let views = (0..shards).map(|_| watch::Sender::new(None)).collect();
+        (Self { events, views }, Inbox(inbox))
+    }
+
+    pub fn deliver(&self, shard: ShardId, fitness: Fitness, message: Message) {
+        self.tell(shard, Input::Message(fitness, Box::new(message)));
+    }
+
+    /// After a refusal the entry may still commit.
+    pub async fn propose(
+        &self,
+        shard: ShardId,
+        entry: Bytes,
+        stores_bytes: bool,
+    ) -> Result<Outcome, Refusal> {
+        self.ask(shard, |reply| Input::Propose { entry, stores_bytes, reply }).await
+    }
+
+    /// A view that holds every write acknowledged before this call. A majority confirms that we
+    /// still lead, so no clock is trusted.
+    pub async fn latest(&self, shard: ShardId) -> Result<Arc<Current>, Refusal> {
+        let index = self.ask(shard, Input::ReadIndex).await?;
+        let unknown = Refusal::NotLeader(None);
+        let mut views = self.views.get(shard as usize).ok_or(unknown)?.subscribe();
+        let view =
+            views.wait_for(|view| view.as_ref().is_none_or(|v| v.applied.index >= index)).await;
+        view.ok().and_then(|view| view.clone()).ok_or(unknown)
+    }
+
+    /// Succeeds if this node believes that it leads.
+    pub async fn leads(&self, shard: ShardId) -> Result<(), Refusal> {
+        self.ask(shard, Input::Leader).await
+    }
+
+    /// What this node has applied, which may be behind.
+    pub fn view(&self, shard: ShardId) -> Option<Arc<Current>> {
+        self.views.get(shard as usize)?.borrow().clone()
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = (ShardId, Arc<Current>)> {
+        (0..self.views.len() as u64).filter_map(|shard| Some((shard, self.view(shard)?)))
+    }
+
+    pub async fn standing(&self, shard: ShardId, asker: NodeId) -> Option<Standing> {
+        let (reply, standing) = oneshot::channel();
+        self.events.send(Event::Standing { shard, asker, reply }).ok();
+        standing.await.ok()
+    }
+
+    pub async fn reports(&self) -> Option<Vec<Report>> {
+        let (reply, reports) = oneshot::channel();
+        self.events.send(Event::Reports(reply)).ok();
+        reports.await.ok()
+    }
+
+    /// Has the replica replaced by a fresh copy from another.
+    pub fn damaged(&self, shard: ShardId, generation: Generation, error: &crate::Error) {
+        tracing::error!(shard, %error, "the replica cannot be read");
+        self.tell(shard, Input::Damaged(generation));
+    }
+
+    async fn ask<T>(
+        &self,
+        shard: ShardId,
+        input: impl FnOnce(Reply<T>) -> Input,
+    ) -> Result<T, Refusal> {
+        let (reply, answer) = oneshot::channel();
+        self.tell(shard, input(reply));
+        answer.await.unwrap_or(Err(Refusal::NotLeader(None)))
+    }
+
+    fn tell(&self, shard: ShardId, input: Input) {
+        if (shard as usize) < self.views.len() {
+            self.events.send(Event::Shard(shard, input)).ok();
+        }
+    }
+
+    fn publish(&self, shard: ShardId, view: Option<Current>) {
+        if let Some(views) = self.views.get(shard as usize) {
+            views.send_replace(view.map(Arc::new));
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Bodies in and out, a chunk at a time, so that memory does not grow with an object's size.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::{Bytes, BytesMut};
+use futures::{SinkExt, StreamExt, stream};
+use hyper::HeaderMap;
+use md5::{Digest, Md5};
+use s3s::checksum::ChecksumHasher;
+use s3s::dto::StreamingBlob;
+use s3s::{S3Error, S3Request, S3Result, TrailingHeaders, s3_error};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use super::call::{Call, check, unknown, wait_until};
+use crate::map::ShardId;
+use crate::node::Node;
+use crate::shard::{Answer, Blob, Body, CHUNK_BYTES, Chunk, Command, Id, Object, Query};
+
+const CHUNKS_IN_FLIGHT: usize = 4;
+const LARGEST_BODY_BYTES: u64 = 5 << 30;
+const CLIENT_PATIENCE: Duration = Duration::from_secs(120);
+
+/// The digests that a client sent with a body, before or after it.
+pub struct Digests {
+    headers: HeaderMap,
+    trailers: Option<TrailingHeaders>,
+    md5: Md5,
+    others: ChecksumHasher,
+}
+
+impl Digests {
+    pub fn of<T>(request: &mut S3Request<T>) -> Self {
+        let headers = std::mem::take(&mut request.headers);
+        let sent = |name: &str| {
+            headers.contains_key(name)
+                || headers.get("x-amz-trailer").is_some_and(|trailer| trailer == name)
+        };
+        let others = ChecksumHasher {
+            crc32: sent("x-amz-checksum-crc32").then(Default::default),
+            crc32c: sent("x-amz-checksum-crc32c").then(Default::default),
+            crc64nvme: sent("x-amz-checksum-crc64nvme").then(Default::default),
+            sha1: sent("x-amz-checksum-sha1").then(Default::default),
+            sha256: sent("x-amz-checksum-sha256").then(Default::default),
+        };
+        Self { headers, trailers: request.trailing_headers.take(), md5: Md5::new(), others }
+    }
+
+    /// Returns the body's ETag.
+    fn verify(mut self) -> S3Result<String> {
+        self.headers.extend(self.trailers.and_then(|trailers| trailers.take()).unwrap_or_default());
+        let (md5, others) = (self.md5.finalize(), self.others.finalize());
+        let computed = [
+            ("content-md5", Some(BASE64_STANDARD.encode(md5))),
+            ("x-amz-checksum-crc32", others.checksum_crc32),
+            ("x-amz-checksum-crc32c", others.checksum_crc32c),
+            ("x-amz-checksum-crc64nvme", others.checksum_crc64nvme),
+            ("x-amz-checksum-sha1", others.checksum_sha1),
+            ("x-amz-checksum-sha256", others.checksum_sha256),
+        ];
+        for (name, computed) in computed {
+            if self
+                .headers
+                .get(name)
+                .zip(computed)
+                .is_some_and(|(sent, computed)| *sent != computed)
+            {
+                return Err(s3_error!(BadDigest, "The body does not match its {name}."));
+            }
+        }
+        Ok(hex::encode(md5))
+    }
+}
+
+/// Chunks sent ahead of the end of their body. They are discarded unless it is whole.
+struct Staging {
+    node: Arc<Node>,
+    shard: ShardId,
+    blob: Id,
+    sent: u32,
+    writes: JoinSet<S3Result<()>>,
+}
+
+impl Staging {
+    async fn push(&mut self, bytes: Bytes) -> S3Result<()> {
+        self.settle(CHUNKS_IN_FLIGHT - 1).await?;
+        let (node, shard) = (self.node.clone(), self.shard);
+        let command =
+            Command::Stage { blob: self.blob, number: self.sent, chunk: Chunk::new(bytes) };
+        self.sent += 1;
+        self.writes.spawn(async move { check(node.write(shard, command).await.map_err(unknown)?) });
+        Ok(())
+    }
+
+    async fn settle(&mut self, leaving: usize) -> S3Result<()> {
+        while self.writes.len() > leaving {
+            self.writes
+                .join_next()
+                .await
+                .transpose()
+                .map_err(S3Error::internal_error)?
+                .transpose()?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        if self.sent > 0 {
+            let (node, shard, blob) = (self.node.clone(), self.shard, self.blob);
+            tokio::spawn(async move { node.write(shard, Command::Discard { blob }).await });
+        }
+    }
+}
+
+/// Receives a body and writes the command that `publish` makes of it. Returns the ETag.
+pub async fn store(
+    call: &mut Call,
+    body: Option<StreamingBlob>,
+    mut digests: Digests,
+    conditional: bool,
+    publish: impl FnOnce(Body) -> Command,
+) -> S3Result<String> {
+    let (node, shard) = (call.node.clone(), call.shard);
+    let mut staging = Staging { node, shard, blob: Id::fresh(), sent: 0, writes: JoinSet::new() };
+    let (mut frames, mut buffer, mut size) = (stream::iter(body).flatten(), BytesMut::new(), 0);
+    while let Some(frame) =
+        timeout(CLIENT_PATIENCE, frames.next()).await.map_err(|_| s3_error!(RequestTimeout))?
+    {
+        let frame = frame.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+        size += frame.len() as u64;
+        if size > LARGEST_BODY_BYTES {
+            return Err(s3_error!(EntityTooLarge));
+        }
+        digests.md5.update(&frame);
+        digests.others.update(&frame);
+        buffer.extend_from_slice(&frame);
+        while buffer.len() > CHUNK_BYTES as usize {
+            staging.push(buffer.split_to(CHUNK_BYTES as usize).freeze()).await?;
+        }
+    }
+    let etag = digests.verify()?;
+    staging.settle(0).await?;
+    call.carried(size);
+    call.transfer(size);
+    if !(call.fate.refused || conditional && call.fate.conflicts) {
+        staging.sent = 0; // From here the command keeps or drops them.
+    }
+    let body = Body {
+        blob: Blob { id: staging.blob, size },
+        last: Chunk::new(buffer.freeze()),
+        etag: etag.clone(),
+    };
+    call.write(publish(body), conditional).await.map(|()| etag)
+}
+
+/// The bytes of `range`, of which `first` is already here. If the object is deleted or replaced
+/// meanwhile, the body breaks off; it never mixes two versions.
+pub fn stream(call: &mut Call, object: &Object, range: Range<u64>, first: Bytes) -> StreamingBlob {
+    call.carried(range.end - range.start);
+    call.transfer(first.len() as u64);
+    let rest: Vec<_> = object.pieces(range).skip(1).collect();
+    if rest.is_empty() {
+        return s3s::Body::from(first).into();
+    }
+    let (node, shard, fate) = (call.node.clone(), call.shard, call.fate);
+    let (mut sender, receiver) = futures::channel::mpsc::channel(0);
+    tokio::spawn(async move {
+        let fetch = |piece| async {
+            match node.read(shard, Query::Piece(piece)).await {
+                Ok(Answer::Piece(bytes)) => Ok(bytes),
+                Ok(_) => Err(io::Error::from(io::ErrorKind::NotFound)),
+                Err(failure) => Err(io::Error::other(failure)),
+            }
+        };
+        let mut due = Instant::now() + fate.total - fate.before;
+        // Whole batches, so that no read's timer runs while a slow client holds us up.
+        let mut batch = vec![Ok(first)];
+        let mut rest = rest.into_iter();
+        while !batch.is_empty() {
+            for piece in batch {
+                let bytes = piece.as_ref().map_or(0, Bytes::len);
+                due += Duration::from_secs_f64(bytes as f64 * fate.seconds_per_byte);
+                wait_until(due).await;
+                sender.feed(piece).await.ok()?;
+            }
+            batch =
+                futures::future::join_all(rest.by_ref().take(CHUNKS_IN_FLIGHT).map(fetch)).await;
+        }
+        Some(())
+    });
+    StreamingBlob::wrap(receiver)
+}

@@ -1,0 +1,190 @@
+//! The S3 protocol. s3s parses and authenticates; operations left out here answer 501.
+
+mod body;
+mod call;
+mod list;
+mod objects;
+mod uploads;
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use async_trait::async_trait;
+use hyper::Method;
+use s3s::access::{S3Access, S3AccessContext};
+use s3s::auth::SimpleAuth;
+use s3s::dto::*;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+
+use self::call::Call;
+pub use self::call::HANG_UP;
+use crate::cloud::Verb;
+use crate::keys::Keys;
+use crate::node::Node;
+use crate::shard::Millis;
+
+type Reply<T> = S3Result<S3Response<T>>;
+
+pub fn service(node: Arc<Node>, buckets: Vec<String>, keys: &Keys) -> S3Service {
+    let mut auth = SimpleAuth::new();
+    auth.register(keys.access_key_id.clone(), keys.secret_access_key.as_str().into());
+    auth.register(
+        keys.read_only_access_key_id.clone(),
+        keys.read_only_secret_access_key.as_str().into(),
+    );
+    let mut builder = S3ServiceBuilder::new(Front { node, buckets: buckets.clone() });
+    builder.set_auth(auth);
+    builder.set_access(Access { writer: keys.access_key_id.clone(), buckets });
+    builder.build()
+}
+
+struct Access {
+    writer: String,
+    buckets: Vec<String>,
+}
+
+#[async_trait]
+impl S3Access for Access {
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
+        let signer = request
+            .credentials()
+            .ok_or_else(|| s3_error!(AccessDenied, "The request is not signed."))?;
+        if signer.access_key != self.writer
+            && ![Method::GET, Method::HEAD].contains(request.method())
+        {
+            return Err(s3_error!(AccessDenied, "This key may only read."));
+        }
+        match request.s3_path().get_bucket_name() {
+            Some(bucket) if !self.buckets.iter().any(|known| known == bucket) => {
+                Err(s3_error!(NoSuchBucket, "This store's buckets are fixed when it starts."))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+struct Front {
+    node: Arc<Node>,
+    buckets: Vec<String>,
+}
+
+impl Front {
+    fn call(&self, verb: Verb, bucket: &str, key: &str) -> Call {
+        Call::new(&self.node, verb, bucket, key)
+    }
+}
+
+#[async_trait]
+impl S3 for Front {
+    async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
+        let mut call = self.call(Verb::Put, &request.input.bucket, &request.input.key);
+        let result = objects::put(&mut call, request).await;
+        call.finish(result).await
+    }
+
+    async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
+        let mut call = self.call(Verb::Get, &request.input.bucket, &request.input.key);
+        let result = objects::get(&mut call, request.input).await;
+        call.finish(result).await
+    }
+
+    async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
+        let call = self.call(Verb::Head, &request.input.bucket, &request.input.key);
+        let result = objects::head(&call, request.input).await;
+        call.finish(result).await
+    }
+
+    async fn delete_object(
+        &self,
+        request: S3Request<DeleteObjectInput>,
+    ) -> Reply<DeleteObjectOutput> {
+        let call = self.call(Verb::Delete, &request.input.bucket, &request.input.key);
+        let result = objects::delete(&call, request.input).await;
+        call.finish(result).await
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> Reply<DeleteObjectsOutput> {
+        let first = request.input.delete.objects.first().map_or("", |object| &object.key);
+        let call = self.call(Verb::Delete, &request.input.bucket, first);
+        let result = objects::delete_many(&call, request.input).await;
+        call.finish(result).await
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> Reply<ListObjectsV2Output> {
+        let input = request.input;
+        let call =
+            self.call(Verb::List, &input.bucket, input.prefix.as_deref().unwrap_or_default());
+        let result = list::page(&call, input).await;
+        call.finish(result).await
+    }
+
+    async fn create_multipart_upload(
+        &self,
+        request: S3Request<CreateMultipartUploadInput>,
+    ) -> Reply<CreateMultipartUploadOutput> {
+        let call = self.call(Verb::Put, &request.input.bucket, &request.input.key);
+        let result = uploads::begin(&call, request.input).await;
+        call.finish(result).await
+    }
+
+    async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
+        let mut call = self.call(Verb::Put, &request.input.bucket, &request.input.key);
+        let result = uploads::put_part(&mut call, request).await;
+        call.finish(result).await
+    }
+
+    async fn complete_multipart_upload(
+        &self,
+        request: S3Request<CompleteMultipartUploadInput>,
+    ) -> Reply<CompleteMultipartUploadOutput> {
+        let call = self.call(Verb::Put, &request.input.bucket, &request.input.key);
+        let result = uploads::complete(&call, request.input).await;
+        call.finish(result).await
+    }
+
+    async fn abort_multipart_upload(
+        &self,
+        request: S3Request<AbortMultipartUploadInput>,
+    ) -> Reply<AbortMultipartUploadOutput> {
+        let call = self.call(Verb::Delete, &request.input.bucket, &request.input.key);
+        let result = uploads::abort(&call, request.input).await;
+        call.finish(result).await
+    }
+
+    async fn list_buckets(&self, _: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
+        let bucket = |name: &String| Bucket {
+            name: Some(name.clone()),
+            creation_date: Some(timestamp(0)),
+            ..Bucket::default()
+        };
+        let buckets = Some(self.buckets.iter().map(bucket).collect());
+        Ok(S3Response::new(ListBucketsOutput { buckets, ..Default::default() }))
+    }
+
+    /// The access check has already refused any bucket that does not exist.
+    async fn create_bucket(&self, _: S3Request<CreateBucketInput>) -> Reply<CreateBucketOutput> {
+        Ok(S3Response::new(CreateBucketOutput::default()))
+    }
+
+    async fn head_bucket(&self, _: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
+        Ok(S3Response::new(HeadBucketOutput::default()))
+    }
+
+    async fn get_bucket_location(
+        &self,
+        _: S3Request<GetBucketLocationInput>,
+    ) -> Reply<GetBucketLocationOutput> {
+        Ok(S3Response::new(GetBucketLocationOutput::default()))
+    }
+}
+
+fn timestamp(time: Millis) -> Timestamp {
+    (UNIX_EPOCH + Duration::from_millis(time)).into()
+}

@@ -1,0 +1,193 @@
+//! Put, get, head and delete.
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use s3s::dto::{
+    self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, ETag,
+    ETagCondition, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput,
+    PutObjectInput, PutObjectOutput,
+};
+use s3s::{S3Request, S3Result, s3_error};
+
+use super::body::{self, Digests};
+use super::call::{Call, check, unknown};
+use super::timestamp;
+use crate::shard::{Answer, Attributes, Command, Object, Query, Span};
+
+const LARGEST_METADATA_BYTES: usize = 2048;
+const LARGEST_DELETE: usize = 1000;
+
+pub async fn put(
+    call: &mut Call,
+    mut request: S3Request<PutObjectInput>,
+) -> S3Result<PutObjectOutput> {
+    let (digests, input) = (Digests::of(&mut request), request.input);
+    if input.write_offset_bytes.is_some() {
+        return Err(s3_error!(NotImplemented, "Objects cannot be appended to."));
+    }
+    let if_absent = if_absent(input.if_match, input.if_none_match)?;
+    let (key, attributes) = (call.key.clone(), attributes(input.content_type, input.metadata)?);
+    let publish = |body| Command::Put { key, if_absent, attributes, body };
+    let etag = body::store(call, input.body, digests, if_absent, publish).await?;
+    Ok(PutObjectOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() })
+}
+
+/// A condition that the store cannot honour is refused, never ignored.
+pub fn if_absent(
+    if_match: Option<ETagCondition>,
+    if_none_match: Option<ETagCondition>,
+) -> S3Result<bool> {
+    match (if_match, if_none_match) {
+        (None, None) => Ok(false),
+        (None, Some(ETagCondition::Any)) => Ok(true),
+        _ => Err(s3_error!(NotImplemented, "The only condition on a write is If-None-Match: *.")),
+    }
+}
+
+pub fn attributes(
+    content_type: Option<String>,
+    metadata: Option<dto::Metadata>,
+) -> S3Result<Attributes> {
+    let attributes =
+        Attributes { content_type, metadata: metadata.into_iter().flatten().collect() };
+    let pairs = attributes.metadata.iter().map(|(name, value)| name.len() + value.len());
+    if pairs.chain(attributes.content_type.as_ref().map(String::len)).sum::<usize>()
+        > LARGEST_METADATA_BYTES
+    {
+        return Err(s3_error!(MetadataTooLarge));
+    }
+    Ok(attributes)
+}
+
+pub async fn get(call: &mut Call, input: GetObjectInput) -> S3Result<GetObjectOutput> {
+    if input.part_number.is_some() {
+        return Err(s3_error!(NotImplemented, "Ask for a range, not a part."));
+    }
+    let span = match input.range {
+        None => Span::ALL,
+        Some(dto::Range::Suffix { length }) => Span::Suffix(length),
+        Some(dto::Range::Int { first, last }) => {
+            Span::From { start: first, end: last.map_or(u64::MAX, |last| last.saturating_add(1)) }
+        }
+    };
+    let (object, first) = fetch(call, Some(span)).await?;
+    let conditions = Conditions {
+        if_match: input.if_match,
+        if_none_match: input.if_none_match,
+        modified_since: input.if_modified_since,
+        unmodified_since: input.if_unmodified_since,
+    };
+    conditions.check(&object)?;
+    let (size, range) = (object.size(), span.within(object.size()));
+    if input.range.is_some() && range.is_empty() {
+        return Err(s3_error!(InvalidRange, "The object has {size} bytes."));
+    }
+    Ok(GetObjectOutput {
+        content_length: Some((range.end - range.start) as i64),
+        content_range: input
+            .range
+            .map(|_| format!("bytes {}-{}/{size}", range.start, range.end - 1)),
+        body: Some(body::stream(call, &object, range, first)),
+        accept_ranges: Some("bytes".into()),
+        last_modified: Some(timestamp(object.modified)),
+        e_tag: Some(ETag::Strong(object.etag)),
+        content_type: object.attributes.content_type,
+        metadata: Some(object.attributes.metadata.into_iter().collect()),
+        ..Default::default()
+    })
+}
+
+pub async fn head(call: &Call, input: HeadObjectInput) -> S3Result<HeadObjectOutput> {
+    let (object, _) = fetch(call, None).await?;
+    let conditions = Conditions {
+        if_match: input.if_match,
+        if_none_match: input.if_none_match,
+        modified_since: input.if_modified_since,
+        unmodified_since: input.if_unmodified_since,
+    };
+    conditions.check(&object)?;
+    Ok(HeadObjectOutput {
+        content_length: Some(object.size() as i64),
+        accept_ranges: Some("bytes".into()),
+        last_modified: Some(timestamp(object.modified)),
+        e_tag: Some(ETag::Strong(object.etag)),
+        content_type: object.attributes.content_type,
+        metadata: Some(object.attributes.metadata.into_iter().collect()),
+        ..Default::default()
+    })
+}
+
+async fn fetch(call: &Call, span: Option<Span>) -> S3Result<(Object, Bytes)> {
+    match call.read(Query::Object { key: call.key.clone(), span }).await? {
+        Answer::Object(object, first) => Ok((object, first)),
+        _ => Err(s3_error!(NoSuchKey, "The specified key does not exist.")),
+    }
+}
+
+struct Conditions {
+    if_match: Option<ETagCondition>,
+    if_none_match: Option<ETagCondition>,
+    modified_since: Option<dto::Timestamp>,
+    unmodified_since: Option<dto::Timestamp>,
+}
+
+impl Conditions {
+    /// As in RFC 9110, a condition on the ETag overrides its counterpart on the date.
+    fn check(self, object: &Object) -> S3Result<()> {
+        let matches =
+            |wanted: ETagCondition| wanted.as_etag().is_none_or(|etag| etag.value() == object.etag);
+        let is_as_old = |since| timestamp(object.modified / 1000 * 1000) <= since;
+        if self.if_match.map(matches).or(self.unmodified_since.map(is_as_old)) == Some(false) {
+            return Err(s3_error!(PreconditionFailed));
+        }
+        if self.if_none_match.map(matches).or(self.modified_since.map(is_as_old)) == Some(true) {
+            return Err(s3_error!(NotModified));
+        }
+        Ok(())
+    }
+}
+
+pub async fn delete(call: &Call, input: DeleteObjectInput) -> S3Result<DeleteObjectOutput> {
+    if_absent(input.if_match, None)?;
+    let linger_ms = call.node.map().cloud.linger_ms();
+    call.write(Command::Delete { key: call.key.clone(), linger_ms }, false).await?;
+    Ok(DeleteObjectOutput::default())
+}
+
+pub async fn delete_many(call: &Call, input: DeleteObjectsInput) -> S3Result<DeleteObjectsOutput> {
+    let (bucket, objects) = (input.bucket, input.delete.objects);
+    if !(1..=LARGEST_DELETE).contains(&objects.len())
+        || objects.iter().any(|object| object.key.len() > 1024)
+    {
+        return Err(s3_error!(
+            MalformedXML,
+            "Name 1 to {LARGEST_DELETE} keys, of at most 1024 bytes each."
+        ));
+    }
+    objects.iter().try_for_each(|object| {
+        if_absent(object.e_tag.clone().map(ETagCondition::ETag), None).map(drop)
+    })?;
+    call.arrive().await?;
+    let linger_ms = call.node.map().cloud.linger_ms();
+    let delete = |object: dto::ObjectIdentifier| {
+        let key = format!("{bucket}/{}", object.key);
+        let deleting = call
+            .node
+            .write(call.node.routes.founding.shard_of(&key), Command::Delete { key, linger_ms });
+        async { (Some(object.key), deleting.await.map_err(unknown).and_then(check)) }
+    };
+    let mut results = stream::iter(objects).map(delete).buffered(256);
+    let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+    while let Some((key, result)) = results.next().await {
+        match result {
+            Ok(()) if input.delete.quiet == Some(true) => {}
+            Ok(()) => deleted.push(dto::DeletedObject { key, ..Default::default() }),
+            Err(error) => {
+                let (code, message) =
+                    (Some(error.code().as_str().into()), error.message().map(Into::into));
+                errors.push(dto::Error { key, code, message, version_id: None });
+            }
+        }
+    }
+    Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), request_charged: None })
+}

@@ -1,0 +1,106 @@
+//! The node's one port.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::{Request, Response};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use s3s::service::S3Service;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::TaskTracker;
+use tower::ServiceExt;
+
+use super::admin;
+use crate::keys::Keys;
+use crate::node::Node;
+use crate::peer::Stream;
+use crate::s3;
+
+/// A connection with no request for this long is closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+pub async fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(8192)
+}
+
+struct Site {
+    node: Arc<Node>,
+    s3: S3Service,
+    admin: axum::Router,
+}
+
+/// Returns once the node is stopping and the requests under way are answered.
+pub async fn serve(listener: TcpListener, node: Arc<Node>, buckets: Vec<String>, keys: Keys) {
+    let (s3, admin) =
+        (s3::service(node.clone(), buckets, &keys), admin::routes(node.clone(), keys.admin_key));
+    let site = Arc::new(Site { node, s3, admin });
+    let connections = TaskTracker::new();
+    while let Some(accepted) = site.node.stopping.run_until_cancelled(listener.accept()).await {
+        match accepted {
+            Ok((stream, _)) => drop(connections.spawn(site.clone().connect(stream))),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(50)).await;
+            }
+        }
+    }
+    drop(listener);
+    connections.close();
+    connections.wait().await;
+}
+
+impl Site {
+    async fn connect(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60));
+        socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+        match &self.node.peers.dialer.tls {
+            Some(tls) => {
+                self.converse(timeout(Duration::from_secs(10), tls.acceptor.accept(stream)).await??)
+                    .await
+            }
+            None => self.converse(stream).await,
+        }
+    }
+
+    async fn converse(self: &Arc<Self>, stream: impl Stream + 'static) -> io::Result<()> {
+        let service = hyper::service::service_fn(|request| Box::pin(self.clone().answer(request)));
+        let mut connection = pin!(
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(IDLE_TIMEOUT)
+                .serve_connection(TokioIo::new(stream), service)
+                .with_upgrades()
+        );
+        let stopping = self.node.stopping.child_token(); // Polled without contending for a lock.
+        if let Some(ended) = stopping.run_until_cancelled(connection.as_mut()).await {
+            return ended.map_err(io::Error::other);
+        }
+        connection.as_mut().graceful_shutdown();
+        connection.await.map_err(io::Error::other)
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> io::Result<Response<s3s::Body>> {
+        let path = request.uri().path();
+        if path.starts_with("/_") || path == "/health" || path == "/metrics" {
+            let Ok(response) = self.admin.clone().oneshot(request).await;
+            return Ok(response.map(s3s::Body::http_body_unsync));
+        }
+        match self.s3.call(request.map(s3s::Body::from)).await {
+            Ok(response) if !response.headers().contains_key(s3::HANG_UP) => Ok(response),
+            _ => Err(io::ErrorKind::ConnectionAborted.into()),
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Running one node: `store serve`.
+
+mod admin;
+mod http;
+mod recovery;
+
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::cloud::{Cloud, CloudChange, Throttle};
+use crate::disk::{self, Disk};
+use crate::keys::KeyFlags;
+use crate::map::{Founding, Map, NodeId, REPLICAS};
+use crate::node::Node;
+use crate::peer::Dialer;
+use crate::replica::{janitor, placement};
+use crate::tls::TlsFlags;
+use crate::{Error, Result, gossip};
+
+/// The flags of `store serve`.
+#[derive(Clone, clap::Args)]
+pub struct Serve {
+    /// The node's data folder
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where to serve S3, admin calls and the other nodes
+    #[arg(long, default_value = "127.0.0.1:9000", value_name = "HOST:PORT")]
+    listen: String,
+    /// The nodes that founded the cluster, in order; without it this node stands alone
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    peers: Vec<String>,
+    /// This node's place in --peers, from 1; a node added later takes an unused higher number
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    id: NodeId,
+    /// Where the others reach a node added later; by default, --listen
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Threads for requests; by default one for each core, up to 4
+    #[arg(long)]
+    threads: Option<std::num::NonZeroUsize>,
+    #[command(flatten)]
+    tuning: Tuning,
+    #[command(flatten)]
+    keys: KeyFlags,
+    #[command(flatten)]
+    tls: TlsFlags,
+    #[command(flatten)]
+    cloud: CloudChange,
+}
+
+/// Flags that every node of a cluster should share.
+#[derive(Clone, clap::Args)]
+pub struct Tuning {
+    /// The buckets to serve
+    #[arg(long, default_value = "corvid", value_delimiter = ',')]
+    pub bucket: Vec<String>,
+    /// Fixed for the cluster's life; by default three for each founding node
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=4096))]
+    pub shards: Option<u64>,
+    /// How long a node may be silent before its shards are copied elsewhere
+    #[arg(long, default_value = "30s")]
+    pub dead_after: humantime::Duration,
+    /// The longest pause between two readings of everything on the disk
+    #[arg(long, default_value = "1h")]
+    pub scrub_every: humantime::Duration,
+    /// Refuse puts below this much free space; by default a quarter of the disk, up to 1024
+    #[arg(long, value_name = "MIB")]
+    pub reserve_mib: Option<u32>,
+}
+
+impl Serve {
+    /// Serves until SIGTERM or SIGINT, on a runtime of its own so that it sets its thread count.
+    pub(crate) fn run(&self) -> Result<()> {
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+        std::fs::create_dir_all(&self.dir)?;
+        let _claim = self.claim_folder()?;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = self.threads.map_or(cores.min(4), usize::from);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(threads)
+            .enable_all()
+            .build()?;
+        let ended = runtime.block_on(self.serve());
+        runtime.shutdown_background();
+        ended.or_else(|error| recovery::restart(&self.dir, error))
+    }
+
+    /// While the lock is held, the file names a live process.
+    fn claim_folder(&self) -> Result<File> {
+        let mut file =
+            File::options().create(true).truncate(false).write(true).open(self.dir.join("pid"))?;
+        // `cluster status` tests the lock by taking it for an instant.
+        let locked = (0..50).any(|_| {
+            file.try_lock().inspect_err(|_| std::thread::sleep(Duration::from_millis(20))).is_ok()
+        });
+        if !locked {
+            return Err(Error::Flags("another node is using this data folder"));
+        }
+        file.write_all(format!("{:<10}\n", std::process::id()).as_bytes())?;
+        Ok(file)
+    }
+
+    async fn serve(&self) -> Result<()> {
+        let own_secret = self.dir.join("secret");
+        let secret = self.keys.secret(self.peers.is_empty().then_some(&own_secret))?;
+        let (keys, map) = (self.keys.keys(&secret), self.map()?);
+        let dialer = Dialer { secret, founding: map.founding, tls: self.tls.load()? };
+        recovery::set_aside_if_damaged(&self.dir, self.id, &map, &dialer).await?;
+
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let (failures, mut failure) = mpsc::unbounded_channel();
+        let node = Node::start(self.id, Disk::open(&self.dir)?, map, dialer, failures)?;
+        let listener = http::listen(&self.listen)
+            .await
+            .map_err(|error| Error::Listen(self.listen.clone(), error))?;
+        tracing::info!(id = self.id, address = %listener.local_addr()?, "serving");
+        janitor::start(&node, *self.tuning.scrub_every)?;
+        tokio::spawn(gossip::run(node.clone()));
+        tokio::spawn(placement::run(node.clone(), *self.tuning.dead_after));
+        tokio::spawn(Throttle::run(node.clone()));
+        tokio::spawn(watch_space(node.clone(), self.tuning.reserve_mib));
+        let serving =
+            tokio::spawn(http::serve(listener, node.clone(), self.tuning.bucket.clone(), keys));
+
+        tokio::select! {
+            Some(error) = failure.recv() => return Err(error),
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("draining");
+        node.stopping.cancel();
+        timeout(Duration::from_secs(15), serving).await.ok();
+        timeout(Duration::from_millis(1500), hand_over(&node)).await.ok();
+        Ok(())
+    }
+
+    /// The flags' addresses win over remembered ones. Cloud flags hold until an admin changes them.
+    fn map(&self) -> Result<Map> {
+        let nodes = self.peers.len().max(1) as u64;
+        let founding =
+            Founding { nodes, shards: self.tuning.shards.unwrap_or(REPLICAS as u64 * nodes) };
+        if self.peers.is_empty() && self.id != 1 {
+            return Err(Error::Flags("--id needs --peers"));
+        }
+        let mut cloud = Cloud::default();
+        cloud.change(&self.cloud);
+        let mut map = Map::new(founding, cloud);
+        map.addresses.extend((1..).zip(self.peers.iter().cloned()));
+        map.addresses
+            .entry(self.id)
+            .or_insert(self.advertise.as_ref().unwrap_or(&self.listen).clone());
+        match disk::load_map(&self.dir)? {
+            Some(saved) if saved.founding != founding => {
+                return Err(Error::Flags(
+                    "--peers and --shards must stay as the cluster was founded",
+                ));
+            }
+            Some(saved) => map.merge(saved),
+            None => {}
+        }
+        Ok(map)
+    }
+}
+
+async fn watch_space(node: Arc<Node>, reserve_mib: Option<u32>) {
+    while let Ok((free, total)) = disk::space(&node.disk.folder) {
+        let reserve = reserve_mib.map_or((total / 4).min(1 << 30), |mib| u64::from(mib) << 20);
+        node.set_disk_full(free < reserve);
+        sleep(Duration::from_millis(if free < 4 * reserve { 50 } else { 500 })).await;
+    }
+}
+
+/// Waits for the replicas, which see that the node is stopping, to pass on their leadership.
+async fn hand_over(node: &Node) {
+    let can_hand_over = |report: &crate::replica::Report| {
+        report.followers.iter().any(|follower| follower.can_lead())
+    };
+    while node.replicas.reports().await.unwrap_or_default().iter().any(can_hand_over) {
+        sleep(Duration::from_millis(50)).await;
+    }
+}

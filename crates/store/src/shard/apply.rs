@@ -1,0 +1,347 @@
+//! Applying log entries. Each is one atomic batch that also records how far the log is applied,
+//! and its effect depends on nothing but the entry and the keyspace.
+
+use std::collections::BTreeMap;
+
+use fjall::{Database, Keyspace, OwnedWriteBatch};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{Attributes, Blob, Body, Command, Id, Millis, Object, Outcome, Proposal, View, keys};
+use crate::codec::{decode, encode};
+use crate::map::Members;
+use crate::{Error, Result};
+
+/// An upload that is unfinished after a day is removed.
+const UPLOAD_LIFETIME_MS: Millis = 24 * 3600 * 1000;
+/// S3's minimum for every part but the last.
+const SMALLEST_PART_BYTES: u64 = 5 << 20;
+const SWEEP_BATCH: usize = 10_000;
+
+/// The last entry whose effect the keyspace holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Applied {
+    pub index: u64,
+    pub term: u64,
+    pub members: Members,
+    /// Bytes of objects ever stored, and ever deleted.
+    pub stored_bytes: u64,
+    pub deleted_bytes: u64,
+}
+
+/// The outcomes that a session may still ask for again.
+#[derive(Default, Serialize, Deserialize)]
+struct Session {
+    settled_below: u64,
+    outcomes: BTreeMap<u64, Outcome>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Upload {
+    key: String,
+    attributes: Attributes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Part {
+    blob: Blob,
+    etag: String,
+}
+
+/// What to remove when a deadline passes.
+#[derive(Serialize, Deserialize)]
+enum Leftover {
+    Staged(Id),
+    Upload(Id),
+    Lingering { key: String, deleted: Millis },
+}
+
+/// The only writer of a shard's keyspace.
+pub struct Machine {
+    db: Database,
+    keyspace: Keyspace,
+    applied: Applied,
+}
+
+impl Machine {
+    /// Starts an empty shard at the entry that every founding replica pretends to have.
+    pub fn found(db: Database, keyspace: Keyspace, members: Members) -> Result<Self> {
+        let applied = Applied { index: 1, term: 1, members, ..Applied::default() };
+        keyspace.insert(keys::APPLIED, encode(&applied))?;
+        Ok(Self { db, keyspace, applied })
+    }
+
+    pub fn open(db: Database, keyspace: Keyspace) -> Result<Self> {
+        let applied = decode(&keyspace.get(keys::APPLIED)?.ok_or(Error::Corrupt)?)?;
+        Ok(Self { db, keyspace, applied })
+    }
+
+    pub fn applied(&self) -> &Applied {
+        &self.applied
+    }
+
+    /// The shard as it is now. Taken between entries, so it never shows half of one.
+    pub fn view(&self) -> View {
+        View::new(self.db.snapshot(), self.keyspace.clone(), self.applied.clone())
+    }
+
+    /// Passes an entry that holds no command.
+    pub fn skip(&mut self, index: u64, term: u64, members: Option<Members>) -> Result<()> {
+        if let Some(members) = members {
+            self.applied.members = members;
+        }
+        self.commit(self.db.batch(), index, term)
+    }
+
+    pub fn apply(&mut self, index: u64, term: u64, proposal: Proposal) -> Result<Outcome> {
+        let Proposal { ticket, time, command } = proposal;
+        let (batch, keyspace) = (self.db.batch(), &self.keyspace);
+        let mut change = Change { batch, keyspace, applied: &mut self.applied, time };
+        let session_key = keys::session(ticket.session);
+        let mut session: Session = change.get(&session_key)?.unwrap_or_default();
+        let outcome = match session.outcomes.get(&ticket.number) {
+            Some(outcome) => *outcome,
+            None if ticket.number < session.settled_below => Outcome::Expired,
+            None => change.run(command)?,
+        };
+        session.settled_below = session.settled_below.max(ticket.settled_below);
+        session.outcomes.insert(ticket.number, outcome);
+        session.outcomes.retain(|number, _| *number >= session.settled_below);
+        change.set(session_key, &session);
+        let batch = change.batch;
+        self.commit(batch, index, term)?;
+        Ok(outcome)
+    }
+
+    fn commit(&mut self, mut batch: OwnedWriteBatch, index: u64, term: u64) -> Result<()> {
+        (self.applied.index, self.applied.term) = (index, term);
+        batch.insert(&self.keyspace, keys::APPLIED, encode(&self.applied));
+        Ok(batch.commit()?)
+    }
+}
+
+/// One command's writes. Reads see the state before the command, and no key is written twice.
+struct Change<'a> {
+    batch: OwnedWriteBatch,
+    keyspace: &'a Keyspace,
+    applied: &'a mut Applied,
+    time: Millis,
+}
+
+impl Change<'_> {
+    fn run(&mut self, command: Command) -> Result<Outcome> {
+        match command {
+            Command::Put { key, if_absent, attributes, body } => {
+                return self.put(&key, if_absent, attributes, body);
+            }
+            Command::PutPart { key, upload, number, body } => {
+                return self.put_part(&key, upload, number, body);
+            }
+            Command::CompleteUpload { key, upload, if_absent, parts, etag } => {
+                return self.complete(&key, upload, if_absent, &parts, etag);
+            }
+            Command::Delete { key, linger_ms } => self.delete(&key, linger_ms)?,
+            Command::Stage { blob, number, chunk } => {
+                self.applied.stored_bytes += chunk.bytes.len() as u64;
+                self.set(keys::chunk(blob, number), &chunk);
+                self.set(deadline_of(blob), &Leftover::Staged(blob));
+            }
+            // Without its deadline the blob belongs to an object, and must stay.
+            Command::Discard { blob } if !self.keyspace.contains_key(deadline_of(blob))? => {}
+            Command::Discard { blob } => self.discard(blob)?,
+            Command::BeginUpload { key, upload, attributes } => {
+                self.set(keys::upload(upload), &Upload { key, attributes });
+                self.set(deadline_of(upload), &Leftover::Upload(upload));
+            }
+            Command::AbortUpload { key, upload } => match self.upload(&key, upload)? {
+                Some(_) => self.end_upload(upload, &[])?,
+                None => return Ok(Outcome::NoSuchUpload),
+            },
+            Command::Sweep => self.sweep()?,
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn put(
+        &mut self,
+        key: &str,
+        if_absent: bool,
+        attributes: Attributes,
+        body: Body,
+    ) -> Result<Outcome> {
+        let old = self.live(key)?;
+        if let Some(old) = old.as_ref().filter(|_| if_absent) {
+            self.refuse(&body)?;
+            return Ok(Outcome::Exists { modified: old.modified });
+        }
+        if !self.adopt(&body)? {
+            return Ok(Outcome::Expired);
+        }
+        self.publish(key, old, vec![body.blob], body.etag, attributes);
+        Ok(Outcome::Done)
+    }
+
+    fn publish(
+        &mut self,
+        key: &str,
+        old: Option<Object>,
+        blobs: Vec<Blob>,
+        etag: String,
+        attributes: Attributes,
+    ) {
+        let created = old.as_ref().map_or(self.time, |old| old.created);
+        for blob in old.into_iter().flat_map(|old| old.blobs) {
+            self.free(blob);
+        }
+        let object =
+            Object { blobs, etag, attributes, created, modified: self.time, deleted: None };
+        self.set(keys::object(key), &object);
+    }
+
+    fn delete(&mut self, key: &str, linger_ms: Millis) -> Result<()> {
+        let Some(mut object) = self.live(key)? else { return Ok(()) };
+        object.blobs.iter().for_each(|blob| self.free(*blob));
+        if linger_ms == 0 {
+            self.remove(keys::object(key));
+            return Ok(());
+        }
+        object.deleted = Some(self.time);
+        self.set(keys::object(key), &object);
+        let deadline = keys::deadline(self.time.saturating_add(linger_ms), &keys::object(key));
+        self.set(deadline, &Leftover::Lingering { key: key.to_owned(), deleted: self.time });
+        Ok(())
+    }
+
+    fn put_part(&mut self, key: &str, upload: Id, number: u16, body: Body) -> Result<Outcome> {
+        if self.upload(key, upload)?.is_none() {
+            self.refuse(&body)?;
+            return Ok(Outcome::NoSuchUpload);
+        }
+        if !self.adopt(&body)? {
+            return Ok(Outcome::Expired);
+        }
+        if let Some(old) = self.get::<Part>(&keys::part(upload, number))? {
+            self.free(old.blob);
+        }
+        self.set(keys::part(upload, number), &Part { blob: body.blob, etag: body.etag });
+        Ok(Outcome::Done)
+    }
+
+    fn complete(
+        &mut self,
+        key: &str,
+        id: Id,
+        if_absent: bool,
+        parts: &[(u16, String)],
+        etag: String,
+    ) -> Result<Outcome> {
+        let Some(upload) = self.upload(key, id)? else { return Ok(Outcome::NoSuchUpload) };
+        let mut blobs = Vec::new();
+        for (number, etag) in parts {
+            match self.get::<Part>(&keys::part(id, *number))? {
+                Some(part) if part.etag == *etag => blobs.push(part.blob),
+                _ => return Ok(Outcome::InvalidPart),
+            }
+        }
+        if blobs.iter().rev().skip(1).any(|blob| blob.size < SMALLEST_PART_BYTES) {
+            return Ok(Outcome::PartTooSmall);
+        }
+        let old = self.live(key)?;
+        if let Some(old) = old.as_ref().filter(|_| if_absent) {
+            return Ok(Outcome::Exists { modified: old.modified });
+        }
+        self.end_upload(id, &blobs)?;
+        self.publish(key, old, blobs, etag, upload.attributes);
+        Ok(Outcome::Done)
+    }
+
+    fn end_upload(&mut self, upload: Id, keep: &[Blob]) -> Result<()> {
+        for item in self.keyspace.prefix(keys::parts(upload)) {
+            let (key, part) = item.into_inner()?;
+            let Part { blob, .. } = decode(&part)?;
+            if !keep.contains(&blob) {
+                self.free(blob);
+            }
+            self.remove(key.to_vec());
+        }
+        self.remove(keys::upload(upload));
+        self.remove(deadline_of(upload));
+        Ok(())
+    }
+
+    fn sweep(&mut self) -> Result<()> {
+        let due = keys::DEADLINES.to_vec()..keys::deadline(self.time, &[]);
+        for item in self.keyspace.range(due).take(SWEEP_BATCH) {
+            let (deadline, leftover) = item.into_inner()?;
+            match decode(&leftover)? {
+                Leftover::Staged(blob) => self.discard(blob)?,
+                Leftover::Upload(upload) => self.end_upload(upload, &[])?,
+                Leftover::Lingering { key, deleted } => {
+                    let object = self.get::<Object>(&keys::object(&key))?;
+                    if object.is_some_and(|object| object.deleted == Some(deleted)) {
+                        self.remove(keys::object(&key));
+                    }
+                    self.remove(deadline.to_vec());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a body's chunks permanent, unless some that were staged are gone.
+    fn adopt(&mut self, body: &Body) -> Result<bool> {
+        let (blob, staged) = (body.blob.id, body.blob.chunks() - 1);
+        for number in 0..staged {
+            if !self.keyspace.contains_key(keys::chunk(blob, number))? {
+                return Ok(false);
+            }
+        }
+        if staged > 0 {
+            self.remove(deadline_of(blob));
+        }
+        self.applied.stored_bytes += body.last.bytes.len() as u64;
+        self.set(keys::chunk(blob, staged), &body.last);
+        Ok(true)
+    }
+
+    fn refuse(&mut self, body: &Body) -> Result<()> {
+        if body.blob.chunks() > 1 { self.discard(body.blob.id) } else { Ok(()) }
+    }
+
+    fn discard(&mut self, blob: Id) -> Result<()> {
+        for item in self.keyspace.prefix(keys::chunks(blob)) {
+            self.applied.deleted_bytes += super::CHUNK_BYTES;
+            self.remove(item.key()?.to_vec());
+        }
+        self.remove(deadline_of(blob));
+        Ok(())
+    }
+
+    fn free(&mut self, blob: Blob) {
+        self.applied.deleted_bytes += blob.size;
+        (0..blob.chunks()).for_each(|number| self.remove(keys::chunk(blob.id, number)));
+    }
+
+    fn live(&self, key: &str) -> Result<Option<Object>> {
+        Ok(self.get::<Object>(&keys::object(key))?.filter(|object| object.deleted.is_none()))
+    }
+
+    fn upload(&self, key: &str, upload: Id) -> Result<Option<Upload>> {
+        Ok(self.get::<Upload>(&keys::upload(upload))?.filter(|upload| upload.key == key))
+    }
+
+    fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        self.keyspace.get(key)?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    fn set(&mut self, key: Vec<u8>, value: &impl Serialize) {
+        self.batch.insert(self.keyspace, key, encode(value));
+    }
+
+    fn remove(&mut self, key: Vec<u8>) {
+        self.batch.remove(self.keyspace, key);
+    }
+}
+
+fn deadline_of(id: Id) -> Vec<u8> {
+    keys::deadline(id.0.saturating_add(UPLOAD_LIFETIME_MS), &keys::upload(id))
+}
