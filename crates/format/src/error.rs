@@ -81,12 +81,24 @@ pub struct CommitId {
     pub table: TableId,
     /// Its request.
     pub request: RequestId,
+    /// False for a request that takes no version, as a rename, and so leaves no trace in history.
+    pub is_versioned: bool,
+}
+
+const UNVERSIONED: &str = "-u";
+
+impl CommitId {
+    /// The id of a request that changes `table`.
+    pub fn new(table: TableId, request: RequestId) -> Self {
+        Self { table, request, is_versioned: true }
+    }
 }
 
 impl fmt::Display for CommitId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let RequestId { stamp, client, sequence } = self.request;
-        write!(f, "{}-{:x}-{:x}-{sequence:x}", self.table, stamp.0, client.0)
+        let suffix = if self.is_versioned { "" } else { UNVERSIONED };
+        write!(f, "{}-{:x}-{:x}-{sequence:x}{suffix}", self.table, stamp.0, client.0)
     }
 }
 
@@ -94,12 +106,14 @@ impl FromStr for CommitId {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        let bare = text.strip_suffix(UNVERSIONED);
         let numbers: Result<Vec<_>, _> =
-            text.split('-').map(|part| u64::from_str_radix(part, 16)).collect();
+            bare.unwrap_or(text).split('-').map(|part| u64::from_str_radix(part, 16)).collect();
         let Ok(&[table, stamp, client, sequence]) = numbers.as_deref() else {
             return Err(Error::InvalidInput(format!("{text:?} is not a commit id")));
         };
         let (stamp, client) = (Time(stamp.cast_signed()), ClientId(client));
-        Ok(Self { table: TableId(table), request: RequestId { stamp, client, sequence } })
+        let request = RequestId { stamp, client, sequence };
+        Ok(Self { table: TableId(table), request, is_versioned: bare.is_none() })
     }
 }

@@ -75,7 +75,7 @@ proptest! {
     #[test]
     fn commit_ids_are_read_back((table, stamp, client, sequence) in any::<(u64, i64, u64, u64)>()) {
         let request = RequestId { stamp: Time(stamp), client: ClientId(client), sequence };
-        let id = CommitId { table: TableId(table), request };
+        let id = CommitId { table: TableId(table), request, is_versioned: table % 2 == 0 };
         prop_assert_eq!(id.to_string().parse(), Ok(id));
     }
 }

@@ -44,7 +44,7 @@ impl HistoryEntry {
         Self {
             version: commit.mark.version,
             timestamp: commit.mark.time,
-            id: CommitId { table, request: commit.request },
+            id: CommitId::new(table, commit.request),
             operation: change.operation,
             files_added: (change.add.len() + change.revive.len()) as u64,
             files_removed: change.remove.len(),

@@ -159,7 +159,7 @@ impl Logs {
         });
         let txn = Transaction { id: request, writes: writes.collect(), naming };
         let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);
-        let id = CommitId { table: changed.table, request };
+        let id = CommitId { table: changed.table, request, is_versioned: changed.change.is_some() };
 
         let delivery = Delivery::default();
         let error = match timeout_at(deadline, self.deliver(&txn, &delivery)).await {

@@ -51,9 +51,6 @@ impl Logs {
     /// The result of a commit that a log has forgotten, as far as its history tells.
     pub(super) async fn search_for(&self, edits: &[Edit], id: CommitId) -> Result<Saved> {
         let unknown = |_| Error::CommitUnknown(id);
-        if edits.iter().all(|edit| edit.change.is_none()) {
-            return Err(Error::CommitUnknown(id));
-        }
         let Some(mark) = self.find_request(id).await.map_err(unknown)? else {
             return Err(Error::Expired(
                 "the commit outlasted its table's grace period and was not saved; write it again"
@@ -68,7 +65,7 @@ impl Logs {
     async fn find_request(&self, id: CommitId) -> Result<Option<Mark>> {
         let log = self.log(id.table);
         let head = self.settled(&log).await?;
-        if head.state.queue.iter().any(|entry| entry.id == id.request) {
+        if !id.is_versioned || head.state.queue.iter().any(|entry| entry.id == id.request) {
             return Err(Error::CommitUnknown(id));
         }
         let earliest = id.request.stamp - CLOCK_LEAD;
@@ -111,7 +108,7 @@ impl Logs {
             // Its own commit has expired. The writer's last one is a version that includes it.
             _ => (self.0.clients.begin(self.objects()), last),
         };
-        let id = CommitId { table: edit.table, request };
+        let id = CommitId::new(edit.table, request);
         Ok(Saved { id, marks: self.sibling_marks(edits, id, mark).await?, replayed: true })
     }
 

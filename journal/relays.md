@@ -1,0 +1,31 @@
+# Finding, trusting and leaving relays
+
+**Finding.** No commit may list the bucket, and an idle lake should cost next to nothing. Registering relays in the lake log was the
+first idea, since writers read it anyway for names. But they would have to keep following it, at 15 segments a second, to hear of a new
+relay: about 1,400 gets a second from 400 writers, by arithmetic. So the roster is one overwritten object. Relays overwrite each other's
+edits, and each puts itself back on its next beat. A wrong roster only costs time.
+
+**Trusting.** A secret in the bucket would let every reader write. A shared token must be handed out, and then a relay is something to
+configure. Instead a writer proves that it can write, by writing an object named by the hash of a secret of its own. It costs one put for
+each process and half hour, and overlaps the first upload.
+
+**Leaving.** Sending a slow request to a second relay is the obvious hedge, and is wrong here: when the *store* is slow, every writer does
+it at once, two committers race, and the log gets slower still. So a writer pings, and leaves only a relay that is silent or has lost the
+bucket. In simulated time, freezing the hot table's relay under the full load gave a longest wait of 932 ms.
+
+Writers learn of a change up to 3 s apart, and relays within 0.3 s. So a relay forwards a request for a log that it does not own, once.
+
+**Who drives transactions.** The lake log's relay drives them all. Its proposals need no hop, and its parts reach every table in nearly
+the same order, so cycles are rare.
+
+**Hedging.** Copies of a put are identical, so a race between them is harmless. A segment that three or more commits wait on, or any part or
+verdict, goes three times at once; a relay's other segments twice. In simulated time (`examples/waits.rs`, before holds), p50 / p99 in ms:
+
+| | wait | $ a million |
+|---|---|---|
+| one table, no hedging | 99 / 252 | 0.80 |
+| one table, three copies | 67 / 133 | 2.10 |
+| 2,000 tables, the cold ones: a second copy only when slow | 76 / 180 | 7.61 |
+| the same: two copies at once | 58 / 141 | 9.41 |
+
+A fourth copy would take the hot table to about $2.80 of its $3. Independent draws flatter all of this: on `s3-narrow` one table gives 110 / 167.
