@@ -1,11 +1,55 @@
-.PHONY: test lint test-rust
+# Needs Rust 1.95, a C compiler and Python 3.11 or later. Every target sets up the rest.
+PYTHON ?= python3
+TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+LIBRARY := lib_native.$(if $(filter Darwin,$(shell uname)),dylib,so)
+export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-test: lint test-rust
+.PHONY: build demo test lint test-rust test-python develop format clean
+.NOTPARALLEL:
 
-lint:
+## An optimised build in .venv: the Python package and the `ledgerline` command.
+build:
+	test -x .venv/bin/pip || $(PYTHON) -m venv .venv
+	.venv/bin/pip install --verbose --constraint python/requirements-dev.txt '.[pandas,polars]'
+
+## Racing writers on a folder, then time travel.
+demo: develop
+	.tools/bin/ledgerline demo
+
+test: lint test-rust test-python
+
+lint: .tools/ready
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
+	.tools/bin/ruff format --check
+	.tools/bin/ruff check
+	.tools/bin/mypy
 
-test-rust:
+test-rust: develop
 	cargo test --locked --workspace
 	scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored
+
+test-python: develop
+	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native
+	.tools/bin/pytest --numprocesses auto --maxprocesses 8
+
+## A debug build in .tools, apart from .venv. Building the tests too gives every crate the features
+## that `cargo test` asks for, so that DataFusion is compiled once.
+develop: .tools/ready
+	cargo build --locked --workspace --all-targets
+	ln -sf $(TARGET)/debug/ledgerline .tools/bin/ledgerline
+	ln -sf $(TARGET)/debug/$(LIBRARY) python/ledgerline/_native.abi3.so
+
+format: .tools/ready
+	cargo fmt --all
+	.tools/bin/ruff check --fix-only
+	.tools/bin/ruff format
+
+clean:
+	rm -rf .tools .venv target python/ledgerline/_native.abi3.so
+
+.tools/ready: python/requirements-dev.txt
+	$(PYTHON) -m venv .tools
+	.tools/bin/pip install --quiet --requirement $<
+	echo $(CURDIR)/python > "$$(.tools/bin/python -c 'import site; print(site.getsitepackages()[0])')/ledgerline.pth"
+	touch $@

@@ -34,6 +34,7 @@ mod lake;
 mod provider;
 mod restore;
 mod scan;
+mod settings;
 mod snapshot;
 mod stage;
 mod table;
@@ -54,6 +55,7 @@ pub use ledgerline_format::{
 pub use ledgerline_log::{Target, Via};
 pub use provider::{from_datafusion, to_datafusion};
 pub use scan::{Scan, ScanOptions};
+pub use settings::Settings;
 pub use snapshot::Snapshot;
 pub use stage::Staged;
 pub use table::{Commit, Table};

@@ -1,0 +1,63 @@
+//! The commands.
+
+mod demo;
+mod read;
+mod write;
+
+use crate::context::Context;
+use crate::failure::Result;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// List the tables.
+    Tables,
+    /// Show a table's columns, settings and size.
+    Describe(read::Describe),
+    /// Show a table's last commits.
+    History(read::History),
+    /// Print a table's rows, as they are or as they were.
+    Scan(read::Scan),
+    /// Create a table from a file.
+    Create(write::Create),
+    /// Add the rows of some files, as one commit.
+    Append(write::Append),
+    /// Make a new version with the rows of an old one.
+    Restore(write::Restore),
+    /// Rename a table.
+    Rename { table: String, new_name: String },
+    /// Drop a table. Its files stay until its retention is over.
+    Drop { table: String },
+    /// Settle a commit whose outcome was unknown.
+    Resolve { commit_id: ledgerline::CommitId },
+    /// Commit for many writers at once, which makes a busy lake faster.
+    Relay(ledgerline_relay::Args),
+    /// Race some writers on a folder, then travel in time.
+    Demo(demo::Demo),
+}
+
+impl Command {
+    /// Whether it runs until it is stopped, and so should log what it does.
+    pub fn is_server(&self) -> bool {
+        matches!(self, Self::Relay(_))
+    }
+
+    pub async fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Tables => read::tables(context).await,
+            Self::Describe(command) => command.run(context).await,
+            Self::History(command) => command.run(context).await,
+            Self::Scan(command) => command.run(context).await,
+            Self::Create(command) => command.run(context).await,
+            Self::Append(command) => command.run(context).await,
+            Self::Restore(command) => command.run(context).await,
+            Self::Rename { table, new_name } => write::rename(context, &table, &new_name).await,
+            Self::Drop { table } => write::drop(context, &table).await,
+            Self::Resolve { commit_id } => write::resolve(context, commit_id).await,
+            Self::Relay(args) => {
+                let objects = context.lake()?.logs().objects().clone();
+                Ok(ledgerline_relay::serve(objects, args, ledgerline_serve::terminated()).await?)
+            }
+            Self::Demo(command) => command.run(context).await,
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Commands that commit.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use ledgerline::{CommitId, TableOptions, Token};
+use serde_json::json;
+
+use super::read::When;
+use crate::context::{Context, pair};
+use crate::failure::Result;
+use crate::output::commit_json;
+use crate::{files, time};
+
+#[derive(Debug, clap::Args)]
+pub struct Create {
+    table: String,
+    /// Take the columns and rows of this .parquet, .csv, .jsonl or .arrow file.
+    #[arg(long, value_name = "FILE")]
+    from: PathBuf,
+    /// Take only its columns.
+    #[arg(long)]
+    empty: bool,
+    /// A column, year(c), month(c), day(c), hour(c) or bucket(n, c). May be repeated.
+    #[arg(long, value_name = "BY")]
+    partition_by: Vec<String>,
+    /// The columns that identify a row to an upsert.
+    #[arg(long, value_delimiter = ',', value_name = "A,B")]
+    key: Vec<String>,
+    /// How long a version stays readable once a newer one exists [default: 62d].
+    #[arg(long, value_name = "SPAN", value_parser = time::span)]
+    retention: Option<Duration>,
+    /// How long a write may take, from its first file to its commit [default: 6h].
+    #[arg(long, value_name = "SPAN", value_parser = time::span)]
+    grace: Option<Duration>,
+    /// A free-form setting. May be repeated.
+    #[arg(long, value_name = "KEY=VALUE", value_parser = pair)]
+    property: Vec<(String, String)>,
+}
+
+impl Create {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let defaults = TableOptions::default();
+        let options = TableOptions {
+            partition_by: self.partition_by,
+            key: self.key,
+            retention: self.retention.unwrap_or(defaults.retention),
+            grace: self.grace.unwrap_or(defaults.grace),
+            properties: self.property.into_iter().collect(),
+            ..defaults
+        };
+        let (name, schema) = (self.table, files::schema(&self.from)?);
+        if !self.empty {
+            files::check(&self.from, &schema, &options)?;
+        }
+        let table = context.lake()?.create_table(&name, &schema, &options).await?;
+        if self.empty {
+            return context.print(json!({ "version": 0 }), format!("created {name}: version 0"));
+        }
+        let commit = table.append(files::rows(vec![self.from], schema)).await?;
+        context.print_commit(format!("created {name} with {} rows", commit.rows_added), commit)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Append {
+    table: String,
+    /// .parquet, .csv, .jsonl or .arrow files.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// Append exactly once, as this writer.
+    #[arg(long, requires = "sequence", value_name = "NAME")]
+    writer: Option<String>,
+    /// The writer's batch number. One that it has already reached adds nothing.
+    #[arg(long, requires = "writer", value_name = "N")]
+    sequence: Option<u64>,
+    /// The writer's epoch, if the name has been claimed.
+    #[arg(long, requires = "writer", default_value_t = 0, value_name = "N")]
+    epoch: u64,
+}
+
+impl Append {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let mut table = context.table(&self.table).await?;
+        if let Some((name, sequence)) = self.writer.zip(self.sequence) {
+            table = table.once(Token { name, epoch: self.epoch, sequence });
+        }
+        let commit = table.append(files::rows(self.files, table.schema().await?)).await?;
+        context.print_commit(format!("added {} rows to {}", commit.rows_added, self.table), commit)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+#[command(mut_group("When", |group| group.required(true)))]
+pub struct Restore {
+    table: String,
+    #[command(flatten)]
+    when: When,
+}
+
+impl Restore {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let then = self.when.view(context, &self.table).await?;
+        let commit = then.table().restore_to(&then).await?;
+        context
+            .print_commit(format!("restored version {} of {}", then.version(), self.table), commit)
+    }
+}
+
+pub async fn rename(context: &Context, table: &str, name: &str) -> Result<()> {
+    context.lake()?.rename_table(table, name).await?;
+    context.print(json!({ "renamed": table, "to": name }), format!("renamed {table} to {name}"))
+}
+
+pub async fn drop(context: &Context, table: &str) -> Result<()> {
+    context.lake()?.drop_table(table).await?;
+    context.print(json!({ "dropped": table }), format!("dropped {table}"))
+}
+
+pub async fn resolve(context: &Context, id: CommitId) -> Result<()> {
+    let commit = context.lake()?.resolve(id).await?;
+    let text = match commit {
+        Some(commit) => format!("saved: version {}", commit.version),
+        None => "not saved, and never will be".to_owned(),
+    };
+    context.print(json!({ "saved": commit.is_some(), "commit": commit.map(commit_json) }), text)
+}

@@ -1,0 +1,143 @@
+//! What commands print, for people or as JSON.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
+use arrow::json::writer::{JsonArray, LineDelimited};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use futures::TryStreamExt;
+use ledgerline::{Batches, Commit};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::failure::{Failure, Result};
+use crate::time;
+
+/// A table's columns are as wide as its cells, so a long one is printed in pages.
+const PAGE_ROWS: usize = 1000;
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Format {
+    Table,
+    Csv,
+    Json,
+    Jsonl,
+}
+
+impl Context {
+    /// Prints `value` with `--json`, and `text` without.
+    pub fn print(&self, value: impl Serialize, text: impl Display) -> Result<()> {
+        let json = || serde_json::to_string(&value).map_err(io::Error::from);
+        Ok(writeln!(io::stdout(), "{}", if self.json { json()? } else { text.to_string() })?)
+    }
+
+    /// Prints a commit, after saying what it did.
+    pub fn print_commit(&self, did: impl Display, commit: Commit) -> Result<()> {
+        let Commit { version, replayed, .. } = commit;
+        let text = match replayed {
+            true => format!("nothing added: this writer had saved as far, by version {version}"),
+            false => format!("{did}: version {version}"),
+        };
+        self.print(commit_json(commit), text)
+    }
+
+    /// Prints any number of rows, in bounded memory.
+    pub async fn print_rows(
+        &self,
+        schema: &SchemaRef,
+        batches: Batches,
+        format: Option<Format>,
+    ) -> Result<()> {
+        let json = arrow::json::WriterBuilder::new().with_explicit_nulls(true);
+        let mut out = Stdout(io::BufWriter::new(io::stdout()), None);
+        let printed = match format.unwrap_or(if self.json { Format::Json } else { Format::Table }) {
+            Format::Table => return print_pages(schema, batches).await,
+            Format::Csv => {
+                let mut csv = arrow::csv::Writer::new(&mut out);
+                csv.write(&RecordBatch::new_empty(schema.clone()))?;
+                each(batches, |batch| csv.write(batch)).await
+            }
+            Format::Json => {
+                let mut array = json.build::<_, JsonArray>(&mut out);
+                let printed = each(batches, |batch| array.write(batch)).await;
+                // After an error the array stays open, so that nobody takes some rows for all.
+                printed.and_then(|()| Ok(array.finish()?)).and_then(|()| Ok(writeln!(out)?))
+            }
+            Format::Jsonl => {
+                let mut lines = json.build::<_, LineDelimited>(&mut out);
+                each(batches, |batch| lines.write(batch)).await
+            }
+        };
+        out.1.take().map_or(printed, |error| Err(error.into()))?;
+        Ok(out.flush()?)
+    }
+}
+
+pub fn commit_json(commit: Commit) -> serde_json::Value {
+    json!({
+        "version": commit.version,
+        "timestamp": time::show(commit.timestamp),
+        "id": commit.id.to_string(),
+        "replayed": commit.replayed,
+        "rows_added": commit.rows_added,
+    })
+}
+
+/// Aligned columns under a header.
+pub fn grid(header: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String {
+    let mut table = comfy_table::Table::new();
+    table.load_style(comfy_table::presets::NOTHING).set_header(header).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+async fn each(
+    mut batches: Batches,
+    mut print: impl FnMut(&RecordBatch) -> Result<(), ArrowError>,
+) -> Result<()> {
+    while let Some(batch) = batches.try_next().await? {
+        print(&batch)?;
+    }
+    Ok(())
+}
+
+async fn print_pages(schema: &SchemaRef, mut batches: Batches) -> Result<()> {
+    let header: Vec<_> = schema.fields().iter().map(|field| field.name().as_str()).collect();
+    let (mut page, options) = (Vec::new(), FormatOptions::new().with_null("NULL"));
+    while let Some(batch) = batches.try_next().await? {
+        let columns = batch.columns().iter().map(|cells| ArrayFormatter::try_new(cells, &options));
+        let columns = columns.collect::<Result<Vec<_>, _>>()?;
+        for row in 0..batch.num_rows() {
+            if page.len() == PAGE_ROWS {
+                writeln!(io::stdout(), "{}\n", grid(&header, page.drain(..)))?;
+            }
+            page.push(columns.iter().map(|column| column.value(row).to_string()).collect());
+        }
+    }
+    writeln!(io::stdout(), "{}", grid(&header, page)).map_err(Failure::from)
+}
+
+/// Keeps the kind of a failed write, which Arrow's writers turn into text.
+struct Stdout(io::BufWriter<io::Stdout>, Option<io::Error>);
+
+impl Stdout {
+    fn note<T>(&mut self, result: io::Result<T>) -> io::Result<T> {
+        result.inspect_err(|error| self.1 = Some(error.kind().into()))
+    }
+}
+
+impl Write for Stdout {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.0.write(bytes);
+        self.note(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let flushed = self.0.flush();
+        self.note(flushed)
+    }
+}

@@ -1,0 +1,170 @@
+"""From what callers pass to what the native module takes.
+
+pyarrow, pandas and Polars are imported only when a call needs them: each costs a process tens of
+megabytes, and a machine may run hundreds of writers.
+"""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from datetime import datetime, timedelta, timezone
+from typing import Any, Protocol, TypeAlias
+
+from . import _native
+from .errors import InvalidInputError
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+_MICROSECOND = timedelta(microseconds=1)
+
+
+class ArrowStream(Protocol):
+    """A pyarrow table, batch or reader, a pandas or Polars frame, a DuckDB relation, a scan."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+class ArrowSchema(Protocol):
+    """A schema, field or type of pyarrow's or of any other Arrow library's."""
+
+    def __arrow_c_schema__(self) -> object: ...
+
+
+Rows: TypeAlias = (
+    ArrowStream | Mapping[str, Any] | Sequence[Mapping[str, Any]] | Iterable[ArrowStream]
+)
+"""Any Arrow stream, a dict of columns, a list of rows, or an iterable of frames or batches."""
+
+Assignments: TypeAlias = Mapping[str, str | float | None]
+"""New values by column: SQL expressions, or plain numbers, booleans and None."""
+
+
+def streams(rows: Any) -> Iterator[object]:
+    """Capsules of Arrow streams, and native sources.
+
+    Whatever is lazy is iterated here, so that its exceptions reach the caller as they are.
+    """
+    if isinstance(source := getattr(rows, "_source", None), _native.Source):
+        yield source
+    elif _is(rows, "pyarrow", "RecordBatchReader"):
+        yield from map(_capsule, rows)
+    elif hasattr(rows, "__arrow_c_stream__") or isinstance(rows, Mapping) or _is_row_list(rows):
+        yield _capsule(rows)
+    elif isinstance(rows, Iterable) and not isinstance(rows, str | bytes):
+        yield from map(_capsule, rows)
+    else:
+        raise _not_rows(rows)
+
+
+def _capsule(rows: Any) -> object:
+    try:
+        if _is(rows, "pandas", "DataFrame") or not hasattr(rows, "__arrow_c_stream__"):
+            rows = _to_arrow(rows)
+        return rows.__arrow_c_stream__()
+    except InvalidInputError:
+        raise
+    except (TypeError, ValueError, OverflowError, NotImplementedError) as error:
+        raise InvalidInputError(f"these rows cannot be read as Arrow: {error}") from error
+
+
+def _to_arrow(rows: Any) -> Any:
+    import pyarrow as pa
+
+    if _is(rows, "pandas", "DataFrame"):
+        # A named index is data. An unnamed one is only what filtering left behind.
+        return pa.Table.from_pandas(rows, preserve_index=any(rows.index.names))
+    if isinstance(rows, Mapping):
+        return pa.table(dict(rows))
+    if _is_row_list(rows):
+        columns = dict.fromkeys(name for row in rows for name in row)
+        return pa.table({name: [row.get(name) for row in rows] for name in columns})
+    raise _not_rows(rows)
+
+
+def _is(value: object, module: str, kind: str) -> bool:
+    return isinstance(value, getattr(sys.modules.get(module), kind, ()))
+
+
+def _is_row_list(rows: object) -> bool:
+    return isinstance(rows, list | tuple) and all(isinstance(row, Mapping) for row in rows)
+
+
+def _not_rows(value: object) -> InvalidInputError:
+    return InvalidInputError(
+        "expected Arrow data, a pandas or Polars frame, a dict of columns or a list of rows, "
+        f"not {type(value).__name__}"
+    )
+
+
+def schema_capsule(schema: ArrowSchema) -> object:
+    if not hasattr(schema, "__arrow_c_schema__"):
+        raise InvalidInputError(
+            f"expected an Arrow schema, field or type, not {type(schema).__name__}"
+        )
+    return schema.__arrow_c_schema__()
+
+
+def names(given: str | Iterable[str]) -> list[str]:
+    """One name is not a list of letters."""
+    return [given] if isinstance(given, str) else list(given)
+
+
+def whole(name: str, number: int) -> int:
+    if isinstance(number, bool) or not hasattr(number, "__index__") or not 0 <= number < 2**64:
+        raise InvalidInputError(f"{name} must be a whole number from 0 up, not {number!r}")
+    return int(number)
+
+
+def token(writer: str | None, sequence: int | None, epoch: int) -> tuple[str, int, int] | None:
+    if writer is None and sequence is None and not epoch:
+        return None
+    if not isinstance(writer, str) or sequence is None:
+        raise InvalidInputError("an exactly-once write needs both a writer's name and a sequence")
+    return writer, whole("epoch", epoch), whole("sequence", sequence)
+
+
+def condition(where: str) -> str:
+    if not isinstance(where, str):
+        raise InvalidInputError(f'expected a SQL condition such as "kg > 50", not {where!r}')
+    return where
+
+
+def optional_condition(where: str | None) -> str | None:
+    return None if where is None else condition(where)
+
+
+def assignments(values: Assignments) -> list[tuple[str, str]]:
+    """Text is SQL already. Numbers, booleans and None stand for themselves."""
+
+    def sql(value: object) -> str:
+        if value is None or isinstance(value, str | int | float):
+            return "NULL" if value is None else str(value)
+        raise InvalidInputError(f'expected a SQL expression such as "kg * 2", not {value!r}')
+
+    return [(column, sql(value)) for column, value in values.items()]
+
+
+def span(name: str, length: timedelta | float | None) -> timedelta | None:
+    """A timedelta, or a number of seconds."""
+    if length is None:
+        return None
+    try:
+        result = length if isinstance(length, timedelta) else timedelta(seconds=length)
+        if result >= timedelta(0):
+            return result
+    except (TypeError, ValueError, OverflowError):
+        pass
+    raise InvalidInputError(f"{name} must be a timedelta or seconds, from 0 up, not {length!r}")
+
+
+def micros(time: datetime | None) -> int | None:
+    """A naive time is local, as it is everywhere else in Python."""
+    if time is None:
+        return None
+    if not isinstance(time, datetime):
+        raise InvalidInputError(f"expected a datetime, not {time!r}")
+    return ((time if time.tzinfo else time.astimezone()) - _EPOCH) // _MICROSECOND
+
+
+def time(micros: int) -> datetime:
+    return _EPOCH + timedelta(microseconds=micros)

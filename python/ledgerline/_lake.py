@@ -1,0 +1,166 @@
+"""A lake: a place in a bucket, and the tables in it."""
+
+from __future__ import annotations
+
+import atexit
+import os
+import weakref
+from collections.abc import Iterable, Mapping
+from datetime import datetime, timedelta
+from typing import Any, Literal
+
+from . import _convert, _native
+from ._read import Snapshot
+from ._records import Commit, Isolation
+from ._table import Table
+from ._transaction import Transaction
+from .errors import InvalidInputError
+
+_PATIENCE_AT_CLOSE = timedelta(seconds=3)
+_lakes: weakref.WeakSet[Lake] = weakref.WeakSet()
+
+
+def open(
+    uri: str | os.PathLike[str],
+    storage_options: Mapping[str, str | bool] | None = None,
+    *,
+    via: Literal["auto", "direct", "inbox", "relay"] = "auto",
+    timeout: timedelta | float | None = None,
+    hedge: bool = True,
+) -> Lake:
+    """Opens a lake. This makes no request, and an empty place becomes a lake on the first write.
+
+    Args:
+        uri: A folder, `memory://`, or `s3://`, `gs://` or `az://` with a bucket and a prefix.
+        storage_options: Credentials and endpoints, as the `object_store` crate names them.
+            Usually the `AWS_*` variables suffice.
+        via: How commits travel. It changes their speed, never their safety.
+        timeout: How long a commit, or any one request to the bucket, may take, in seconds.
+        hedge: Whether to send a second copy of a slow request.
+    """
+    options = {key: str(value) for key, value in (storage_options or {}).items()}
+    return Lake(os.fspath(uri), options, via, _convert.span("timeout", timeout), hedge)
+
+
+class Lake:
+    """A handle on a lake, made by `open`. Keep it: it holds connections and caches.
+
+    Threads may share it. After a fork or a pickle it opens itself again; its pickle includes its
+    storage options.
+    """
+
+    def __init__(self, uri: str, *options: Any) -> None:
+        self._options = options
+        self._opened = os.getpid(), _native.Lake(uri, *options)
+        self.uri = self._opened[1].uri()
+        """Where it lies, with a trailing slash."""
+        _lakes.add(self)
+
+    def create_table(
+        self,
+        name: str,
+        schema: _convert.ArrowSchema,
+        *,
+        partition_by: Iterable[str] | None = None,
+        key: Iterable[str] | None = None,
+        retention: timedelta | float | None = None,
+        grace: timedelta | float | None = None,
+        isolation: Isolation = "write-serializable",
+        properties: Mapping[str, str] | None = None,
+    ) -> Table:
+        """Creates a table, whose version 0 is empty.
+
+        Args:
+            name: Letters, digits, `_`, `-` and `.`.
+            schema: An Arrow schema.
+            partition_by: Columns, or `year(c)`, `month(c)`, `day(c)`, `hour(c)`, `bucket(n, c)`.
+            key: The columns that identify a row to `upsert`. They may never be null.
+            retention: How long a version stays readable once a newer one exists. 62 days.
+            grace: How long a write may take, from its first file to its commit. 6 hours.
+            isolation: The weakest isolation that a write to it may use.
+            properties: Free-form settings. `compression` and `bounds-columns` steer writers.
+        """
+        id = self._handle.create_table(
+            name,
+            _convert.schema_capsule(schema),
+            _convert.names(partition_by or []),
+            _convert.names(key or []),
+            _convert.span("retention", retention),
+            _convert.span("grace", grace),
+            isolation,
+            dict(properties or {}),
+        )
+        return Table(self, id, name)
+
+    def table(self, name: str) -> Table:
+        """The table that has this name now. The handle stays with it if it is renamed."""
+        return Table(self, self._handle.table_id(name), name)
+
+    def tables(self) -> list[str]:
+        """The names of all the tables, sorted."""
+        return self._handle.tables()
+
+    def rename_table(self, old: str, new: str) -> None:
+        """Renames a table. Its history and its files stay as they are."""
+        self._handle.rename_table(old, new)
+
+    def drop_table(self, name: str) -> None:
+        """Drops a table. Cleanup removes its files once its retention is over."""
+        self._handle.drop_table(name)
+
+    def transaction(self, isolation: Isolation = "write-serializable") -> Transaction:
+        """Begins writes to several tables that are saved together or not at all.
+
+        With `"serializable"`, it is also refused if rows come or go in anything that it read.
+        """
+        return Transaction(self, self._handle.transaction(isolation))
+
+    def snapshot(
+        self, tables: Iterable[str] | None = None, *, as_of: datetime | None = None
+    ) -> Snapshot:
+        """One consistent cut through the named tables or all, now or at a past time."""
+        names = None if tables is None else _convert.names(tables)
+        return Snapshot(self, self._handle.snapshot(names, _convert.micros(as_of)))
+
+    def resolve(self, commit_id: str) -> Commit | None:
+        """Settles a `CommitUnknownError`: the commit if it is saved, None if it never will be."""
+        saved = self._handle.resolve(commit_id)
+        return None if saved is None else Commit._of(saved)
+
+    def close(self) -> None:
+        """Waits briefly for background work, such as a checkpoint.
+
+        This happens by itself at exit, and skipping it loses nothing.
+        """
+        self._opened[1].begin_closing()
+        _native.wait_for_closing(_PATIENCE_AT_CLOSE)
+
+    def __enter__(self) -> Lake:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __reduce__(self) -> tuple[type[Lake], tuple[Any, ...]]:
+        return Lake, self._to_reopen()
+
+    def __repr__(self) -> str:
+        return f"<Lake {self.uri!r}>"
+
+    @property
+    def _handle(self) -> _native.Lake:
+        if self._opened[0] != os.getpid():
+            self._opened = os.getpid(), _native.Lake(*self._to_reopen())
+        return self._opened[1]
+
+    def _to_reopen(self) -> tuple[Any, ...]:
+        if self.uri.startswith("memory://"):
+            raise InvalidInputError("a lake in memory cannot go to another process: use a folder")
+        return self.uri, *self._options
+
+
+@atexit.register
+def _close_all() -> None:
+    for lake in list(_lakes):
+        lake._opened[1].begin_closing()
+    _native.wait_for_closing(_PATIENCE_AT_CLOSE)

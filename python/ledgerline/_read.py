@@ -1,0 +1,169 @@
+"""Things that never move: scans, versions of tables, and snapshots."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Iterable, Iterator
+from datetime import datetime
+from typing import TYPE_CHECKING, Any, cast
+
+from . import _convert, _native
+from ._records import Settings
+
+if TYPE_CHECKING:
+    import pandas
+    import polars
+    import pyarrow
+
+    from ._lake import Lake
+
+
+class Result:
+    """Rows that are read when asked for, and again each time.
+
+    It is an Arrow stream, so DuckDB, Polars, pyarrow and `Table.append` take it as it is.
+    """
+
+    def __init__(self, lake: Lake, source: _native.Source) -> None:
+        self._lake = lake
+        self._source = source
+
+    @property
+    def schema(self) -> pyarrow.Schema:
+        """The columns."""
+        import pyarrow
+
+        return pyarrow.schema(self._source)
+
+    def count(self) -> int:
+        """How many rows there are. A scan opens only the files whose bounds leave that open."""
+        return self._source.count()
+
+    def to_arrow(self) -> pyarrow.Table:
+        """All the rows, as a pyarrow table."""
+        return _reader(self._source.collect()).read_all()
+
+    def to_batches(self) -> pyarrow.RecordBatchReader:
+        """An iterator of batches, which needs little memory however many there are."""
+        import pyarrow
+
+        def batches() -> Iterator[pyarrow.RecordBatch]:
+            for capsule in iter(self._source.cursor().next, None):
+                yield from _reader(capsule)
+
+        return pyarrow.RecordBatchReader.from_batches(self.schema, batches())
+
+    def to_pandas(self, **options: Any) -> pandas.DataFrame:
+        """All the rows, as a pandas frame. `options` go to `pyarrow.Table.to_pandas`."""
+        return cast("pandas.DataFrame", self.to_arrow().to_pandas(**options))
+
+    def to_polars(self) -> polars.DataFrame:
+        """All the rows, as a Polars frame."""
+        import polars
+
+        return polars.DataFrame(_Stream(self._source.collect()))
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self._source.stream()
+
+
+class Scan(Result):
+    """Some rows and columns of one version of a table."""
+
+    @property
+    def version(self) -> int:
+        """The version that it reads."""
+        return self._source.version()
+
+    def files(self) -> list[str]:
+        """The paths or URIs of the files that may hold its rows. They hold deleted rows too."""
+        return self._source.files()
+
+    def __repr__(self) -> str:
+        return f"<Scan of version {self.version}>"
+
+
+class Changes(Result):
+    """The rows that a range of versions added and removed, commit by commit.
+
+    After the table's columns come `_change_type` (`insert`, `delete`, `update_preimage` or
+    `update_postimage`), `_commit_version` and `_commit_timestamp`.
+    """
+
+    @property
+    def through(self) -> int:
+        """The last version that it covers: the `after` of the next call."""
+        return self._source.version()
+
+    def __repr__(self) -> str:
+        return f"<Changes through version {self.through}>"
+
+
+class TableView:
+    """A table at one version."""
+
+    def __init__(self, lake: Lake, name: str, view: _native.View) -> None:
+        self._lake = lake
+        self._view = view
+        self.name = name
+
+    def version(self) -> int:
+        """Its version."""
+        return self._view.version()
+
+    def timestamp(self) -> datetime:
+        """The time of that version, in UTC."""
+        return _convert.time(self._view.timestamp())
+
+    @property
+    def schema(self) -> pyarrow.Schema:
+        """The columns of that version."""
+        import pyarrow
+
+        return pyarrow.schema(self._view)
+
+    def settings(self) -> Settings:
+        """The partitioning, key, retention and so on of that version."""
+        return Settings._of(json.loads(self._view.settings()))
+
+    def scan(self, columns: Iterable[str] | None = None, where: str | None = None) -> Scan:
+        """The given columns, or all, of the rows that meet a SQL condition, or of all."""
+        columns = None if columns is None else _convert.names(columns)
+        return Scan(self._lake, self._view.scan(columns, _convert.optional_condition(where)))
+
+    def __repr__(self) -> str:
+        return f"<TableView {self.name!r} at version {self.version()}>"
+
+
+class Snapshot:
+    """One version of each of several tables. A transaction is in all of them or in none."""
+
+    def __init__(self, lake: Lake, snapshot: _native.Snapshot) -> None:
+        self._lake = lake
+        self._snapshot = snapshot
+
+    @property
+    def versions(self) -> dict[str, int]:
+        """The version of each table, by name."""
+        return self._snapshot.versions()
+
+    def table(self, name: str) -> TableView:
+        """One of its tables."""
+        return TableView(self._lake, name, self._snapshot.table(name))
+
+    def __repr__(self) -> str:
+        return f"<Snapshot {self.versions}>"
+
+
+class _Stream:
+    def __init__(self, capsule: object) -> None:
+        self._capsule = capsule
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self._capsule
+
+
+def _reader(capsule: object) -> pyarrow.RecordBatchReader:
+    import pyarrow
+
+    return pyarrow.RecordBatchReader.from_stream(_Stream(capsule))

@@ -1,0 +1,110 @@
+"""What calls give back. All of it is plain, immutable and picklable."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta
+from typing import Any, Literal, TypeAlias
+
+from . import _convert
+from .errors import InvalidInputError
+
+Isolation: TypeAlias = Literal["write-serializable", "serializable"]
+
+
+@dataclass(frozen=True, slots=True)
+class Commit:
+    """A saved commit to one table."""
+
+    version: int
+    timestamp: datetime
+    """The time by which `as_of` finds it, in UTC."""
+    id: str
+    replayed: bool
+    """Whether its named writer had saved it before, so that this call added nothing."""
+    rows_added: int
+    """How many rows this call wrote. An update counts here and in `rows_removed`."""
+    rows_removed: int
+
+    @classmethod
+    def _of(cls, fields: tuple[int, int, str, bool, int, int]) -> Commit:
+        return cls(fields[0], _convert.time(fields[1]), *fields[2:])
+
+
+@dataclass(frozen=True, slots=True)
+class Staged:
+    """Rows that are uploaded and not yet committed. Any process may commit them, once."""
+
+    _encoded: bytes = field(repr=False)
+    rows: int
+
+
+def encode_staged(staged: Staged | Iterable[Staged]) -> list[bytes]:
+    items = list(staged) if isinstance(staged, Iterable) else [staged]
+    if not all(isinstance(item, Staged) for item in items):
+        raise InvalidInputError("commit takes what `stage` gave, or a list of those")
+    return [item._encoded for item in items]
+
+
+@dataclass(frozen=True, slots=True)
+class HistoryEntry:
+    """One commit, as the log tells it."""
+
+    version: int
+    timestamp: datetime
+    id: str
+    operation: str
+    """Such as `"create"`, `"append"`, `"upsert"`, `"delete"`, `"alter"` or `"compact"`."""
+    files_added: int
+    files_removed: int
+    rows_added: int
+    bytes_added: int
+    rows_deleted: int | None
+    """How many rows it marked dead, or None if they are too many to be listed in the log."""
+    writer: str | None
+    sequence: int | None
+    restored_version: int | None
+
+    @classmethod
+    def _of(cls, entry: dict[str, Any]) -> HistoryEntry:
+        writer, operation = entry["writer"] or {}, entry["operation"]
+        restored = operation["restore"] if isinstance(operation, dict) else None
+        entry |= {
+            "timestamp": _convert.time(entry["timestamp"]),
+            "operation": operation if restored is None else "restore",
+            "writer": writer.get("name"),
+            "sequence": writer.get("sequence"),
+            "restored_version": restored,
+        }
+        return cls(*(entry[name] for name in cls.__dataclass_fields__))
+
+
+@dataclass(frozen=True, slots=True)
+class WriterState:
+    """What a table remembers of a named writer."""
+
+    epoch: int
+    """Writes with a lower epoch are refused. 0 until someone claims the name."""
+    sequence: int | None
+    """The last batch that was saved."""
+    version: int | None
+    """The version that saved it."""
+
+
+@dataclass(frozen=True, slots=True)
+class Settings:
+    """Everything about a table but its name, schema and rows. See `Lake.create_table`."""
+
+    partition_by: list[str]
+    key: list[str]
+    retention: timedelta
+    grace: timedelta
+    isolation: Isolation
+    properties: dict[str, str]
+
+    @classmethod
+    def _of(cls, fields: dict[str, Any]) -> Settings:
+        retention = timedelta(seconds=fields.pop("retention_seconds"))
+        grace = timedelta(seconds=fields.pop("grace_seconds"))
+        return cls(retention=retention, grace=grace, **fields)

@@ -1,0 +1,198 @@
+"""A table, always at its latest version."""
+
+from __future__ import annotations
+
+import json
+import sys
+from collections.abc import Iterable, Mapping
+from datetime import datetime, timedelta
+from typing import TYPE_CHECKING
+
+from . import _convert, _native
+from ._convert import ArrowSchema, Assignments, Rows
+from ._read import Changes, Scan, TableView
+from ._records import Commit, HistoryEntry, Isolation, Settings, Staged, WriterState, encode_staged
+from .errors import InvalidInputError
+
+if TYPE_CHECKING:
+    import pyarrow
+
+    from ._lake import Lake
+
+
+class Table:
+    """A handle on a table. Each read sees every commit acknowledged before it began.
+
+    Each write makes one version. With `writer` and `sequence` it is applied exactly once: a
+    sequence no higher than the writer's last adds nothing. `epoch` comes from `claim_writer`.
+    A write that Ctrl-C interrupts may or may not be saved.
+    """
+
+    def __init__(self, lake: Lake, id: int, name: str) -> None:
+        self._lake = lake
+        self._id = id
+        self.name = name
+        """The name that it was opened by."""
+
+    # Reading
+
+    def scan(
+        self,
+        columns: Iterable[str] | None = None,
+        where: str | None = None,
+        *,
+        version: int | None = None,
+        as_of: datetime | None = None,
+    ) -> Scan:
+        """The given columns, or all, of the rows that meet a SQL condition, or of all.
+
+        It reads the latest version, or `version`, or the last one made by the time `as_of`.
+        """
+        return self.at(version, as_of=as_of).scan(columns, where)
+
+    def at(self, version: int | None = None, *, as_of: datetime | None = None) -> TableView:
+        """The table at a version, at a time, or as it is now. A naive time is local."""
+        if version is not None and as_of is not None:
+            raise InvalidInputError("give a version or a time, not both")
+        version = None if version is None else _convert.whole("version", version)
+        return TableView(self._lake, self.name, self._handle.view(version, _convert.micros(as_of)))
+
+    def version(self) -> int:
+        """The latest version."""
+        return self._handle.version()
+
+    @property
+    def schema(self) -> pyarrow.Schema:
+        """The columns of the latest version."""
+        return self.at().schema
+
+    def settings(self) -> Settings:
+        """The partitioning, key, retention and so on of the latest version."""
+        return self.at().settings()
+
+    def history(self, limit: int | None = 20) -> list[HistoryEntry]:
+        """The last commits, newest first. With `limit=None`, all that are retained."""
+        limit = sys.maxsize if limit is None else _convert.whole("limit", limit)
+        return [HistoryEntry._of(entry) for entry in json.loads(self._handle.history(limit))]
+
+    def changes(self, after: int, through: int | None = None) -> Changes:
+        """The rows added and removed after one version, through another or the latest."""
+        through = None if through is None else _convert.whole("through", through)
+        return Changes(self._lake, self._handle.changes(_convert.whole("after", after), through))
+
+    # Writing
+
+    def append(
+        self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
+    ) -> Commit:
+        """Adds rows. This conflicts with no other change of rows, and does not check keys."""
+        return Commit._of(self._writer(writer, sequence, epoch).append(_convert.streams(rows)))
+
+    def stage(self, rows: Rows) -> Staged:
+        """Uploads rows without adding them. `commit` them within the table's grace period."""
+        return Staged(*self._handle.stage(_convert.streams(rows)))
+
+    def commit(
+        self,
+        staged: Staged | Iterable[Staged],
+        *,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
+    ) -> Commit:
+        """Adds one staged write or many, as one commit."""
+        return Commit._of(self._writer(writer, sequence, epoch).commit(encode_staged(staged)))
+
+    def upsert(
+        self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
+    ) -> Commit:
+        """Writes rows in place of those with the same keys. No key may be given twice."""
+        return Commit._of(self._writer(writer, sequence, epoch).upsert(_convert.streams(rows)))
+
+    def delete(
+        self, where: str, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
+    ) -> Commit:
+        """Deletes the rows that meet a SQL condition."""
+        return Commit._of(self._writer(writer, sequence, epoch).delete(_convert.condition(where)))
+
+    def update(
+        self,
+        values: Assignments,
+        where: str | None = None,
+        *,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
+    ) -> Commit:
+        """Sets columns to SQL expressions, such as `{"kg": "kg * 2", "status": "'void'"}`."""
+        arguments = _convert.assignments(values), _convert.optional_condition(where)
+        return Commit._of(self._writer(writer, sequence, epoch).update(*arguments))
+
+    def overwrite(
+        self,
+        rows: Rows,
+        where: str | None = None,
+        *,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
+    ) -> Commit:
+        """Replaces the rows that meet a SQL condition, or all. The new rows must meet it too."""
+        arguments = _convert.streams(rows), _convert.optional_condition(where)
+        return Commit._of(self._writer(writer, sequence, epoch).overwrite(*arguments))
+
+    def restore(self, version: int | TableView) -> Commit:
+        """Makes a new version with the rows and columns of an old one. No data is copied."""
+        if not isinstance(version, TableView):
+            version = self.at(_convert.whole("version", version))
+        return Commit._of(self._handle.restore(version._view))
+
+    def writer_state(self, writer: str) -> WriterState:
+        """Where a named writer has got to."""
+        return WriterState(**json.loads(self._handle.writer_state(writer)))
+
+    def claim_writer(self, writer: str) -> WriterState:
+        """Shuts out earlier instances of a writer. Write with its `epoch`, after its `sequence`."""
+        return WriterState(**json.loads(self._handle.claim_writer(writer)))
+
+    # Altering. None of these touches a data file, and older versions keep their columns.
+    # A nested field is named by a path with dots.
+
+    def add_column(self, field: ArrowSchema, *, within: str | None = None) -> Commit:
+        """Adds a nullable Arrow field to the table, or to the struct `within`."""
+        return Commit._of(self._handle.add_column(_convert.schema_capsule(field), within))
+
+    def rename_column(self, old: str, new: str) -> Commit:
+        """Renames a column."""
+        return Commit._of(self._handle.rename_column(old, new))
+
+    def drop_column(self, name: str) -> Commit:
+        """Drops a column, unless it is a key or a partition."""
+        return Commit._of(self._handle.drop_column(name))
+
+    def widen_column(self, name: str, to: ArrowSchema) -> Commit:
+        """Gives a column a wider integer or float type, or a decimal more digits."""
+        return Commit._of(self._handle.widen_column(name, _convert.schema_capsule(to)))
+
+    def configure(
+        self,
+        *,
+        retention: timedelta | float | None = None,
+        grace: timedelta | float | None = None,
+        isolation: Isolation | None = None,
+        properties: Mapping[str, str | None] | None = None,
+    ) -> Commit:
+        """Changes the settings that are given. A property set to None is removed."""
+        spans = _convert.span("retention", retention), _convert.span("grace", grace)
+        return Commit._of(self._handle.configure(*spans, isolation, dict(properties or {})))
+
+    def __repr__(self) -> str:
+        return f"<Table {self.name!r} in {self._lake.uri!r}>"
+
+    @property
+    def _handle(self) -> _native.Table:
+        # Made for each call, which costs nothing and lets the table survive a fork or a pickle.
+        return self._lake._handle.table(self._id, self.name)
+
+    def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer:
+        return self._handle.writer(_convert.token(writer, sequence, epoch))

@@ -1,0 +1,157 @@
+"""Writes to several tables that are saved together or not at all."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from . import _convert, _native
+from ._convert import Assignments, Rows
+from ._read import Scan, TableView
+from ._records import Commit, Staged, encode_staged
+from ._table import Table
+from .errors import InvalidInputError
+
+if TYPE_CHECKING:
+    import pyarrow
+
+    from ._lake import Lake
+
+
+class Transaction:
+    """Commits when its `with` block ends, and aborts on an exception.
+
+    It holds no lock, so one that is abandoned or frozen holds nobody up.
+    """
+
+    def __init__(self, lake: Lake, transaction: _native.Transaction) -> None:
+        self._lake = lake
+        self._handle = transaction
+        self._has_ended = False
+        self.commits: dict[str, Commit] = {}
+        """The commit of each table that was written to. Empty until it has committed."""
+
+    @property
+    def versions(self) -> dict[str, int]:
+        """The new version of each table that was written to. Empty until it has committed."""
+        return {name: commit.version for name, commit in self.commits.items()}
+
+    def table(self, table: str | Table) -> TransactionTable:
+        """A table within the transaction. Passing an open `Table` saves looking up its name."""
+        if not isinstance(table, Table):
+            table = Table(self._lake, self._handle.table_id(table), table)
+        elif table._lake.uri != self._lake.uri:
+            raise InvalidInputError("a transaction cannot span two lakes")
+        return TransactionTable(self._handle, Table(self._lake, table._id, table.name))
+
+    def commit(self) -> dict[str, int]:
+        """Saves every write or none, and gives `versions`. It ends the transaction either way."""
+        self._has_ended = True
+        self.commits = {name: Commit._of(saved) for name, saved in self._handle.commit().items()}
+        return self.versions
+
+    def abort(self) -> None:
+        """Ends the transaction and saves nothing. Cleanup removes what it uploaded."""
+        self._has_ended = True
+        self._handle.abort()
+
+    def __enter__(self) -> Transaction:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *exception: object) -> None:
+        if kind is not None:
+            self.abort()
+        elif not self._has_ended:
+            self.commit()
+
+
+class TransactionTable:
+    """A table within a transaction. Its methods mean what those of `Table` do.
+
+    Reads see one version, with the transaction's own writes laid over it. A `writer` and
+    `sequence` on any write make the whole transaction apply exactly once.
+    """
+
+    def __init__(self, transaction: _native.Transaction, table: Table) -> None:
+        self._transaction = transaction
+        self._table = table
+        self.name = table.name
+
+    def scan(self, columns: Iterable[str] | None = None, where: str | None = None) -> Scan:
+        """Reads the table as the transaction has left it so far."""
+        return self._view().scan(columns, where)
+
+    def version(self) -> int:
+        """The version that the transaction reads."""
+        return self._view().version()
+
+    @property
+    def schema(self) -> pyarrow.Schema:
+        """The columns of that version."""
+        return self._view().schema
+
+    def append(
+        self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
+    ) -> None:
+        """Adds rows."""
+        self._writer(writer, sequence, epoch).append(_convert.streams(rows))
+
+    def stage(self, rows: Rows) -> Staged:
+        """Uploads rows without adding them."""
+        return self._table.stage(rows)
+
+    def commit(
+        self,
+        staged: Staged | Iterable[Staged],
+        *,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
+    ) -> None:
+        """Adds staged rows to the transaction."""
+        self._writer(writer, sequence, epoch).commit(encode_staged(staged))
+
+    def upsert(
+        self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
+    ) -> None:
+        """Writes rows in place of those with the same keys."""
+        self._writer(writer, sequence, epoch).upsert(_convert.streams(rows))
+
+    def delete(
+        self, where: str, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
+    ) -> None:
+        """Deletes the rows that meet a SQL condition."""
+        self._writer(writer, sequence, epoch).delete(_convert.condition(where))
+
+    def update(
+        self,
+        values: Assignments,
+        where: str | None = None,
+        *,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
+    ) -> None:
+        """Sets columns to SQL expressions."""
+        arguments = _convert.assignments(values), _convert.optional_condition(where)
+        self._writer(writer, sequence, epoch).update(*arguments)
+
+    def overwrite(
+        self,
+        rows: Rows,
+        where: str | None = None,
+        *,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
+    ) -> None:
+        """Replaces the rows that meet a SQL condition, or all."""
+        arguments = _convert.streams(rows), _convert.optional_condition(where)
+        self._writer(writer, sequence, epoch).overwrite(*arguments)
+
+    def _view(self) -> TableView:
+        return TableView(self._table._lake, self.name, self._transaction.view(self._table._handle))
+
+    def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer:
+        token = _convert.token(writer, sequence, epoch)
+        return self._transaction.writer(self._table._handle, token)

@@ -1,0 +1,65 @@
+"""Errors, named for the caller's next move. Only after an unknown outcome may anything be saved."""
+
+from __future__ import annotations
+
+
+class LedgerlineError(Exception):
+    """The base of all Ledgerline's errors."""
+
+    # An error's fields are in `args` after its message, which is what makes it picklable.
+    def __str__(self) -> str:
+        return str(self.args[0]) if self.args else ""
+
+
+class ConflictError(LedgerlineError):
+    """Another commit came first. Redo the work on the table as it is now."""
+
+    def __init__(self, message: str, table: str, version: int, reason: str) -> None:
+        super().__init__(message, table, version, reason)
+        self.table = table
+        """The table's name."""
+        self.version = version
+        """The version of the commit that won."""
+        self.reason = reason
+        """What the two disagree on, such as `"same_row"` or `"same_key"`."""
+
+
+class CommitUnknownError(LedgerlineError):
+    """The commit may or may not be saved. Ask `lake.resolve(error.commit_id)`."""
+
+    def __init__(self, message: str, commit_id: str) -> None:
+        super().__init__(message, commit_id)
+        self.commit_id = commit_id
+
+
+class UnavailableError(LedgerlineError):
+    """The bucket did not answer in time, and nothing was saved. Try again."""
+
+
+class ExpiredError(LedgerlineError):
+    """A version's retention or a write's grace period is over."""
+
+
+class NotFoundError(LedgerlineError, LookupError):
+    """There is no such table, version, column or pin."""
+
+
+class AlreadyExistsError(LedgerlineError):
+    """The name is in use, or the staged files are committed already."""
+
+
+class InvalidInputError(LedgerlineError, ValueError):
+    """The call cannot work as given."""
+
+
+class UnsupportedError(InvalidInputError):
+    """The lake needs a later release of Ledgerline, or the bucket lacks put-if-absent."""
+
+
+class CorruptError(LedgerlineError):
+    """An object is damaged or missing. Restore it from a backup."""
+
+    def __init__(self, message: str, key: str) -> None:
+        super().__init__(message, key)
+        self.key = key
+        """The object, relative to the lake's root."""

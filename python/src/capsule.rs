@@ -1,0 +1,50 @@
+//! Arrow's PyCapsule interface, which every Arrow library in Python speaks.
+#![allow(unsafe_code, reason = "a capsule holds a C pointer")]
+
+use std::ffi::CStr;
+
+use arrow::array::RecordBatchReader;
+use arrow::error::ArrowError;
+use arrow::ffi::FFI_ArrowSchema;
+use arrow::ffi_stream::{FFI_ArrowArrayStream, RecordBatchStreamReader};
+use pyo3::prelude::*;
+use pyo3::types::PyCapsule;
+
+use crate::errors::invalid;
+
+const SCHEMA: &CStr = c"arrow_schema";
+const STREAM: &CStr = c"arrow_array_stream";
+
+pub type Capsule<'py> = Bound<'py, PyCapsule>;
+
+/// Copies a schema, a field or a type out of its capsule.
+pub fn import_schema<T>(capsule: &Capsule<'_>) -> PyResult<T>
+where
+    T: for<'a> TryFrom<&'a FFI_ArrowSchema, Error = ArrowError>,
+{
+    let pointer = capsule.pointer_checked(Some(SCHEMA))?.cast::<FFI_ArrowSchema>();
+    // SAFETY: a capsule of this name holds an ArrowSchema for as long as it lives.
+    T::try_from(unsafe { pointer.as_ref() }).map_err(invalid)
+}
+
+/// Moves a stream out of its capsule.
+pub fn import_stream(capsule: &Capsule<'_>) -> PyResult<RecordBatchStreamReader> {
+    let pointer = capsule.pointer_checked(Some(STREAM))?.cast::<FFI_ArrowArrayStream>();
+    // SAFETY: a capsule of this name holds an ArrowArrayStream, which is left marked as released.
+    let stream = unsafe { FFI_ArrowArrayStream::from_raw(pointer.as_ptr()) };
+    RecordBatchStreamReader::try_new(stream).map_err(invalid)
+}
+
+pub fn export_schema<'py>(
+    py: Python<'py>,
+    schema: &arrow::datatypes::Schema,
+) -> PyResult<Capsule<'py>> {
+    PyCapsule::new_with_value(py, FFI_ArrowSchema::try_from(schema).map_err(invalid)?, SCHEMA)
+}
+
+pub fn export_stream(
+    py: Python<'_>,
+    reader: impl RecordBatchReader + Send + 'static,
+) -> PyResult<Capsule<'_>> {
+    PyCapsule::new_with_value(py, FFI_ArrowArrayStream::new(Box::new(reader)), STREAM)
+}

@@ -1,0 +1,177 @@
+//! Lakes, transactions and snapshots.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline::{Options, TableId, TableOptions, Time};
+use pyo3::prelude::*;
+
+use crate::capsule::{Capsule, import_schema};
+use crate::errors::raise;
+use crate::read::View;
+use crate::runtime::{Local, Threads, run, wait};
+use crate::table::Table;
+use crate::values::{self, Commit, Token, variant};
+use crate::write::Writer;
+
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct Lake {
+    lake: Local<ledgerline::Lake>,
+    threads: &'static Threads,
+}
+
+#[pymethods]
+impl Lake {
+    #[new]
+    fn new(
+        py: Python<'_>,
+        uri: &str,
+        storage_options: BTreeMap<String, String>,
+        via: &str,
+        timeout: Option<Duration>,
+        hedge: bool,
+    ) -> PyResult<Self> {
+        ledgerline_cli::log_if_asked();
+        let (via, defaults) = (via.parse().map_err(raise)?, Options::default());
+        let timeout = timeout.unwrap_or(defaults.timeout);
+        let options = Options { storage_options, via, timeout, hedge, ..defaults };
+        let lake = run(py, async { ledgerline::Lake::open(uri, options) })?;
+        Ok(Self { lake: Local::new(lake), threads: Threads::get(py)? })
+    }
+
+    fn uri(&self) -> PyResult<&str> {
+        Ok(self.lake.get()?.uri())
+    }
+
+    #[allow(clippy::too_many_arguments, reason = "they are Python's keywords")]
+    fn create_table(
+        &self,
+        name: &str,
+        schema: &Capsule<'_>,
+        partition_by: Vec<String>,
+        key: Vec<String>,
+        retention: Option<Duration>,
+        grace: Option<Duration>,
+        isolation: &str,
+        properties: BTreeMap<String, String>,
+    ) -> PyResult<u64> {
+        let defaults = TableOptions::default();
+        let options = TableOptions {
+            partition_by,
+            key,
+            retention: retention.unwrap_or(defaults.retention),
+            grace: grace.unwrap_or(defaults.grace),
+            isolation: variant(isolation)?,
+            properties,
+        };
+        let (py, schema) = (schema.py(), import_schema(schema)?);
+        Ok(run(py, self.lake.get()?.create_table(name, &schema, &options))?.id().0)
+    }
+
+    fn table_id(&self, py: Python<'_>, name: &str) -> PyResult<u64> {
+        Ok(run(py, self.lake.get()?.table(name))?.id().0)
+    }
+
+    fn table(&self, id: u64, name: &str) -> PyResult<Table> {
+        Ok(Table(Local::new(self.lake.get()?.table_by_id(TableId(id), name))))
+    }
+
+    fn tables(&self, py: Python<'_>) -> PyResult<Vec<String>> {
+        let tables = run(py, self.lake.get()?.tables())?;
+        Ok(tables.iter().map(|table| table.name().to_owned()).collect())
+    }
+
+    fn rename_table(&self, py: Python<'_>, old: &str, new: &str) -> PyResult<()> {
+        run(py, self.lake.get()?.rename_table(old, new))
+    }
+
+    fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {
+        run(py, self.lake.get()?.drop_table(name))
+    }
+
+    fn resolve(&self, py: Python<'_>, id: &str) -> PyResult<Option<Commit>> {
+        Ok(run(py, self.lake.get()?.resolve(id.parse().map_err(raise)?))?.map(values::commit))
+    }
+
+    fn transaction(&self, isolation: &str) -> PyResult<Transaction> {
+        Ok(Transaction(Local::new(self.lake.get()?.transaction(variant(isolation)?))))
+    }
+
+    fn snapshot(
+        &self,
+        py: Python<'_>,
+        names: Option<Vec<String>>,
+        as_of: Option<i64>,
+    ) -> PyResult<Snapshot> {
+        let snapshot = run(py, self.lake.get()?.snapshot(names.as_deref(), as_of.map(Time)))?;
+        Ok(Snapshot(Local::new(snapshot)))
+    }
+
+    /// Has it finish its background work, without waiting for that.
+    fn begin_closing(&self) {
+        if let Ok(lake) = self.lake.get().cloned() {
+            let Threads { runtime, closing, .. } = self.threads;
+            closing.spawn_on(async move { lake.close().await }, runtime.handle());
+        }
+    }
+}
+
+impl Drop for Lake {
+    fn drop(&mut self) {
+        self.begin_closing();
+    }
+}
+
+#[pyfunction]
+pub fn wait_for_closing(py: Python<'_>, patience: Duration) -> PyResult<()> {
+    let closing = &Threads::get(py)?.closing;
+    wait(py, async { drop(tokio::time::timeout(patience, closing.wait()).await) })
+}
+
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct Transaction(Local<ledgerline::Transaction>);
+
+#[pymethods]
+impl Transaction {
+    fn table_id(&self, py: Python<'_>, name: &str) -> PyResult<u64> {
+        Ok(run(py, self.0.get()?.table(name))?.table().id().0)
+    }
+
+    fn view(&self, py: Python<'_>, table: &Table) -> PyResult<View> {
+        run(py, self.join(table)?.view()).map(View::new)
+    }
+
+    fn writer(&self, table: &Table, token: Token) -> PyResult<Writer> {
+        let table = self.join(table)?;
+        Ok(values::token(token).map_or_else(|| table.clone(), |token| table.once(token)).into())
+    }
+
+    fn commit(&self, py: Python<'_>) -> PyResult<BTreeMap<String, Commit>> {
+        let commits = run(py, self.0.get()?.commit())?;
+        Ok(commits.into_iter().map(|(name, commit)| (name, values::commit(commit))).collect())
+    }
+
+    fn abort(&self, py: Python<'_>) -> PyResult<()> {
+        wait(py, self.0.get()?.abort())
+    }
+}
+
+impl Transaction {
+    fn join(&self, table: &Table) -> PyResult<ledgerline::TransactionTable> {
+        self.0.get()?.join(table.0.get()?).map_err(raise)
+    }
+}
+
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct Snapshot(Local<ledgerline::Snapshot>);
+
+#[pymethods]
+impl Snapshot {
+    fn versions(&self) -> PyResult<BTreeMap<String, u64>> {
+        Ok(self.0.get()?.versions())
+    }
+
+    fn table(&self, name: &str) -> PyResult<View> {
+        self.0.get()?.table(name).cloned().map(View::new).map_err(raise)
+    }
+}

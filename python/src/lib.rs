@@ -1,0 +1,25 @@
+//! `ledgerline._native`: the Rust API, made blocking. The public classes are in `../ledgerline`.
+
+mod capsule;
+mod errors;
+mod lake;
+mod read;
+mod runtime;
+mod table;
+mod values;
+mod write;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::lake::{Lake, Snapshot, Transaction, wait_for_closing};
+    #[pymodule_export]
+    use crate::read::{Cursor, Source, View};
+    #[pymodule_export]
+    use crate::table::Table;
+    #[pymodule_export]
+    use crate::write::Writer;
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+}

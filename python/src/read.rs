@@ -1,0 +1,148 @@
+//! Versions of tables, and the rows that come out of them.
+
+use arrow::array::{RecordBatch, RecordBatchIterator};
+use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
+use futures::{StreamExt, TryStreamExt};
+use ledgerline::{Batches, Changes, Scan, TableView};
+use pyo3::prelude::*;
+
+use crate::capsule::{Capsule, export_schema, export_stream};
+use crate::errors::{invalid, raise};
+use crate::runtime::{Local, Threads, run};
+use crate::values::json;
+
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct View(pub Local<TableView>);
+
+impl View {
+    pub fn new(view: TableView) -> Self {
+        Self(Local::new(view))
+    }
+}
+
+#[pymethods]
+impl View {
+    fn version(&self) -> PyResult<u64> {
+        Ok(self.0.get()?.version())
+    }
+
+    fn timestamp(&self) -> PyResult<i64> {
+        Ok(self.0.get()?.timestamp().0)
+    }
+
+    fn __arrow_c_schema__<'py>(&self, py: Python<'py>) -> PyResult<Capsule<'py>> {
+        export_schema(py, self.0.get()?.schema())
+    }
+
+    fn settings(&self) -> PyResult<String> {
+        json(ledgerline::Settings::of(self.0.get()?.definition()))
+    }
+
+    fn scan(&self, columns: Option<Vec<String>>, filter: Option<String>) -> PyResult<Source> {
+        self.0.get()?.scan(columns, filter.map(Into::into)).map(Source::from).map_err(raise)
+    }
+}
+
+enum Origin {
+    Scan(Box<Scan>),
+    Changes(Box<Changes>),
+}
+
+/// Rows that may be read any number of times.
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct Source {
+    schema: SchemaRef,
+    origin: Local<Origin>,
+}
+
+impl From<Scan> for Source {
+    fn from(scan: Scan) -> Self {
+        Self { schema: scan.schema().clone(), origin: Local::new(Origin::Scan(scan.into())) }
+    }
+}
+
+impl From<Changes> for Source {
+    fn from(changes: Changes) -> Self {
+        let schema = changes.schema().clone();
+        Self { schema, origin: Local::new(Origin::Changes(changes.into())) }
+    }
+}
+
+impl Source {
+    pub fn batches(&self) -> PyResult<Batches> {
+        Ok(match self.origin.get()? {
+            Origin::Scan(scan) => scan.stream(),
+            Origin::Changes(changes) => changes.stream(),
+        })
+    }
+}
+
+#[pymethods]
+impl Source {
+    fn version(&self) -> PyResult<u64> {
+        Ok(match self.origin.get()? {
+            Origin::Scan(scan) => scan.version(),
+            Origin::Changes(changes) => changes.through(),
+        })
+    }
+
+    fn count(&self, py: Python<'_>) -> PyResult<u64> {
+        if let Origin::Scan(scan) = self.origin.get()? {
+            return run(py, scan.count());
+        }
+        run(py, self.batches()?.try_fold(0, async |count, rows| Ok(count + rows.num_rows() as u64)))
+    }
+
+    fn files(&self, py: Python<'_>) -> PyResult<Vec<String>> {
+        let Origin::Scan(scan) = self.origin.get()? else { return Err(invalid("this is no scan")) };
+        let (table, files) = (scan.view().table(), run(py, scan.files())?);
+        Ok(files.iter().map(|live| table.lake().path(table.id(), &live.file.location)).collect())
+    }
+
+    fn __arrow_c_schema__<'py>(&self, py: Python<'py>) -> PyResult<Capsule<'py>> {
+        export_schema(py, &self.schema)
+    }
+
+    /// A stream for another library to pull, from any thread. Its errors are only text.
+    fn stream<'py>(&self, py: Python<'py>) -> PyResult<Capsule<'py>> {
+        let (runtime, mut batches) = (&Threads::get(py)?.runtime, self.batches()?.fuse());
+        let batches = std::iter::from_fn(move || runtime.block_on(batches.next()))
+            .map(|batch| batch.map_err(|error| ArrowError::ExternalError(error.into())));
+        export_stream(py, RecordBatchIterator::new(batches, self.schema.clone()))
+    }
+
+    /// A stream of rows that have all been read already, so that it cannot fail.
+    fn collect<'py>(&self, py: Python<'py>) -> PyResult<Capsule<'py>> {
+        in_memory(py, run(py, self.batches()?.try_collect())?, &self.schema)
+    }
+
+    fn cursor(&self) -> PyResult<Cursor> {
+        let batches = Local::new(self.batches()?.fuse().boxed().into());
+        Ok(Cursor { schema: self.schema.clone(), batches })
+    }
+}
+
+/// Gives a stream of one batch at a time.
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct Cursor {
+    schema: SchemaRef,
+    batches: Local<tokio::sync::Mutex<Batches>>,
+}
+
+#[pymethods]
+impl Cursor {
+    fn next<'py>(&self, py: Python<'py>) -> PyResult<Option<Capsule<'py>>> {
+        let batches = self.batches.get()?;
+        let batch = run(py, async { batches.lock().await.try_next().await })?;
+        batch.map(|batch| in_memory(py, vec![batch], &self.schema)).transpose()
+    }
+}
+
+fn in_memory<'py>(
+    py: Python<'py>,
+    batches: Vec<RecordBatch>,
+    schema: &SchemaRef,
+) -> PyResult<Capsule<'py>> {
+    export_stream(py, RecordBatchIterator::new(batches.into_iter().map(Ok), schema.clone()))
+}

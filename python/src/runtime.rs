@@ -1,0 +1,97 @@
+//! Runs the async API for a Python thread: without the GIL, open to Ctrl-C, and safe across a fork.
+
+use std::mem::ManuallyDrop;
+use std::pin::pin;
+use std::process;
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use ledgerline::Error;
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Runtime};
+use tokio_util::task::TaskTracker;
+
+use crate::errors::raise;
+
+/// Workers only wait on the network: encoding and decoding get threads of their own, as needed.
+const DEFAULT_WORKERS: usize = 2;
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The threads of one process. A forked child has none of its parent's, so it makes its own.
+pub struct Threads {
+    owner: u32,
+    pub runtime: Runtime,
+    /// Lakes that are finishing their background work.
+    pub closing: TaskTracker,
+}
+
+impl Threads {
+    pub fn get(_attached: Python<'_>) -> PyResult<&'static Self> {
+        // Locked only with the GIL held, as it is during a fork, so a child never finds it locked.
+        static CURRENT: Mutex<Option<&Threads>> = Mutex::new(None);
+        let mut current = CURRENT.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(threads) = current.filter(|threads| threads.owner == process::id()) {
+            return Ok(threads);
+        }
+        let workers = std::env::var("LEDGERLINE_THREADS").ok().and_then(|text| text.parse().ok());
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(workers.unwrap_or(DEFAULT_WORKERS).max(1))
+            .thread_name("ledgerline")
+            .enable_all()
+            .build()?;
+        let threads = Self { owner: process::id(), runtime, closing: TaskTracker::new() };
+        threads.closing.close();
+        Ok(current.insert(Box::leak(Box::new(threads))))
+    }
+}
+
+/// Waits for `work`. Ctrl-C drops it.
+pub fn wait<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> PyResult<T> {
+    let runtime = &Threads::get(py)?.runtime;
+    let _for_destructors = runtime.enter();
+    let mut work = pin!(work);
+    loop {
+        let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
+        match py.detach(|| runtime.block_on(slice)) {
+            Ok(result) => return Ok(result),
+            Err(_) => py.check_signals()?,
+        }
+    }
+}
+
+/// Like [`wait`], and raises its error.
+pub fn run<T: Send>(
+    py: Python<'_>,
+    work: impl Future<Output = Result<T, Error>> + Send,
+) -> PyResult<T> {
+    wait(py, work)?.map_err(raise)
+}
+
+/// A handle that belongs to the process that made it.
+///
+/// A forked child must neither use nor drop its copy: its locks may be held by threads that the
+/// child lacks, and its sockets are still the parent's.
+pub struct Local<T> {
+    owner: u32,
+    value: Option<T>,
+}
+
+impl<T> Local<T> {
+    pub fn new(value: T) -> Self {
+        Self { owner: process::id(), value: Some(value) }
+    }
+
+    pub fn get(&self) -> PyResult<&T> {
+        self.value.as_ref().filter(|_| self.owner == process::id()).ok_or_else(|| {
+            raise(Error::InvalidInput("this was made before a fork: make it again".to_owned()))
+        })
+    }
+}
+
+impl<T> Drop for Local<T> {
+    fn drop(&mut self) {
+        if self.owner != process::id() {
+            let _ = ManuallyDrop::new(self.value.take());
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! A table, but for the writes that a transaction has too.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline::{Target, Time};
+use pyo3::prelude::*;
+use pyo3::types::PyIterator;
+
+use crate::capsule::{Capsule, import_schema};
+use crate::read::{Source, View};
+use crate::runtime::{Local, run};
+use crate::values::{self, Commit, Token, commit, json, variant};
+use crate::write::{Writer, feed};
+
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct Table(pub Local<ledgerline::Table>);
+
+#[pymethods]
+impl Table {
+    fn version(&self, py: Python<'_>) -> PyResult<u64> {
+        run(py, self.0.get()?.version())
+    }
+
+    fn view(&self, py: Python<'_>, version: Option<u64>, as_of: Option<i64>) -> PyResult<View> {
+        let target = version.map(Target::Version).or(as_of.map(Time).map(Target::AsOf));
+        run(py, self.0.get()?.view(target.unwrap_or_default())).map(View::new)
+    }
+
+    fn history(&self, py: Python<'_>, limit: usize) -> PyResult<String> {
+        json(run(py, self.0.get()?.history(limit))?)
+    }
+
+    fn changes(&self, py: Python<'_>, after: u64, through: Option<u64>) -> PyResult<Source> {
+        run(py, self.0.get()?.changes(after, through)).map(Source::from)
+    }
+
+    fn writer(&self, token: Token) -> PyResult<Writer> {
+        let table = self.0.get()?;
+        Ok(values::token(token).map_or_else(|| table.clone(), |token| table.once(token)).into())
+    }
+
+    fn stage(&self, streams: Bound<'_, PyIterator>) -> PyResult<(Vec<u8>, u64)> {
+        let table = self.0.get()?;
+        let staged = feed(streams, |rows| table.stage(rows))?;
+        Ok((staged.to_bytes().into(), staged.rows()))
+    }
+
+    fn writer_state(&self, py: Python<'_>, name: &str) -> PyResult<String> {
+        json(run(py, self.0.get()?.writer(name))?)
+    }
+
+    fn claim_writer(&self, py: Python<'_>, name: &str) -> PyResult<String> {
+        json(run(py, self.0.get()?.claim_writer(name))?)
+    }
+
+    fn restore(&self, py: Python<'_>, view: &View) -> PyResult<Commit> {
+        run(py, self.0.get()?.restore_to(view.0.get()?)).map(commit)
+    }
+
+    fn add_column(&self, field: &Capsule<'_>, within: Option<&str>) -> PyResult<Commit> {
+        let (py, table, field) = (field.py(), self.0.get()?, import_schema(field)?);
+        match within {
+            None => run(py, table.add_column(&field)).map(commit),
+            Some(path) => run(py, table.add_field(path, &field)).map(commit),
+        }
+    }
+
+    fn rename_column(&self, py: Python<'_>, old: &str, new: &str) -> PyResult<Commit> {
+        run(py, self.0.get()?.rename_column(old, new)).map(commit)
+    }
+
+    fn drop_column(&self, py: Python<'_>, name: &str) -> PyResult<Commit> {
+        run(py, self.0.get()?.drop_column(name)).map(commit)
+    }
+
+    fn widen_column(&self, name: &str, to: &Capsule<'_>) -> PyResult<Commit> {
+        run(to.py(), self.0.get()?.widen_column(name, &import_schema(to)?)).map(commit)
+    }
+
+    fn configure(
+        &self,
+        py: Python<'_>,
+        retention: Option<Duration>,
+        grace: Option<Duration>,
+        isolation: Option<&str>,
+        properties: BTreeMap<String, Option<String>>,
+    ) -> PyResult<Commit> {
+        let isolation = isolation.map(variant).transpose()?;
+        run(py, self.0.get()?.configure(retention, grace, isolation, properties)).map(commit)
+    }
+}

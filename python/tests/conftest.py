@@ -1,0 +1,46 @@
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import ledgerline as ll
+import pyarrow as pa
+import pytest
+
+SCHEMA = pa.schema([("id", pa.int64()), ("depot", pa.string()), ("kg", pa.float64())])
+
+
+def rows(*ids, depot="oslo"):
+    columns = {"id": ids, "depot": [depot] * len(ids), "kg": [id * 10.0 for id in ids]}
+    return pa.table(columns, schema=SCHEMA)
+
+
+def ids(scan):
+    return sorted(scan.to_arrow()["id"].to_pylist())
+
+
+def command():
+    """The `ledgerline` that was installed with this Python."""
+    return shutil.which("ledgerline", path=Path(sys.executable).parent)
+
+
+def run_json(*arguments):
+    done = subprocess.run([command(), "--json", *map(str, arguments)], capture_output=True)
+    assert done.returncode == 0, done.stderr.decode()
+    return json.loads(done.stdout)
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "lake"
+
+
+@pytest.fixture
+def lake(folder):
+    return ll.open(folder)
+
+
+@pytest.fixture
+def table(lake):
+    return lake.create_table("shipments", SCHEMA, key=["id"])

@@ -1,0 +1,94 @@
+"""The `ledgerline` command."""
+
+import json
+import subprocess
+
+import pyarrow.parquet as pq
+import pytest
+from conftest import command, ids, rows, run_json
+
+
+@pytest.fixture
+def run(folder, tmp_path, monkeypatch):
+    monkeypatch.setenv("LEDGERLINE_LAKE", str(folder))
+    monkeypatch.chdir(tmp_path)
+    pq.write_table(rows(1, 2), "first.parquet")
+    return lambda *words: subprocess.run([command(), *words], capture_output=True, text=True)
+
+
+def test_from_files_to_time_travel(run, lake, tmp_path):
+    (tmp_path / "more.csv").write_text("depot,id,kg\n007,3,\n")
+    (tmp_path / "more.jsonl").write_text('{"id": 4, "kg": 40}\n')
+    first = run_json("create", "t", "--from", "first.parquet", "--key", "id", "--retention", "7d")
+    once = ["append", "t", "more.csv", "more.jsonl", "--writer", "w", "--sequence", "1"]
+    assert [run_json(*once)["replayed"] for _ in range(2)] == [False, True]
+
+    assert run_json("scan", "t", "--where", "id > 2") == [
+        {"id": 3, "depot": "007", "kg": None},
+        {"id": 4, "depot": None, "kg": 40.0},
+    ]
+    assert run_json("scan", "t", "--where", "false") == []
+    assert run_json("scan", "t", "--columns", "id", "--limit", "1") == [{"id": 1}]
+    assert run_json("scan", "t", "--count", "--as-of", first["timestamp"])["rows"] == 2
+    csv = run("scan", "t", "--version", "1", "--format", "csv").stdout
+    assert csv == "id,depot,kg\n1,oslo,10.0\n2,oslo,20.0\n"
+    assert run("scan", "t", "--limit", "1").stdout == "id  depot  kg\n1   oslo   10.0\n"
+
+    described = run_json("describe", "t")
+    assert (described["version"], described["rows"], described["settings"]["key"]) == (2, 4, ["id"])
+    assert "7d" in run("describe", "t").stdout
+    assert run_json("resolve", first["id"])["commit"]["version"] == 1
+
+    assert run_json("restore", "t", "--version", "1")["version"] == 3
+    operations = [entry["operation"] for entry in run_json("history", "t", "--limit", "3")]
+    assert operations == ["restore", "append", "append"]
+    run_json("rename", "t", "u")
+    assert (run_json("tables"), ids(lake.table("u").scan())) == (["u"], [1, 2])
+    run_json("drop", "u")
+    assert run("tables").stdout == ""
+
+
+@pytest.mark.parametrize(
+    ("code", "kind", "words"),
+    [
+        (2, "invalid_input", ["scan", "shipments", "--where", "kg >"]),
+        (2, "invalid_input", ["append", "shipments", "first.parquet", "absent.csv"]),
+        (2, "invalid_input", ["create", "../x", "--from", "first.parquet"]),
+        (2, "invalid_input", ["create", "x", "--from", "null.csv", "--key", "id"]),
+        (3, "conflict", ["append", "shipments", "first.parquet", "--writer=w", "--sequence=1"]),
+        (6, "not_found", ["describe", "nope"]),
+        (6, "not_found", ["scan", "shipments", "--version", "9"]),
+        (7, "already_exists", ["create", "shipments", "--from", "first.parquet"]),
+    ],
+)
+def test_each_failure_has_its_code_and_changes_nothing(
+    run, lake, table, tmp_path, code, kind, words
+):
+    (tmp_path / "null.csv").write_text("id,kg\n1,1\n,2\n")
+    table.claim_writer("w")
+    done = run("--json", *words)
+    assert (done.returncode, done.stdout, json.loads(done.stderr)["error"]) == (code, "", kind)
+    assert lake.snapshot().versions == {"shipments": 0}
+
+
+def test_corruption_has_its_code_and_names_the_object(run, table, folder):
+    table.append(rows(1))
+    (file,) = folder.glob("tables/*/data/*/*")
+    file.unlink()
+    done = run("scan", "shipments")
+    assert done.returncode == 5 and file.name in done.stderr
+
+
+@pytest.mark.parametrize("format", ["table", "csv", "json", "jsonl"])
+def test_a_reader_that_stops_early_is_no_error(run, table, format):
+    table.append(rows(*range(30_000)))
+    words = [command(), "scan", "shipments", "--format", format]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as scan:
+        scan.stdout.read(10)
+        scan.stdout.close()
+        assert (scan.stderr.read(), scan.wait()) == (b"", 0)
+
+
+def test_the_demo(folder, lake):
+    assert run_json("demo", "--dir", folder)["commits"] == 200
+    assert ids(lake.table("shipments").scan()) == list(range(20_000))
