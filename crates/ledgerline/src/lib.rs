@@ -3,7 +3,6 @@
 //! ```
 //! use ledgerline::arrow::array::record_batch;
 //! use ledgerline::{Lake, Options, ScanOptions, TableOptions};
-//! # use ledgerline::arrow::{self, datatypes as arrow_schema};
 //!
 //! # #[tokio::main(flavor = "current_thread")]
 //! # async fn main() -> Result<(), Box<dyn std::error::Error>> {

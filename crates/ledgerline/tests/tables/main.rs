@@ -2,7 +2,11 @@
 
 #![allow(clippy::unwrap_used, clippy::panic)]
 
+mod bad_input;
 mod basics;
+mod conflicts;
+mod model;
+mod requests;
 
 use std::sync::Arc;
 

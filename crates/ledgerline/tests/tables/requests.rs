@@ -1,0 +1,95 @@
+//! What each call costs in requests to the bucket.
+
+use std::sync::Arc;
+
+use ledgerline::arrow::array::record_batch;
+use ledgerline::arrow::datatypes::{DataType, Field};
+use ledgerline::{Isolation, Lake, Options, ScanOptions, Table};
+use ledgerline_bucket::testing::Verb;
+use parking_lot::Mutex;
+
+use crate::{World, rows};
+
+/// The requests that `work` makes.
+async fn trace<T>(
+    world: &World,
+    work: impl Future<Output = ledgerline::Result<T>>,
+) -> Vec<(Verb, String)> {
+    let trace = Arc::new(Mutex::new(Vec::new()));
+    let seen = trace.clone();
+    world.bucket.script(move |verb, key| {
+        seen.lock().push((verb, key.to_owned()));
+        None
+    });
+    work.await.unwrap();
+    std::mem::take(&mut trace.lock())
+}
+
+fn count(trace: &[(Verb, String)], verb: Verb, folder: &str) -> usize {
+    trace.iter().filter(|(v, key)| *v == verb && key.contains(folder)).count()
+}
+
+/// A warm handle with no checkpoint due.
+async fn warm(world: &World, name: &str) -> Table {
+    world.table(name, &[]).await;
+    let options = Options { checkpoint_every: 1000, hedge: false, ..Options::default() };
+    let table =
+        Lake::new(world.bucket.clone(), world.env.clone(), options).table(name).await.unwrap();
+    for id in 0..8 {
+        table.append(rows(&[(id * 10, 1), (id * 10 + 5, 2)])).await.unwrap();
+    }
+    table
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warm_append_is_an_upload_a_claim_and_at_most_a_floor_read() {
+    let world = World::new(1);
+    let table = warm(&world, "t").await;
+    let trace = trace(&world, table.append(rows(&[(1, 10)]))).await;
+    assert_eq!((count(&trace, Verb::Put, "/data/"), count(&trace, Verb::Create, "/log/")), (1, 1));
+    assert_eq!(trace.len(), 2 + count(&trace, Verb::Get, "/floor/").min(1), "{trace:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_only_appends_reads_nothing_before_its_commit() {
+    let world = World::new(1);
+    let table = warm(&world, "t").await;
+    let transaction = table.lake().transaction(Isolation::Serializable);
+    let trace = trace(&world, transaction.join(&table).unwrap().append(rows(&[(1, 10)]))).await;
+    assert_eq!((trace.len(), count(&trace, Verb::Put, "/data/")), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_files_that_may_matter_are_read_and_each_with_one_request() {
+    let world = World::new(1);
+    let table = warm(&world, "t").await;
+    let files_read = async |work| count(&trace::<()>(&world, work).await, Verb::Get, "/data/");
+    let scan = async |filter: &str| table.scan(ScanOptions::matching(filter)).await;
+    macro_rules! assert_reads {
+        ($files:expr, $work:expr) => {
+            let work: std::pin::Pin<Box<dyn Future<Output = _>>> =
+                Box::pin(async { $work.await.map(drop) });
+            assert_eq!(files_read(work).await, $files, stringify!($work));
+        };
+    }
+    assert_reads!(8, scan("true").await?.collect());
+    assert_reads!(0, scan("kg = 1").await?.files());
+    assert_reads!(2, scan("id in (0, 70)").await?.collect());
+    assert_reads!(1, scan("id > 22").await?.count());
+    assert_reads!(2, table.upsert(rows(&[(0, 3), (75, 3), (1000, 3)])));
+    assert_reads!(0, table.delete("id between 1001 and 2000"));
+    assert_reads!(2, table.delete("id between 10 and 42"));
+    assert_reads!(6, scan("true").await?.collect());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warm_handle_learns_of_a_new_column_when_rows_need_it() {
+    let world = World::new(1);
+    let stale = warm(&world, "t").await;
+    let note = Field::new("note", DataType::Utf8, true);
+    world.lake().table("t").await.unwrap().add_column(&note).await.unwrap();
+    let noted = record_batch!(("id", Int64, [101]), ("note", Utf8, ["late"])).unwrap();
+    assert_eq!(stale.append(vec![rows(&[(100, 1)]), noted]).await.unwrap().rows_added, 2);
+    let scan = stale.scan(ScanOptions::matching("note = 'late'")).await.unwrap();
+    assert_eq!(scan.count().await, Ok(1));
+}
