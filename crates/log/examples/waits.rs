@@ -4,7 +4,8 @@
 //! cargo run --release -p ledgerline-log --example waits -- relays=2 tables=2000 multi=0.05
 //! ```
 //! Settings: writers, rate, seconds, tables, multi, relays, freeze (a second at which the hot
-//! table's relay freezes), burst (1 fires all writers together), direct, hedge, narrow, seed.
+//! table's relay freezes), outage (for so many seconds, from the tenth), burst (1 fires all writers
+//! together), direct, hedge, narrow, seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -46,6 +47,7 @@ async fn write(me: Process, tables: Arc<[TableId]>, start: Instant) -> Vec<(&'st
     let (gap, multi) = (setting("writers", 400.0) / setting("rate", 300.0), setting("multi", 0.0));
     let (end, is_burst) = (setting("seconds", 60.0), setting("burst", 0.0) > 0.0);
     let (mut due, mut waits) = (if is_burst { 0.0 } else { gap * uniform(&env) }, Vec::new());
+    let outage = setting("outage", 0.0);
     while due < end {
         let mut chosen = vec![pick(&env, &tables)];
         if uniform(&env) < multi {
@@ -55,6 +57,7 @@ async fn write(me: Process, tables: Arc<[TableId]>, start: Instant) -> Vec<(&'st
         let class = match chosen[..] {
             _ if waits.is_empty() => "first",
             _ if due < 4.0 => "early",
+            _ if outage > 0.0 && due < 15.0 + outage => "outage",
             [table] if table == tables[0] => "hot",
             [_] => "other",
             _ => "multi",
@@ -101,6 +104,10 @@ async fn main() {
         let busiest =
             (0..relays.len()).max_by_key(|&n| relays[n].logs().stats().records.load(Relaxed));
         world.wires.freeze(&format!("r{}", busiest.unwrap()));
+    }
+    if setting("outage", 0.0) > 0.0 {
+        sleep(Duration::from_secs(10)).await;
+        world.outage(Duration::from_secs_f64(setting("outage", 0.0))).await;
     }
     let mut waits = BTreeMap::<_, Vec<f64>>::new();
     for (class, wait) in join_all(writers).await.into_iter().flat_map(Result::unwrap) {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_bucket::Objects;
-use ledgerline_format::{Answer, Error, LogId, Request, Result, codec};
+use ledgerline_bucket::{Haste, Objects};
+use ledgerline_format::{Answer, Error, LogId, Request, Result, codec, layout};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -15,13 +15,13 @@ use crate::committer::Delivery;
 use crate::write::{Ending, Transaction};
 use crate::{Logs, Via};
 
-/// A writer that is committing reads the roster this often.
+/// A writer that is committing reads the roster this often, and oftener while a relay is down.
 const ROSTER_LIFE: Duration = Duration::from_secs(3);
 /// A call that takes longer than this is followed by pings, to tell a slow relay from a dead one.
 const PING_AFTER: Duration = Duration::from_millis(250);
-pub(super) const PING_TIMEOUT: Duration = Duration::from_millis(400);
+const PING_TIMEOUT: Duration = Duration::from_millis(400);
 /// Even a relay that answers pings is given up on after this long.
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A relay keeps a log open for much longer than this.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(120);
 
@@ -99,7 +99,8 @@ impl Relays {
             }
         }
         let mut known = self.known.lock();
-        let is_stale = known.read_at.is_some_and(|at| at.elapsed() > ROSTER_LIFE);
+        let life = if known.suspects.is_empty() { ROSTER_LIFE } else { ROSTER_LIFE / 3 };
+        let is_stale = known.read_at.is_some_and(|at| at.elapsed() > life);
         if is_stale && !std::mem::replace(&mut known.is_rereading, true) {
             let relays = self.clone();
             tokio::spawn(async move {
@@ -123,14 +124,32 @@ impl Relays {
         self.known.lock().suspects.clone()
     }
 
-    /// Finds out whether a relay is serving, and remembers it.
+    /// Finds out whether a relay is worth waiting for, and remembers it.
     pub(super) async fn ping(&self, relay: &Member) -> bool {
-        let (network, address) = (self.network.clone(), relay.address.clone());
-        let ping = async move { network.call(&address, codec::encode(&Call::Ping)).await };
-        let reply = timeout(PING_TIMEOUT, ping).await.ok().and_then(|reply| reply.ok());
-        let is_up = matches!(reply.map(|bytes| codec::decode(&bytes)), Some(Ok(Reply::Ready)));
+        let is_up = match self.ask_health(relay).await {
+            Some(true) => true,
+            // In an outage of the store, leaving would only start a race for when it is back.
+            Some(false) => {
+                !self.reaches_bucket().await || self.ask_health(relay).await == Some(true)
+            }
+            None => false,
+        };
         self.set_suspect(relay, !is_up);
         is_up
+    }
+
+    /// Whether a relay can reach the bucket, unless it is silent.
+    async fn ask_health(&self, relay: &Member) -> Option<bool> {
+        let ping = self.network.call(&relay.address, codec::encode(&Call::Ping));
+        let reply = timeout(PING_TIMEOUT, ping).await.ok()?.ok()?;
+        Some(matches!(codec::decode(&reply).ok()?, Reply::Ready))
+    }
+
+    /// Asks for a random key, so that one slow shard of the store does not pass for all of it.
+    pub(super) async fn reaches_bucket(&self) -> bool {
+        let key = format!("{}-{:x}", layout::PROBE, self.objects.env().random());
+        let get = self.objects.get(&key, None, Haste::Prompt);
+        matches!(timeout(PING_TIMEOUT / 2, get).await, Ok(Ok(_)))
     }
 
     fn set_suspect(&self, relay: &Member, is_suspect: bool) {

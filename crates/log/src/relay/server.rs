@@ -19,7 +19,7 @@ const BEAT: Duration = Duration::from_millis(300);
 /// A peer that has answered no ping for this long is struck from the roster.
 const STRIKE_AFTER: Duration = Duration::from_secs(2);
 /// A relay that has not reached the bucket for this long sends writers elsewhere.
-const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
+const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
 /// A transaction whose writer has gone is driven on for this long.
 const DRIVE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -122,11 +122,9 @@ impl Relay {
 
     async fn answer(&self, call: Call) -> Result<Reply> {
         let logs = &self.logs;
-        if matches!(call, Call::Ping) && !self.is_ready() {
-            return Err(Error::Unavailable("the relay cannot reach the bucket".to_owned()));
-        }
         match call {
-            Call::Ping => Ok(Reply::Ready),
+            Call::Ping if self.is_ready() || self.relays.reaches_bucket().await => Ok(Reply::Ready),
+            Call::Ping => Err(Error::Unavailable("the relay cannot reach the bucket".to_owned())),
             Call::Announce(log) => {
                 let log = logs.log(log);
                 tokio::spawn(async move { log.recent(Duration::from_secs(3600)).await });

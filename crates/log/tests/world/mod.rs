@@ -80,6 +80,15 @@ impl World {
         relay
     }
 
+    /// Fails every request of every process for so long.
+    pub async fn outage(&self, span: Duration) {
+        let set =
+            |rate| self.buckets.lock().iter().for_each(|b| b.set(|faults| faults.errors = rate));
+        set(1.0);
+        sleep(span).await;
+        set(self.faults.errors);
+    }
+
     /// The requests of every process since the last call.
     pub fn take_counts(&self) -> Counts {
         self.buckets.lock().iter().map(|bucket| bucket.take_counts()).fold(
