@@ -29,3 +29,11 @@ verdict, goes three times at once; a relay's other segments twice. In simulated 
 | the same: two copies at once | 58 / 141 | 9.41 |
 
 A fourth copy would take the hot table to about $2.80 of its $3. Independent draws flatter all of this: on `s3-narrow` one table gives 110 / 167.
+
+**An outage of the store looked like the death of every relay.** A relay that has lost the bucket fails its pings, so that writers go
+elsewhere. In a 5 s outage they all did, and when the store came back 400 committers fought the relay for the log: in simulated time the
+longest wait was 10.2 s, and commits due five seconds after the outage still waited up to 5 s. Now a writer leaves such a relay only if it can
+reach the bucket itself. The longest wait is 5.6 s, and later commits do not notice.
+
+**A writer cut off from a busy relay starved.** It posted to the inbox and was swept, but watched the log one position at a time, which is
+slower than a relay writes: p99 16 s for 20 such writers. It now reads in bulk when the log is quick, and the p99 is 569 ms.

@@ -4,7 +4,8 @@
 //! cargo run --release -p ledgerline-log --example waits -- relays=2 tables=2000 multi=0.05
 //! ```
 //! Settings: writers, rate, seconds, tables, multi, relays, freeze (a second at which the hot
-//! table's relay freezes), outage (for so many seconds, from the tenth), burst (1 fires all writers
+//! table's relay freezes, five before a new one starts), cut_off (writers with no way to relays),
+//! outage (for so many seconds, from the tenth), burst (1 fires all writers
 //! together), direct, hedge, narrow, seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
@@ -42,7 +43,12 @@ fn pick(env: &Env, tables: &[TableId]) -> TableId {
     tables[rank.min(tables.len() - 1)]
 }
 
-async fn write(me: Process, tables: Arc<[TableId]>, start: Instant) -> Vec<(&'static str, f64)> {
+async fn write(
+    me: Process,
+    via: Via,
+    tables: Arc<[TableId]>,
+    start: Instant,
+) -> Vec<(&'static str, f64)> {
     let env = me.logs.objects().env().clone();
     let (gap, multi) = (setting("writers", 400.0) / setting("rate", 300.0), setting("multi", 0.0));
     let (end, is_burst) = (setting("seconds", 60.0), setting("burst", 0.0) > 0.0);
@@ -56,6 +62,7 @@ async fn write(me: Process, tables: Arc<[TableId]>, start: Instant) -> Vec<(&'st
         }
         let class = match chosen[..] {
             _ if waits.is_empty() => "first",
+            _ if via == Via::Inbox => "cut off",
             _ if due < 4.0 => "early",
             _ if outage > 0.0 && due < 15.0 + outage => "outage",
             [table] if table == tables[0] => "hot",
@@ -94,16 +101,23 @@ async fn main() {
     sleep(Duration::from_secs(2)).await;
     world.take_counts();
 
-    let via = if setting("direct", 0.0) > 0.0 { Via::Direct } else { Via::Auto };
+    let via = |number| match number {
+        _ if setting("direct", 0.0) > 0.0 => Via::Direct,
+        number if number < setting("cut_off", 0.0) as usize => Via::Inbox,
+        _ => Via::Auto,
+    };
     let start = Instant::now() + Duration::from_millis(50);
-    let writers = (0..setting("writers", 400.0) as usize)
-        .map(|_| tokio::spawn(write(world.process(via), tables.clone(), start)));
+    let writers = (0..setting("writers", 400.0) as usize).map(|number| {
+        tokio::spawn(write(world.process(via(number)), via(number), tables.clone(), start))
+    });
     let writers: Vec<_> = writers.collect();
     if setting("freeze", 0.0) > 0.0 {
         sleep(Duration::from_secs_f64(setting("freeze", 0.0))).await;
         let busiest =
             (0..relays.len()).max_by_key(|&n| relays[n].logs().stats().records.load(Relaxed));
         world.wires.freeze(&format!("r{}", busiest.unwrap()));
+        sleep(Duration::from_secs(5)).await;
+        world.start_relay("spare").await;
     }
     if setting("outage", 0.0) > 0.0 {
         sleep(Duration::from_secs(10)).await;

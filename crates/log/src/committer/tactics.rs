@@ -314,8 +314,10 @@ impl Committer {
         // The answer will come from another committer's segment, if from any.
         match tactics.staleness() {
             staleness if staleness > beat * 6 => Move::Read,
-            staleness if staleness > beat / 2 && !tactics.leads(state) => Move::Peek,
-            _ => Move::Wait,
+            staleness if staleness <= beat / 2 || tactics.leads(state) => Move::Wait,
+            // One position at a time would never catch up with a relay.
+            _ if tip.positions_in(beat * 2, tactics.objects.now()) > 0 => Move::Read,
+            _ => Move::Peek,
         }
     }
 

@@ -48,7 +48,7 @@ impl Head {
     }
 
     /// A guess at how many positions were written in the last `span`.
-    fn positions_in(&self, span: Duration, now: Time) -> u64 {
+    pub(crate) fn positions_in(&self, span: Duration, now: Time) -> u64 {
         let Some(earlier) = self.state.checkpoints.iter().rev().take(2).last() else { return 0 };
         let positions = self.state.position.saturating_sub(earlier.position) as f64;
         let seconds = (now - span).since(earlier.root.stamp).as_secs_f64();
