@@ -8,6 +8,7 @@ use bytes::Bytes;
 use ledgerline_format::{Bounds, ColumnBounds, DataFile, Field, Location, Result, Value};
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
+use parquet::basic::Encoding;
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
@@ -16,7 +17,7 @@ use parquet::schema::types::TypePtr;
 use crate::conform::{Conform, Origin};
 use crate::shape::ROW_ID_FIELD;
 use crate::types::Form;
-use crate::{Shape, WriteOptions, invalid, stats};
+use crate::{ROW_ID_COLUMN, Shape, WriteOptions, invalid, stats};
 
 /// A file that is being put together in memory.
 pub type OpenFile = SerializedFileWriter<Vec<u8>>;
@@ -44,7 +45,10 @@ impl Encoder {
         let properties = WriterProperties::builder()
             .set_compression(options.compression)
             .set_statistics_enabled(EnabledStatistics::Chunk)
-            .set_offset_index_disabled(true);
+            .set_offset_index_disabled(true)
+            // Row ids mostly count up, so that their differences take next to no room.
+            .set_column_dictionary_enabled(ROW_ID_COLUMN.into(), false)
+            .set_column_encoding(ROW_ID_COLUMN.into(), Encoding::DELTA_BINARY_PACKED);
         let properties = Arc::new(properties.build());
         let pattern = OpenFile::new(Vec::new(), root.clone(), properties.clone());
         let columns =

@@ -58,6 +58,8 @@ pub struct Reader {
     dead: Arc<IdSet>,
     only: Option<Arc<IdSet>>,
     parallelism: usize,
+    /// How many files are opened ahead of the one being read.
+    opening: usize,
 }
 
 impl Reader {
@@ -84,6 +86,7 @@ impl Reader {
             dead: Arc::default(),
             only: None,
             parallelism: parallelism(),
+            opening: parallelism() * 4,
         })
     }
 
@@ -104,7 +107,13 @@ impl Reader {
 
     /// Takes only its share of the machine, for when `readers` run side by side.
     pub fn one_of(self, readers: usize) -> Self {
-        Self { parallelism: (self.parallelism / readers.max(1)).max(2), ..self }
+        let parallelism = (self.parallelism / readers.max(1)).max(2);
+        Self { parallelism, opening: parallelism * 4, ..self }
+    }
+
+    /// Opens this many files at once. Each may hold 2 MB, as a small file is fetched whole.
+    pub fn opening(self, files: usize) -> Self {
+        Self { opening: files.max(1), ..self }
     }
 
     /// The schema of its batches.
@@ -125,10 +134,10 @@ impl Reader {
         self,
         files: impl Stream<Item = Result<(LiveFile, Source)>> + Send + 'static,
     ) -> FileBatches {
-        let (ahead, reader) = (self.parallelism, Arc::new(self));
+        let (ahead, opening, reader) = (self.parallelism, self.opening, Arc::new(self));
         let opened =
             files.map_ok(move |(file, source)| Task::spawn(reader.clone().open(file, source)));
-        let groups = opened.try_buffered(ahead * 4).map_ok(|groups| stream::iter(groups).map(Ok));
+        let groups = opened.try_buffered(opening).map_ok(|groups| stream::iter(groups).map(Ok));
         let started = groups.try_flatten().map_ok(|group: Group| Task::spawn(group.start()));
         started.try_buffered(ahead).try_flatten().boxed()
     }

@@ -90,7 +90,7 @@ fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
         Action::Nothing => None,
         bookkeeping => {
             require(write.part.is_none(), Refusal::Malformed)?;
-            return check_bookkeeping(state, bookkeeping);
+            return check_bookkeeping(state, tail, bookkeeping);
         }
     };
     check_queue(state, change, write.basis.as_ref())?;
@@ -205,7 +205,7 @@ fn check_commits(
     Err(Obstacle::Fetch(unfetched))
 }
 
-fn check_bookkeeping(state: &State, action: &Action) -> Result<(), Obstacle> {
+fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), Obstacle> {
     match action {
         Action::Checkpoint(checkpoint) => {
             require(checkpoint.position < state.position, Refusal::Malformed)?;
@@ -232,6 +232,10 @@ fn check_bookkeeping(state: &State, action: &Action) -> Result<(), Obstacle> {
             }
             let is_newer = state.table.streams.get(name).is_none_or(|stream| *epoch > stream.epoch);
             require(is_newer, Refusal::Conflict(state.table.mark.version, Reason::Epoch))
+        }
+        Action::Reserve(wanted) => {
+            require(state.table.exists(), Refusal::NoTable)?;
+            require(state.table.reserved.allow(wanted, state.time, tail), Refusal::Taken)
         }
         Action::NamePin(name, _) => {
             require(is_valid_name(name), Refusal::Malformed)?;

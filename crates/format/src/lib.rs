@@ -23,6 +23,7 @@ mod manifest;
 mod pairs;
 mod record;
 mod request;
+mod reservation;
 mod sets;
 mod state;
 mod table;
@@ -45,6 +46,7 @@ pub use ids::{
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
 pub use record::{Action, Fence, Lane, Part, Pin, Record, Refusal, Segment, Swept};
 pub use request::{Answer, Basis, Post, Request, Ticket, Undecided, Write};
+pub use reservation::{LEASE, Reservation, Reservations};
 pub use sets::{Attached, IdSet, KeySet};
 pub use state::{Entry, Outcome, State};
 pub use table::{Stream, Table};

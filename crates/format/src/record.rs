@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Checkpoint, FileName, Mark, NamedPin, Position, Proposal, RequestId, TableId, Time,
-    Verdict, Version,
+    Change, Checkpoint, FileName, Mark, NamedPin, Position, Proposal, RequestId, Reservation,
+    TableId, Time, Verdict, Version,
 };
 
 /// The number of an inbox lane.
@@ -104,6 +104,8 @@ pub enum Action {
         /// Higher than any that it has had.
         epoch: u64,
     },
+    /// Asks other compactors to leave some files alone for a while.
+    Reserve(Reservation),
     /// In the lake log: names a set of pins.
     NamePin(String, NamedPin),
     /// In the lake log: frees the name, if it still stands for the pins with this id.
@@ -179,6 +181,9 @@ pub enum Refusal {
     /// Another checkpoint with the same parent came first.
     #[error("another checkpoint came first")]
     Outrun,
+    /// Another compactor has some of the files.
+    #[error("its files are taken")]
+    Taken,
     /// Someone settled an unknown outcome before it arrived.
     #[error("it was withdrawn")]
     Withdrawn,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Change, Commit, Definition, Fence, FileId, FileName, Mark, Operation, Pin, Position, RequestId,
-    RowId, TableId, Time, Version, pairs,
+    Reservations, RowId, TableId, Time, Version, pairs,
 };
 
 /// What a table remembers of a named writer.
@@ -52,6 +52,9 @@ pub struct Table {
     /// Released pins that cleanup has yet to deal with, by id.
     #[serde(with = "pairs")]
     pub released: OrdMap<u64, Pin>,
+    /// The files that compactors are working on.
+    #[serde(default, skip_serializing_if = "Reservations::is_empty")]
+    pub reserved: Reservations,
     /// The id of the next file added.
     pub next_file: FileId,
     /// The id of the next row added.
@@ -95,6 +98,7 @@ impl Table {
     }
 
     fn note_files(&mut self, change: &Change) {
+        self.reserved.end(&change.remove);
         for file in &change.add {
             self.next_file = self.next_file.saturating_add(1);
             if file.stored_ids.is_none() {

@@ -26,6 +26,7 @@
 
 mod alter;
 mod changes;
+mod compact;
 mod draft;
 mod history;
 mod input;
@@ -42,6 +43,7 @@ mod view;
 mod writers;
 
 pub use changes::Changes;
+pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
 pub use history::HistoryEntry;
 pub use input::{Expression, Rows};
 pub use lake::{Lake, Options};

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod basics;
+mod compaction;
 mod conflicts;
 mod model;
 mod requests;

@@ -259,9 +259,11 @@ pub fn explain(table: &str, refusal: Refusal) -> Error {
         Refusal::FileCommitted | Refusal::NameTaken(_) | Refusal::Replayed(..) => {
             Error::AlreadyExists(message)
         }
-        Refusal::Behind | Refusal::Outrun | Refusal::Withdrawn | Refusal::ClockAhead => {
-            Error::Unavailable(format!("{message}; try again"))
-        }
+        Refusal::Behind
+        | Refusal::Outrun
+        | Refusal::Taken
+        | Refusal::Withdrawn
+        | Refusal::ClockAhead => Error::Unavailable(format!("{message}; try again")),
         Refusal::Unsupported(_) => Error::Unsupported(message),
         Refusal::Malformed => Error::InvalidInput(message),
     }

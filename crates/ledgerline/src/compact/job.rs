@@ -1,0 +1,161 @@
+//! One reservation, one rewrite and one commit.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_data::{ROW_ID_COLUMN, Reader, WriteOptions, Writer};
+use ledgerline_format::{Action, Basis, Change, DataFile, IdSet, LEASE, Refusal, Reservation};
+use ledgerline_log::explain;
+use ledgerline_manifest::attach_ids;
+
+use super::plan::{self, Group};
+use super::{CompactReport, Settings, sort};
+use crate::{Error, LiveFile, Operation, Plan, Result, TableView};
+
+const GROUPS_AT_ONCE: usize = 16;
+/// How many requests a job keeps under way for its small files.
+const FILES_AT_ONCE: usize = 128;
+
+/// Some groups of files, and the view that they were found in.
+pub struct Job<'a> {
+    view: &'a TableView,
+    settings: &'a Settings,
+    groups: Vec<Group>,
+    reservation: Reservation,
+    written: AtomicU64,
+}
+
+impl<'a> Job<'a> {
+    pub fn new(view: &'a TableView, settings: &'a Settings, groups: Vec<Group>) -> Self {
+        let id = view.table().lake().logs().objects().env().random();
+        let mut files: IdSet = groups.iter().flatten().map(|live| live.id).collect();
+        files.optimize();
+        let reservation = Reservation { id, files, seen: view.version() };
+        Self { view, settings, groups, reservation, written: AtomicU64::new(0) }
+    }
+
+    /// Losing to another compactor or commit is no error: the report tells of it.
+    pub async fn run(self) -> Result<CompactReport> {
+        if !self.reserve(self.reservation.clone()).await? {
+            return Ok(CompactReport { yielded: 1, ..CompactReport::default() });
+        }
+        let rewritten = tokio::select! {
+            biased;
+            result = self.rewrite() => result.map(Some),
+            () = self.renew() => Ok(None),
+        };
+        let result = match rewritten {
+            Ok(Some((add, dropped))) => self.commit(add, dropped).await.map(Some),
+            other => other.map(|_| None),
+        };
+        if let Ok(Some(report)) = result {
+            return Ok(report);
+        }
+        // If this fails, the reservation lapses by itself.
+        let _ = self.reserve(Reservation { files: IdSet::new(), ..self.reservation }).await;
+        match result {
+            Ok(_) | Err(Error::Conflict { .. } | Error::Expired(_)) => {
+                let bytes = self.written.load(Relaxed);
+                let lost = CompactReport { attempts: 1, conflicts: 1, ..CompactReport::default() };
+                Ok(CompactReport { bytes_written: bytes, bytes_wasted: bytes, ..lost })
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn reserve(&self, reservation: Reservation) -> Result<bool> {
+        let table = self.view.table();
+        match table.lake().logs().record(table.id().into(), Action::Reserve(reservation)).await? {
+            Ok(_) => Ok(true),
+            Err(Refusal::Taken) => Ok(false),
+            Err(refusal) => Err(explain(table.name(), refusal)),
+        }
+    }
+
+    /// Keeps the reservation in force. Returns if the files have gone to someone else.
+    async fn renew(&self) {
+        loop {
+            tokio::time::sleep(LEASE / 3).await;
+            if self.reserve(self.reservation.clone()).await == Ok(false) {
+                return;
+            }
+        }
+    }
+
+    /// Gives the new files, and the dead rows that were left out of them.
+    async fn rewrite(&self) -> Result<(Vec<DataFile>, IdSet)> {
+        let Plan { mut files, dead } = self.view.plan_for(self.groups.concat()).await?;
+        files.retain(|live| dead.range_cardinality(live.row_range()) > 0);
+        let plans = self.groups.iter().map(|g| Plan { files: g.clone(), dead: dead.clone() });
+        let writes = Vec::from_iter(plans.map(|plan| self.write(plan)));
+        let writes = stream::iter(writes).buffered(GROUPS_AT_ONCE).try_concat();
+        let (add, ids) = futures::try_join!(writes, self.view.row_ids(&files))?;
+        Ok((add, ids & &*dead))
+    }
+
+    async fn write(&self, plan: Plan) -> Result<Vec<DataFile>> {
+        let (table, shape, settings) = (self.view.table(), self.view.shape(), self.settings);
+        let share = FILES_AT_ONCE * plan.files.len() / self.reservation.files.len() as usize;
+        let columns = [shape.names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
+        let reader = Reader::new(shape, &columns, None)?;
+        let reader = reader.one_of(self.groups.len().min(GROUPS_AT_ONCE)).opening(share.max(8));
+
+        // A group a little over the target makes one file, rather than one and a sliver.
+        let target = settings.target_bytes;
+        let is_one_file = plan::bytes(&plan.files) / 2 < target;
+        let options = WriteOptions {
+            target_bytes: if is_one_file { target.saturating_mul(2) } else { target },
+            store_row_ids: true,
+            ..WriteOptions::of(shape.definition())?
+        };
+        let schema = reader.schema().clone();
+        let mut batches = self.view.read(reader, plan);
+        if !settings.sort_by.is_empty() {
+            batches = sort::sorted(batches, schema, &settings.sort_by, settings.sort_memory_bytes)?;
+        }
+        let folder = table.lake().folder(table.id()).await?;
+        let mut writer = Writer::new(folder, shape.clone(), options)?;
+        while let Some(batch) = batches.try_next().await? {
+            writer.write_shaped(&batch).await?;
+        }
+        let files = writer.finish().await?;
+        self.written.fetch_add(files.iter().map(|file| file.bytes).sum(), Relaxed);
+        Ok(files)
+    }
+
+    async fn commit(&self, add: Vec<DataFile>, dropped: IdSet) -> Result<CompactReport> {
+        let (table, old) = (self.view.table(), self.groups.concat());
+        self.check_rows(&old, &add, &dropped)?;
+        let report = CompactReport {
+            attempts: 1,
+            commits: 1,
+            files_removed: old.len() as u64,
+            files_added: add.len() as u64,
+            bytes_removed: plan::bytes(&old),
+            bytes_written: self.written.load(Relaxed),
+            rows_dropped: dropped.len(),
+            ..CompactReport::default()
+        };
+        let change = Change {
+            operation: Operation::Compact,
+            add,
+            remove: self.reservation.files.clone(),
+            retire: attach_ids(table.lake().logs().objects(), table.id(), dropped).await?,
+            ..Change::default()
+        };
+        let basis = Basis { version: self.view.version(), read: None };
+        let commit = table.commit_change(change, Some(basis)).await?;
+        Ok(CompactReport { version: Some(commit.version), ..report })
+    }
+
+    /// Every row must be either kept or dead, since cleanup will delete the old files.
+    fn check_rows(&self, old: &[LiveFile], new: &[DataFile], dropped: &IdSet) -> Result<()> {
+        let before: u64 = old.iter().map(|live| live.file.rows).sum();
+        let after = new.iter().map(|file| file.rows).sum::<u64>() + dropped.len();
+        let Some(first) = old.first().filter(|_| before != after) else { return Ok(()) };
+        let table = self.view.table();
+        let problem = format!("it and the files beside it gave {after} rows instead of {before}");
+        Err(Error::corrupt(&table.lake().path(table.id(), &first.file.location), problem))
+    }
+}

@@ -1,0 +1,253 @@
+//! Compaction: the same rows with the same ids, in fewer files. `docs/compaction.md` explains it.
+//!
+//! A run goes round: it surveys the table, cuts the free work into jobs, and takes them in random
+//! order. Each job reserves its files in the log first, so any number of runs can share a table.
+
+mod job;
+mod plan;
+mod sort;
+mod survey;
+
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use ledgerline_data::Shape;
+use ledgerline_format::IdSet;
+use serde::Serialize;
+use tokio::time::Instant;
+
+use self::job::Job;
+use self::plan::{Group, Rules};
+use self::survey::{Horizon, Surveyor};
+use crate::{Error, Result, Table, TableView, Target, Time, Version, invalid};
+
+const TARGET_BYTES: u64 = 128 << 20;
+/// While one job waits for the log or an upload, the other reads.
+const JOBS_AT_ONCE: usize = 2;
+/// A survey older than this is made again before more of its jobs begin.
+const SURVEY_LASTS: Duration = Duration::from_secs(5);
+/// A run gives up after this many surveys in a row that led to no commit.
+const MOST_SETBACKS: u32 = 16;
+const POLL: Duration = Duration::from_millis(500);
+
+/// How much rewriting a tidier table is worth.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Effort {
+    /// For calling again and again beside streams: lets files gather, and merges many at a time.
+    Background,
+    /// Merges small files at once, but does not rewrite a far larger one for their sake.
+    #[default]
+    Normal,
+    /// Merges all small files, and leaves no dead row.
+    Full,
+}
+
+/// How to compact.
+#[derive(Clone, Debug)]
+pub struct CompactOptions {
+    /// How long files should be. By default the table's `target-bytes` property, or 128 MiB.
+    pub target_bytes: Option<u64>,
+    /// Rewrites every partition in the order of these columns. In the background it orders only
+    /// what is rewritten anyway, as the table's `sort-by` property always does.
+    pub sort_by: Vec<String>,
+    /// A sort that needs more memory than this spills to the temporary folder.
+    pub sort_memory_bytes: usize,
+    /// How much to rewrite.
+    pub effort: Effort,
+}
+
+impl Default for CompactOptions {
+    fn default() -> Self {
+        let (sort_by, effort) = (Vec::new(), Effort::Normal);
+        Self { target_bytes: None, sort_by, sort_memory_bytes: 512 << 20, effort }
+    }
+}
+
+impl CompactOptions {
+    /// For a process that keeps a table compact.
+    pub fn background() -> Self {
+        Self { effort: Effort::Background, ..Self::default() }
+    }
+}
+
+/// What a run of compaction did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct CompactReport {
+    /// Its last commit.
+    pub version: Option<Version>,
+    /// Rewrites that it began.
+    pub attempts: u64,
+    /// Those that were committed.
+    pub commits: u64,
+    /// Those that lost their files to another commit.
+    pub conflicts: u64,
+    /// Jobs that it left unread, because another compactor had just taken them.
+    pub yielded: u64,
+    /// Files that left the table. Cleanup deletes them once no retained version needs them.
+    pub files_removed: u64,
+    /// Files that took their place.
+    pub files_added: u64,
+    /// The length of the removed files.
+    pub bytes_removed: u64,
+    /// The length of all the files that it wrote.
+    pub bytes_written: u64,
+    /// The length of those that were never committed.
+    pub bytes_wasted: u64,
+    /// Dead rows that it left out.
+    pub rows_dropped: u64,
+}
+
+impl AddAssign for CompactReport {
+    fn add_assign(&mut self, other: Self) {
+        self.version = self.version.max(other.version);
+        self.attempts += other.attempts;
+        self.commits += other.commits;
+        self.conflicts += other.conflicts;
+        self.yielded += other.yielded;
+        self.files_removed += other.files_removed;
+        self.files_added += other.files_added;
+        self.bytes_removed += other.bytes_removed;
+        self.bytes_written += other.bytes_written;
+        self.bytes_wasted += other.bytes_wasted;
+        self.rows_dropped += other.rows_dropped;
+    }
+}
+
+/// The options, with the table's properties filling their gaps.
+struct Settings {
+    target_bytes: u64,
+    sort_by: Vec<String>,
+    sort_memory_bytes: usize,
+}
+
+impl Settings {
+    fn new(options: &CompactOptions, shape: &Shape) -> Result<Self> {
+        let property = |name| shape.definition().properties.get(name);
+        let preferred = || property("target-bytes").map_or(Some(TARGET_BYTES), |n| n.parse().ok());
+        let target_bytes = options.target_bytes.or_else(preferred).filter(|bytes| *bytes > 0);
+        let target_bytes =
+            target_bytes.ok_or_else(|| invalid("the target must be a positive number of bytes"))?;
+        let mut sort_by = options.sort_by.clone();
+        sort_by.iter().try_for_each(|name| shape.column(name).map(drop))?;
+        if sort_by.is_empty() {
+            // A column may have been dropped since the property was set.
+            let names = property("sort-by").into_iter().flat_map(|names| names.split(','));
+            let names = names.map(str::trim).filter(|name| shape.column(name).is_ok());
+            sort_by = names.map(str::to_owned).collect();
+        }
+        Ok(Self { target_bytes, sort_by, sort_memory_bytes: options.sort_memory_bytes })
+    }
+}
+
+impl Table {
+    /// Merges small files and rewrites those with many dead rows, as they are at this call.
+    ///
+    /// It changes no row, and commutes with appends, deletes, updates and upserts.
+    pub async fn compact(&self, options: CompactOptions) -> Result<CompactReport> {
+        self.compactor(options).run(|_, _| ()).await
+    }
+
+    /// For compacting with progress, or again and again: it remembers what it has had to read.
+    pub fn compactor(&self, options: CompactOptions) -> Compactor {
+        let table = Self { token: None, ..self.clone() };
+        Compactor { table, options, surveyor: Surveyor::default() }
+    }
+}
+
+/// Compacts one table.
+#[derive(Debug)]
+pub struct Compactor {
+    table: Table,
+    options: CompactOptions,
+    surveyor: Surveyor,
+}
+
+impl Compactor {
+    /// Does [`Table::compact`]. `progress` is told the files rewritten, and how many there are.
+    pub async fn run(&mut self, progress: impl Fn(u64, u64) + Sync) -> Result<CompactReport> {
+        let mut view = self.table.view(Target::Latest).await?;
+        if let Some(feature) = view.definition().unknown_writer_feature() {
+            return Err(Error::Unsupported(format!(
+                "upgrade to write tables that use {feature:?}"
+            )));
+        }
+        let horizon = Horizon::of(&view).await?;
+        let (mut report, mut setbacks, mut awaited) = (CompactReport::default(), 0, None);
+        while setbacks < MOST_SETBACKS {
+            let settings = Settings::new(&self.options, view.shape())?;
+            let reservations = self.reservations().await?;
+            let jobs = self.survey(&view, &settings, horizon, &reservations).await?;
+            if jobs.is_empty() {
+                // Their holders may be dead, and then the work falls to this run.
+                let awaited = awaited.get_or_insert_with(|| reservations.clone());
+                let is_open = awaited.iter().any(|held| reservations.contains(held));
+                if !is_open || self.options.effort == Effort::Background {
+                    break;
+                }
+                tokio::time::sleep(POLL).await;
+            } else {
+                let commits = report.commits;
+                work(&view, &settings, jobs, &mut report, &progress).await?;
+                setbacks = if report.commits > commits { 0 } else { setbacks + 1 };
+            }
+            view = self.table.view(Target::Latest).await?;
+        }
+        progress(report.files_removed, report.files_removed);
+        Ok(report)
+    }
+
+    /// Which files are reserved until when, by the head that the last view read.
+    async fn reservations(&self) -> Result<Vec<(IdSet, Time)>> {
+        let logs = self.table.lake.logs();
+        let head = logs.log(self.table.id).recent(Duration::MAX).await?;
+        let held = head.state.table.reserved.in_force(logs.objects().now());
+        Ok(held.map(|(reservation, until)| (reservation.files.clone(), *until)).collect())
+    }
+
+    /// The free jobs, in random order.
+    async fn survey(
+        &mut self,
+        view: &TableView,
+        settings: &Settings,
+        horizon: Horizon,
+        reservations: &[(IdSet, Time)],
+    ) -> Result<Vec<Vec<Group>>> {
+        let (objects, effort) = (self.table.lake.logs().objects(), self.options.effort);
+        let rules = Rules { effort, target_bytes: settings.target_bytes, now: objects.now() };
+        let reserved = reservations.iter().fold(IdSet::new(), |all, (files, _)| all | files);
+        let groups = if self.options.sort_by.is_empty() || effort == Effort::Background {
+            self.surveyor.tidy(view, rules, horizon, &reserved).await?
+        } else {
+            survey::everything(view, rules, horizon, &reserved).await?
+        };
+        let mut jobs = rules.jobs(groups);
+        jobs.sort_by_cached_key(|_| objects.env().random());
+        Ok(jobs)
+    }
+}
+
+/// Does jobs until there are no more, or the survey that found them looks out of date.
+async fn work(
+    view: &TableView,
+    settings: &Settings,
+    mut jobs: Vec<Vec<Group>>,
+    report: &mut CompactReport,
+    progress: &(impl Fn(u64, u64) + Sync),
+) -> Result<()> {
+    let total = report.files_removed + jobs.iter().flatten().flatten().count() as u64;
+    let (began, mut running) = (Instant::now(), FuturesUnordered::new());
+    loop {
+        progress(report.files_removed, total);
+        while running.len() < JOBS_AT_ONCE
+            && let Some(groups) = jobs.pop()
+        {
+            running.push(Job::new(view, settings, groups).run());
+        }
+        let Some(done) = running.next().await.transpose()? else { return Ok(()) };
+        *report += done;
+        if done.commits == 0 || began.elapsed() > SURVEY_LASTS {
+            jobs.clear();
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Which files to rewrite together. No I/O.
+//!
+//! Small files merge only with their neighbours in load order, so bounds on keys and times stay
+//! narrow. They merge only into something much larger than any of them, so a row is rewritten a
+//! logarithmic number of times.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_format::{IdSet, Location, Value};
+
+use super::Effort;
+use crate::{Definition, LiveFile, Time};
+
+/// A shorter file costs as much to open, so it weighs as much.
+const LEAST_WEIGHT: u64 = 256 << 10;
+/// Keeps a job to about a second of requests, so that a backlog is many jobs.
+const MOST_FILES: usize = 512;
+/// In the background, a group waits until it weighs this much or has a file this old.
+const RIPE_WEIGHT: u64 = 128 * LEAST_WEIGHT;
+const RIPE_AGE: Duration = Duration::from_secs(30);
+/// One sort takes in at most this many times a job's files and bytes.
+const SORT_SPAN: usize = 64;
+
+/// Files of one partition, in load order, that are written out as one.
+pub type Group = Vec<LiveFile>;
+
+/// What a plan follows from, besides the files.
+#[derive(Clone, Copy, Debug)]
+pub struct Rules {
+    pub effort: Effort,
+    pub target_bytes: u64,
+    pub now: Time,
+}
+
+impl Rules {
+    /// A file this long is finished. Two that are not never make one far over the target.
+    pub fn enough_bytes(self) -> u64 {
+        self.target_bytes.div_ceil(2)
+    }
+
+    /// Whether so many dead rows are worth a rewrite.
+    pub fn is_worn(self, dead: u64, rows: u64) -> bool {
+        dead > 0 && (self.effort == Effort::Full || dead >= rows.div_ceil(5))
+    }
+
+    /// Whether a file has waited long enough for others to join it.
+    pub fn is_ripe(self, live: &LiveFile) -> bool {
+        match (self.effort, &live.file.location) {
+            (Effort::Background, Location::Own(name)) => self.now.since(name.stamp) >= RIPE_AGE,
+            _ => true,
+        }
+    }
+
+    /// The small files of a partition that are worth merging.
+    pub fn merges(self, partition: &[LiveFile], reserved: &IdSet) -> Vec<Group> {
+        let is_small = |live: &&LiveFile| live.file.bytes < self.enough_bytes();
+        let small: Vec<_> = partition.iter().filter(is_small).cloned().collect();
+        let mut groups = Vec::new();
+        // What others are writing will come back between its neighbours, so no group spans it.
+        for stretch in small.split(|live| reserved.contains(live.id)) {
+            let mut bins = fill(stretch, MOST_FILES, self.target_bytes);
+            while let Some(bin) = bins.pop() {
+                match (0..bin.len()).max_by_key(|index| bin[*index].file.bytes) {
+                    _ if bin.len() < 2 => {}
+                    Some(largest) if !self.is_gain(bin, &bin[largest]) => {
+                        bins.extend([&bin[..largest], &bin[largest + 1..]]);
+                    }
+                    _ => groups.push(bin.to_vec()),
+                }
+            }
+        }
+        groups.retain(|group| {
+            group.iter().map(weight).sum::<u64>() >= RIPE_WEIGHT.min(self.target_bytes)
+                || group.iter().any(|live| self.is_ripe(live))
+        });
+        groups
+    }
+
+    fn is_gain(self, bin: &[LiveFile], largest: &LiveFile) -> bool {
+        let total: u64 = bin.iter().map(weight).sum();
+        bytes(bin) >= self.target_bytes
+            || match self.effort {
+                Effort::Background => total >= 6 * weight(largest),
+                Effort::Normal => 2 * total >= 3 * weight(largest),
+                Effort::Full => true,
+            }
+    }
+
+    /// A partition's files, in as few sorts as is bearable.
+    pub fn sorts(self, partition: &[LiveFile]) -> Vec<Group> {
+        let most_bytes = self.target_bytes.max(1 << 27).saturating_mul(SORT_SPAN as u64);
+        fill(partition, MOST_FILES * SORT_SPAN, most_bytes).into_iter().map(Vec::from).collect()
+    }
+
+    /// Gathers small groups, so that one reservation and one commit serve many partitions.
+    pub fn jobs(self, groups: Vec<Group>) -> Vec<Vec<Group>> {
+        let (mut jobs, mut files, mut size) = (Vec::<Vec<Group>>::new(), 0, 0);
+        for group in groups {
+            (files, size) = (files + group.len(), size + bytes(&group));
+            match jobs.last_mut() {
+                Some(job) if files <= MOST_FILES && size <= self.target_bytes => job.push(group),
+                _ => {
+                    (files, size) = (group.len(), bytes(&group));
+                    jobs.push(vec![group]);
+                }
+            }
+        }
+        jobs
+    }
+}
+
+fn weight(live: &LiveFile) -> u64 {
+    live.file.bytes.max(LEAST_WEIGHT)
+}
+
+/// The length of these files together.
+pub fn bytes(files: &[LiveFile]) -> u64 {
+    files.iter().map(|live| live.file.bytes).fold(0, u64::saturating_add)
+}
+
+/// Cuts files into runs, each closed once it reaches either limit.
+fn fill(files: &[LiveFile], most_files: usize, most_bytes: u64) -> Vec<&[LiveFile]> {
+    let (mut bins, mut start, mut size) = (Vec::new(), 0, 0_u64);
+    for (index, live) in files.iter().enumerate() {
+        size = size.saturating_add(live.file.bytes);
+        if size >= most_bytes || index + 1 - start >= most_files || index + 1 == files.len() {
+            bins.push(&files[start..=index]);
+            (start, size) = (index + 1, 0);
+        }
+    }
+    bins
+}
+
+/// A partition field's value, in a form that can be ordered.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Cell {
+    /// The file was imported, and may hold rows of any partition.
+    Mixed,
+    Null,
+    Whole(i128),
+    Bytes(Bytes),
+}
+
+/// Splits files by partition, and puts each partition in load order.
+pub fn partitions(definition: &Definition, mut files: Vec<LiveFile>) -> Vec<Vec<LiveFile>> {
+    files.sort_by_key(|live| live.first_row);
+    let mut partitions = BTreeMap::<Vec<Cell>, Vec<LiveFile>>::new();
+    for live in files {
+        let cells = definition.partition_by.iter().map(|field| {
+            match live.file.bounds.get(field.id).map(|bounds| &bounds.min) {
+                Some(None) => Cell::Null,
+                Some(Some(Value::Int(whole))) => Cell::Whole((*whole).into()),
+                Some(Some(Value::Wide(whole))) => Cell::Whole(*whole),
+                Some(Some(Value::Bytes(bytes))) => Cell::Bytes(bytes.clone()),
+                Some(Some(Value::Float(_))) | None => Cell::Mixed,
+            }
+        });
+        partitions.entry(cells.collect()).or_default().push(live);
+    }
+    partitions.into_values().collect()
+}

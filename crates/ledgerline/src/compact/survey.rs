@@ -1,0 +1,127 @@
+//! Looks at a table, and finds the work that nobody has taken.
+
+use std::collections::BTreeMap;
+use std::slice;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_format::{Commit, FileId, Filter, IdSet, RowId};
+
+use super::Effort;
+use super::plan::{self, Group, Rules};
+use crate::{LiveFile, Result, TableView};
+
+/// In the background, a table with more files is listed only when it is sure to have a worn one.
+const CHEAP_TO_LIST: u64 = 4096;
+const COUNTS_AT_ONCE: usize = 16;
+
+/// Where a table ended when a run began. A run leaves what came later, or it would never end.
+#[derive(Clone, Copy, Debug)]
+pub struct Horizon {
+    file: FileId,
+    row: RowId,
+}
+
+impl Horizon {
+    pub async fn of(view: &TableView) -> Result<Self> {
+        let log = view.table().lake().logs().log(view.table().id());
+        let head = log.recent(Duration::MAX).await?;
+        let known = Self { file: head.state.table.next_file, row: head.state.table.next_row };
+        // The view may also have commits whose verdicts the log has yet to note.
+        let later = view.log_view().tail.iter().rev();
+        let later = later.take_while(|commit| commit.mark.version > head.state.table.mark.version);
+        Ok(later.flat_map(Commit::added).fold(known, |end, live| Self {
+            file: end.file.max(live.id.saturating_add(1)),
+            row: end.row.max(live.first_row.saturating_add(1)),
+        }))
+    }
+}
+
+/// The dead rows of a file whose ids are spread among those of other files.
+#[derive(Clone, Copy, Debug)]
+struct Wear {
+    in_range: u64,
+    in_file: u64,
+}
+
+/// Remembers what took a read of a data file to learn.
+#[derive(Debug, Default)]
+pub struct Surveyor {
+    wear: BTreeMap<FileId, Wear>,
+}
+
+impl Surveyor {
+    /// Small files to merge, and worn files to rewrite alone.
+    pub async fn tidy(
+        &mut self,
+        view: &TableView,
+        rules: Rules,
+        horizon: Horizon,
+        reserved: &IdSet,
+    ) -> Result<Vec<Group>> {
+        let (log, all) = (view.log_view(), [0..=RowId::MAX]);
+        let (mut files, dead) =
+            futures::try_join!(log.small_files(rules.enough_bytes()), log.dead_rows(&all))?;
+        if !dead.is_empty() && is_worth_listing(view, rules, &dead).await? {
+            files = log.files(&Filter::ALL).await?;
+        }
+        files.retain(|live| live.first_row < horizon.row);
+
+        let partitions = plan::partitions(view.definition(), files);
+        let mut groups: Vec<_> =
+            partitions.iter().flat_map(|files| rules.merges(files, reserved)).collect();
+        let busy = groups.iter().flatten().map(|live| live.id).collect::<IdSet>() | reserved;
+        let suspects = partitions.into_iter().flatten().filter(|live| {
+            !busy.contains(live.id)
+                && rules.is_ripe(live)
+                && rules.is_worn(dead.range_cardinality(live.row_range()), live.file.rows)
+        });
+        let suspects: Vec<_> = suspects.collect();
+        let counts = Vec::from_iter(suspects.iter().map(|live| self.count(view, live, &dead)));
+        let wear: Vec<_> = stream::iter(counts).buffered(COUNTS_AT_ONCE).try_collect().await?;
+        self.wear.clear();
+        for (live, wear) in suspects.into_iter().zip(wear) {
+            self.wear.insert(live.id, wear);
+            if rules.is_worn(wear.in_file, live.file.rows) {
+                groups.push(vec![live]);
+            }
+        }
+        Ok(groups)
+    }
+
+    async fn count(&self, view: &TableView, live: &LiveFile, dead: &IdSet) -> Result<Wear> {
+        let (range, rows) = (live.row_range(), live.file.rows);
+        let in_range = dead.range_cardinality(range.clone());
+        if range.end().saturating_sub(*range.start()) < rows {
+            return Ok(Wear { in_range, in_file: in_range });
+        }
+        let known = self.wear.get(&live.id);
+        if let Some(wear) = known.filter(|wear| wear.in_range.abs_diff(in_range) <= rows / 20) {
+            return Ok(*wear);
+        }
+        let in_file = view.row_ids(slice::from_ref(live)).await?.intersection_len(dead);
+        Ok(Wear { in_range, in_file })
+    }
+}
+
+/// Whether to look for worn files among the large ones too.
+async fn is_worth_listing(view: &TableView, rules: Rules, dead: &IdSet) -> Result<bool> {
+    if rules.effort != Effort::Background {
+        return Ok(true);
+    }
+    let totals = view.log_view().totals().await?;
+    Ok(totals.files <= CHEAP_TO_LIST || rules.is_worn(dead.len(), totals.rows))
+}
+
+/// Every file from before the run, to be sorted with the rest of its partition.
+pub async fn everything(
+    view: &TableView,
+    rules: Rules,
+    horizon: Horizon,
+    reserved: &IdSet,
+) -> Result<Vec<Group>> {
+    let mut files = view.files(&Filter::ALL).await?;
+    files.retain(|live| live.id < horizon.file && !reserved.contains(live.id));
+    let partitions = plan::partitions(view.definition(), files);
+    Ok(partitions.iter().flat_map(|files| rules.sorts(files)).collect())
+}
