@@ -4,11 +4,16 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
+use fjall::{
+    AbstractTree, CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions,
+};
 use raft_engine::{Engine, ReadableSize};
 
 use crate::map::{Map, ShardId};
 use crate::{Error, Result};
+
+/// For all of a node's shards together.
+const MEMTABLE_BYTES: u64 = 16 << 20;
 
 /// Tells apart the successive copies of one shard on one node.
 pub type Generation = u64;
@@ -50,7 +55,7 @@ impl Disk {
                 .age_cutoff(1.0);
             KeyspaceCreateOptions::default()
                 .manual_journal_persist(true)
-                .max_memtable_size(8 << 20)
+                .max_memtable_size(2 * MEMTABLE_BYTES)
                 .with_kv_separation(Some(blobs))
         };
         Ok(self.objects.keyspace(&keyspace_name(shard, generation), options)?)
@@ -81,21 +86,41 @@ impl Disk {
     }
 
     pub fn sync_objects(&self) -> Result<()> {
+        self.drain_journal()?;
         Ok(self.objects.persist(fjall::PersistMode::SyncAll)?)
     }
 
-    /// Gives back the space of deleted values. Blocks for seconds.
-    pub fn compact(&self, keyspace: &Keyspace) -> Result<()> {
-        // The first pass finds the dead values, the second rewrites the files that hold them, and
-        // the third lets go of those files. Each must outlive the views taken before it.
-        for _ in 0..3 {
-            std::thread::sleep(std::time::Duration::from_millis(1200));
-            // Only flushing a memtable makes the engine notice that old views are gone.
-            keyspace.insert("~", "")?;
-            keyspace.rotate_memtable_and_wait()?;
-            keyspace.major_compact()?;
+    /// The engine holds up all writes while it syncs its journal, which it does for every flush.
+    /// Syncing the file from outside first leaves it next to nothing to wait for.
+    fn drain_journal(&self) -> Result<()> {
+        for entry in fs::read_dir(self.folder.join("data/objects"))? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "jnl")
+                && let Ok(journal) = File::open(path)
+            {
+                journal.sync_data()?;
+            }
         }
         Ok(())
+    }
+
+    /// Flushes the fullest memtable if it is due, and says whether it was. Left to the engine,
+    /// evenly loaded shards would all flush at once.
+    pub fn flush_fullest(&self, keyspaces: Vec<Keyspace>) -> Result<bool> {
+        let size = |keyspace: &Keyspace| keyspace.tree.active_memtable().size();
+        let due = keyspaces.iter().map(size).sum::<u64>() > MEMTABLE_BYTES;
+        let Some(fullest) = keyspaces.into_iter().max_by_key(size).filter(|_| due) else {
+            return Ok(false);
+        };
+        self.drain_journal()?;
+        Ok(fullest.rotate_memtable()?)
+    }
+
+    /// Flushes a memtable, which is also the only time that the engine looks for files to delete.
+    pub fn flush(&self, keyspace: &Keyspace) -> Result<()> {
+        keyspace.insert("~", "")?; // An empty one would not be flushed.
+        self.drain_journal()?;
+        Ok(keyspace.rotate_memtable_and_wait()?)
     }
 
     pub fn save_map(&self, map: &Map) -> Result<()> {

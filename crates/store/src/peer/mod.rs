@@ -21,7 +21,7 @@ use crate::cloud::Demand;
 use crate::disk::Generation;
 use crate::map::{Map, Members, NodeId, ShardId};
 use crate::replica::{Fitness, Standing};
-use crate::shard::{Answer, Command, Outcome, Query, Ticket};
+use crate::shard::{Answer, Command, Outcome, Page, Query, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -48,7 +48,7 @@ pub enum Request {
         shard: ShardId,
         generation: Generation,
         first: bool,
-        pairs: Vec<(Bytes, Bytes)>,
+        pairs: Page,
     },
     /// Ends a copy. The leader's term lets the receiver refuse a deposed one.
     Install {

@@ -16,8 +16,8 @@ use crate::node::Node;
 use crate::shard::{Machine, Outcome};
 
 const BACKLOG_BYTES: usize = 64 << 20;
-/// An old view keeps the engine from freeing space, so even an idle shard's is renewed.
-const RENEW_EVERY: Duration = Duration::from_secs(1);
+/// An old view keeps the engine from freeing memory and files, so even an idle shard's is renewed.
+const RENEW_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Committed {
     pub entry: Entry,
@@ -80,7 +80,7 @@ impl Worker {
     fn run(&mut self, queue: &mpsc::Receiver<(ShardId, Task)>) -> Result<()> {
         let mut renewed = Instant::now();
         loop {
-            match queue.recv_timeout(RENEW_EVERY) {
+            match queue.recv_timeout(Duration::from_secs(1)) {
                 Ok((shard, task)) => self.take(shard, task)?,
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
                 Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(()),

@@ -7,7 +7,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use fjall::Keyspace;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -19,7 +18,7 @@ use crate::disk::Generation;
 use crate::map::{NodeId, ShardId};
 use crate::node::Node;
 use crate::peer::{Request, Response};
-use crate::shard::Machine;
+use crate::shard::{Machine, Page};
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -37,16 +36,15 @@ async fn send_pages(node: &Node, shard: ShardId, to: NodeId, term: u64) -> Optio
         let response = timeout(PAGE_TIMEOUT, node.peers.call(to, request)).await;
         matches!(response, Ok(Some(Response::Done))).then_some(())
     };
-    let mut after = Bytes::new();
+    let (mut pages, source, mut first) = (current.pages(), current.generation, true);
+    drop(current);
     loop {
-        let (view, first) = (current.clone(), after.is_empty());
-        let page = spawn_blocking(move || view.page(&after)).await.ok()?;
-        let pairs = page
-            .inspect_err(|error| node.replicas.damaged(shard, current.generation, error))
-            .ok()?;
-        let Some((last, _)) = pairs.last() else { break };
-        after = last.clone();
+        let page;
+        (page, pages) = spawn_blocking(move || (pages.next(), pages)).await.ok()?;
+        let Some(page) = page else { break };
+        let pairs = page.inspect_err(|error| node.replicas.damaged(shard, source, error)).ok()?;
         call(Request::Page { shard, generation, first, pairs }).await?;
+        first = false;
     }
     call(Request::Install { shard, generation, leader: node.id, term }).await
 }
@@ -64,7 +62,7 @@ impl Arrivals {
         shard: ShardId,
         generation: Generation,
         first: bool,
-        pairs: &[(Bytes, Bytes)],
+        pairs: &Page,
     ) -> Result<bool> {
         let mut arrivals = self.0.lock();
         if (first || node.is_disk_full())

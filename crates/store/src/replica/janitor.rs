@@ -5,20 +5,19 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-
-use super::{Current, Input};
-use crate::Result;
+use super::Input;
 use crate::disk::{self, Generation};
 use crate::map::ShardId;
 use crate::node::Node;
-use crate::shard::{self, Command};
+use crate::shard::{self, Applied, Command};
+use crate::{Error, Result};
 
 const TRIM_EVERY: Duration = Duration::from_secs(4);
 /// Freeing space rewrites the shard, so it waits until there is this much, and a quarter, to gain.
 const WORTH_FREEING_BYTES: u64 = 1 << 20;
 
 pub fn start(node: &Arc<Node>, scrub_every: Duration) -> Result<()> {
+    node.spawn_thread("flusher", flush_memtables)?;
     node.spawn_thread("trimmer", trim_logs)?;
     node.spawn_thread("reclaimer", reclaim_space)?;
     node.spawn_thread("scrubber", move |node| scrub(node, scrub_every))
@@ -49,30 +48,55 @@ fn trim_logs(node: &Arc<Node>) -> Result<()> {
     }
 }
 
+fn flush_memtables(node: &Arc<Node>) -> Result<()> {
+    let mut pause = Duration::ZERO;
+    loop {
+        sleep(pause);
+        let keyspaces = node.replicas.views().map(|(_, view)| view.keyspace.clone()).collect();
+        let busy = node.disk.flush_fullest(keyspaces)?;
+        pause = if busy {
+            Duration::from_millis(5)
+        } else {
+            (2 * pause).clamp(Duration::from_millis(5), Duration::from_millis(250))
+        };
+    }
+}
+
 fn reclaim_space(node: &Arc<Node>) -> Result<()> {
     let mut freed: HashMap<Generation, u64> = HashMap::new();
     loop {
         sleep(TRIM_EVERY);
-        let shards: Vec<_> = node.replicas.views().map(|(shard, _)| shard).collect();
-        for shard in shards {
-            let Some(current) = node.replicas.view(shard) else { continue };
-            let (generation, keyspace) = (current.generation, current.keyspace.clone());
-            let (stored, deleted) = (current.applied.stored_bytes, current.applied.deleted_bytes);
-            drop(current);
-            let garbage = deleted - freed.get(&generation).copied().unwrap_or_default();
-            let live = stored.saturating_sub(deleted);
-            if garbage < WORTH_FREEING_BYTES.max(live / 3)
-                || disk::space(&node.disk.folder)?.0 < 2 * live
-            {
-                continue;
+        let (mut free, _) = disk::space(&node.disk.folder)?;
+        let mut due = Vec::new();
+        for (shard, current) in node.replicas.views() {
+            let Applied { stored_bytes, deleted_bytes, .. } = current.applied;
+            let (live, freed) = (
+                stored_bytes.saturating_sub(deleted_bytes),
+                freed.entry(current.generation).or_default(),
+            );
+            // A rewrite needs room for what it keeps.
+            if deleted_bytes - *freed >= WORTH_FREEING_BYTES.max(live / 3) && live < free {
+                free -= live;
+                *freed = deleted_bytes;
+                due.push((shard, current.generation, current.keyspace.clone()));
             }
-            match node.disk.compact(&keyspace) {
-                Err(error) if error.is_corruption() => {
-                    node.replicas.damaged(shard, generation, &error)
+        }
+        // The first pass finds the dead values, and the second rewrites the files that hold them.
+        // The old files go once views that could see them have been renewed, two flushes later.
+        for pass in (0..4).filter(|_| !due.is_empty()) {
+            for (shard, generation, keyspace) in &due {
+                let compact = || {
+                    if pass < 2 { keyspace.major_compact().map_err(Error::from) } else { Ok(()) }
+                };
+                match node.disk.flush(keyspace).and_then(|()| compact()) {
+                    Err(Error::Objects(fjall::Error::KeyspaceDeleted)) => {}
+                    Err(error) if error.is_corruption() => {
+                        node.replicas.damaged(*shard, *generation, &error)
+                    }
+                    result => result?,
                 }
-                compacted => compacted?,
             }
-            freed.insert(generation, deleted);
+            sleep(Duration::from_millis(1200));
         }
     }
 }
@@ -80,22 +104,18 @@ fn reclaim_space(node: &Arc<Node>) -> Result<()> {
 fn scrub(node: &Arc<Node>, every: Duration) -> Result<()> {
     loop {
         sleep(every.mul_f64(rand::random_range(0.5..1.0)));
-        let shards: Vec<_> = node.replicas.views().map(|(shard, _)| shard).collect();
-        for shard in shards {
-            let mut after = Some(Bytes::new());
-            while let Some((current, key)) = node.replicas.view(shard).zip(after) {
-                let started = Instant::now();
-                after = scrub_page(node, shard, &current, &key);
-                drop(current);
+        for (shard, current) in node.replicas.views() {
+            let (generation, mut pages, mut started) =
+                (current.generation, current.pages(), Instant::now());
+            drop(current);
+            let checked = pages.try_for_each(|page| {
                 sleep(20 * started.elapsed()); // A twentieth of one core and of the disk.
+                started = Instant::now();
+                page.map(drop)
+            });
+            if let Err(error) = checked {
+                node.replicas.damaged(shard, generation, &error);
             }
         }
     }
-}
-
-fn scrub_page(node: &Node, shard: ShardId, current: &Current, after: &[u8]) -> Option<Bytes> {
-    let page = current
-        .page(after)
-        .inspect_err(|error| node.replicas.damaged(shard, current.generation, error));
-    page.ok()?.pop().map(|(key, _)| key)
 }

@@ -3,7 +3,8 @@
 use std::ops::{Bound, Range};
 
 use bytes::Bytes;
-use fjall::{Keyspace, Readable, Snapshot};
+use fjall::{AbstractTree, Keyspace, Readable, Snapshot};
+use lsm_tree::Guard as _;
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, CHUNK_BYTES, Chunk, Id, Millis, Object, keys};
@@ -94,6 +95,9 @@ impl Object {
     }
 }
 
+/// Stored keys and their values.
+pub type Page = Vec<(Bytes, Bytes)>;
+
 /// A shard as of one log entry.
 pub struct View {
     snapshot: Snapshot,
@@ -173,24 +177,27 @@ impl View {
         self.snapshot.range(&self.keyspace, due).next().is_some()
     }
 
-    /// The stored pairs that follow `after`, checked, up to about a chunk's worth of bytes.
-    pub fn page(&self, after: &[u8]) -> Result<Vec<(Bytes, Bytes)>> {
-        let (mut page, mut bytes) = (Vec::new(), 0);
-        for item in self
-            .snapshot
-            .range::<&[u8], _>(&self.keyspace, (Bound::Excluded(after), Bound::Unbounded))
-        {
-            let (key, value) = item.into_inner()?;
-            if key.first() == Some(&keys::CHUNKS) && !decode::<Chunk>(&value)?.is_intact() {
-                return Err(Error::Corrupt);
+    /// Every stored pair, checked, about a chunk's worth at a time.
+    ///
+    /// This reads the tree directly and so needs no view. A view that is kept for long would hold
+    /// in memory everything written meanwhile.
+    pub fn pages(&self) -> impl Iterator<Item = Result<Page>> + Send + use<> {
+        let mut items = self.keyspace.tree.iter(self.snapshot.seqno(), None);
+        let mut next_page = move || {
+            let (mut page, mut bytes) = (Vec::new(), 0);
+            while bytes < CHUNK_BYTES
+                && let Some(item) = items.next()
+            {
+                let (key, value) = item.into_inner().map_err(fjall::Error::from)?;
+                if key.first() == Some(&keys::CHUNKS) && !decode::<Chunk>(&value)?.is_intact() {
+                    return Err(Error::Corrupt);
+                }
+                bytes += (key.len() + value.len()) as u64;
+                page.push((Bytes::from_owner(key), Bytes::from_owner(value)));
             }
-            bytes += (key.len() + value.len()) as u64;
-            page.push((Bytes::from_owner(key), Bytes::from_owner(value)));
-            if bytes >= CHUNK_BYTES {
-                break;
-            }
-        }
-        Ok(page)
+            Ok(Some(page).filter(|page| !page.is_empty()))
+        };
+        std::iter::from_fn(move || next_page().transpose())
     }
 }
 

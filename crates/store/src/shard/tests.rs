@@ -1,1 +1,140 @@
+use super::*;
+use crate::disk::Disk;
+use crate::map::Members;
 
+const DAY: Millis = 24 * 3600 * 1000;
+
+struct Shard {
+    machine: Machine,
+    time: Millis,
+    _disk: (Disk, tempfile::TempDir),
+}
+
+impl Shard {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::open(folder.path()).unwrap();
+        let keyspace = disk.create_keyspace(0, 0).unwrap();
+        let machine = Machine::found(disk.objects.clone(), keyspace, Members::default()).unwrap();
+        Self { machine, time: 1000, _disk: (disk, folder) }
+    }
+
+    fn send(&mut self, number: u64, settled_below: u64, command: Command) -> Outcome {
+        let ticket = Ticket { session: 1, number, settled_below };
+        let index = self.machine.applied().index + 1;
+        self.machine.apply(index, 1, Proposal { ticket, time: self.time, command }).unwrap()
+    }
+
+    fn run(&mut self, command: Command) -> Outcome {
+        let number = self.machine.applied().index;
+        self.send(number, number, command)
+    }
+
+    fn has(&self, key: &str) -> bool {
+        let query = Query::Object { key: key.into(), span: Some(Span::ALL) };
+        self.machine.view().answer(&query).unwrap() != Answer::Missing
+    }
+
+    /// Everything stored but the applied index and the session.
+    fn pairs(&self) -> usize {
+        self.machine.view().keyspace.len().unwrap() - 2
+    }
+}
+
+fn body(id: u64, staged: u64) -> Body {
+    let blob = Blob { id: Id(0, id), size: staged * CHUNK_BYTES + 1 };
+    Body { blob, last: Chunk::new("x".into()), etag: id.to_string() }
+}
+
+fn put(key: &str, body: Body) -> Command {
+    Command::Put { key: key.into(), if_absent: true, attributes: Attributes::default(), body }
+}
+
+fn stage(id: u64) -> Command {
+    Command::Stage {
+        blob: Id(0, id),
+        number: 0,
+        chunk: Chunk::new(vec![0; CHUNK_BYTES as usize].into()),
+    }
+}
+
+fn delete(key: &str, linger_ms: Millis) -> Command {
+    Command::Delete { key: key.into(), linger_ms }
+}
+
+#[test]
+fn a_resent_command_takes_effect_once() {
+    let mut shard = Shard::new();
+    assert_eq!(shard.send(1, 1, put("k", body(1, 0))), Outcome::Done);
+    assert_eq!(shard.send(1, 1, put("k", body(1, 0))), Outcome::Done, "it lost to itself");
+    shard.send(2, 1, delete("k", 0));
+    assert_eq!(shard.send(1, 1, put("k", body(1, 0))), Outcome::Done);
+    shard.send(3, 3, Command::Sweep);
+    assert_eq!(shard.send(1, 1, put("k", body(1, 0))), Outcome::Expired);
+    assert!(!shard.has("k"));
+}
+
+#[test]
+fn a_refused_put_leaves_no_chunks_and_a_late_discard_harms_nothing() {
+    let mut shard = Shard::new();
+    shard.run(stage(1));
+    assert_eq!(shard.run(put("k", body(1, 1))), Outcome::Done);
+    shard.run(Command::Discard { blob: Id(0, 1) });
+    shard.run(stage(2));
+    assert_eq!(shard.run(put("k", body(2, 1))), Outcome::Exists { modified: 1000 });
+    assert!(shard.has("k"));
+    shard.run(delete("k", 0));
+    assert_eq!(shard.pairs(), 0);
+}
+
+#[test]
+fn a_sweep_takes_leftovers_and_spares_objects() {
+    let mut shard = Shard::new();
+    let (key, upload) = (String::from("upload"), Id(0, 9));
+    shard.run(Command::BeginUpload { key: key.clone(), upload, attributes: Attributes::default() });
+    shard.run(Command::PutPart { key, upload, number: 1, body: body(1, 0) });
+    shard.run(stage(2));
+    for (id, key) in [(3, "gone"), (4, "back")] {
+        shard.run(put(key, body(id, 0)));
+        shard.run(delete(key, 5000));
+    }
+    shard.run(put("back", body(5, 0)));
+    assert!(!shard.machine.view().needs_sweep(shard.time));
+
+    shard.time += DAY;
+    assert!(shard.machine.view().needs_sweep(shard.time));
+    shard.run(Command::Sweep);
+    assert_eq!(shard.run(put("swept", body(2, 1))), Outcome::Expired);
+    assert!(shard.has("back"));
+    assert_eq!(shard.pairs(), 2);
+}
+
+#[test]
+fn an_upload_completes_only_from_its_own_whole_parts() {
+    let mut shard = Shard::new();
+    let (key, upload) = (String::from("k"), Id(0, 9));
+    shard.run(Command::BeginUpload { key: key.clone(), upload, attributes: Attributes::default() });
+    for number in [1, 2] {
+        shard.run(Command::PutPart {
+            key: key.clone(),
+            upload,
+            number,
+            body: body(number.into(), 0),
+        });
+    }
+    let mut complete = |key: &str, parts: &[(u16, &str)]| {
+        let parts = parts.iter().map(|(number, etag)| (*number, etag.to_string())).collect();
+        shard.run(Command::CompleteUpload {
+            key: key.into(),
+            upload,
+            if_absent: true,
+            parts,
+            etag: "e".into(),
+        })
+    };
+    assert_eq!(complete("other", &[(1, "1")]), Outcome::NoSuchUpload);
+    assert_eq!(complete("k", &[(1, "2")]), Outcome::InvalidPart);
+    assert_eq!(complete("k", &[(1, "1"), (2, "2")]), Outcome::PartTooSmall);
+    assert_eq!(complete("k", &[(2, "2")]), Outcome::Done);
+    assert_eq!(shard.pairs(), 2);
+}

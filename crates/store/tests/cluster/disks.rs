@@ -1,0 +1,145 @@
+//! Disks that are old, empty, rotten or full.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use fs_extra::dir::{CopyOptions, copy};
+use tokio::time::timeout;
+
+use crate::harness::{Cluster, Objects, create, eventually, files_under, get, noise};
+
+/// Nodes 1 and 2 alone acknowledge some writes. Node 2 forgets them, and meets node 3, which never
+/// had them. The two are a majority, and must not pass for one.
+async fn forget_writes(keep_old_copy: bool) {
+    let mut cluster = Cluster::up("--shards 2").await;
+    let (early, late) = (Objects(0..20, 100), Objects(20..40, 100));
+    early.write(&cluster.client(1)).await;
+    let backup = cluster.dir.path().join("backup");
+    fs::create_dir(&backup).unwrap();
+    cluster.kill(&[2]).await;
+    if keep_old_copy {
+        copy(cluster.folder(2), &backup, &CopyOptions::new().content_only(true)).unwrap();
+    }
+    cluster.run("up").await;
+    cluster.kill(&[3]).await;
+    late.write(&cluster.client(1)).await;
+
+    cluster.kill(&[1, 2]).await;
+    fs::remove_dir_all(cluster.folder(2)).unwrap();
+    fs::rename(backup, cluster.folder(2)).unwrap();
+    cluster.start(2, |_| {}).await;
+    cluster.start(3, |_| {}).await;
+    let answer = timeout(Duration::from_secs(3), get(&cluster.client(3), &Objects::key(20))).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "answered without the only node that knows: {answer:?}");
+
+    cluster.run("up").await;
+    cluster.kill(&[1]).await;
+    Objects(0..40, 100).verify(&cluster.client(2)).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_cannot_undo_writes() {
+    forget_writes(true).await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_cannot_undo_writes() {
+    forget_writes(false).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_forgets_is_refilled_by_a_leader_that_never_noticed() {
+    let cluster = Cluster::up("--shards 1").await;
+    let objects = Objects(0..50, 1000);
+    eventually("node 1 to lead", async || cluster.replicas(1).await[0]["leader"] == 1).await;
+    objects.write(&cluster.client(1)).await;
+    for node in [2, 3, 1] {
+        cluster.kill(&[node]).await;
+        fs::remove_dir_all(cluster.folder(node)).unwrap();
+        cluster.run("up").await;
+    }
+    objects.verify(&cluster.client(1)).await;
+}
+
+fn value_files(folder: &Path) -> Vec<PathBuf> {
+    let mut files = files_under(&folder.join("data"));
+    files.retain(|file| file.parent().unwrap().ends_with("blobs"));
+    files
+}
+
+fn size(files: &[PathBuf]) -> u64 {
+    files.iter().filter_map(|file| fs::metadata(file).ok()).map(|file| file.len()).sum()
+}
+
+fn flip_a_bit(file: &Path, share: f64) {
+    use std::os::unix::fs::FileExt;
+    let file = fs::File::options().read(true).write(true).open(file).unwrap();
+    let (at, mut byte) = ((file.metadata().unwrap().len() as f64 * share) as u64, [0]);
+    file.read_exact_at(&mut byte, at).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], at).unwrap();
+}
+
+#[tokio::test]
+async fn rot_is_never_served_and_is_repaired() {
+    let cluster = Cluster::up("--shards 1 --scrub-every 2s").await;
+    let objects = Objects(0..40, 500_000);
+    objects.write(&cluster.client(1)).await;
+    let flushed = |node| size(&value_files(&cluster.folder(node))) > 16_000_000;
+    // The leader first, so that a read finds it. Then a follower, where only the scrubber can.
+    for node in [1, 3] {
+        eventually("a flush", async || flushed(node)).await;
+        let files = value_files(&cluster.folder(node));
+        flip_a_bit(files.iter().max_by_key(|file| size(&[file.into()])).unwrap(), 0.5);
+        objects.verify(&cluster.client(2)).await;
+        eventually("the repair", async || cluster.log(node).contains("installed a copy")).await;
+    }
+    cluster.kill(&[2]).await;
+    objects.verify(&cluster.client(1)).await;
+}
+
+#[tokio::test]
+async fn a_folder_that_cannot_be_opened_is_copied_afresh() {
+    let cluster = Cluster::up("--shards 2").await;
+    let objects = Objects(0..40, 1000);
+    objects.write(&cluster.client(1)).await;
+    cluster.kill(&[1]).await;
+    for file in files_under(&cluster.folder(1).join("data/objects/keyspaces")) {
+        fs::write(file, noise(0, 100)).unwrap();
+    }
+    cluster.run("up").await;
+    assert!(cluster.folder(1).join("damaged").exists());
+    cluster.kill(&[2]).await;
+    objects.verify(&cluster.client(1)).await;
+}
+
+#[tokio::test]
+async fn deleted_objects_give_back_their_space() {
+    let cluster = Cluster::up("--nodes 1 --shards 1").await;
+    let (client, kept, doomed) =
+        (cluster.client(1), Objects(0..10, 1000), Objects(10..20, 3_000_000));
+    kept.write(&client).await;
+    doomed.write(&client).await;
+    let used = || size(&value_files(&cluster.folder(1)));
+    eventually("a flush", async || used() > 20_000_000).await;
+    doomed.delete(&client).await;
+    eventually("the space", async || used() < 1_000_000).await;
+    kept.verify(&client).await;
+}
+
+#[tokio::test]
+async fn a_full_disk_refuses_puts_but_not_gets_or_deletes() {
+    let mut cluster = Cluster::up("--shards 3").await;
+    let client = cluster.client(1);
+    Objects(0..20, 1000).write(&client).await;
+    cluster.kill(&[3]).await;
+    cluster.start(3, |words| words.push(format!("--reserve-mib={}", u32::MAX))).await;
+    let refused = async || {
+        create(&client, "more", "").await.is_err_and(|error| error.to_string().contains("507"))
+    };
+    eventually("a refusal", refused).await;
+    Objects(0..10, 1000).delete(&client).await;
+    Objects(10..20, 1000).verify(&client).await;
+    cluster.run("restart --node 3").await;
+    Objects(0..10, 1000).write(&client).await;
+}

@@ -1,0 +1,162 @@
+//! Nodes that die, freeze, get cut off, and come and go.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use object_store::aws::AmazonS3;
+use object_store::{Error, ObjectStoreExt};
+use rustix::process::Signal;
+use serde_json::json;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{Cluster, Objects, create, eventually, get};
+
+/// Writers race to claim the positions of a log, through random nodes. Whatever one of them is
+/// told of a position must hold for ever after.
+async fn race_for_positions(
+    cluster_clients: &[AmazonS3],
+    faults: impl Future<Output = ()>,
+) -> Vec<(String, String)> {
+    let any = || &cluster_clients[rand::random_range(0..cluster_clients.len())];
+    let done = Cell::new(false);
+    let writer = async |writer: usize| {
+        let (name, mut told) = (writer.to_string(), Vec::new());
+        while !done.get() {
+            let key = format!("log/{}/{}", writer % 8, told.len());
+            let claim = timeout(Duration::from_secs(1), create(any(), &key, name.clone())).await;
+            let owner = match claim {
+                Ok(Ok(())) => Some(name.clone()),
+                Ok(Err(Error::AlreadyExists { .. })) => get(any(), &key).await.ok().map(|found| {
+                    String::from_utf8(found.expect("a claimed key is missing").into()).unwrap()
+                }),
+                _ => None,
+            };
+            match owner {
+                Some(owner) => told.push((key, owner)),
+                None => sleep(Duration::from_millis(20)).await,
+            }
+        }
+        told
+    };
+    let faults = async {
+        faults.await;
+        done.set(true);
+    };
+    tokio::join!(join_all((0..24).map(writer)), faults).0.concat()
+}
+
+async fn verify(client: &AmazonS3, told: &[(String, String)]) {
+    assert!(told.len() > 100, "only {} claims were answered", told.len());
+    for claims in told.chunks(32) {
+        let check = async |(key, owner): &(String, String)| {
+            assert_eq!(get(client, key).await.unwrap(), Some(owner.clone().into()), "{key}");
+        };
+        join_all(claims.iter().map(check)).await;
+    }
+}
+
+#[tokio::test]
+async fn claims_survive_kills_and_freezes() {
+    let cluster = Cluster::up("--nodes 4 --shards 4").await;
+    let clients: Vec<_> = (1..=4).map(|node| cluster.client(node)).collect();
+    let faults = async {
+        for node in 1..=3 {
+            // Every shard must take writes while the node is away.
+            cluster.signal(node, Signal::STOP);
+            Objects(100 * node..100 * node + 30, 10).write(&clients[3]).await;
+            cluster.signal(node, Signal::CONT);
+            cluster.kill(&[node % 3 + 1]).await;
+            Objects(100 * node..100 * node + 30, 10).verify(&clients[3]).await;
+            cluster.run("up").await;
+        }
+        cluster.kill(&[1, 2, 3, 4]).await;
+        cluster.run("up").await;
+    };
+    let told = race_for_positions(&clients, faults).await;
+    verify(&cluster.client(1), &told).await;
+}
+
+#[tokio::test]
+async fn a_dead_nodes_shards_move_and_new_nodes_take_a_share() {
+    let mut cluster = Cluster::up("--nodes 4 --shards 6 --dead-after 3s").await;
+    let (clients, objects) = ([cluster.client(2), cluster.client(3)], Objects(0..60, 50_000));
+    objects.write(&clients[0]).await;
+    let faults = async {
+        cluster.kill(&[1]).await;
+        eventually("the copies", async || {
+            let replicas = cluster.replicas(2).await;
+            replicas.len() == 6
+                && replicas.iter().all(|r| r["members"]["voters"] == json!([2, 3, 4]))
+        })
+        .await;
+        cluster.info = cluster.run("add --nodes 2").await;
+        eventually("an even spread", async || {
+            let held = join_all((2..=6).map(|node| cluster.replicas(node))).await;
+            held.iter().all(|replicas| (3..=4).contains(&replicas.len()))
+                && held.concat().len() == 18
+        })
+        .await;
+    };
+    let told = race_for_positions(&clients, faults).await;
+    cluster.run("up").await; // Node 1 returns, with shards that are no longer its own.
+    cluster.kill(&[2]).await;
+    objects.verify(&cluster.client(1)).await;
+    verify(&cluster.client(6), &told).await;
+}
+
+/// Forwards to `target` while `open` is true, and swallows everything otherwise.
+async fn proxy(target: String, open: watch::Receiver<bool>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let (target, mut open) = (target.clone(), open.clone());
+            tokio::spawn(async move {
+                let mut far = TcpStream::connect(target).await.ok()?;
+                tokio::select! {
+                    biased;
+                    _ = open.wait_for(|open| !open) => {}
+                    _ = tokio::io::copy_bidirectional(&mut near, &mut far) => return None,
+                }
+                open.wait_for(|open| *open).await.ok().map(drop)
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_leader_that_is_cut_off_gives_no_stale_answer() {
+    let mut cluster = Cluster::up("--shards 1").await;
+    let connected = watch::Sender::new(true);
+    cluster.kill(&[1, 2, 3]).await;
+    for from in 1..=3 {
+        let mut peers = Vec::new();
+        for to in 1..=3 {
+            let address = cluster.endpoint(to).replace("http://", "");
+            let crosses = (from == 1) != (to == 1);
+            peers.push(if crosses { proxy(address, connected.subscribe()).await } else { address });
+        }
+        let reroute = |words: &mut Vec<String>| {
+            let flag = words.iter().position(|word| word == "--peers").unwrap();
+            words[flag + 1] = peers.join(",");
+        };
+        cluster.start(from, reroute).await;
+    }
+    let (lonely, majority) = (cluster.client(1), cluster.client(2));
+    create(&majority, "key", "old").await.unwrap();
+    eventually("node 1 to lead", async || cluster.replicas(1).await[0]["leader"] == 1).await;
+
+    // Frozen, it does not even see time pass while the others replace it.
+    connected.send_replace(false);
+    cluster.signal(1, Signal::STOP);
+    majority.put(&"key".into(), "new".into()).await.unwrap();
+    cluster.signal(1, Signal::CONT);
+    let answer = timeout(Duration::from_secs(2), get(&lonely, "key")).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "{answer:?}");
+    connected.send_replace(true);
+    assert_eq!(get(&lonely, "key").await.unwrap().unwrap(), "new");
+}

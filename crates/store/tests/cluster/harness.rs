@@ -1,0 +1,197 @@
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use rand::{RngCore, SeedableRng};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline-store");
+
+/// A cluster is several busy processes, so few run at once however many test threads there are.
+static CLUSTERS: Semaphore = Semaphore::const_new(5);
+
+pub struct Cluster {
+    pub dir: tempfile::TempDir,
+    pub info: Value,
+    children: Vec<Child>,
+    _turn: SemaphorePermit<'static>,
+}
+
+impl Cluster {
+    pub async fn up(flags: &str) -> Self {
+        let (_turn, dir) = (CLUSTERS.acquire().await.unwrap(), tempfile::tempdir().unwrap());
+        let mut cluster = Self { dir, info: Value::Null, children: Vec::new(), _turn };
+        cluster.info = cluster.run(&format!("up {flags}")).await;
+        cluster
+    }
+
+    /// Runs a `cluster` subcommand.
+    pub async fn run(&self, words: &str) -> Value {
+        let mut command = self.command(words);
+        let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
+        assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(BINARY);
+        command.args(["--json", "cluster"]).args(words.split_whitespace());
+        command.arg("--dir").arg(self.dir.path());
+        command
+    }
+
+    pub fn text(&self, field: &str) -> &str {
+        self.info[field].as_str().unwrap()
+    }
+
+    pub fn endpoint(&self, node: usize) -> &str {
+        self.info["nodes"][node - 1]["endpoint"].as_str().unwrap()
+    }
+
+    pub fn folder(&self, node: usize) -> PathBuf {
+        self.dir.path().join(format!("node-{node}"))
+    }
+
+    pub fn log(&self, node: usize) -> String {
+        std::fs::read_to_string(self.folder(node).with_extension("log")).unwrap()
+    }
+
+    /// A client of one node that never retries.
+    pub fn client(&self, node: usize) -> AmazonS3 {
+        self.client_with(node, self.text("access_key_id"), self.text("secret_access_key"))
+    }
+
+    pub fn client_with(&self, node: usize, id: &str, secret: &str) -> AmazonS3 {
+        let mut options = ClientOptions::new().with_allow_http(true).with_timeout_disabled();
+        if let Some(ca) = self.info["tls_ca"].as_str() {
+            let ca = Certificate::from_pem(&std::fs::read(ca).unwrap()).unwrap();
+            options = options.with_root_certificate(ca);
+        }
+        AmazonS3Builder::new()
+            .with_endpoint(self.endpoint(node))
+            .with_bucket_name(self.text("bucket"))
+            .with_access_key_id(id)
+            .with_secret_access_key(secret)
+            .with_client_options(options)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .build()
+            .unwrap()
+    }
+
+    pub async fn replicas(&self, node: usize) -> Vec<Value> {
+        let request = reqwest::Client::new().get(format!("{}/_admin/status", self.endpoint(node)));
+        let response = request.bearer_auth(self.text("admin_key")).send().await.unwrap();
+        response.json::<Value>().await.unwrap()["replicas"].as_array().unwrap().clone()
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) {
+        let pid = std::fs::read_to_string(self.folder(node).join("pid")).unwrap();
+        kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), signal).unwrap();
+    }
+
+    pub async fn kill(&self, nodes: &[usize]) {
+        nodes.iter().for_each(|node| self.signal(*node, Signal::KILL));
+        for node in nodes {
+            let pid = std::fs::File::open(self.folder(*node).join("pid")).unwrap();
+            eventually("the node to die", async || pid.try_lock_shared().is_ok()).await;
+        }
+    }
+
+    /// Starts a node without waiting for it to be healthy, after `edit` has changed its flags.
+    pub async fn start(&mut self, node: usize, edit: impl FnOnce(&mut Vec<String>)) {
+        let command = self.info["nodes"][node - 1]["command"].clone();
+        let mut words: Vec<String> = serde_json::from_value(command).unwrap();
+        edit(&mut words);
+        let log =
+            std::fs::File::options().append(true).open(self.folder(node).with_extension("log"));
+        let mut command = Command::new(BINARY);
+        command.args(&words[1..]).stdout(Stdio::null()).stderr(log.unwrap());
+        self.children.push(command.spawn().unwrap());
+        let health = format!("{}/health", self.endpoint(node));
+        eventually("the node to listen", async || reqwest::get(&health).await.is_ok()).await;
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let nodes = self.info["nodes"].as_array().map_or(0, Vec::len);
+            (1..=nodes).for_each(|node| eprintln!("node {node}:\n{}", self.log(node)));
+        }
+        self.command("down").output().ok();
+        self.children.iter_mut().for_each(|child| drop(child.kill().and_then(|()| child.wait())));
+    }
+}
+
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let start = Instant::now();
+    while !holds().await {
+        assert!(start.elapsed() < Duration::from_secs(120), "gave up waiting for {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Bytes that follow from the seed, and do not compress.
+pub fn noise(seed: usize, length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    rand::rngs::SmallRng::seed_from_u64(seed as u64).fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+pub async fn create(
+    client: &AmazonS3,
+    key: &str,
+    body: impl Into<Bytes>,
+) -> object_store::Result<()> {
+    client.put_opts(&key.into(), body.into().into(), PutMode::Create.into()).await.map(drop)
+}
+
+pub async fn get(client: &AmazonS3, key: &str) -> object_store::Result<Option<Bytes>> {
+    match client.get(&key.into()).await {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        found => found?.bytes().await.map(Some),
+    }
+}
+
+pub async fn list(client: &AmazonS3, prefix: &str) -> Vec<String> {
+    let keys = client.list(Some(&prefix.into())).map_ok(|object| object.location.to_string());
+    keys.try_collect().await.unwrap()
+}
+
+/// Numbered objects whose content follows from their number.
+pub struct Objects(pub std::ops::Range<usize>, pub usize);
+
+impl Objects {
+    pub fn key(number: usize) -> String {
+        format!("objects/{number:05}")
+    }
+
+    pub async fn write(&self, client: &AmazonS3) {
+        let put = async |n| create(client, &Self::key(n), noise(n, self.1)).await.unwrap();
+        stream::iter(self.0.clone()).for_each_concurrent(16, put).await;
+    }
+
+    pub async fn verify(&self, client: &AmazonS3) {
+        let check = async |n| {
+            let found = get(client, &Self::key(n)).await.unwrap();
+            assert!(found == Some(noise(n, self.1)), "object {n} is lost or wrong");
+        };
+        stream::iter(self.0.clone()).for_each_concurrent(16, check).await;
+    }
+
+    pub async fn delete(&self, client: &AmazonS3) {
+        let keys = stream::iter(self.0.clone()).map(|n| Ok(Self::key(n).into()));
+        client.delete_stream(keys.boxed()).try_collect::<Vec<_>>().await.unwrap();
+    }
+}
+
+pub fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}

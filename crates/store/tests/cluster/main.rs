@@ -1,0 +1,8 @@
+//! Real clusters of real processes, seen from outside.
+#![expect(clippy::unwrap_used, clippy::expect_used, reason = "a test fails by panicking")]
+
+mod cloud;
+mod disks;
+mod faults;
+mod harness;
+mod protocol;
