@@ -2,9 +2,12 @@
 PYTHON ?= python3
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 LIBRARY := lib_native.$(if $(filter Darwin,$(shell uname)),dylib,so)
+BENCH := $(TARGET)/release/ledgerline-bench
+PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/bin/python bench/peers/run.py
+WORKLOAD ?= storm
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: build demo test lint test-rust test-python develop format clean
+.PHONY: build demo bench bench-peers $(BENCH) test lint test-rust test-python develop format clean
 .NOTPARALLEL:
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -12,9 +15,27 @@ build:
 	test -x .venv/bin/pip || $(PYTHON) -m venv .venv
 	.venv/bin/pip install --verbose --constraint python/requirements-dev.txt '.[pandas,polars]'
 
-## Racing writers on a folder, then time travel.
-demo: develop
-	.tools/bin/ledgerline demo
+## Half a minute of the main job on a small cluster, which loses a relay and a store node.
+demo: $(BENCH)
+	$(BENCH) run demo --brief
+
+## Runs a workload of bench/workloads: make bench WORKLOAD=corvid ARGS="--hedging false"
+bench: $(BENCH)
+	$(BENCH) run $(WORKLOAD) $(ARGS)
+
+## Other table formats on the same store. Two of them need Postgres.
+bench-peers: $(BENCH) bench/peers/.venv/ready
+	$(BENCH) cold-plan
+	$(PEERS) plan $(ARGS)
+	$(PEERS) commits $(ARGS)
+
+$(BENCH):
+	cargo build --locked --release -p ledgerline-bench
+
+bench/peers/.venv/ready: bench/peers/requirements.txt
+	$(PYTHON) -m venv $(@D)
+	$(@D)/bin/pip install --quiet --requirement $<
+	touch $@
 
 test: lint test-rust test-python
 
@@ -46,7 +67,7 @@ format: .tools/ready
 	.tools/bin/ruff format
 
 clean:
-	rm -rf .tools .venv target python/ledgerline/_native.abi3.so
+	rm -rf .tools .venv bench/peers/.venv target python/ledgerline/_native.abi3.so
 
 .tools/ready: python/requirements-dev.txt
 	$(PYTHON) -m venv .tools

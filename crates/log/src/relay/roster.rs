@@ -15,7 +15,7 @@ pub struct Member {
 impl Member {
     /// Rendezvous hashing: a log belongs to the member with the highest score, so that a member
     /// which comes or goes moves no logs but its own.
-    pub(super) fn score(&self, log: LogId) -> u64 {
+    pub fn score(&self, log: LogId) -> u64 {
         let seed = match log {
             LogId::Lake => 0,
             LogId::Table(table) => table.0,

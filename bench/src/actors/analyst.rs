@@ -1,0 +1,114 @@
+//! Readers. A read opens a table by name and plans a scan of all of it: its files and dead rows.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use ledgerline::{Error, Lake, TableView, Target};
+use ledgerline_format::Filter;
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use super::{Process, together};
+use crate::past::OLD_TICKS;
+use crate::plan::connect;
+use crate::record::{Read, Record, Seen, Sought, Warmth};
+use crate::rows::table_name;
+use crate::schedule::{chance, periodic};
+
+pub async fn analysts(process: &Arc<Process>) -> Result<()> {
+    // Each has its own caches. Only sockets are shared, as one machine has too few for them all.
+    let bucket = process.meter.wrap(connect(&process.plan.lake)?);
+    let people = process.part.share(process.plan.workload.analysts.people);
+    let lakes = people.map(|number| Ok((number, process.plan.open(bucket.clone())?)));
+    let lakes = lakes.collect::<Result<Vec<_>>>()?;
+    together(lakes.into_iter().map(|(number, lake)| analyse(process.clone(), lake, number))).await
+}
+
+async fn analyse(process: Arc<Process>, lake: Lake, number: usize) -> Result<()> {
+    let (plan, analysts) = (&process.plan, &process.plan.workload.analysts);
+    let (mut chance, mut known) = (chance(plan.seed, "analyst", number as u64), BTreeSet::new());
+    let period = analysts.people as f64 / analysts.rate;
+    for due in periodic(period, plan.workload.duration_s, &mut chance) {
+        let (sought, tables) = choose(&process, &mut chance);
+        let is_warm = tables.iter().all(|table| known.contains(table));
+        known.extend(tables.iter().copied());
+        plan.sleep_until(due).await;
+        let warmth = if is_warm { Warmth::Warm } else { Warmth::First };
+        read(&process, &lake, sought, &tables, warmth, due).await;
+    }
+    Ok(())
+}
+
+pub async fn newcomer(process: &Process) -> Result<()> {
+    let mut chance = chance(process.plan.seed, "new reader", process.part.index as u64);
+    let (sought, tables) = choose(process, &mut chance);
+    read(process, &process.lake()?, sought, &tables, Warmth::NewProcess, process.part.due).await;
+    Ok(())
+}
+
+fn choose(process: &Process, chance: &mut StdRng) -> (Sought, Vec<usize>) {
+    let (workload, tables) = (&process.plan.workload, &process.past.tables);
+    let (analysts, point) = (&workload.analysts, chance.random::<f64>());
+    if point < analysts.pinned_share {
+        (Sought::Pinned, vec![tables.pick_below(workload.lake.hot_tables, chance)])
+    } else if point < analysts.pinned_share + analysts.old_share && !process.past.tick.is_zero() {
+        (Sought::Old(chance.random_range(OLD_TICKS)), vec![tables.pick(chance)])
+    } else if point >= 1.0 - analysts.snapshot_share && workload.lake.tables > 1 {
+        (Sought::Snapshot, tables.pick_two(chance))
+    } else {
+        (Sought::Latest, vec![tables.pick(chance)])
+    }
+}
+
+async fn read(
+    process: &Process,
+    lake: &Lake,
+    sought: Sought,
+    tables: &[usize],
+    warmth: Warmth,
+    due: f64,
+) {
+    let (plan, began) = (&process.plan, process.plan.now());
+    let planned = async {
+        let views = open(process, lake, sought, tables).await?;
+        let all = Filter::ALL;
+        let plans = try_join_all(views.iter().map(|view| view.plan(&all))).await?;
+        let seen = tables.iter().zip(views).zip(plans).map(|((table, view), plan)| {
+            let rows = plan.files.iter().map(|live| live.file.rows).sum::<u64>() - plan.dead.len();
+            Seen { table: *table, version: view.version(), rows }
+        });
+        Ok(seen.collect())
+    };
+    let seen = tokio::select! {
+        seen = planned => seen,
+        () = plan.sleep_until(plan.deadline() - 0.5) => {
+            Err(Error::Unavailable("a read was unfinished at the end of the run".to_owned()))
+        }
+    };
+    let (at, seen) = (plan.now(), seen.map_err(Into::into));
+    process.recorder.write(&Record::Read(Read { sought, warmth, due, began, at, seen }));
+}
+
+async fn open(
+    process: &Process,
+    lake: &Lake,
+    sought: Sought,
+    tables: &[usize],
+) -> ledgerline::Result<Vec<TableView>> {
+    let names: Vec<_> = tables.iter().copied().map(table_name).collect();
+    let snapshot = match sought {
+        Sought::Latest | Sought::Snapshot => lake.snapshot(Some(&names), None).await?,
+        Sought::Old(tick) => {
+            let late_in_tick = process.past.tick.mul_f64(tick as f64 + 0.9);
+            lake.snapshot(Some(&names), Some(process.plan.dawn + late_in_tick)).await?
+        }
+        Sought::Pinned => {
+            // PIN
+            let version = process.past.version(tables[0], crate::past::PINNED_TICK + 1);
+            return Ok(vec![lake.table(&names[0]).await?.view(Target::Version(version)).await?]);
+        }
+    };
+    names.iter().map(|name| snapshot.table(name).cloned()).collect()
+}

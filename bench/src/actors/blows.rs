@@ -1,0 +1,93 @@
+//! Blows that a process deals to itself, since only it knows when they would hurt most.
+
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::Result;
+use ledgerline::Lake;
+use parking_lot::Mutex;
+use rustix::process::Signal;
+
+use super::Process;
+use crate::record::{Began, Kind, Record, Struck};
+use crate::stage::signal;
+use crate::workload::{Blow, Fault, Victim};
+
+/// Long enough to tell the hottest table's sweeper by how much it sweeps.
+const WATCH_S: f64 = 0.3;
+/// By now a transaction has usually placed a part, and has no verdict yet.
+const MID_TRANSACTION_MS: std::ops::Range<u64> = 50..200;
+
+impl Process {
+    pub(super) fn faults(&self, victims: &[Victim]) -> impl Iterator<Item = Fault> {
+        let faults = self.plan.workload.faults.iter().copied();
+        faults.filter(move |fault| victims.contains(&fault.blow.victim()))
+    }
+
+    pub(super) fn suffer(&self, fault: Fault) -> Result<()> {
+        let (at, process, me) = (self.plan.now(), self.part.name(), std::process::id());
+        self.recorder.write(&Record::Struck(Struck { fault, at, process }));
+        self.tell_spending();
+        if let Blow::Kill(_) = fault.blow {
+            signal(me, Signal::KILL);
+        }
+        let thaw = format!("sleep {}; kill -CONT {me}", fault.for_s);
+        let mut waker = Command::new("sh").args(["-c", &thaw]).stderr(Stdio::null()).spawn()?;
+        signal(me, Signal::STOP);
+        std::thread::spawn(move || waker.wait());
+        Ok(())
+    }
+}
+
+/// The blows that may fall on a process of writers.
+#[derive(Clone)]
+pub struct Blows {
+    process: Arc<Process>,
+    /// Those that wait for one of its transactions. The processes take them in turn.
+    waiting: Arc<Mutex<Vec<Fault>>>,
+}
+
+impl Blows {
+    pub fn new(process: &Arc<Process>) -> Self {
+        let faults = process.faults(&[Victim::Transaction]);
+        let mine = faults.skip(process.part.index).step_by(process.part.of).collect();
+        Self { process: process.clone(), waiting: Arc::new(Mutex::new(mine)) }
+    }
+
+    pub async fn strike_sweeper(&self, lakes: &[Lake]) -> Result<()> {
+        let (plan, share) = (&self.process.plan, self.process.past.tables.share(0));
+        let swept =
+            || lakes.iter().map(|lake| lake.logs().stats().swept.load(Relaxed)).sum::<u64>();
+        for fault in self.process.faults(&[Victim::Sweeper]) {
+            plan.sleep_until(fault.at_s - WATCH_S).await;
+            let before = swept();
+            plan.sleep_until(fault.at_s).await;
+            if (swept() - before) as f64 > plan.workload.streams.rate * share * WATCH_S / 2.0 {
+                self.process.suffer(fault)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn strike_during(
+        &self,
+        began: &Began,
+        commit: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let is_target = began.kind == Kind::MultiTable && began.lots.iter().any(|l| l.table == 0);
+        let mut commit = std::pin::pin!(commit);
+        let midway = Duration::from_millis(rand::random_range(MID_TRANSACTION_MS));
+        if is_target {
+            if tokio::time::timeout(midway, &mut commit).await.is_ok() {
+                return Ok(());
+            }
+            let now = self.process.plan.now();
+            let due = self.waiting.lock().extract_if(.., |fault| fault.at_s <= now).next();
+            due.map(|fault| self.process.suffer(fault)).transpose()?;
+        }
+        commit.await;
+        Ok(())
+    }
+}

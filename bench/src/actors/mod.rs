@@ -1,0 +1,115 @@
+//! The processes that put load on a lake. Each is one [`Part`], and writes its own record.
+
+mod analyst;
+mod blows;
+mod cast;
+mod merge;
+mod observer;
+mod relay;
+mod stream;
+mod upkeep;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use ledgerline::{Error, Lake};
+use ledgerline_bucket::Bucket;
+use tokio::task::JoinSet;
+
+pub use self::cast::{Part, Role, cast};
+use crate::meter::Meter;
+use crate::past::Past;
+use crate::plan::{PLAN_FILE, Plan, connect};
+use crate::record::{Failure, Gauge, Outcome, Record, Recorder};
+
+/// What the actors of one process have in common. None of it is known to their lakes.
+pub struct Process {
+    plan: Plan,
+    past: Past,
+    part: Part,
+    meter: Meter,
+    recorder: Recorder,
+}
+
+/// Plays a part until it is done or the run's deadline has passed.
+pub async fn act(folder: &Path, part: Part) -> Result<()> {
+    let plan = Plan::read(&folder.join(PLAN_FILE))?;
+    let (past, recorder) = (Past::of(&plan.workload), Recorder::create(folder, &part.name())?);
+    let process = Arc::new(Process { plan, past, part, meter: Meter::default(), recorder });
+    let play = async {
+        match part.role {
+            Role::Relay => relay::serve(&process).await,
+            Role::Writers => stream::streams(&process).await,
+            Role::NewWriter | Role::Herd => stream::newcomer(&process).await,
+            Role::Analysts => analyst::analysts(&process).await,
+            Role::NewReader => analyst::newcomer(&process).await,
+            Role::Merges => merge::merges(&process).await,
+            Role::Upkeep => upkeep::upkeep(&process).await,
+            Role::Observer => observer::observe(&process).await,
+        }
+    };
+    let tell_spending = async {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            process.tell_spending();
+        }
+    };
+    tokio::select! {
+        played = play => played?,
+        () = process.plan.sleep_until(process.plan.deadline()) => {}
+        () = tell_spending => {}
+    }
+    process.tell_spending();
+    process.recorder.write(&Record::Finished { process: part.name() });
+    Ok(())
+}
+
+impl Process {
+    fn bucket(&self) -> Result<Arc<dyn Bucket>> {
+        Ok(self.meter.wrap(connect(&self.plan.lake)?))
+    }
+
+    /// A lake that shares nothing, not even a connection.
+    fn lake(&self) -> Result<Lake> {
+        self.plan.open(self.bucket()?)
+    }
+
+    fn gauge<const N: usize>(&self, values: [(&str, f64); N]) {
+        let values = values.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
+        self.recorder.write(&Record::Gauge(Gauge { at: self.plan.now(), values }));
+    }
+
+    fn tell_spending(&self) {
+        let (process, at, requests) = (self.part.name(), self.plan.now(), self.meter.total());
+        self.recorder.write(&Record::Spent { process, at, requests });
+    }
+}
+
+/// Runs each as a task of its own, until all end or one fails.
+async fn together(
+    actors: impl IntoIterator<Item = impl Future<Output = Result<()>> + Send + 'static>,
+) -> Result<()> {
+    let mut tasks = JoinSet::from_iter(actors);
+    while let Some(ended) = tasks.join_next().await {
+        ended??;
+    }
+    Ok(())
+}
+
+fn outcome(result: ledgerline::Result<Vec<u64>>) -> Outcome {
+    match result {
+        Ok(versions) => Outcome::Saved(versions),
+        Err(Error::Conflict { version, .. }) => Outcome::Conflict(version),
+        Err(Error::CommitUnknown(_)) => Outcome::Unknown,
+        Err(error) => Outcome::Refused(error.to_string()),
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let is_wrong = !matches!(error, Error::Unavailable(_) | Error::CommitUnknown(_));
+        Self { message: error.to_string(), is_wrong }
+    }
+}

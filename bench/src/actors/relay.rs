@@ -1,0 +1,39 @@
+//! The shipped relay, with its requests counted.
+
+use anyhow::Result;
+use ledgerline_log::relay::roster;
+use ledgerline_relay::Args;
+use ledgerline_serve::{Listen, terminated};
+
+use super::Process;
+use crate::rows::table_name;
+use crate::workload::Victim;
+
+pub async fn serve(process: &Process) -> Result<()> {
+    let host = process.plan.host.as_str();
+    let listen = std::net::TcpListener::bind((host, 0))?.local_addr()?.to_string();
+    let address = format!("http://{listen}");
+    let listen = Listen { listen, ..Listen::loopback() };
+    let args = Args { listen, advertise: Some(address.clone()) };
+    tokio::select! {
+        served = ledgerline_relay::serve(process.plan.objects(process.bucket()?), args, terminated()) => {
+            Ok(served?)
+        }
+        failed = await_blows(process, &address) => failed,
+    }
+}
+
+async fn await_blows(process: &Process, address: &str) -> Result<()> {
+    for fault in process.faults(&[Victim::Relay, Victim::Relays]) {
+        process.plan.sleep_until(fault.at_s - 1.0).await;
+        let lake = process.lake()?;
+        let hottest = lake.table(&table_name(0)).await?.id().into();
+        let members = roster(lake.logs().objects()).await?;
+        let owner = members.iter().max_by_key(|member| member.score(hottest));
+        if fault.blow.victim() == Victim::Relays || owner.is_some_and(|it| it.address == address) {
+            process.plan.sleep_until(fault.at_s).await;
+            process.suffer(fault)?;
+        }
+    }
+    std::future::pending().await
+}

@@ -1,0 +1,100 @@
+//! A small run that is right, and each way of making it wrong.
+#![allow(clippy::unwrap_used)]
+
+use super::*;
+use crate::record::{Began, Ended, Kind, Record, Warmth};
+use crate::rows::BLOCK;
+use crate::workload::Workload;
+
+struct Run {
+    records: Records,
+    found: Vec<Found>,
+}
+
+impl Run {
+    /// An append, a transaction, two merges of the same keys in turn, and a snapshot.
+    fn new() -> Self {
+        let mut run = Self { records: Records::default(), found: vec![Found::default(); 2] };
+        let merged = Lot { table: 0, blocks: 0..1, rows: BLOCK };
+        run.commit(1, vec![Lot::appended(0, 1, 10)], None);
+        run.commit(2, vec![Lot::appended(0, 2, 10), Lot::appended(1, 2, 10)], None);
+        run.commit(3, vec![merged.clone()], Some(2));
+        run.commit(4, vec![merged], Some(3));
+        run.found[0].tally.blocks.remove(&(0, 3));
+        let seen =
+            vec![Seen { table: 0, version: 2, rows: 20 }, Seen { table: 1, version: 1, rows: 10 }];
+        let (sought, warmth) = (Sought::Snapshot, Warmth::Warm);
+        run.records.reads.push(Read {
+            sought,
+            warmth,
+            due: 1.5,
+            began: 1.5,
+            at: 3.,
+            seen: Ok(seen),
+        });
+        run
+    }
+
+    fn commit(&mut self, tag: Tag, lots: Vec<Lot>, basis: Option<u64>) {
+        let mut land = |lot: &Lot| {
+            let Found { commits, tally } = &mut self.found[lot.table];
+            commits.push((commits.len() as u64 + 1, Some(tag)));
+            tally.add(&lot.on_day(tag, 0).unwrap()).unwrap();
+            commits.len() as u64
+        };
+        let (outcome, at) = (Outcome::Saved(lots.iter().map(&mut land).collect()), tag as f64);
+        let (kind, process) = (Kind::Append, String::new());
+        let began = Began { tag, kind, process, scheduled: at, is_first: false, lots };
+        self.records.add(Record::Began(began));
+        self.records.add(Record::Ended(Ended { tag, due: at, lag: 0.0, at, basis, outcome }));
+    }
+
+    fn ended(&mut self, tag: Tag) -> &mut Ended {
+        self.records.attempts.get_mut(&tag).unwrap().ended.as_mut().unwrap()
+    }
+
+    fn seen(&mut self) -> &mut Vec<Seen> {
+        self.records.reads[0].seen.as_mut().unwrap()
+    }
+
+    fn verdict(&self) -> Verdict {
+        let workload = Workload::load("base", &["lake.tables=2".to_owned()]).unwrap();
+        audit(&Past::of(&workload), &self.records, &self.found, 0.0)
+    }
+}
+
+#[test]
+fn a_right_run_passes() {
+    let Verdict { wrongs, commits, rows, reads, .. } = Run::new().verdict();
+    assert_eq!((wrongs, commits, rows, reads), (vec![], 4, 30 + BLOCK, 1));
+}
+
+#[test]
+fn each_wrong_answer_is_named() {
+    type Damage = fn(&mut Run);
+    let cases: [(&str, Damage); 14] = [
+        ("was saved as [9]", |run| run.ended(1).outcome = Outcome::Saved(vec![9])),
+        ("was saved as [4], but is at [None]", |run| run.found[0].commits.truncate(3)),
+        ("commit 1 twice", |run| run.found[0].commits.push((5, Some(1)))),
+        ("nobody sent", |run| run.found[1].commits.push((2, Some(1)))),
+        ("where 2 belongs", |run| run.found[1].commits.push((3, None))),
+        ("was refused, but", |run| run.ended(1).outcome = Outcome::Refused(String::new())),
+        ("only some of its tables", |run| {
+            run.ended(2).outcome = Outcome::Unknown;
+            run.found[1] = Found::default();
+        }),
+        ("saved over a conflict", |run| run.ended(4).basis = Some(2)),
+        ("has 0 rows", |run| run.found[1].tally.blocks.clear()),
+        ("and should not", |run| run.found[0].tally.blocks.extend([((0, 3), Digest::of(0, 1))])),
+        ("Snapshot of t0 was version 2", |run| run.records.reads[0].began = 3.5),
+        ("had 19 rows", |run| run.seen()[0].rows = 19),
+        ("has half of 2", |run| run.seen()[1] = Seen { table: 1, version: 0, rows: 0 }),
+        ("did not finish", |run| run.records.processes.extend([("writers-0".to_owned(), false)])),
+    ];
+    for (complaint, damage) in cases {
+        let mut run = Run::new();
+        damage(&mut run);
+        let wrongs = run.verdict().wrongs;
+        assert!(wrongs.iter().any(|wrong| wrong.contains(complaint)), "{complaint}: {wrongs:?}");
+    }
+}

@@ -1,0 +1,188 @@
+//! The steps of a run, and the one command that takes them all.
+
+use std::path::{Path, PathBuf};
+use std::process::{ExitCode, ExitStatus};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::plan::{PLAN_FILE, Plan, connect, wall_clock};
+use crate::preload::{dawn, preload};
+use crate::record::{Records, files_named};
+use crate::report::Report;
+use crate::stage::{Store, drive, myself};
+use crate::workload::Workload;
+
+/// Time for the processes to start, and for the relays to find each other.
+const CURTAIN_S: f64 = 3.0;
+const VOID: u8 = 3;
+
+/// A workload, and changes to it.
+#[derive(Debug, clap::Args)]
+pub struct Choice {
+    /// A file, or the name of one in bench/workloads.
+    workload: String,
+    /// Overrides any key of workloads/base.toml.
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
+    /// Short for --set streams.rate=…
+    #[arg(long)]
+    rate: Option<f64>,
+    /// Short for --set duration_s=…
+    #[arg(long)]
+    duration: Option<f64>,
+    /// Short for --set store.profile=…
+    #[arg(long)]
+    profile: Option<String>,
+    /// Short for --set store.nodes=…
+    #[arg(long)]
+    nodes: Option<usize>,
+    /// Short for --set commit.via=…
+    #[arg(long)]
+    via: Option<String>,
+    /// Short for --set commit.relays=…
+    #[arg(long)]
+    relays: Option<usize>,
+    /// Short for --set commit.hedging=…
+    #[arg(long)]
+    hedging: Option<bool>,
+    /// Repeats a run's schedule. [default: a fresh one]
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+/// One machine's place in a run.
+#[derive(Debug, clap::Args)]
+pub struct Share {
+    /// The lake that `prepare` loaded.
+    #[arg(long, value_name = "URI")]
+    lake: String,
+    /// In seconds since 1970, and at least 3 s from now.
+    #[arg(long)]
+    start: f64,
+    /// Which machine this is, from 0.
+    #[arg(long, default_value_t = 0)]
+    machine: usize,
+    #[arg(long, default_value_t = 1)]
+    machines: usize,
+    /// The name by which other machines reach relays started here.
+    #[arg(long, default_value = "127.0.0.1")]
+    host: String,
+    /// An empty folder for the records.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+impl Choice {
+    fn load(&self) -> Result<(Workload, Vec<String>)> {
+        fn set(key: &str, value: Option<impl std::fmt::Display>) -> Option<String> {
+            value.map(|value| format!("{key}={value}"))
+        }
+        let short = [
+            set("streams.rate", self.rate),
+            set("duration_s", self.duration),
+            set("store.profile", self.profile.as_ref()),
+            set("store.nodes", self.nodes),
+            set("commit.via", self.via.as_ref()),
+            set("commit.relays", self.relays),
+            set("commit.hedging", self.hedging),
+        ];
+        let settings: Vec<_> = short.into_iter().flatten().chain(self.settings.clone()).collect();
+        Ok((Workload::load(&self.workload, &settings)?, settings))
+    }
+}
+
+pub async fn run(
+    choice: Choice,
+    lake: Option<String>,
+    out: Option<PathBuf>,
+    brief: bool,
+) -> Result<ExitCode> {
+    let (workload, settings) = choice.load()?;
+    let seed = choice.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let name = format!("{}-{:.0}", workload.name, wall_clock() * 1e3);
+    let out = out.unwrap_or_else(|| Path::new("target/bench").join(name));
+    make_empty(&out)?;
+    let mut store = match lake {
+        Some(lake) => Store::found(&lake)?,
+        None => Store::start(&workload.store)?,
+    };
+    let dawn = preload(&workload, store.connect()?).await?;
+    store.slow_down(&workload.store).await?;
+
+    let (lake, host) = (store.lake().to_owned(), "127.0.0.1".to_owned());
+    let start = wall_clock() + CURTAIN_S;
+    let plan = Plan { workload, settings, seed, lake, start, dawn, machine: 0, machines: 1, host };
+    drive(&plan, &out, &mut store).await?;
+
+    eprintln!("Every writer and relay is gone. Checking the lake against {}", out.display());
+    store.speed_up().await;
+    let mut check = myself()?;
+    check.envs(store.environment()).arg("check").arg(&out).args(brief.then_some("--brief"));
+    Ok(exit_code(check.status()?))
+}
+
+pub async fn prepare(choice: Choice, lake: &str) -> Result<()> {
+    let store = Store::found(lake)?;
+    store.speed_up().await;
+    preload(&choice.load()?.0, store.connect()?).await.map(drop)
+}
+
+pub async fn work(choice: Choice, share: Share) -> Result<()> {
+    let Share { lake, start, machine, machines, host, out } = share;
+    let ((workload, settings), seed) = (choice.load()?, choice.seed.context("give a --seed")?);
+    ensure!(machine < machines, "--machine counts from 0, and must be below --machines");
+    let dawn = dawn(connect(&lake)?).await?.context("run `prepare` on this lake first")?;
+    ensure!(wall_clock() + CURTAIN_S <= start, "--start must be at least {CURTAIN_S} s from now");
+    make_empty(&out)?;
+    let mut store = Store::found(&lake)?;
+    if machine == 0 {
+        store.slow_down(&workload.store).await?;
+    }
+    let plan = Plan { workload, settings, seed, lake, start, dawn, machine, machines, host };
+    drive(&plan, &out, &mut store).await
+}
+
+pub async fn check(folders: &[PathBuf], skew_ms: f64, brief: bool) -> Result<ExitCode> {
+    let plans = files_named(folders, PLAN_FILE)?;
+    let plans = plans.iter().map(|file| Plan::read(file)).collect::<Result<Vec<_>>>()?;
+    let plan = plans.first().context("these folders hold no run")?;
+    let agrees =
+        |it: &Plan| (it.seed, it.start, &it.settings) == (plan.seed, plan.start, &plan.settings);
+    ensure!(plans.iter().all(agrees), "these folders are of different runs");
+    ensure!(plans.len() == plan.machines, "the run had {} machines", plan.machines);
+
+    let mut records = Records::read(folders)?;
+    for part in crate::actors::cast(plan) {
+        records.processes.entry(part.name()).or_insert(false);
+    }
+    let verdict = crate::check::check(plan, &records, skew_ms / 1e3).await?;
+    let report = Report::new(plan, &records, &verdict);
+    std::fs::write(folders[0].join("result.json"), report.json().to_string())?;
+    if brief {
+        print!("{report}")
+    } else {
+        println!("{report:#}\n{}", report.json())
+    }
+    Ok(if verdict.wrongs.is_empty() { ExitCode::SUCCESS } else { VOID.into() })
+}
+
+pub async fn with_store(settings: &[String], command: &[String]) -> Result<ExitCode> {
+    let workload = Workload::load("base", settings)?;
+    let store = Store::start(&workload.store)?;
+    store.slow_down(&workload.store).await?;
+    let (program, arguments) = command.split_first().context("give a command")?;
+    let mut command = std::process::Command::new(program);
+    command.args(arguments).envs(store.environment()).env("LEDGERLINE_LAKE", store.lake());
+    Ok(exit_code(command.status().with_context(|| format!("cannot run {program}"))?))
+}
+
+fn make_empty(folder: &Path) -> Result<()> {
+    std::fs::create_dir_all(folder)?;
+    let is_used = folder.join(PLAN_FILE).exists();
+    ensure!(!is_used, "{} holds another run", folder.display());
+    Ok(())
+}
+
+fn exit_code(status: ExitStatus) -> ExitCode {
+    status.code().and_then(|code| u8::try_from(code).ok()).map_or(ExitCode::FAILURE, Into::into)
+}

@@ -1,0 +1,166 @@
+//! Runs a workload against a store cluster, checks every answer, and prints the figures.
+//!
+//! ```text
+//! workload ─ preload ─ stage/ ─ actors/ ─ record ─ check/ ─ report/
+//! a file     history   the store and      a file for        a table, and
+//!                      the processes      each process      a JSON line
+//! ```
+
+mod actors;
+mod check;
+mod cold_plan;
+mod commands;
+mod meter;
+mod past;
+mod plan;
+mod preload;
+mod record;
+mod report;
+mod rows;
+mod schedule;
+mod stage;
+mod workload;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::actors::{Part, Role};
+use crate::commands::{Choice, Share};
+
+/// Ledgerline's benchmark. A store that is already running is found through the AWS_* variables.
+#[derive(Parser)]
+enum Command {
+    /// Start a store, load the history, run a workload, check it and print the figures.
+    Run {
+        #[command(flatten)]
+        choice: Choice,
+        /// An empty place to use, in place of a store started for the run.
+        #[arg(long, value_name = "URI")]
+        lake: Option<String>,
+        /// Keep the records here. [default: a new folder under target/bench]
+        #[arg(long, value_name = "DIR")]
+        out: Option<PathBuf>,
+        /// Print only the waits, the stalls and the verdict.
+        #[arg(long)]
+        brief: bool,
+    },
+    /// On several machines, step 1: load a workload's tables and history, from one of them.
+    Prepare {
+        #[command(flatten)]
+        choice: Choice,
+        #[arg(long, value_name = "URI")]
+        lake: String,
+    },
+    /// Step 2: run one machine's share. Give each the same workload, settings, seed and start.
+    Work {
+        #[command(flatten)]
+        choice: Choice,
+        #[command(flatten)]
+        share: Share,
+    },
+    /// Step 3: check the lake against the records of all the machines, and print the figures.
+    Check {
+        /// Folders of records. Those within them are read too.
+        #[arg(required = true)]
+        folders: Vec<PathBuf>,
+        /// How far apart the machines' clocks may be.
+        #[arg(long, default_value_t = 0.0)]
+        skew_ms: f64,
+        /// Print only the waits, the stalls and the verdict.
+        #[arg(long)]
+        brief: bool,
+    },
+    /// Time new processes that open a table of many files and plan a scan.
+    ColdPlan(cold_plan::Args),
+    /// Run a command beside a new store, which the AWS_* variables and LEDGERLINE_LAKE then name.
+    WithStore {
+        /// Overrides a setting of the store, such as store.nodes=3.
+        #[arg(long = "set", value_name = "KEY=VALUE")]
+        settings: Vec<String>,
+        #[arg(required = true, last = true)]
+        command: Vec<String>,
+    },
+    #[command(hide = true)]
+    Act {
+        folder: PathBuf,
+        #[arg(value_parser = |text: &str| serde_json::from_str::<Part>(text))]
+        part: Part,
+    },
+    #[command(hide = true)]
+    PlanOnce { lake: String, filter: String },
+    #[command(hide = true, subcommand)]
+    Cluster(ledgerline_store::ClusterCommand),
+    #[command(hide = true, subcommand)]
+    Store(ledgerline_store::StoreCommand),
+}
+
+fn main() -> Result<ExitCode> {
+    let command = Command::parse();
+    stage::allow_many_sockets();
+    if let Command::Store(_) = command {
+        stage::end_with_owner();
+    } else {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    }
+    let runtime = match &command {
+        Command::Act { part, .. } => runtime_for(part.role)?,
+        Command::Store(_) => Builder::new_current_thread().enable_all().build()?,
+        _ => Runtime::new()?,
+    };
+    let code = runtime.block_on(async {
+        let owns_store = matches!(command, Command::Run { .. } | Command::ColdPlan(_));
+        tokio::select! {
+            code = command.execute() => code,
+            () = ledgerline_serve::terminated(), if owns_store => Ok(ExitCode::FAILURE),
+        }
+    });
+    runtime.shutdown_background();
+    code
+}
+
+/// Hundreds of processes with a thread for every core would measure the scheduler.
+fn runtime_for(role: Role) -> std::io::Result<Runtime> {
+    stage::end_with_parent();
+    match role {
+        Role::Relay => Builder::new_multi_thread().worker_threads(4).enable_all().build(),
+        Role::Merges | Role::Upkeep => {
+            // In earnest these have machines of their own.
+            rustix::process::nice(10)?;
+            Builder::new_multi_thread()
+                .worker_threads(2)
+                .max_blocking_threads(4)
+                .enable_all()
+                .build()
+        }
+        _ => Builder::new_current_thread().enable_all().build(),
+    }
+}
+
+impl Command {
+    async fn execute(self) -> Result<ExitCode> {
+        match self {
+            Self::Run { choice, lake, out, brief } => {
+                return commands::run(choice, lake, out, brief).await;
+            }
+            Self::Check { folders, skew_ms, brief } => {
+                return commands::check(&folders, skew_ms, brief).await;
+            }
+            Self::WithStore { settings, command } => {
+                return commands::with_store(&settings, &command).await;
+            }
+            Self::Prepare { choice, lake } => commands::prepare(choice, &lake).await?,
+            Self::Work { choice, share } => commands::work(choice, share).await?,
+            Self::ColdPlan(args) => cold_plan::compare(args).await?,
+            Self::Act { folder, part } => actors::act(&folder, part).await?,
+            Self::PlanOnce { lake, filter } => cold_plan::once(&lake, &filter).await?,
+            Self::Cluster(command) => command.run(true).await?,
+            Self::Store(command) => command.run().await?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,241 @@
+//! Gives an empty lake its tables and their history, in the shape that [`Past`] describes.
+//!
+//! The commits are real: the shipped committer writes them, with segments and checkpoints of the
+//! usual size. It does so in memory and under a clock that runs through last month, and the result
+//! is copied to the store. The data files that those commits name were never written.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline::{Lake, Options, Table, TableOptions, Time, Via};
+use ledgerline_bucket::{Bucket, Env, Haste, Memory, Objects, Policy};
+use ledgerline_format::{
+    Basis, Bounds, Change, ColumnBounds, DataFile, Definition, FileName, Location, Operation, Value,
+};
+use ledgerline_log::Edit;
+use parking_lot::Mutex;
+
+use crate::past::{PIN, PINNED_TICK, Past, ROWS, TICKS};
+use crate::rows::{SCHEMA, table_name};
+use crate::workload::Workload;
+
+/// Holds the time of the first tick, and marks the lake as ready.
+const DAWN: &str = "bench/dawn";
+/// Keys and days of the history are negative, so that nothing real is mistaken for it.
+pub const FIRST_ID: i64 = -(1 << 60);
+pub const FIRST_DAY: i64 = -(1 << 30);
+const SMALL_BYTES: u64 = 12_000;
+/// Large enough for compaction to leave alone.
+const LARGE_BYTES: u64 = 256 << 20;
+const AT_ONCE: usize = 512;
+
+/// When a prepared lake's history began.
+pub async fn dawn(bucket: Arc<dyn Bucket>) -> Result<Option<Time>> {
+    let Some(object) = plain(bucket).get(DAWN, None, Haste::Idle).await? else { return Ok(None) };
+    Ok(Some(Time(serde_json::from_slice(&object.bytes)?)))
+}
+
+fn plain(bucket: Arc<dyn Bucket>) -> Objects {
+    Objects::new(bucket, Env::system(), Policy { hedge: false, ..Policy::default() })
+}
+
+fn direct(bucket: Arc<dyn Bucket>, env: Env) -> Lake {
+    Lake::new(bucket, env, Options { via: Via::Direct, hedge: false, ..Options::default() })
+}
+
+pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time> {
+    ensure!(dawn(store.clone()).await?.is_none(), "this lake has been used: give a new one");
+    let (past, began) = (Past::of(workload), Instant::now());
+    let behind = Arc::new(Mutex::new(past.tick * TICKS as u32));
+    let (wall, lag) = (Env::system(), behind.clone());
+    let env = Env::seeded(rand::random(), move || wall.now() - *lag.lock());
+    let (dawn, memory) = (env.now(), Arc::new(Memory::new(env.clone())));
+
+    let lake = direct(memory.clone(), env.clone());
+    let tables = create_tables(&lake, workload).await?;
+    for tick in 0..TICKS {
+        if !past.tick.is_zero() {
+            *behind.lock() = Env::system().now().since(dawn + past.tick * tick as u32);
+        }
+        let spells = |rank| past.spells(rank, tick)..past.spells(rank, tick + 1);
+        let busy = tables.iter().enumerate().take_while(|(rank, _)| past.spells(*rank, TICKS) > 0);
+        let busy = busy.filter(|(rank, _)| !spells(*rank).is_empty()).map(|(rank, table)| {
+            let (per_segment, compacts) = (workload.history.per_segment, past.compacts);
+            let scribe = Scribe { table: table.clone(), spell: past.spell, per_segment, compacts };
+            tokio::spawn(scribe.write(spells(rank)))
+        });
+        try_join_all(busy).await?.into_iter().collect::<Result<()>>()?;
+        if tick == PINNED_TICK {
+            pin(&lake, workload).await?;
+        }
+    }
+    *behind.lock() = Duration::ZERO;
+    load_rows(&past, &tables, workload.lake.days).await?;
+    lake.close().await;
+    let written = began.elapsed();
+
+    let (store, copied) = (plain(store), Instant::now());
+    let objects = copy(&memory, &store).await?;
+    store.put(DAWN, dawn.0.to_string().into(), Haste::Idle).await?;
+    eprintln!(
+        "Loaded {} tables, the hottest with {} commits: {written:.1?} to write, {:.1?} to copy \
+         {objects} objects",
+        tables.len(),
+        past.version(0, TICKS),
+        copied.elapsed()
+    );
+    Ok(dawn)
+}
+
+async fn create_tables(lake: &Lake, workload: &Workload) -> Result<Vec<Table>> {
+    let options = TableOptions {
+        partition_by: vec!["day".to_owned()],
+        key: vec!["id".to_owned()],
+        retention: Duration::from_secs(workload.lake.retention_s),
+        grace: Duration::from_secs(workload.lake.grace_s),
+        ..TableOptions::default()
+    };
+    let create = async |rank| lake.create_table(&table_name(rank), &SCHEMA, &options).await;
+    Ok(stream::iter(0..workload.lake.tables).map(create).buffered(32).try_collect().await?)
+}
+
+async fn pin(lake: &Lake, workload: &Workload) -> Result<()> {
+    let names: Vec<_> = (0..workload.lake.hot_tables).map(table_name).collect();
+    let snapshot = lake.snapshot(Some(&names), None).await?;
+    let _ = (snapshot, PIN); // PIN
+    Ok(())
+}
+
+async fn load_rows(past: &Past, tables: &[Table], days: usize) -> Result<()> {
+    let loaded = tables.iter().zip((0..).map_while(|rank| past.loaded(rank)));
+    let load = async |(table, lot): (&Table, crate::rows::Lot)| {
+        anyhow::Ok(table.append(lot.by_key(0, days)?).await?)
+    };
+    try_join_all(loaded.map(load)).await.map(drop)
+}
+
+async fn copy(memory: &Memory, store: &Objects) -> Result<usize> {
+    let mut keys = Vec::<String>::new();
+    loop {
+        let page = memory.list("", keys.last().map(String::as_str)).await?;
+        if page.is_empty() {
+            break;
+        }
+        keys.extend(page.into_iter().map(|listed| listed.key));
+    }
+    // In order, the keys would all go to one prefix at a time, and meet its rate limit.
+    rand::seq::SliceRandom::shuffle(keys.as_mut_slice(), &mut rand::rng());
+    let mut puts = tokio::task::JoinSet::new();
+    for key in &keys {
+        if puts.len() >= AT_ONCE {
+            puts.join_next().await.transpose()?.transpose()?;
+        }
+        let Some(object) = memory.get(key, None).await? else { continue };
+        let (store, key) = (store.clone(), key.clone());
+        puts.spawn(async move { store.put(&key, object.bytes, Haste::Idle).await });
+    }
+    puts.join_all().await.into_iter().collect::<ledgerline::Result<()>>()?;
+    Ok(keys.len())
+}
+
+/// Writes one table's history.
+struct Scribe {
+    table: Table,
+    spell: u64,
+    per_segment: usize,
+    compacts: bool,
+}
+
+impl Scribe {
+    async fn write(self, spells: std::ops::Range<u64>) -> Result<()> {
+        let logs = self.table.lake().logs();
+        let definition = logs.definition(self.table.id()).await?;
+        let names = logs.data_names(self.table.id()).await?;
+        let bytes = if self.compacts { SMALL_BYTES } else { LARGE_BYTES };
+        for spell in spells {
+            let rows = spell * self.spell * ROWS..(spell + 1) * self.spell * ROWS;
+            let starts: Vec<_> = rows.clone().step_by(ROWS as usize).collect();
+            for segment in starts.chunks(self.per_segment) {
+                let append = |first: &u64| {
+                    let file = describe(&definition, names(), spell, *first..first + ROWS, bytes);
+                    self.commit(Change { add: vec![file], ..Change::default() }, None)
+                };
+                try_join_all(segment.iter().map(append)).await?;
+                self.let_checkpoints_keep_up().await?;
+            }
+            if self.compacts {
+                // Each commit adds one file, so versions and files count up together.
+                let first = spell * (self.spell + 1);
+                let file = describe(&definition, names(), spell, rows.clone(), LARGE_BYTES);
+                let change = Change {
+                    operation: Operation::Compact,
+                    add: vec![DataFile { stored_ids: Some((rows.start, rows.end - 1)), ..file }],
+                    remove: (first..first + self.spell).collect(),
+                    ..Change::default()
+                };
+                self.commit(change, Some(Basis { version: first + self.spell, read: None }))
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn commit(&self, change: Change, basis: Option<Basis>) -> ledgerline::Result<()> {
+        let (table, name) = (self.table.id(), self.table.name().to_owned());
+        let edit = Edit { table, name, change: Some(Arc::new(change)), basis };
+        self.table.lake().logs().commit(vec![edit]).await.map(drop)
+    }
+
+    /// In memory, commits can outrun checkpoints as they never would on a store.
+    async fn let_checkpoints_keep_up(&self) -> Result<()> {
+        let logs = self.table.lake().logs();
+        let log = logs.log(self.table.id());
+        let state = &log.cached().context("a log that was written to has a head")?.state;
+        let lag = state.position - state.checkpoints.newest().map_or(0, |newest| newest.position);
+        if lag > 2 * Options::default().checkpoint_every {
+            logs.checkpoint(&log, &*log.refresh().await?).await?;
+        }
+        Ok(())
+    }
+}
+
+/// A file of these rows, as its writer would describe it. Each spell has a partition of its own.
+fn describe(
+    definition: &Definition,
+    name: FileName,
+    spell: u64,
+    rows: std::ops::Range<u64>,
+    bytes: u64,
+) -> DataFile {
+    let day = FIRST_DAY + spell as i64;
+    let ids = (FIRST_ID + rows.start as i64, FIRST_ID + rows.end as i64 - 1);
+    let numbers =
+        [ids, (day, day), (0, 0), (0, 39_999)].map(|(a, b)| (Value::Int(a), Value::Int(b)));
+    let depots = (Value::Bytes("Antwerp".into()), Value::Bytes("Tacoma".into()));
+    let ranges = numbers.into_iter().chain([depots, (Value::Int(day), Value::Int(day))]);
+    let fields = definition.fields.iter().map(|field| field.id);
+    let columns = fields.chain(definition.partition_by.iter().map(|field| field.id));
+    let bounds = columns.zip(ranges).map(|(column, (min, max))| ColumnBounds {
+        column,
+        min: Some(min),
+        max: Some(max),
+        nulls: false,
+        values: true,
+    });
+    DataFile {
+        location: Location::Own(name),
+        bytes,
+        rows: rows.end - rows.start,
+        revision: definition.revision,
+        bounds: Bounds(bounds.collect()),
+        stored_ids: None,
+    }
+}
+
+/// Whether this is a file of the history, and so was never written.
+pub fn is_phantom(file: &DataFile) -> bool {
+    file.bounds.0.iter().any(|column| matches!(column.max, Some(Value::Int(..0))))
+}

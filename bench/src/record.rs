@@ -1,0 +1,299 @@
+//! What the processes of a run write down. Checks and figures come from nothing else.
+//!
+//! Each process has a file of JSON lines. Times are seconds from the start of the run.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::meter::Requests;
+use crate::rows::{Lot, Tag};
+use crate::stage::Counts;
+use crate::workload::Fault;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    Began(Began),
+    Ended(Ended),
+    Read(Read),
+    Chore(Chore),
+    Gauge(Gauge),
+    Usage(Usage),
+    Struck(Struck),
+    /// The running total of a process's requests.
+    Spent {
+        process: String,
+        at: f64,
+        requests: Requests,
+    },
+    /// The running total of a store node's own counters.
+    Served {
+        at: f64,
+        node: usize,
+        counts: Counts,
+    },
+    /// The process wrote down all that it did.
+    Finished {
+        process: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Append,
+    MultiTable,
+    Merge,
+    NewProcess,
+    /// One of the new processes that all start at one instant.
+    Herd,
+}
+
+/// Written before anything of a commit is sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Began {
+    pub tag: Tag,
+    pub kind: Kind,
+    pub process: String,
+    pub scheduled: f64,
+    /// Whether its writer has to open one of the tables first.
+    pub is_first: bool,
+    pub lots: Vec<Lot>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ended {
+    pub tag: Tag,
+    /// Its scheduled time, or the end of its upload if that is later.
+    pub due: f64,
+    /// How long the harness took to send it, once it was due and its writer was free.
+    pub lag: f64,
+    pub at: f64,
+    /// The version that a merge read.
+    pub basis: Option<u64>,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// Its version in each of its tables.
+    Saved(Vec<u64>),
+    /// It lost to the commit with this version.
+    Conflict(u64),
+    /// It was told that nothing was saved.
+    Refused(String),
+    Unknown,
+}
+
+impl Outcome {
+    pub fn refusal(&self) -> Option<&str> {
+        if let Self::Refused(message) = self { Some(message) } else { None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sought {
+    Latest,
+    /// The latest, of two tables at one cut.
+    Snapshot,
+    Pinned,
+    /// As of the end of this tick of the history.
+    Old(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Warmth {
+    Warm,
+    /// The reader has never read this table.
+    First,
+    NewProcess,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub sought: Sought,
+    pub warmth: Warmth,
+    pub due: f64,
+    pub began: f64,
+    /// When it had its list of files.
+    pub at: f64,
+    pub seen: Result<Vec<Seen>, Failure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seen {
+    pub table: usize,
+    pub version: u64,
+    pub rows: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failure {
+    pub message: String,
+    /// False for an error that an outage or an overload explains.
+    pub is_wrong: bool,
+}
+
+/// One call of compaction or cleanup.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Chore {
+    pub is_compaction: bool,
+    pub table: usize,
+    pub began: f64,
+    pub at: f64,
+    /// Files rewritten or deleted.
+    pub files: u64,
+    pub commits: u64,
+    /// Commits that lost their files to another compaction.
+    pub conflicts: u64,
+    pub failure: Option<Failure>,
+}
+
+/// Named readings taken at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gauge {
+    pub at: f64,
+    pub values: BTreeMap<String, f64>,
+}
+
+/// What one group of processes on one machine is using.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    pub at: f64,
+    pub machine: usize,
+    pub group: String,
+    pub cores: f64,
+    pub megabytes: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Struck {
+    pub fault: Fault,
+    pub at: f64,
+    pub process: String,
+}
+
+/// A process's file. Nothing is buffered, so a killed process loses no line.
+#[derive(Debug)]
+pub struct Recorder(File);
+
+impl Recorder {
+    pub fn create(folder: &Path, process: &str) -> Result<Self> {
+        let path = folder.join(format!("{process}.jsonl"));
+        let file = File::options().create_new(true).append(true).open(&path);
+        Ok(Self(file.with_context(|| format!("cannot create {}", path.display()))?))
+    }
+
+    /// Ends the process if it cannot write: a run with a missing record proves nothing.
+    pub fn write(&self, record: &Record) {
+        let line = serde_json::to_string(record).map_err(std::io::Error::from);
+        if let Err(error) = line.and_then(|line| (&self.0).write_all((line + "\n").as_bytes())) {
+            eprintln!("cannot keep the record: {error}");
+            std::process::exit(2);
+        }
+    }
+}
+
+/// A commit, and its end if it had one.
+#[derive(Clone, Debug)]
+pub struct Attempt {
+    pub began: Began,
+    pub ended: Option<Ended>,
+}
+
+impl Attempt {
+    pub fn saved(&self) -> Option<(&Ended, &[u64])> {
+        match &self.ended {
+            Some(ended @ Ended { outcome: Outcome::Saved(versions), .. }) => {
+                Some((ended, versions))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// All the records of a run, sorted by kind.
+#[derive(Clone, Debug, Default)]
+pub struct Records {
+    pub attempts: BTreeMap<Tag, Attempt>,
+    pub reads: Vec<Read>,
+    pub chores: Vec<Chore>,
+    pub gauges: Vec<Gauge>,
+    pub usage: Vec<Usage>,
+    pub struck: Vec<Struck>,
+    /// Each process's requests over time.
+    pub spent: BTreeMap<String, Vec<(f64, Requests)>>,
+    /// Each node's counts over time.
+    pub served: BTreeMap<usize, Vec<(f64, Counts)>>,
+    /// The processes that started, and whether each finished.
+    pub processes: BTreeMap<String, bool>,
+}
+
+impl Records {
+    pub fn read(folders: &[PathBuf]) -> Result<Self> {
+        let mut records = Self::default();
+        for path in files_named(folders, ".jsonl")? {
+            let process = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+            anyhow::ensure!(
+                records.processes.insert(process, false).is_none(),
+                "{} is there twice: give the folders of one run",
+                path.display()
+            );
+            let text = std::fs::read_to_string(&path)?;
+            for line in text.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
+                let record = serde_json::from_str(line);
+                records.add(record.with_context(|| format!("in {}", path.display()))?);
+            }
+        }
+        records.struck.sort_by(|a, b| a.at.total_cmp(&b.at));
+        Ok(records)
+    }
+
+    pub fn add(&mut self, record: Record) {
+        match record {
+            Record::Began(began) => {
+                self.attempts.insert(began.tag, Attempt { began, ended: None });
+            }
+            Record::Ended(ended) => {
+                self.attempts.entry(ended.tag).and_modify(|attempt| attempt.ended = Some(ended));
+            }
+            Record::Read(read) => self.reads.push(read),
+            Record::Chore(chore) => self.chores.push(chore),
+            Record::Gauge(gauge) => self.gauges.push(gauge),
+            Record::Usage(usage) => self.usage.push(usage),
+            Record::Struck(struck) => self.struck.push(struck),
+            Record::Spent { process, at, requests } => {
+                self.spent.entry(process).or_default().push((at, requests))
+            }
+            Record::Served { node, at, counts } => {
+                self.served.entry(node).or_default().push((at, counts))
+            }
+            Record::Finished { process } => drop(self.processes.insert(process, true)),
+        }
+    }
+}
+
+/// The files under these folders whose names end so.
+pub fn files_named(folders: &[PathBuf], ending: &str) -> Result<Vec<PathBuf>> {
+    let (mut folders, mut files) = (folders.to_vec(), Vec::new());
+    while let Some(folder) = folders.pop() {
+        let entries = std::fs::read_dir(&folder);
+        for entry in entries.with_context(|| format!("cannot read {}", folder.display()))? {
+            let path = entry?.path();
+            if path.is_dir() {
+                folders.push(path);
+            } else if path.to_string_lossy().ends_with(ending) {
+                files.push(path);
+            }
+        }
+    }
+    Ok(files)
+}

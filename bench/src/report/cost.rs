@@ -1,0 +1,111 @@
+//! What the metadata of a commit costs in requests.
+
+use std::collections::BTreeMap;
+
+use super::guards::{Figures, mean};
+use super::waits::START_S;
+use crate::meter::Bill;
+use crate::record::Records;
+
+/// The processes whose requests are not the price of committing, by how their names begin.
+const ONLOOKERS: [&str; 3] = ["analysts", "new-reader", "observer"];
+const SPENDERS: [(&str, &[&str]); 5] = [
+    ("writers", &["writers"]),
+    ("relays", &["relays"]),
+    ("new_processes", &["new-writer", "herd"]),
+    ("merges", &["merges"]),
+    ("upkeep", &["upkeep"]),
+];
+
+/// The run, from some time on.
+struct Period<'a> {
+    records: &'a Records,
+    from: f64,
+}
+
+impl Figures {
+    pub(super) fn add_costs(&mut self, records: &Records) {
+        let (all, later) = (Period { records, from: f64::MIN }, Period { records, from: START_S });
+        let (bill, commits) = (all.bill(), all.commits());
+        self.set("cost.dollars_per_million", all.per_million(bill));
+        self.set("cost.after_start", later.per_million(later.bill()));
+        self.set("cost.writes_per_commit", bill.writes as f64 / commits);
+        self.set("cost.reads_per_commit", bill.reads as f64 / commits);
+        for (name, prefixes) in SPENDERS {
+            self.set(format!("cost.of_{name}"), all.per_million(all.spent(prefixes)));
+        }
+        for ((verb, kind), count) in all.served().into_iter().filter(|(_, count)| *count > 0) {
+            self.set(format!("per_commit.{verb}_{kind}"), count as f64 / commits);
+        }
+
+        let herd = records.spent.iter().filter(|(process, _)| process.starts_with("herd"));
+        let bills = herd.filter_map(|(_, spent)| Some(spent.last()?.1.metadata));
+        let requests = bills.map(|bill| (bill.writes + bill.reads) as f64);
+        self.set("herd.requests_mean", mean(requests.clone()));
+        self.set("herd.requests_max", requests.reduce(f64::max));
+        let (gets, reads) = (all.spent(&ONLOOKERS[..2]).reads, records.reads.len());
+        self.set("read.requests_mean", (reads > 0).then_some(gets as f64 / reads as f64));
+    }
+}
+
+impl<'a> Period<'a> {
+    fn commits(&self) -> f64 {
+        let saved = self.records.attempts.values().filter_map(|attempt| attempt.saved());
+        let chores = self.records.chores.iter().filter(|chore| chore.at >= self.from);
+        let compactions: u64 = chores.map(|chore| chore.commits).sum();
+        (saved.filter(|(ended, _)| ended.at >= self.from).count() as u64 + compactions) as f64
+    }
+
+    fn per_million(&self, bill: Bill) -> f64 {
+        bill.dollars() * 1e6 / self.commits()
+    }
+
+    /// By the store's counters, or without those by the clients'.
+    fn bill(&self) -> Bill {
+        let mut bill = Bill::default();
+        for ((verb, kind), count) in self.served() {
+            match verb {
+                "list" => bill.writes += count,
+                "put" if kind != "data" => bill.writes += count,
+                "get" | "head" if kind != "data" => bill.reads += count,
+                _ => {}
+            }
+        }
+        let bill = if self.records.served.is_empty() { self.spent(&[""]) } else { bill };
+        bill.less(self.spent(&ONLOOKERS))
+    }
+
+    /// The metadata requests of the processes whose names begin so.
+    fn spent(&self, prefixes: &[&str]) -> Bill {
+        let is_named = |process: &str| prefixes.iter().any(|prefix| process.starts_with(prefix));
+        let spent = self.records.spent.iter().filter(|(process, _)| is_named(process));
+        let bills = spent.map(|(_, series)| {
+            let by = |time| latest(series, time).map_or(Bill::default(), |spent| spent.metadata);
+            by(f64::MAX).less(by(self.from))
+        });
+        bills.fold(Bill::default(), |sum, bill| sum + bill)
+    }
+
+    /// What the store counted, by verb and kind.
+    fn served(&self) -> BTreeMap<(&'a str, &'a str), u64> {
+        let mut served = BTreeMap::new();
+        for series in self.records.served.values() {
+            let (Some((_, first)), Some((_, last))) = (series.first(), series.last()) else {
+                continue;
+            };
+            let first = latest(series, self.from).unwrap_or(first);
+            for (verb, kinds) in last {
+                for (kind, count) in kinds {
+                    let before = first.get(verb).and_then(|kinds| kinds.get(kind)).unwrap_or(&0);
+                    *served.entry((&**verb, &**kind)).or_default() += count.saturating_sub(*before);
+                }
+            }
+        }
+        served
+    }
+}
+
+/// The reading of the second that `time` begins, or else the last one before it.
+fn latest<T>(series: &[(f64, T)], time: f64) -> Option<&T> {
+    series.iter().rfind(|(at, _)| *at < time + 0.5).map(|(_, reading)| reading)
+}

@@ -1,0 +1,126 @@
+//! Waits, by class. What was refused or never finished waited for ever.
+
+use std::collections::BTreeMap;
+
+use crate::record::{Attempt, Kind, Outcome, Records, Sought, Struck, Warmth};
+use crate::workload::Blow;
+
+/// Every writer starts cold at once. Figures `after_start` leave out this much of the run.
+pub const START_S: f64 = 5.0;
+/// A table with fewer commits has no p99 to speak of. Its slowest still counts in its class.
+const COMMITS_FOR_A_P99: usize = 100;
+
+/// Milliseconds, in order.
+#[derive(Clone, Debug, Default)]
+pub struct Waits(Vec<f64>);
+
+impl Waits {
+    pub fn of_seconds(waits: impl IntoIterator<Item = f64>) -> Self {
+        let mut waits: Vec<_> = waits.into_iter().map(|seconds| seconds * 1e3).collect();
+        waits.sort_by(f64::total_cmp);
+        Self(waits)
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn endless(&self) -> usize {
+        self.0.iter().filter(|wait| wait.is_infinite()).count()
+    }
+
+    /// The least wait that this share of them did not exceed.
+    pub fn quantile(&self, share: f64) -> f64 {
+        let rank = (share * self.0.len() as f64).ceil() as usize;
+        self.0.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
+    }
+}
+
+/// From the moment that its files were uploaded and it was due.
+pub fn wait(attempt: &Attempt) -> f64 {
+    attempt.saved().map_or(f64::INFINITY, |(ended, _)| ended.at - ended.due)
+}
+
+/// With opening the table and the upload.
+pub fn whole_wait(attempt: &Attempt) -> f64 {
+    attempt.saved().map_or(f64::INFINITY, |(ended, _)| ended.at - attempt.began.scheduled)
+}
+
+/// The commits of the run, less those that a blow to their own process cut short or held up.
+pub fn counted(records: &Records) -> impl Iterator<Item = &Attempt> + Clone {
+    let hit = |Attempt { began, ended }: &Attempt, struck: &Struck| {
+        let over = match struck.fault.blow {
+            Blow::Kill(_) => f64::INFINITY,
+            Blow::Freeze(_) => struck.at + struck.fault.for_s,
+        };
+        struck.process == began.process
+            && began.scheduled < over
+            && ended.as_ref().is_none_or(|ended| ended.at > struck.at)
+    };
+    records.attempts.values().filter(move |attempt| !records.struck.iter().any(|s| hit(attempt, s)))
+}
+
+/// The counted commits of the streams.
+pub fn streamed(records: &Records) -> impl Iterator<Item = &Attempt> + Clone {
+    counted(records).filter(|attempt| matches!(attempt.began.kind, Kind::Append | Kind::MultiTable))
+}
+
+pub fn by_class(records: &Records) -> Vec<(&'static str, Waits)> {
+    let of = |kind| counted(records).filter(move |attempt| attempt.began.kind == kind);
+    let lost = |attempt: &&Attempt| {
+        attempt.ended.as_ref().is_some_and(|ended| matches!(ended.outcome, Outcome::Conflict(_)))
+    };
+    let reads = |warmth: Warmth, sought: fn(Sought) -> bool| {
+        let reads = records.reads.iter().filter(|r| r.warmth == warmth && sought(r.sought));
+        Waits::of_seconds(reads.map(|r| if r.seen.is_ok() { r.at - r.due } else { f64::INFINITY }))
+    };
+    let (warm, first) = (|a: &&Attempt| !a.began.is_first, |a: &&Attempt| a.began.is_first);
+    let later = |attempt: &&Attempt| attempt.began.scheduled >= START_S;
+    let mut classes = vec![
+        ("append", Waits::of_seconds(of(Kind::Append).map(wait))),
+        ("append.warm", Waits::of_seconds(of(Kind::Append).filter(warm).map(wait))),
+        ("append.after_start", Waits::of_seconds(of(Kind::Append).filter(later).map(wait))),
+        ("append.worst_table", worst_table(of(Kind::Append))),
+        ("multi_table", Waits::of_seconds(of(Kind::MultiTable).map(wait))),
+        ("merge", Waits::of_seconds(of(Kind::Merge).filter(|a| !lost(a)).map(wait))),
+        (
+            "commit.first_to_table",
+            Waits::of_seconds(streamed(records).filter(first).map(whole_wait)),
+        ),
+        ("commit.new_process", Waits::of_seconds(of(Kind::NewProcess).map(whole_wait))),
+        ("commit.herd", Waits::of_seconds(of(Kind::Herd).map(whole_wait))),
+        ("read.latest", reads(Warmth::Warm, |sought| sought == Sought::Latest)),
+        ("read.snapshot", reads(Warmth::Warm, |sought| sought == Sought::Snapshot)),
+        ("read.pinned", reads(Warmth::Warm, |sought| sought == Sought::Pinned)),
+        ("read.old", reads(Warmth::Warm, |sought| matches!(sought, Sought::Old(_)))),
+        ("read.first", reads(Warmth::First, |_| true)),
+        ("read.new_process", reads(Warmth::NewProcess, |_| true)),
+    ];
+    classes.retain(|(_, waits)| waits.count() > 0);
+    classes
+}
+
+fn worst_table<'a>(appends: impl Iterator<Item = &'a Attempt>) -> Waits {
+    let mut tables = BTreeMap::<_, Vec<_>>::new();
+    for attempt in appends {
+        tables.entry(attempt.began.lots[0].table).or_default().push(wait(attempt));
+    }
+    let busy = tables.into_values().filter(|waits| waits.len() >= COMMITS_FOR_A_P99);
+    let by_p99 = |a: &Waits, b: &Waits| a.quantile(0.99).total_cmp(&b.quantile(0.99));
+    busy.map(Waits::of_seconds).max_by(by_p99).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_unfinished_in_a_hundred_make_the_p99_endless() {
+        let with = |endless| {
+            let finished = (1..=100 - endless).map(f64::from);
+            Waits::of_seconds(finished.chain(vec![f64::INFINITY; endless as usize]))
+        };
+        assert_eq!((with(1).quantile(0.5), with(1).quantile(0.99)), (50e3, 99e3));
+        assert_eq!(with(2).quantile(0.99), f64::INFINITY);
+    }
+}

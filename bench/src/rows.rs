@@ -1,0 +1,144 @@
+//! The rows that writers write. Each says which commit wrote it, and its values follow from that.
+//!
+//! Keys come in blocks. A merge writes whole blocks among the low keys, which merges share. An
+//! append writes the start of a block that is its own.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+use anyhow::{Context, Result};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
+use serde::{Deserialize, Serialize};
+
+/// Keys in a block.
+pub const BLOCK: u64 = 10_000;
+const FIRST_APPEND_BLOCK: u64 = 1 << 32;
+const BLOCKS_PER_DAY: u64 = 20;
+const DEPOTS: [&str; 6] = ["Antwerp", "Busan", "Durban", "Gdansk", "Santos", "Tacoma"];
+
+pub static SCHEMA: LazyLock<SchemaRef> = LazyLock::new(|| {
+    let numbers =
+        ["id", "day", "tag", "grams"].map(|name| Field::new(name, DataType::Int64, false));
+    let depot = Field::new("depot", DataType::Utf8, false);
+    Arc::new(Schema::new([&numbers[..], &[depot]].concat()))
+});
+
+/// Names one attempt to commit. Rows loaded before the run have tag 0.
+pub type Tag = u64;
+
+pub fn tag(actor: usize, sequence: usize) -> Tag {
+    ((actor as u64 + 1) << 20) | sequence as u64
+}
+
+pub fn table_name(rank: usize) -> String {
+    format!("t{rank}")
+}
+
+/// What one commit writes to one table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lot {
+    pub table: usize,
+    pub blocks: Range<u64>,
+    /// How many keys it writes, from the start of each block.
+    pub rows: u64,
+}
+
+impl Lot {
+    pub fn appended(table: usize, tag: Tag, rows: u64) -> Self {
+        Self { table, blocks: FIRST_APPEND_BLOCK + tag..FIRST_APPEND_BLOCK + tag + 1, rows }
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let (mine, theirs) = (&self.blocks, &other.blocks);
+        self.table == other.table && mine.start < theirs.end && theirs.start < mine.end
+    }
+
+    /// Its rows, all in one partition.
+    pub fn on_day(&self, tag: Tag, day: usize) -> Result<RecordBatch> {
+        self.batch(tag, |_| day as i64)
+    }
+
+    /// Its rows, each in the partition that its key always has.
+    pub fn by_key(&self, tag: Tag, days: usize) -> Result<RecordBatch> {
+        self.batch(tag, |id| (id / BLOCK / BLOCKS_PER_DAY % days as u64) as i64)
+    }
+
+    fn batch(&self, tag: Tag, day: impl Fn(u64) -> i64) -> Result<RecordBatch> {
+        let ids: Vec<_> = self.blocks.clone().flat_map(|block| keys(block, self.rows)).collect();
+        let numbers = |value: &dyn Fn(u64) -> i64| -> ArrayRef {
+            Arc::new(Int64Array::from_iter_values(ids.iter().map(|id| value(*id))))
+        };
+        let columns = vec![
+            numbers(&|id| id as i64),
+            numbers(&day),
+            numbers(&|_| tag as i64),
+            numbers(&|id| grams(id, tag)),
+            Arc::new(StringArray::from_iter_values(ids.iter().map(|id| depot(*id, tag)))),
+        ];
+        Ok(RecordBatch::try_new(SCHEMA.clone(), columns)?)
+    }
+}
+
+fn keys(block: u64, rows: u64) -> Range<u64> {
+    block * BLOCK..block * BLOCK + rows
+}
+
+fn scramble(number: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes())
+}
+
+fn grams(id: u64, tag: Tag) -> i64 {
+    (scramble(id ^ tag) % 40_000) as i64
+}
+
+fn depot(id: u64, tag: Tag) -> &'static str {
+    DEPOTS[grams(id, tag) as usize % DEPOTS.len()]
+}
+
+/// Tells one set of keys from any other, in whatever order they come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Digest {
+    pub rows: u64,
+    sum: u64,
+}
+
+impl Digest {
+    pub fn of(block: u64, rows: u64) -> Self {
+        keys(block, rows).fold(Self::default(), Self::with)
+    }
+
+    fn with(self, id: u64) -> Self {
+        Self { rows: self.rows + 1, sum: self.sum.wrapping_add(scramble(id)) }
+    }
+}
+
+/// What a scan found.
+#[derive(Clone, Debug, Default)]
+pub struct Tally {
+    /// By block, and by the commit that wrote it.
+    pub blocks: HashMap<(u64, Tag), Digest>,
+    /// Rows whose values are not what their key and tag give.
+    pub garbled: u64,
+}
+
+impl Tally {
+    pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
+        let column = |name| batch.column_by_name(name).context("a column is missing");
+        let numbers = |name| {
+            let array = column(name)?.as_primitive_opt::<Int64Type>();
+            anyhow::Ok(array.context("a column has changed its type")?.values())
+        };
+        let (ids, tags, weights) = (numbers("id")?, numbers("tag")?, numbers("grams")?);
+        let depots = arrow::compute::cast(column("depot")?, &DataType::Utf8)?;
+        for (row, place) in depots.as_string::<i32>().iter().enumerate() {
+            let (id, tag) = (ids[row] as u64, tags[row] as u64);
+            let digest = self.blocks.entry((id / BLOCK, tag)).or_default();
+            *digest = digest.with(id);
+            self.garbled +=
+                u64::from((weights[row], place) != (grams(id, tag), Some(depot(id, tag))));
+        }
+        Ok(())
+    }
+}

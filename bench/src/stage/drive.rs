@@ -1,0 +1,155 @@
+//! Runs one machine's share of a workload: starts its processes, deals the blows, takes readings.
+
+use std::path::Path;
+
+use anyhow::Result;
+use rand::seq::IndexedRandom;
+use rustix::process::Signal;
+
+use super::Store;
+use super::flock::{Accountant, Flock, myself, signal};
+use super::progress::Progress;
+use crate::actors::{Part, Role, cast};
+use crate::plan::Plan;
+use crate::record::{Record, Recorder, Struck};
+use crate::workload::{Blow, Fault, Victim};
+
+/// How long past the drain a process may take to end by itself.
+const LAST_SECONDS: f64 = 5.0;
+
+enum Event {
+    Start(Part),
+    Strike(Fault),
+    Thaw(Fault),
+    Reading,
+}
+
+struct Driver<'a> {
+    plan: &'a Plan,
+    folder: &'a Path,
+    name: String,
+    store: &'a mut Store,
+    workers: Flock,
+    recorder: Recorder,
+    accountant: Accountant,
+    progress: Progress,
+    frozen: Vec<(Fault, u32)>,
+}
+
+pub async fn drive(plan: &Plan, folder: &Path, store: &mut Store) -> Result<()> {
+    plan.save(folder)?;
+    let name = format!("driver-{}", plan.machine);
+    let mut driver = Driver {
+        recorder: Recorder::create(folder, &name)?,
+        workers: Flock::default(),
+        accountant: Accountant::default(),
+        progress: Progress::default(),
+        frozen: Vec::new(),
+        plan,
+        folder,
+        name,
+        store,
+    };
+    driver.count_requests().await;
+    for (at, event) in events(plan) {
+        plan.sleep_until(at).await;
+        match event {
+            Event::Start(part) => driver.start(part)?,
+            Event::Strike(fault) => driver.strike(fault),
+            Event::Thaw(fault) => driver.thaw(fault),
+            Event::Reading if at > plan.workload.duration_s && driver.is_done() => break,
+            Event::Reading => driver.take_readings().await,
+        }
+    }
+    driver.count_requests().await;
+    driver.recorder.write(&Record::Finished { process: driver.name });
+    Ok(())
+}
+
+fn events(plan: &Plan) -> Vec<(f64, Event)> {
+    let workload = &plan.workload;
+    let parts = cast(plan).into_iter().skip(plan.machine).step_by(plan.machines);
+    let mut events: Vec<_> = parts.map(|part| (part.starts(), Event::Start(part))).collect();
+    for fault in &workload.faults {
+        events.push((fault.at_s, Event::Strike(*fault)));
+    }
+    let end = plan.deadline() + LAST_SECONDS;
+    events.extend((0..=end as u32).map(|second| (f64::from(second), Event::Reading)));
+    let freezes = workload.faults.iter().filter(|fault| matches!(fault.blow, Blow::Freeze(_)));
+    events.extend(freezes.map(|fault| (fault.at_s + fault.for_s, Event::Thaw(*fault))));
+    events.sort_by(|a, b| a.0.total_cmp(&b.0));
+    events
+}
+
+impl Driver<'_> {
+    fn start(&mut self, part: Part) -> Result<()> {
+        let mut command = myself()?;
+        command.envs(self.store.environment()).arg("act").arg(self.folder);
+        command.arg(serde_json::to_string(&part)?);
+        self.workers.start(&part.name(), part.role.group(), &mut command)
+    }
+
+    fn is_done(&mut self) -> bool {
+        // Other machines may still need this one's relays.
+        let (running, is_alone) = (self.workers.running(), self.plan.machines == 1);
+        if is_alone && running.iter().all(|(_, group, _)| *group == Role::Relay.group()) {
+            running.iter().for_each(|(.., id)| signal(*id, Signal::TERM));
+        }
+        running.is_empty()
+    }
+
+    /// Strikes the store. Writers and relays strike themselves.
+    fn strike(&mut self, fault: Fault) {
+        let nodes = self.store.nodes();
+        let victims = match fault.blow.victim() {
+            Victim::Store => nodes,
+            Victim::Node => nodes.choose(&mut rand::rng()).cloned().into_iter().collect(),
+            _ => return,
+        };
+        for (process, _, id) in victims {
+            if let Blow::Kill(_) = fault.blow {
+                signal(id, Signal::KILL);
+                self.store.note_killed(id);
+            } else {
+                signal(id, Signal::STOP);
+                self.frozen.push((fault, id));
+            }
+            self.recorder.write(&Record::Struck(Struck { fault, at: self.plan.now(), process }));
+        }
+    }
+
+    fn thaw(&mut self, fault: Fault) {
+        for (_, id) in self.frozen.extract_if(.., |(cause, _)| *cause == fault) {
+            signal(id, Signal::CONT);
+        }
+    }
+
+    async fn take_readings(&mut self) {
+        let (now, workers) = (self.plan.now(), self.workers.running());
+        let all = workers.iter().cloned().chain(self.store.nodes());
+        let processes: Vec<_> = all.map(|(_, group, id)| (group, id)).collect();
+        for usage in self.accountant.usage(&processes, now, self.plan.machine) {
+            self.recorder.write(&Record::Usage(usage));
+        }
+        let is_writing = workers.iter().any(|(_, group, _)| *group == Role::Writers.group());
+        let followed = [Role::Writers.group(), Role::Relay.group()];
+        let writers = workers.iter().filter(|(_, group, _)| followed.contains(group));
+        for name in writers.map(|(name, ..)| name).chain([&self.name]) {
+            self.progress.follow(self.folder, name);
+        }
+        if now > 0.5 && (now < self.plan.workload.duration_s + 0.5 || is_writing) {
+            self.progress.show(now);
+        }
+        if self.frozen.is_empty() {
+            self.count_requests().await;
+        }
+    }
+
+    async fn count_requests(&mut self) {
+        if self.plan.machine == 0 {
+            for (node, counts) in self.store.counts().await {
+                self.recorder.write(&Record::Served { node, at: self.plan.now(), counts });
+            }
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! What a run takes place on: the store, the processes, and the driver that keeps them to the plan.
+
+mod drive;
+mod flock;
+mod progress;
+mod store;
+
+pub use drive::drive;
+pub use flock::{allow_many_sockets, end_with_parent, myself, resident_megabytes, signal};
+pub use store::{Counts, Store, end_with_owner};

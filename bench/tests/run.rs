@@ -1,0 +1,44 @@
+//! The whole runner, on a small load in a folder.
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+
+const SMALL: [&str; 8] = [
+    "duration_s=4",
+    "drain_s=120",
+    "processes=2",
+    "lake={tables=3, hot_tables=2}",
+    "history={commits=2000, compact_every=100}",
+    "streams={writers=4, rate=8, rows=50, multi_table_share=0.3}",
+    "merges={jobs=2, work_s=1, most_keys=20000, key_space=30000, loaded_keys=10000}",
+    "analysts={people=4, rate=8, processes=1}",
+];
+
+fn bench(folder: &Path, arguments: &[&str]) -> Result<(Option<i32>, Value)> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline-bench"));
+    let output = command.current_dir(folder).args(arguments).output()?;
+    let printed = String::from_utf8(output.stdout)?;
+    eprintln!("{}{printed}", String::from_utf8_lossy(&output.stderr));
+    let last = printed.lines().last().context("it printed nothing")?;
+    Ok((output.status.code(), serde_json::from_str(last)?))
+}
+
+#[test]
+fn a_run_checks_out_until_a_commit_is_claimed_that_the_lake_lacks() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let mut arguments = vec!["run", "corvid", "--lake", "lake", "--out", "records"];
+    arguments.extend(SMALL.iter().flat_map(|setting| ["--set", setting]));
+    let (code, result) = bench(folder.path(), &arguments)?;
+    assert_eq!((code, &result["void"]), (Some(0), &Value::Bool(false)));
+    assert!(result["figures"]["append.count"].as_f64() > Some(5.0));
+
+    let file = folder.path().join("records/writers-0.jsonl");
+    let claimed = std::fs::read_to_string(&file)?.replacen(r#""saved":["#, r#""saved":[9"#, 1);
+    std::fs::write(file, claimed)?;
+    let (code, result) = bench(folder.path(), &["check", "records"])?;
+    assert_eq!((code, &result["void"]), (Some(3), &Value::Bool(true)));
+    Ok(())
+}
