@@ -69,6 +69,7 @@ pub struct Objects {
     writes: Arc<Latency>,
     calibration: Arc<Mutex<Option<Calibration>>>,
     calibrating: Arc<tokio::sync::Mutex<()>>,
+    last_stamp: Arc<Mutex<Time>>,
 }
 
 impl Objects {
@@ -82,6 +83,7 @@ impl Objects {
             writes: Latency::new(Duration::from_millis(60)),
             calibration: Arc::default(),
             calibrating: Arc::default(),
+            last_stamp: Arc::default(),
         }
     }
 
@@ -115,9 +117,16 @@ impl Objects {
         self.calibration.lock().map_or_else(|| self.env.now(), |calibration| calibration.now())
     }
 
-    /// A new name for a file other than a data file.
+    /// A new name for a file other than a data file. Stamps rise, even if the clock is set back.
     pub fn unique_name(&self) -> FileName {
-        FileName { stamp: self.now(), origin: self.env.random(), number: 0 }
+        self.unique_name_after(Time::default())
+    }
+
+    /// The same, with this and all later stamps after `earlier`, which a faster clock may have read.
+    pub fn unique_name_after(&self, earlier: Time) -> FileName {
+        let mut last = self.last_stamp.lock();
+        *last = self.now().max(earlier.max(*last).next());
+        FileName { stamp: *last, origin: self.env.random(), number: 0 }
     }
 
     /// Reads an object, or a range of it.

@@ -209,3 +209,8 @@ pub async fn describe(
         stored_ids: None,
     })
 }
+
+/// How many rows the footer of a file of this length lists.
+pub async fn count_rows(source: Source, length: u64) -> Result<u64> {
+    Ok(Footer::read(source, length).await?.group_rows().sum())
+}

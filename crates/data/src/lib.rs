@@ -26,7 +26,7 @@ mod write;
 
 pub use define::{TableOptions, define};
 pub use expr::{Assignments, Predicate, parse};
-pub use footer::{Source, describe};
+pub use footer::{Source, count_rows, describe};
 pub use keys::{KeyCollector, Keys, key_hashes};
 pub use partition::partition_text;
 pub use prune::filter_for;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::conflict::{self, Reason, Unfetched};
 use crate::{
-    Action, Basis, Change, Entry, Operation, Record, Refusal, Request, Ruling, State, Tail, Token,
-    Undecided, Verdict, Version, Write, is_valid_name,
+    Action, Basis, Change, Entry, Operation, Record, Refusal, Request, Ruling, State, Swept, Tail,
+    Token, Undecided, Verdict, Version, Write, is_valid_name,
 };
 
 /// No commit's time is further than this before its request's stamp, whatever the clocks do.
@@ -210,18 +210,29 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
         Action::Checkpoint(checkpoint) => {
             require(checkpoint.position < state.position, Refusal::Malformed)?;
             require(checkpoint.number == state.checkpoints.next_number(), Refusal::Outrun)?;
-            require(checkpoint.root.stamp >= state.fence.stamp, Refusal::BehindFence)
+            let (stamp, parent) = (checkpoint.root.stamp, state.checkpoints.newest());
+            require(parent.is_none_or(|parent| stamp >= parent.root.stamp), Refusal::Malformed)?;
+            require(stamp <= state.time + CLOCK_LEAD, Refusal::ClockAhead)?;
+            require(stamp >= state.fence.stamp, Refusal::BehindFence)
         }
         Action::Fence(fence) if fence.oldest > state.table.mark.version => {
             // The sender has seen a verdict that this log has yet to note.
             require(!state.queue.is_empty(), Refusal::Malformed)?;
             Err(Obstacle::Blocked(None))
         }
+        Action::Swept(Swept { oldest, orphans, .. }) => require(
+            *oldest <= state.fence.oldest && *orphans <= state.fence.stamp,
+            Refusal::Malformed,
+        ),
         Action::Pin(pin) => {
             require(state.table.definition.is_some() || !state.queue.is_empty(), Refusal::NoTable)?;
             require(!state.table.dropped, Refusal::NoTable)?;
+            if state.table.pins.values().any(|other| other.snapshot == pin.snapshot) {
+                return Ok(());
+            }
             let version = pin.mark.version;
-            require(is_readable(state, version), Refusal::NotRetained(version))?;
+            require(version >= state.fence.oldest, Refusal::NotRetained(version))?;
+            require(pin.base >= state.fence.checkpoint, Refusal::Outrun)?;
             require(pin.snapshot.stamp >= state.fence.stamp, Refusal::BehindFence)
         }
         Action::Claim { name, epoch } => {

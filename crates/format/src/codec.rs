@@ -103,5 +103,6 @@ kinds! {
     b'Q' => crate::Post,
     b'I' => crate::IdSet,
     b'K' => crate::KeySet,
+    b'P' => crate::Pinned,
     b'E' => crate::SetEdit,
 }

@@ -52,6 +52,11 @@ pub fn floor(log: LogId, number: u64) -> String {
     format!("{}/floor/{number}", home(log))
 }
 
+/// The positions that stay occupied when a log is gone: see [`crate::State::kept`].
+pub fn kept(log: LogId) -> String {
+    format!("{}/floor/kept", home(log))
+}
+
 /// The hint.
 pub fn hint(log: LogId) -> String {
     format!("{}/hint", home(log))

@@ -44,7 +44,7 @@ pub use ids::{
     Version,
 };
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
-pub use record::{Action, Fence, Lane, Part, Pin, Record, Refusal, Segment, Swept};
+pub use record::{Action, Fence, Lane, Part, Pin, Pinned, Record, Refusal, Segment, Swept};
 pub use request::{Answer, Basis, Post, Request, Ticket, Undecided, Write};
 pub use reservation::{LEASE, Reservation, Reservations};
 pub use sets::{Attached, IdSet, KeySet};

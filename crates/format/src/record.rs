@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Checkpoint, FileName, Mark, NamedPin, Position, Proposal, RequestId, Reservation,
-    TableId, Time, Verdict, Version,
+    Change, Checkpoint, Definition, FileName, Manifest, Mark, NamedPin, Position, Proposal,
+    RequestId, Reservation, TableId, Time, Verdict, Version,
 };
 
 /// The number of an inbox lane.
@@ -119,8 +119,10 @@ pub enum Action {
 pub struct Fence {
     /// Requests and new files that began before this are refused.
     pub stamp: Time,
-    /// The oldest retained version. Checkpoints that only older versions need are retired.
+    /// The oldest retained version.
     pub oldest: Version,
+    /// Checkpoints with lower numbers are retired. This one covers no version after `oldest`.
+    pub checkpoint: u64,
 }
 
 /// How far cleanup has finished, so that the next run need not look there.
@@ -130,6 +132,8 @@ pub struct Swept {
     pub oldest: Version,
     /// Files that began before this and were never committed are gone.
     pub orphans: Time,
+    /// When cleanup last looked at every file, or else when it first ran.
+    pub full: Time,
     /// Released pins whose files are gone.
     pub pins: Vec<u64>,
 }
@@ -143,8 +147,23 @@ pub struct Pin {
     pub mark: Mark,
     /// When cleanup may release it.
     pub expires: Time,
-    /// A file that describes the version without the log.
+    /// The file that holds its [`Pinned`]. Neither that nor a new piece is older than `base`'s root.
     pub snapshot: FileName,
+    /// The number of the checkpoint whose pieces it shares, or 0.
+    pub base: u64,
+}
+
+/// A pinned version, described without the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pinned {
+    /// Its table.
+    pub table: TableId,
+    /// The version.
+    pub mark: Mark,
+    /// The table's definition then.
+    pub definition: Arc<Definition>,
+    /// Its files.
+    pub manifest: Arc<Manifest>,
 }
 
 /// Why a request was refused.

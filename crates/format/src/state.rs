@@ -285,7 +285,8 @@ impl State {
             Action::Swept(swept) => {
                 self.swept.oldest = self.swept.oldest.max(swept.oldest);
                 self.swept.orphans = self.swept.orphans.max(swept.orphans);
-                pairs::retain(&mut self.table.released, |pin| !swept.pins.contains(&pin.id));
+                self.swept.full = self.swept.full.max(swept.full);
+                self.table.forget(swept);
             }
             Action::Pin(pin) => drop(self.table.pins.insert(pin.id, pin.clone())),
             Action::Unpin(pin) => self.table.release(*pin),
@@ -303,9 +304,9 @@ impl State {
         let fence = Fence {
             stamp: self.fence.stamp.max(to.stamp),
             oldest: self.fence.oldest.max(to.oldest),
+            checkpoint: self.fence.checkpoint.max(to.checkpoint),
         };
         self.fence = fence;
-        self.table.forget(fence);
         pairs::retain(&mut self.clients, |(id, outcome)| {
             id.stamp >= fence.stamp || matches!(outcome, Outcome::Queued(_))
         });

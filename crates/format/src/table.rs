@@ -7,8 +7,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Commit, Definition, Fence, FileId, FileName, Mark, Operation, Pin, Position, RequestId,
-    Reservations, RowId, TableId, Time, Version, pairs,
+    Change, Commit, Definition, FileId, FileName, Mark, Operation, Pin, Position, RequestId,
+    Reservations, RowId, Swept, TableId, Time, Version, pairs,
 };
 
 /// What a table remembers of a named writer.
@@ -42,7 +42,7 @@ pub struct Table {
     pub last_row_change: Version,
     /// The last commit that was not blind.
     pub last_rewrite: Version,
-    /// The retained commits that are restores.
+    /// The commits that are restores, from [`Swept::oldest`] on.
     pub restores: OrdSet<Version>,
     /// The named writers.
     pub streams: OrdMap<String, Stream>,
@@ -74,7 +74,8 @@ impl Table {
         self.pins.values().find(|pin| pin.mark.version == version)
     }
 
-    pub(crate) fn has_committed(&self, name: FileName) -> bool {
+    /// Whether a commit added this data file. Known only for names from [`Swept::orphans`] on.
+    pub fn has_committed(&self, name: FileName) -> bool {
         self.origins.get(&name.origin).is_some_and(|origin| origin.numbers.contains(name.number))
     }
 
@@ -144,9 +145,10 @@ impl Table {
         }
     }
 
-    /// Forgets what the fence now guards by itself.
-    pub(crate) fn forget(&mut self, fence: Fence) {
-        pairs::retain(&mut self.origins, |origin| origin.newest >= fence.stamp);
-        self.restores = self.restores.range(fence.oldest..).copied().collect();
+    /// Forgets what cleanup has finished with. None of it is ahead of the fence.
+    pub(crate) fn forget(&mut self, swept: &Swept) {
+        pairs::retain(&mut self.origins, |origin| origin.newest >= swept.orphans);
+        pairs::retain(&mut self.released, |pin| !swept.pins.contains(&pin.id));
+        self.restores = self.restores.range(swept.oldest..).copied().collect();
     }
 }

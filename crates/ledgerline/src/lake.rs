@@ -87,7 +87,13 @@ impl Lake {
 
     fn at(uri: String, objects: Objects, options: Options) -> Self {
         let Options { storage_options, via, timeout, checkpoint_every, network, .. } = options;
-        let options = ledgerline_log::Options { via, timeout, checkpoint_every, network };
+        let options = ledgerline_log::Options {
+            via,
+            timeout,
+            checkpoint_every,
+            network,
+            ..Default::default()
+        };
         let logs = Logs::new(objects, options);
         Self(Arc::new(Shared { uri, logs, storage_options, outside: Mutex::default() }))
     }

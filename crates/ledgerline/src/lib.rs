@@ -31,6 +31,7 @@ mod draft;
 mod history;
 mod input;
 mod lake;
+mod pins;
 mod provider;
 mod restore;
 mod scan;
@@ -39,6 +40,7 @@ mod snapshot;
 mod stage;
 mod table;
 mod transaction;
+mod upkeep;
 mod view;
 mod writers;
 
@@ -47,6 +49,7 @@ pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
 pub use history::HistoryEntry;
 pub use input::{Expression, Rows};
 pub use lake::{Lake, Options};
+pub use ledgerline_cleanup::{Options as VacuumOptions, Report as VacuumReport, Verified};
 pub use ledgerline_data::{Batches, TableOptions, partition_text};
 pub use ledgerline_format::conflict::Reason;
 pub use ledgerline_format::{
@@ -54,6 +57,7 @@ pub use ledgerline_format::{
     Version,
 };
 pub use ledgerline_log::{Target, Via};
+pub use pins::Pin;
 pub use provider::{from_datafusion, to_datafusion};
 pub use scan::{Scan, ScanOptions};
 pub use settings::Settings;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Checkpoint, Checkpoints, Definition, Error, FileName, LogId, Manifest, Position, Result, Root,
-    Segment,
+    Checkpoint, Checkpoints, Definition, Error, FileName, LogId, Manifest, Pin, Position, Result,
+    Root, Segment,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -32,6 +32,8 @@ pub struct Base {
     pub definition: Option<Arc<Definition>>,
     /// The checkpoints before this one.
     pub earlier: Checkpoints,
+    /// Present if this is the snapshot of a pin, and no checkpoint.
+    pub pin: Option<Pin>,
 }
 
 /// A log, shared by everything in the process that uses it.
@@ -177,6 +179,7 @@ impl Log {
                 manifest: root.manifest.clone(),
                 definition: root.state.table.definition.clone(),
                 earlier: root.state.checkpoints.clone(),
+                pin: None,
             });
             let mut bases = self.bases.lock();
             bases.truncate(CACHED_BASES - 1);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledgerline_bucket::Objects;
 use ledgerline_format::{Error, FileName, LogId, Result, TableId};
-use ledgerline_manifest::Manifests;
+use ledgerline_manifest::{Manifests, Shape};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -60,6 +60,8 @@ pub struct Options {
     pub timeout: Duration,
     /// A checkpoint is due after this many positions.
     pub checkpoint_every: u64,
+    /// How large the parts of new manifests are.
+    pub manifest_shape: Shape,
     /// The way to relays. Without one they are never looked for.
     pub network: Option<Arc<dyn Network>>,
 }
@@ -70,6 +72,7 @@ impl Default for Options {
             via: Via::Auto,
             timeout: Duration::from_secs(60),
             checkpoint_every: 32,
+            manifest_shape: Shape::USUAL,
             network: None,
         }
     }
@@ -138,7 +141,7 @@ impl Logs {
     ) -> Self {
         Self(Arc::new(Shared {
             id: objects.env().random(),
-            manifests: Manifests::new(objects.clone()),
+            manifests: Manifests::with_shape(objects.clone(), options.manifest_shape),
             objects,
             options,
             relays,

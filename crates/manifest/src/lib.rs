@@ -6,6 +6,8 @@
 //! Files lie in *runs*, each for one range of ids. Removing a file only marks its id, so a
 //! checkpoint writes one new run and little else. `docs/format-manifest.md` is the specification.
 
+#![warn(clippy::disallowed_methods)]
+
 mod block;
 mod columns;
 mod extend;
@@ -121,6 +123,19 @@ impl Manifests {
         ids: &IdSet,
     ) -> Result<Vec<LiveFile>> {
         self.find(table, base, tail, Wanted::numbered(ids)).await
+    }
+
+    /// The ids of the live files.
+    pub async fn ids(&self, table: TableId, base: &Manifest, tail: &[Commit]) -> Result<IdSet> {
+        let (pieces, all) = (self.pieces(table), Filter::ALL);
+        let wanted = Wanted::matching(&all);
+        let mut ids = IdSet::from_iter(base.loose.iter().map(|live| live.id));
+        for run in &base.runs {
+            ids |= pieces.listed_ids(run).await?;
+        }
+        let FileEdit { touched, added } = FileEdit::new(tail, &wanted);
+        Ok((ids - pieces.removed_from(base, &wanted).await? - touched)
+            | IdSet::from_iter(added.keys()))
     }
 
     /// The dead rows within `ranges`.

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use ledgerline_format::codec::Framed;
-use ledgerline_format::{Bounds, ColumnId, LiveFile, Result, Run, Summary, Totals, Value};
+use ledgerline_format::{Bounds, ColumnId, IdSet, LiveFile, Result, Run, Summary, Totals, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::block::Block;
@@ -97,6 +97,19 @@ impl Pieces<'_> {
         };
         let spans = self.blocks_for(run, Some(wanted)).await?;
         Ok(self.read(&run.piece, &spans, &search).await?.into_iter().flatten().collect())
+    }
+
+    /// The ids that a run lists. They need no reading if they have no gaps.
+    pub async fn listed_ids(self, run: &Run) -> Result<IdSet> {
+        let (mut listed, ids) = (IdSet::new(), run.summary.ids.clone());
+        if ids.end().checked_sub(*ids.start()) == run.listed.checked_sub(1) {
+            listed.insert_range(ids);
+        } else {
+            let ids = |block: Block| Ok(block.ids().to_vec());
+            let spans = self.blocks_for(run, None).await?;
+            listed.extend(self.read(&run.piece, &spans, &ids).await?.into_iter().flatten());
+        }
+        Ok(listed)
     }
 
     /// All of a run's blocks, in order of id.

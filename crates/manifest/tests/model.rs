@@ -147,6 +147,8 @@ impl Model {
         let ids = IdSet::from_iter(&step.kill);
         let numbered = manifests.files_by_id(TABLE, base, tail, &ids).await.unwrap();
         assert_eq!(numbered, self.files(|live| ids.contains(live.id)));
+        let ids = manifests.ids(TABLE, base, tail).await.unwrap();
+        assert!(ids.iter().eq(self.live.keys().copied()));
         let totals = self.live.values().fold(Totals::default(), |all, live| all + live.into());
         assert_eq!(manifests.totals(TABLE, base, tail).await.unwrap(), totals);
 

@@ -8,6 +8,7 @@ mod compaction;
 mod conflicts;
 mod model;
 mod requests;
+mod upkeep;
 
 use std::sync::Arc;
 

@@ -27,7 +27,8 @@ pub(super) struct Parts {
     watched: BTreeMap<Undecided, (Instant, Instant)>,
     looked: Option<Instant>,
     is_looking: bool,
-    is_aborting: Vec<TxnId>,
+    /// When each abort was sent. One that brings no verdict is sent again.
+    aborted: BTreeMap<TxnId, Instant>,
 }
 
 impl Parts {
@@ -94,7 +95,7 @@ impl Committer {
         }
         parts.watched = watched;
         parts.verdicts.retain(|_, (_, used)| now - *used < KEEP);
-        parts.is_aborting.retain(|txn| parts.watched.keys().any(|part| part.txn == *txn));
+        parts.aborted.retain(|_, sent| now - *sent < KEEP);
         self.look_for_verdicts(now);
         self.abort_overdue(now);
     }
@@ -125,10 +126,10 @@ impl Committer {
 
     fn abort_overdue(&mut self, now: Instant) {
         for (&part, &(_, due)) in &self.parts.watched {
-            if now < due || self.parts.is_aborting.contains(&part.txn) {
+            if now < due || self.parts.aborted.contains_key(&part.txn) {
                 continue;
             }
-            self.parts.is_aborting.push(part.txn);
+            self.parts.aborted.insert(part.txn, now);
             self.logs.stats().aborts.fetch_add(1, Relaxed);
             let logs = self.logs.clone();
             self.work.push(Box::pin(async move {
@@ -144,11 +145,6 @@ impl Committer {
 
     pub(super) fn verdicts_read(&mut self, verdicts: Result<Vec<Verdict>>) {
         (self.parts.is_looking, self.parts.looked) = (false, Some(Instant::now()));
-        // An abort that got no answer is tried again.
-        let watched = &self.parts.watched;
-        let is_stuck =
-            |txn: &TxnId| watched.iter().any(|(p, (_, due))| p.txn == *txn && due.elapsed() > KEEP);
-        self.parts.is_aborting.retain(|txn| !is_stuck(txn));
         match verdicts {
             Ok(verdicts) if verdicts.is_empty() => {}
             Ok(verdicts) => {

@@ -2,6 +2,7 @@
 
 mod floors;
 mod head;
+mod pinned;
 mod replay;
 mod verdicts;
 mod view;

@@ -11,6 +11,7 @@ use ledgerline_format::{
 use ledgerline_manifest::Totals;
 
 use super::Head;
+use super::pinned::only_pin;
 use crate::{Base, Log, Logs};
 
 /// How many tables a cut reads at once.
@@ -51,7 +52,7 @@ impl Limit {
 /// A table at one version: a checkpoint, and the commits after it. It never moves.
 #[derive(Clone, Debug)]
 pub struct View {
-    logs: Logs,
+    pub(super) logs: Logs,
     /// The table.
     pub table: TableId,
     /// The version.
@@ -115,7 +116,9 @@ impl View {
 
     async fn rebased(&self, error: Error) -> Result<Self> {
         let view = self.reopen().await?;
-        if view.base.checkpoint == self.base.checkpoint { Err(error) } else { Ok(view) }
+        let is_same =
+            (view.base.checkpoint, &view.base.pin) == (self.base.checkpoint, &self.base.pin);
+        if is_same { Err(error) } else { Ok(view) }
     }
 }
 
@@ -183,6 +186,19 @@ impl Logs {
     ) -> Result<View> {
         let limit = Limit { target, lake };
         loop {
+            if let Some(pin) = only_pin(&head, target) {
+                match self.pinned(log, pin).await {
+                    Err(error @ Error::Corrupt { .. }) => {
+                        let later = self.settled(log).await?;
+                        if later.state.table.pins.contains_key(&pin.id) {
+                            return Err(error);
+                        }
+                        head = later;
+                        continue;
+                    }
+                    result => return result,
+                }
+            }
             check_exists(&head, limit)?;
             let oldest = head.state.fence.oldest;
             let floor = head.floors.checkpoint();

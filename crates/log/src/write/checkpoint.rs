@@ -24,7 +24,7 @@ impl Logs {
             position: state.position,
             mark: state.table.mark,
             // Named first, so that the fence's check of this name covers the pieces too.
-            root: objects.unique_name(),
+            root: objects.unique_name_after(parent.map(|c| c.root.stamp).unwrap_or_default()),
         };
         let mut manifest = log.base(parent).await?.manifest.clone();
         let covered = parent.map_or(0, |parent| parent.mark.version);

@@ -1,0 +1,102 @@
+//! The end of a table that was dropped, or whose creation never finished.
+
+use std::time::Duration;
+
+use ledgerline_bucket::Haste;
+use ledgerline_format::{
+    Action, CLOCK_LEAD, Error, Fence, Floor, IdSet, LogId, Pin, Result, State, TableId, codec,
+    layout,
+};
+use ledgerline_log::{Floors, Head};
+
+use crate::listing::Listing;
+use crate::sweep::{Kind, Sweep};
+use crate::trim::segment_at;
+
+/// A table that has no definition is left alone until its log has been still for this long.
+const CREATION_GRACE: Duration = Duration::from_secs(3600);
+
+impl Sweep<'_> {
+    /// Purges a dropped table, once its retention is over and its last pin is released.
+    pub async fn finish_dropped(
+        &mut self,
+        table: TableId,
+        head: &Head,
+        lapsed: &[Pin],
+    ) -> Result<()> {
+        let dropped = &head.state.table;
+        let retention = dropped.definition.as_ref().map_or(Duration::MAX, |it| it.retention);
+        let is_held = |head: &Head| head.state.table.pins.values().any(|pin| !lapsed.contains(pin));
+        if self.objects.now() < dropped.mark.time + retention || is_held(head) {
+            return Ok(());
+        }
+        // Pins are refused only once the log itself has noted the drop.
+        let noted = self.note_verdicts(&self.log, |_| !self.options.dry_run).await?;
+        if is_held(&noted) {
+            return Ok(());
+        }
+        self.erase(Some(&noted.state)).await?;
+        self.forget(table).await
+    }
+
+    /// Has the lake forget a table that has been erased.
+    pub async fn forget(&mut self, table: TableId) -> Result<()> {
+        self.report.tables_purged += 1;
+        if self.options.dry_run {
+            return Ok(());
+        }
+        let outcome = self.logs.record(LogId::Lake, Action::Purged(table)).await?;
+        outcome.map(drop).map_err(|refusal| ledgerline_log::explain("the lake", refusal))
+    }
+
+    /// Deals with a table's folder that the lake has no name for.
+    pub async fn finish_stray(&mut self) -> Result<()> {
+        let head = match self.logs.settled(&self.log).await {
+            Err(Error::NotFound(_)) if self.is_gone().await? => return self.erase(None).await,
+            head => head?,
+        };
+        let (state, stamp) = (&head.state, self.objects.now() - CREATION_GRACE);
+        if state.position == 0
+            || state.table.definition.is_some()
+            || state.time + CLOCK_LEAD >= stamp
+        {
+            return Ok(());
+        }
+        // This settles any attempt at creating it, and refuses all later ones.
+        self.record(Action::Fence(Fence { stamp, ..Fence::default() })).await?;
+        let state = &self.logs.settled(&self.log).await?.state;
+        if state.table.definition.is_none() && state.queue.is_empty() {
+            self.erase(Some(state)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn is_gone(&self) -> Result<bool> {
+        Ok(self.log.floors(Floors::default(), Haste::Normal).await?.last == Some(Floor::Gone))
+    }
+
+    /// Deletes all of a log's home but its floors and its kept positions. `last` is a state after
+    /// which the table takes no commit, or None if the log is already gone.
+    pub async fn erase(&mut self, last: Option<&State>) -> Result<()> {
+        let log = self.log.id();
+        let kept: IdSet = match last {
+            Some(state) => state.kept.values().collect(),
+            None => self.objects.read_named(&layout::kept(log)).await?,
+        };
+        if last.is_some() && !self.options.dry_run {
+            self.objects.put(&layout::kept(log), codec::encode(&kept), Haste::Normal).await?;
+            let floors = self.log.floors(Floors::default(), Haste::Normal).await?;
+            self.raise_floor(floors, Floor::Gone).await?;
+        }
+        for folder in ["data/", "foreign/"] {
+            self.delete_listed(Kind::Data, Listing::all(log, folder), |_, _| true).await?;
+        }
+        let home = format!("{}/", layout::home(log));
+        let is_metadata = |key: &str, _| {
+            let folder = key.strip_prefix(&home).and_then(|rest| rest.split('/').next());
+            !matches!(folder, None | Some("floor" | "data" | "foreign"))
+                && segment_at(log, key).is_none_or(|position| !kept.contains(position))
+        };
+        self.delete_listed(Kind::Metadata, Listing::all(log, ""), is_metadata).await
+    }
+}

@@ -1,0 +1,167 @@
+//! Data files that only expired versions and released pins needed. The log names them all.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{
+    Action, Change, Commit, FileId, FileName, IdSet, LiveFile, Location, Manifest, Result, State,
+    Version,
+};
+
+use crate::sweep::{Kind, Sweep};
+use crate::table::Round;
+
+/// How many files are looked up at once.
+const BATCH: usize = 32 << 10;
+
+/// The oldest retained version, as a manifest and the commits after it.
+pub struct Oldest {
+    pub manifest: Arc<Manifest>,
+    pub tail: Vec<Commit>,
+}
+
+/// What the commits from the floor to the oldest retained version did.
+#[derive(Default)]
+struct Expiry {
+    /// The files that they removed and did not bring back, unless an earlier run dealt with them.
+    removed: IdSet,
+    /// Where the files that they added lie, and their lengths.
+    added: BTreeMap<FileId, (Location, u64)>,
+    /// The sets of those that the retained checkpoint covers.
+    sets: Vec<FileName>,
+    /// The rest.
+    tail: Vec<Commit>,
+}
+
+impl Expiry {
+    fn take(&mut self, commit: Commit, swept: Version, covered: Option<Version>) {
+        let change = &commit.change;
+        if commit.mark.version > swept {
+            self.removed |= &change.remove;
+        }
+        self.removed -= IdSet::from_iter(change.revive.iter().map(|live| live.id));
+        let added = commit.added().chain(change.revive.iter().cloned());
+        self.added.extend(added.map(|live| (live.id, (live.file.location, live.file.bytes))));
+        if Some(commit.mark.version) <= covered {
+            self.sets.extend(change.set_files());
+        } else {
+            self.tail.push(commit);
+        }
+    }
+}
+
+impl Sweep<'_> {
+    pub async fn delete_expired(&mut self, round: &Round) -> Result<Oldest> {
+        let Expiry { mut removed, added, sets, tail } = self.replay(round).await?;
+        let retained = round.retained.as_ref().map(|retained| retained.root.manifest.clone());
+        let oldest = Oldest { manifest: retained.unwrap_or_default(), tail };
+
+        let mut done = removed.clone();
+        self.spare(round, &mut removed).await?;
+        let young = removed.iter().filter_map(|id| added.get(&id).cloned()).collect();
+        self.delete_data(round, young).await?;
+        removed -= IdSet::from_iter(added.keys());
+        if !removed.is_empty() {
+            let floor = self.log.base(round.head.floors.checkpoint()).await?;
+            self.delete_from(round, &floor.manifest, &removed).await?;
+        }
+
+        // A pin on a retained version holds nothing back: its files expire with the log.
+        let manifests = self.logs.manifests();
+        for pin in round.released.iter().filter(|pin| pin.mark.version < round.fence.oldest) {
+            let pinned = self.logs.pinned(&self.log, pin).await?.base.manifest.clone();
+            let mut unused = manifests.ids(round.table, &pinned, &[]).await? - &done;
+            unused -= manifests.ids(round.table, &oldest.manifest, &oldest.tail).await?;
+            done |= &unused;
+            self.spare(round, &mut unused).await?;
+            self.delete_from(round, &pinned, &unused).await?;
+        }
+
+        let key = |name| (layout::file(self.log.id(), Area::Sets, name), 0);
+        self.delete(Kind::Metadata, sets.into_iter().map(key).collect()).await?;
+        Ok(oldest)
+    }
+
+    async fn replay(&self, round: &Round) -> Result<Expiry> {
+        let first = round.head.floors.checkpoint().map_or(0, |floor| floor.mark.version + 1);
+        let covered = round.retained.as_ref().map(|retained| retained.checkpoint.mark.version);
+        let mut expiry = Expiry::default();
+        let mut batches = pin!(self.log.commits(&round.head, first..=round.fence.oldest));
+        while let Some(commits) = batches.try_next().await? {
+            for commit in commits {
+                expiry.take(commit, round.head.state.swept.oldest, covered);
+            }
+        }
+        Ok(expiry)
+    }
+
+    /// Takes out of `ids` the files that a pin holds, or that a later restore brings back.
+    async fn spare(&self, round: &Round, ids: &mut IdSet) -> Result<()> {
+        if ids.is_empty() {
+            return Ok(());
+        }
+        *ids -= IdSet::from_iter(self.revived(round).await?.iter().map(|live| live.id));
+        for pin in &round.pins {
+            let in_force = &round.head.state.table.pins;
+            if !pin.base.pin.as_ref().is_some_and(|pin| in_force.contains_key(&pin.id)) {
+                continue;
+            }
+            for batch in Vec::from_iter(batches(ids)) {
+                let held =
+                    self.logs.manifests().files_by_id(round.table, &pin.base.manifest, &[], &batch);
+                *ids -= IdSet::from_iter(held.await?.iter().map(|live| live.id));
+            }
+        }
+        Ok(())
+    }
+
+    /// The files that restores after the oldest retained version bring back, or yet may.
+    pub async fn revived(&self, round: &Round) -> Result<Vec<LiveFile>> {
+        let state = &round.head.state;
+        let mut revived = Vec::from_iter(queued(state).flat_map(|change| change.revive.clone()));
+        let restores = state.table.restores.iter().copied().filter(|at| *at > round.fence.oldest);
+        for version in Vec::from_iter(restores) {
+            let commits = self.log.commits(&round.head, version..=version).try_concat().await?;
+            revived.extend(commits.iter().flat_map(|commit| commit.change.revive.clone()));
+        }
+        Ok(revived)
+    }
+
+    async fn delete_from(&mut self, round: &Round, manifest: &Manifest, ids: &IdSet) -> Result<()> {
+        for batch in batches(ids) {
+            let files =
+                self.logs.manifests().files_by_id(round.table, manifest, &[], &batch).await?;
+            let files = files.into_iter().map(|live| (live.file.location, live.file.bytes));
+            self.delete_data(round, files.collect()).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_data(&mut self, round: &Round, files: Vec<(Location, u64)>) -> Result<()> {
+        // The table does not remember foreign names, so only the fence keeps one from coming back.
+        let is_final = |location: &Location| !matches!(location, Location::Foreign { modified, .. } if *modified >= round.fence.stamp);
+        let files = files.into_iter().filter(|(location, _)| is_final(location));
+        let doomed =
+            files.filter_map(|(location, bytes)| Some((location.key(round.table)?, bytes)));
+        self.delete(Kind::Data, doomed.collect()).await
+    }
+}
+
+/// The changes that a state has accepted and that have no version yet.
+pub fn queued(state: &State) -> impl Iterator<Item = &Change> {
+    state.queue.iter().filter_map(|entry| match &entry.action {
+        Action::Change(change) => Some(change.as_ref()),
+        _ => None,
+    })
+}
+
+/// Splits a set of files so that each part can be held in memory.
+pub fn batches(ids: &IdSet) -> impl Iterator<Item = IdSet> + Send {
+    let mut ids = ids.iter();
+    std::iter::from_fn(move || {
+        Some(IdSet::from_iter(ids.by_ref().take(BATCH))).filter(|b| !b.is_empty())
+    })
+}

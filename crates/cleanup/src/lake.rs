@@ -1,0 +1,178 @@
+//! Cleaning a whole lake, and the lake log itself.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_format::{
+    Action, Checkpoint, Error, Fence, LogId, Record, Result, Ruling, Swept, TableId, Undecided,
+};
+use ledgerline_log::{Head, Log, Logs};
+
+use crate::sweep::{Sweep, outrun};
+use crate::trim::Retained;
+use crate::{Options, Report, vacuum_table};
+
+/// The lake log holds no history that users read, so this only has to outlast a slow request.
+const RETENTION: Duration = Duration::from_secs(600);
+const TABLES_AT_ONCE: usize = 16;
+const TRIES_TO_NOTE: usize = 8;
+
+/// Cleans every table, and then the lake log. `progress` hears how many tables are done, of how many.
+///
+/// A table that fails does not hold up the others. The first error comes back at the end.
+pub async fn vacuum_lake(
+    logs: &Logs,
+    options: Options,
+    progress: impl Fn(u64, u64),
+) -> Result<Report> {
+    let tables = Vec::from_iter(logs.lake().refresh().await?.state.catalog.names.values().copied());
+    let (mut report, mut failure, mut done) = (Report::default(), None, 0);
+    let runs = Vec::from_iter(tables.iter().map(|table| vacuum_table(logs, *table, options)));
+    let mut runs = stream::iter(runs).buffer_unordered(TABLES_AT_ONCE);
+    while let Some(outcome) = runs.next().await {
+        match outcome {
+            Ok(part) => report += part,
+            // It was dropped and purged meanwhile.
+            Err(Error::NotFound(_)) => {}
+            Err(error) => drop(failure.get_or_insert(error)),
+        }
+        done += 1;
+        progress(done, tables.len() as u64);
+    }
+    let rest = vacuum_lake_log(logs, options).await;
+    failure.map_or(Ok(()), Err)?;
+    report += rest?;
+    Ok(report)
+}
+
+/// Cleans all that belongs to no named table: lapsed pin names, dropped tables and the lake log.
+pub async fn vacuum_lake_log(logs: &Logs, options: Options) -> Result<Report> {
+    let head = logs.lake().refresh().await?;
+    if head.state.position == 0 {
+        return Ok(Report::default());
+    }
+    let mut sweep = Sweep::begin(logs, LogId::Lake, options).await?;
+    let catalog = &head.state.catalog;
+    for (name, pin) in &catalog.pins {
+        if pin.expires <= sweep.objects.now() {
+            sweep.record(Action::ForgetPin(name.clone(), pin.id)).await?;
+        }
+    }
+    let is_full = sweep.is_full(&head.state);
+    if let Err(error) = sweep.trim_lake(&head, is_full).await {
+        sweep.excuse(error, &head).await?;
+    }
+    for table in catalog.dropped.keys() {
+        sweep.report += vacuum_dropped(logs, *table, options).await?;
+    }
+    if is_full {
+        sweep.finish_strays(&head).await?;
+    }
+    let full = sweep.full_time(&head.state, is_full);
+    if full != head.state.swept.full {
+        sweep.record(Action::Swept(Swept { full, ..Swept::default() })).await?;
+    }
+    Ok(sweep.report)
+}
+
+async fn vacuum_dropped(logs: &Logs, table: TableId, options: Options) -> Result<Report> {
+    let mut sweep = Sweep::begin(logs, table.into(), options).await?;
+    match vacuum_table(logs, table, options).await {
+        // Another cleaner began to purge it, and may have died.
+        Err(Error::NotFound(_)) if sweep.is_gone().await? => {
+            sweep.erase(None).await?;
+            sweep.forget(table).await?;
+            Ok(sweep.report)
+        }
+        result => result,
+    }
+}
+
+impl Sweep<'_> {
+    async fn trim_lake(&mut self, head: &Head, is_full: bool) -> Result<()> {
+        let stamp = self.objects.now() - RETENTION;
+        let floor = head.floors.checkpoint();
+        let is_early =
+            |c: &Checkpoint| c.root.stamp < stamp || floor.is_some_and(|f| c.number <= f.number);
+        let retained = self.log.checkpoint_where(head, is_early).await?;
+        let Some(retained) = self.retained(retained).await? else { return Ok(()) };
+        if floor != Some(retained.checkpoint) {
+            self.have_verdicts_noted(head, &retained).await?;
+            let fence = Fence { stamp, oldest: 0, checkpoint: retained.checkpoint.number };
+            self.record(Action::Fence(fence)).await?;
+            self.delete_taken_slots(head, &retained).await?;
+        }
+        self.trim(head, &retained, &[], is_full).await
+    }
+
+    /// A part whose verdict is trimmed counts as aborted, unless its table has noted otherwise (R7).
+    async fn have_verdicts_noted(&self, head: &Head, retained: &Retained) -> Result<()> {
+        let through = retained.checkpoint.position;
+        let mut tables = BTreeSet::new();
+        let mut replay = self.log.replay(head, head.floors.checkpoint());
+        while replay.state().position < through {
+            let run = replay.next().await?.ok_or_else(outrun)?;
+            for record in run.segments.iter().flat_map(|segment| &segment.records) {
+                match record {
+                    Record::Verdict(verdict, of) if verdict.ruling != Ruling::Abort => {
+                        tables.extend(of.iter().copied());
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let note = async |table: TableId| match self
+            .note_verdicts(&self.logs.log(table), |part| part.since < through)
+            .await
+        {
+            Ok(_) | Err(Error::NotFound(_)) => Ok(()),
+            Err(error) => Err(error),
+        };
+        let notes = Vec::from_iter(tables.into_iter().filter(|_| !self.options.dry_run).map(note));
+        stream::iter(notes).buffered(TABLES_AT_ONCE).try_collect().await
+    }
+
+    /// A head of a table's log in which none of these parts lacks a note.
+    pub async fn note_verdicts(
+        &self,
+        log: &Log,
+        parts: impl Fn(Undecided) -> bool,
+    ) -> Result<Arc<Head>> {
+        for _ in 0..TRIES_TO_NOTE {
+            let head = log.refresh().await?;
+            if !head.state.undecided().any(&parts) {
+                return Ok(head);
+            }
+            // The first record makes its committer learn the verdicts, and the next carries them.
+            let _ = self.logs.record(log.id(), Action::Nothing).await?;
+        }
+        Err(Error::Unavailable("a table has yet to note its verdicts; try again".to_owned()))
+    }
+
+    /// Looks for the folders of tables that the lake does not know.
+    async fn finish_strays(&mut self, head: &Head) -> Result<()> {
+        let catalog = &head.state.catalog;
+        let known: BTreeSet<_> = catalog.names.values().chain(catalog.dropped.keys()).collect();
+        let mut after = None;
+        loop {
+            let page = self.objects.list("tables/", after.as_deref()).await?;
+            let Some(last) = page.last() else { return Ok(()) };
+            let tables = BTreeSet::from_iter(page.iter().filter_map(|found| table_of(&found.key)));
+            for table in tables.iter().filter(|table| !known.contains(table)) {
+                let mut stray = Sweep::begin(self.logs, (*table).into(), self.options).await?;
+                stray.finish_stray().await?;
+                self.report += stray.report;
+            }
+            // '0' is the character after the slash, so this leaps the rest of the folder.
+            let leap = table_of(&last.key).map(|table| format!("tables/{table}0"));
+            after = Some(leap.unwrap_or_else(|| last.key.clone()));
+        }
+    }
+}
+
+fn table_of(key: &str) -> Option<TableId> {
+    let (folder, _) = key.strip_prefix("tables/")?.split_once('/')?;
+    u64::from_str_radix(folder, 16).ok().map(TableId).filter(|table| table.to_string() == folder)
+}

@@ -1,0 +1,72 @@
+//! Deleting what no version needs, pinning what must stay, and checking what is left.
+//!
+//! A cleaner first appends a *fence*, which makes the log refuse whatever could bring certain
+//! objects back into use. It then deletes only objects that its own fence has made garbage for
+//! good. So it needs no lock: any number may run, and any may freeze before any request and send it
+//! days later. `docs/cleanup.md` has the rules and why they hold.
+
+#![warn(clippy::disallowed_methods)]
+
+mod dropped;
+mod expired;
+mod lake;
+mod listing;
+mod orphans;
+mod pins;
+mod sweep;
+mod table;
+mod trim;
+mod verify;
+
+use std::ops::AddAssign;
+
+use serde::Serialize;
+
+pub use lake::{vacuum_lake, vacuum_lake_log};
+pub use pins::{pin, pin_named, pins, unpin};
+pub use table::vacuum_table;
+pub use verify::{CheckFile, Verified, verify};
+
+/// How to clean. Nothing here bypasses retention or grace.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Writes and deletes nothing, and reports what would go.
+    pub dry_run: bool,
+    /// Also looks at every old file, for any that a lagging listing hid from earlier runs.
+    /// A run does this by itself once a week.
+    pub full: bool,
+}
+
+/// What a run deleted, or in a dry run would delete. Racing runs may count the same objects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Report {
+    /// Versions whose retention was over.
+    pub versions_expired: u64,
+    /// Data files that only expired versions and released pins needed.
+    pub data_files: u64,
+    /// Data files that no commit ever added.
+    pub orphan_files: u64,
+    /// Segments, checkpoints, sets and inbox slots.
+    pub metadata_files: u64,
+    /// The length of all those, but for the sets and slots that were not listed.
+    pub bytes: u64,
+    /// Pins whose lifetime was over, counted once for each of their tables.
+    pub pins_expired: u64,
+    /// Dropped tables that are now gone altogether.
+    pub tables_purged: u64,
+    /// Times that it left the work to another cleaner, which had got further.
+    pub outrun: u64,
+}
+
+impl AddAssign for Report {
+    fn add_assign(&mut self, other: Self) {
+        self.versions_expired += other.versions_expired;
+        self.data_files += other.data_files;
+        self.orphan_files += other.orphan_files;
+        self.metadata_files += other.metadata_files;
+        self.bytes += other.bytes;
+        self.pins_expired += other.pins_expired;
+        self.tables_purged += other.tables_purged;
+        self.outrun += other.outrun;
+    }
+}

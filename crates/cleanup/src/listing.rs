@@ -1,0 +1,72 @@
+//! Listing only the names of interest. A listing may lag, so it only ever nominates objects.
+
+use std::ops::Range;
+
+use ledgerline_bucket::{Listed, Objects};
+use ledgerline_format::layout::{self, Area, SHARDS};
+use ledgerline_format::{LogId, Position, Result, Time};
+
+/// A walk through a folder.
+pub struct Listing {
+    folder: String,
+    /// For a folder split into shards: the names wanted in each.
+    names: Option<Range<String>>,
+    after: Option<String>,
+    is_done: bool,
+}
+
+impl Listing {
+    /// Everything under a folder of a log's home, or under the home itself.
+    pub fn all(log: LogId, folder: &str) -> Self {
+        let folder = format!("{}/{folder}", layout::home(log));
+        Self { folder, names: None, after: None, is_done: false }
+    }
+
+    /// The files of an area that began within `stamps`.
+    pub fn stamped(log: LogId, area: Area, stamps: Range<Time>) -> Self {
+        let name = |stamp: Time| format!("{:016x}", stamp.0.max(0));
+        let first_shard = layout::shard(log, area, 0);
+        let folder = first_shard.strip_suffix("0/").unwrap_or(&first_shard);
+        Self::sharded(folder.to_owned(), name(stamps.start)..name(stamps.end))
+    }
+
+    /// The segments up to and including a position.
+    pub fn segments(log: LogId, through: Position) -> Self {
+        let end = format!("{:020}", through.saturating_add(1));
+        Self::sharded(Self::all(log, "log/").folder, String::new()..end)
+    }
+
+    fn sharded(folder: String, names: Range<String>) -> Self {
+        let after = Some(format!("{folder}0/{}", names.start));
+        Self { folder, is_done: names.is_empty(), names: Some(names), after }
+    }
+
+    /// The next page, which may be empty. None at the end.
+    ///
+    /// One page often spans all the shards of a small folder. In a large one, each page is followed
+    /// by a leap over the names that are not wanted.
+    pub async fn next(&mut self, objects: &Objects) -> Result<Option<Vec<Listed>>> {
+        if self.is_done {
+            return Ok(None);
+        }
+        let mut page = objects.list(&self.folder, self.after.as_deref()).await?;
+        let Some(last) = page.last() else { return Ok(None) };
+        let mut after = last.key.clone();
+        if let Some(names) = &self.names {
+            if let Some((shard, name)) = self.split(&last.key) {
+                let shard = shard + u64::from(name >= names.end.as_str());
+                self.is_done = shard >= SHARDS;
+                after = after.max(format!("{}{shard:x}/{}", self.folder, names.start));
+            }
+            let is_wanted = |name: &str| (names.start.as_str()..names.end.as_str()).contains(&name);
+            page.retain(|found| self.split(&found.key).is_some_and(|(_, name)| is_wanted(name)));
+        }
+        self.after = Some(after);
+        Ok(Some(page))
+    }
+
+    fn split<'k>(&self, key: &'k str) -> Option<(u64, &'k str)> {
+        let (shard, name) = key.strip_prefix(&self.folder)?.split_once('/')?;
+        Some(((0..SHARDS).find(|number| format!("{number:x}") == shard)?, name))
+    }
+}

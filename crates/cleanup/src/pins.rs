@@ -1,0 +1,149 @@
+//! Named pins: one pin in each table's log, and then their name in the lake log.
+//!
+//! A name therefore always stands for versions that are all held. Pins that never got their name,
+//! because their maker died, lapse at the end of their lifetime like any others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_bucket::Haste;
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{
+    Action, Error, LogId, NamedPin, Pin, Pinned, Refusal, Result, TableId, Time, codec,
+    is_valid_name,
+};
+use ledgerline_log::{Logs, Target, View, explain};
+
+const TABLES_AT_ONCE: usize = 32;
+/// Each try after the first needs cleanup to have retired yet another checkpoint.
+const TRIES: usize = 5;
+
+/// Keeps these versions of these named tables readable for `lifetime`, under a name.
+pub async fn pin(
+    logs: &Logs,
+    name: &str,
+    views: &BTreeMap<String, View>,
+    lifetime: Duration,
+) -> Result<NamedPin> {
+    if !is_valid_name(name) {
+        let advice = "use letters, digits, '_', '-' and '.', and start with a letter";
+        return Err(Error::InvalidInput(format!("{name:?} is not a valid pin name: {advice}")));
+    }
+    let objects = logs.objects();
+    objects.prepare_to_write().await?;
+    match logs.lake().refresh().await?.state.catalog.pins.get(name) {
+        Some(old) if old.expires > objects.now() => return Err(name_taken(name)),
+        Some(old) => forget(logs, name, old).await?,
+        None => {}
+    }
+    let (id, expires) = (objects.env().random(), objects.now() + lifetime);
+    let tables = views.iter().map(|(name, view)| (name.clone(), (view.table, view.mark.version)));
+    let named = NamedPin { id, expires, tables: tables.collect() };
+
+    let pins =
+        Vec::from_iter(views.iter().map(|(name, view)| pin_one(logs, name, view, id, expires)));
+    let pinned: Vec<_> = stream::iter(pins).buffered(TABLES_AT_ONCE).collect().await;
+    let error = match pinned.into_iter().find_map(Result::err) {
+        Some(error) => error,
+        // After an error here the name may still land, so the pins have to stay.
+        None => {
+            match logs.record(LogId::Lake, Action::NamePin(name.to_owned(), named.clone())).await? {
+                Ok(_) => return Ok(named),
+                Err(Refusal::NameTaken(_)) => name_taken(name),
+                Err(refusal) => explain("the lake", refusal),
+            }
+        }
+    };
+    if let Err(error) = release(logs, &named).await {
+        tracing::warn!(%error, "a pin that got no name stays until its lifetime is over");
+    }
+    Err(error)
+}
+
+/// Releases a pin. Later cleanup deletes what only it held.
+pub async fn unpin(logs: &Logs, name: &str) -> Result<()> {
+    let lake = logs.lake().refresh().await?;
+    let named = lake.state.catalog.pins.get(name).ok_or_else(|| no_such_pin(name))?;
+    // The name goes last, so that a second call can finish what a first one began.
+    release(logs, named).await?;
+    forget(logs, name, named).await
+}
+
+/// The pins whose lifetime is not over, by name.
+pub async fn pins(logs: &Logs) -> Result<BTreeMap<String, NamedPin>> {
+    let mut pins = BTreeMap::from_iter(logs.lake().refresh().await?.state.catalog.pins.clone());
+    pins.retain(|_, pin| pin.expires > logs.objects().now());
+    Ok(pins)
+}
+
+/// One pin. Its tables can be read by the versions that it gives.
+pub async fn pin_named(logs: &Logs, name: &str) -> Result<NamedPin> {
+    match logs.lake().refresh().await?.state.catalog.pins.get(name) {
+        Some(pin) if pin.expires > logs.objects().now() => Ok(pin.clone()),
+        Some(_) => Err(Error::Expired(format!("the lifetime of the pin {name:?} is over"))),
+        None => Err(no_such_pin(name)),
+    }
+}
+
+async fn pin_one(logs: &Logs, name: &str, view: &View, id: u64, expires: Time) -> Result<()> {
+    let (table, version) = (view.table, view.mark.version);
+    let mut view = view.clone();
+    let mut error = explain(name, Refusal::Outrun);
+    for _ in 0..TRIES {
+        match materialise(logs, &view, id, expires).await {
+            Ok(pin) => match logs.record(table.into(), Action::Pin(pin)).await? {
+                Ok(_) => return Ok(()),
+                Err(refusal) => error = explain(name, refusal),
+            },
+            Err(damage @ Error::Corrupt { .. }) => error = damage,
+            Err(other) => return Err(other),
+        }
+        // Cleanup may have retired what the view stood on, and left the version itself.
+        view = logs.view(table, Target::Version(version)).await?;
+    }
+    Err(error)
+}
+
+/// Writes what a reader needs to do without the log.
+async fn materialise(logs: &Logs, view: &View, id: u64, expires: Time) -> Result<Pin> {
+    if let Some(pin) = &view.base.pin {
+        return Ok(Pin { id, expires, ..pin.clone() });
+    }
+    let (objects, View { table, mark, base, .. }) = (logs.objects(), view);
+    let snapshot =
+        objects.unique_name_after(base.checkpoint.map(|c| c.root.stamp).unwrap_or_default());
+    let manifest = Arc::new(logs.manifests().extend(*table, &base.manifest, &view.tail).await?);
+    let pinned =
+        Pinned { table: *table, mark: *mark, definition: view.definition.clone(), manifest };
+    let key = layout::file((*table).into(), Area::Checkpoints, snapshot);
+    objects.put(&key, codec::encode(&pinned), Haste::Normal).await?;
+    Ok(Pin { id, mark: *mark, expires, snapshot, base: base.checkpoint.map_or(0, |c| c.number) })
+}
+
+async fn release(logs: &Logs, named: &NamedPin) -> Result<()> {
+    let unpin = async |table: TableId| match logs
+        .record(table.into(), Action::Unpin(named.id))
+        .await
+    {
+        Ok(outcome) => outcome.map(drop).map_err(|refusal| explain(&table.to_string(), refusal)),
+        Err(Error::NotFound(_)) => Ok(()),
+        Err(error) => Err(error),
+    };
+    let unpins = Vec::from_iter(named.tables.values().map(|(table, _)| unpin(*table)));
+    stream::iter(unpins).buffered(TABLES_AT_ONCE).try_collect().await
+}
+
+async fn forget(logs: &Logs, name: &str, named: &NamedPin) -> Result<()> {
+    let outcome = logs.record(LogId::Lake, Action::ForgetPin(name.to_owned(), named.id)).await?;
+    outcome.map(drop).map_err(|refusal| explain("the lake", refusal))
+}
+
+fn name_taken(name: &str) -> Error {
+    Error::AlreadyExists(format!("there is a pin named {name:?} already: unpin it first"))
+}
+
+fn no_such_pin(name: &str) -> Error {
+    Error::NotFound(format!("there is no pin named {name:?}"))
+}

@@ -1,0 +1,139 @@
+//! Everything that a cleaner writes or deletes goes through here, so a dry run is one flag.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_bucket::{Haste, Objects};
+use ledgerline_format::{Action, Error, Floor, LogId, Result, State, Time, codec, layout};
+use ledgerline_log::{Floors, Head, Log, Logs};
+
+use crate::listing::Listing;
+use crate::{Options, Report};
+
+const KEYS_PER_DELETE: usize = 1000;
+const DELETES: usize = 8;
+const FULL_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// Why an object goes.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Data,
+    Orphan,
+    Metadata,
+}
+
+/// One run over one log.
+pub struct Sweep<'a> {
+    pub logs: &'a Logs,
+    pub objects: &'a Objects,
+    pub log: Arc<Log>,
+    pub options: Options,
+    pub report: Report,
+}
+
+impl<'a> Sweep<'a> {
+    pub async fn begin(logs: &'a Logs, log: LogId, options: Options) -> Result<Self> {
+        let objects = logs.objects();
+        if !options.dry_run {
+            objects.prepare_to_write().await?;
+        }
+        Ok(Self { logs, objects, log: logs.log(log), options, report: Report::default() })
+    }
+
+    pub fn is_full(&self, state: &State) -> bool {
+        let last = state.swept.full;
+        self.options.full || last != Time::default() && self.objects.now().since(last) > FULL_EVERY
+    }
+
+    /// What to record as the time of the last full sweep.
+    pub fn full_time(&self, state: &State, was_full: bool) -> Time {
+        let last = state.swept.full;
+        if was_full || last == Time::default() { self.objects.now() } else { last }
+    }
+
+    /// Appends a record, and waits until every part ahead of it has a verdict.
+    pub async fn record(&self, action: Action) -> Result<()> {
+        if self.options.dry_run {
+            return Ok(());
+        }
+        // After a pause, another cleaner's fence shuts out the request. A repeat does no harm.
+        let outcome = match self.logs.record(self.log.id(), action.clone()).await {
+            Err(Error::Unavailable(_)) => self.logs.record(self.log.id(), action).await,
+            outcome => outcome,
+        };
+        match outcome? {
+            Ok(_) => Ok(()),
+            Err(refusal) => Err(Error::Unavailable(format!("cleanup was refused: {refusal}"))),
+        }
+    }
+
+    /// Makes sure that the floor is at least this high (R1). Says how many floors there are,
+    /// if it added one.
+    pub async fn raise_floor(&self, mut known: Floors, floor: Floor) -> Result<Option<u64>> {
+        while !self.options.dry_run && !known.cover(floor.position()) {
+            let key = layout::floor(self.log.id(), known.count);
+            self.objects.claim(&key, codec::encode(&floor), Haste::Normal).await?;
+            known = self.log.floors(known, Haste::Normal).await?;
+            if known.last == Some(floor) {
+                return Ok(Some(known.count));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Deletes objects, given with their lengths.
+    pub async fn delete(&mut self, kind: Kind, doomed: Vec<(String, u64)>) -> Result<()> {
+        let (keys, lengths): (Vec<_>, Vec<_>) = doomed.into_iter().unzip();
+        if !self.options.dry_run {
+            let deletes = keys.chunks(KEYS_PER_DELETE).map(|keys| self.objects.delete(keys));
+            stream::iter(Vec::from_iter(deletes)).buffered(DELETES).try_collect::<()>().await?;
+        }
+        *match kind {
+            Kind::Data => &mut self.report.data_files,
+            Kind::Orphan => &mut self.report.orphan_files,
+            Kind::Metadata => &mut self.report.metadata_files,
+        } += keys.len() as u64;
+        self.report.bytes = lengths.into_iter().fold(self.report.bytes, u64::saturating_add);
+        Ok(())
+    }
+
+    /// Deletes the listed objects whose key and modification time pass a test.
+    pub async fn delete_listed(
+        &mut self,
+        kind: Kind,
+        mut listing: Listing,
+        is_garbage: impl Fn(&str, Time) -> bool,
+    ) -> Result<()> {
+        let mut doomed = Vec::new();
+        while let Some(page) = listing.next(self.objects).await? {
+            let garbage = page.into_iter().filter(|found| is_garbage(&found.key, found.modified));
+            doomed.extend(garbage.map(|found| (found.key, found.bytes)));
+            if doomed.len() >= KEYS_PER_DELETE * DELETES {
+                self.delete(kind, std::mem::take(&mut doomed)).await?;
+            }
+        }
+        self.delete(kind, doomed).await
+    }
+
+    /// Passes on an error, unless it is only that another cleaner has got further since `before`.
+    pub async fn excuse(&mut self, error: Error, before: &Head) -> Result<()> {
+        if !matches!(error, Error::Corrupt { .. } | Error::Expired(_)) {
+            return Err(error);
+        }
+        let now = self.log.refresh().await?;
+        let (old, new) = (&before.state.table, &now.state.table);
+        let is_swept = |id| !new.pins.contains_key(id) && !new.released.contains_key(id);
+        let has_moved = now.floors.count > before.floors.count
+            || now.state.swept.oldest > before.state.swept.oldest
+            || now.state.fence.oldest > before.state.fence.oldest
+                && matches!(error, Error::Expired(_))
+            || old.pins.keys().chain(old.released.keys()).any(is_swept);
+        self.report.outrun += 1;
+        if has_moved { Ok(()) } else { Err(error) }
+    }
+}
+
+pub fn outrun() -> Error {
+    Error::Expired("another cleaner has got further".to_owned())
+}

@@ -1,0 +1,179 @@
+//! Cleaning one table: fence, delete, note progress, raise the floor, trim.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_format::{
+    Action, Checkpoint, Definition, Error, Fence, Mark, Pin, Result, Swept, TableId, Version,
+};
+use ledgerline_log::{Head, Logs, Target, View};
+
+use crate::sweep::{Sweep, outrun};
+use crate::trim::Retained;
+use crate::{Options, Report};
+
+/// How far apart two processes' readings of the store's clock may be.
+pub const SKEW: Duration = Duration::from_secs(2);
+/// A longer backlog is taken in several rounds, so that memory is bounded and progress lasts.
+const VERSIONS_PER_ROUND: u64 = 1 << 18;
+const PINS_AT_ONCE: usize = 32;
+
+/// Expires a table's old versions and pins, and deletes what nothing needs any more.
+pub async fn vacuum_table(logs: &Logs, table: TableId, options: Options) -> Result<Report> {
+    let mut sweep = Sweep::begin(logs, table.into(), options).await?;
+    let head = logs.settled(&sweep.log).await?;
+    let Some(definition) = head.state.table.definition.clone() else {
+        return Err(Error::NotFound(format!("there is no table with the id {table}")));
+    };
+    if let Some(feature) = definition.unknown_writer_feature() {
+        return Err(Error::Unsupported(format!("upgrade to clean tables that use {feature:?}")));
+    }
+    let lapsed = sweep.release_lapsed_pins(&head).await?;
+    if head.state.table.dropped {
+        sweep.finish_dropped(table, &head, &lapsed).await?;
+        return Ok(sweep.report);
+    }
+    let due = sweep.oldest_due(table, &definition).await?;
+    if due >= head.state.table.mark.version {
+        sweep.checkpoint_quiet_table(&head, &definition).await?;
+    }
+    while sweep.round(table, due, &definition, &lapsed).await? {}
+    Ok(sweep.report)
+}
+
+/// What one round works from.
+pub struct Round {
+    pub table: TableId,
+    /// This cleaner's own fence. A higher one in `head` may have undecided parts ahead of it.
+    pub fence: Fence,
+    /// Read once that fence was answered.
+    pub head: Arc<Head>,
+    /// The oldest checkpoint that the fence leaves unretired.
+    pub retained: Option<Retained>,
+    /// The pins that need something older than the fence, and that this round does not sweep.
+    pub pins: Vec<View>,
+    /// The pins released before the fence.
+    pub released: Vec<Pin>,
+}
+
+impl Sweep<'_> {
+    async fn release_lapsed_pins(&mut self, head: &Head) -> Result<Vec<Pin>> {
+        let pins = head.state.table.pins.values().filter(|pin| pin.expires <= self.objects.now());
+        let lapsed = Vec::from_iter(pins.cloned());
+        let unpins = Vec::from_iter(lapsed.iter().map(|pin| self.record(Action::Unpin(pin.id))));
+        stream::iter(unpins).buffered(PINS_AT_ONCE).try_collect::<()>().await?;
+        self.report.pins_expired += lapsed.len() as u64;
+        Ok(lapsed)
+    }
+
+    /// The version that was the latest one retention ago. Those before it may go.
+    async fn oldest_due(&self, table: TableId, definition: &Definition) -> Result<Version> {
+        let then = Target::AsOf(self.objects.now() - definition.retention);
+        match self.logs.view(table, then).await {
+            Ok(view) => Ok(view.mark.version),
+            Err(Error::Expired(_) | Error::NotFound(_)) => Ok(0),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// A log is trimmed only up to a checkpoint, and a table that has gone quiet gets no more.
+    async fn checkpoint_quiet_table(&mut self, head: &Head, definition: &Definition) -> Result<()> {
+        let state = &head.state;
+        let is_covered = state.checkpoints.newest().is_some_and(|c| c.mark == state.table.mark);
+        if self.options.dry_run || is_covered && !self.is_full(state) {
+            return Ok(());
+        }
+        // The fence in a checkpoint dates the files that no later commit can name.
+        let stamp = self.objects.now() - definition.grace - SKEW;
+        self.record(Action::Fence(Fence { stamp, ..Fence::default() })).await?;
+        match self.logs.checkpoint(&self.log, &*self.log.refresh().await?).await {
+            // Another cleaner's fence may have shut it out. The next run tries again.
+            Ok(_) | Err(Error::Unavailable(_)) => Ok(()),
+            Err(error) => self.excuse(error, head).await,
+        }
+    }
+
+    /// Says whether there is more to do.
+    async fn round(
+        &mut self,
+        table: TableId,
+        due: Version,
+        definition: &Definition,
+        lapsed: &[Pin],
+    ) -> Result<bool> {
+        let before = self.logs.settled(&self.log).await?;
+        let state = &before.state;
+        let most = state.swept.oldest.saturating_add(VERSIONS_PER_ROUND);
+        let oldest = if self.options.dry_run { due } else { due.min(most) }.max(state.fence.oldest);
+        let stamp = state.fence.stamp.max(self.objects.now() - definition.grace - SKEW);
+        let mut released = Vec::from_iter(state.table.released.values().cloned());
+        released.extend(lapsed.iter().filter(|_| self.options.dry_run).cloned());
+
+        let deleted = async {
+            let fence = Fence { stamp, oldest, checkpoint: 0 };
+            let round = self.fence(table, &before, fence, released).await?;
+            let swept = self.delete_files(&round, self.is_full(state)).await?;
+            Ok((round, swept))
+        };
+        let (round, swept) = match deleted.await {
+            Ok(deleted) => deleted,
+            Err(error) => return self.excuse(error, &before).await.map(|()| false),
+        };
+        self.report.versions_expired += oldest.saturating_sub(round.head.state.swept.oldest);
+        self.record(Action::Swept(swept)).await?;
+        if let Some(retained) = &round.retained {
+            self.trim(&round.head, retained, &round.pins, self.is_full(state)).await?;
+        }
+        Ok(oldest < due)
+    }
+
+    /// Appends the fence, and reads all that the round needs to know of the table behind it.
+    async fn fence(
+        &self,
+        table: TableId,
+        before: &Head,
+        mut fence: Fence,
+        released: Vec<Pin>,
+    ) -> Result<Round> {
+        let is_early = |checkpoint: &Checkpoint| checkpoint.mark.version <= fence.oldest;
+        let retained = self.log.checkpoint_where(before, is_early).await?;
+        // One from before the table's creation also says version 0, but does not cover it.
+        let retained = retained.filter(|checkpoint| checkpoint.mark != Mark::default());
+        fence.checkpoint = retained.map_or(0, |checkpoint| checkpoint.number);
+        self.record(Action::Fence(fence)).await?;
+
+        let head = self.logs.settled(&self.log).await?;
+        let floor = head.floors.checkpoint().map_or(0, |floor| floor.number);
+        if head.state.swept.oldest > fence.oldest || floor > fence.checkpoint {
+            return Err(outrun());
+        }
+        let pins = head.state.table.pins.values().chain(head.state.table.released.values());
+        let pins = pins.filter(|pin| {
+            (pin.mark.version < fence.oldest || pin.base < fence.checkpoint)
+                && !released.contains(pin)
+        });
+        let pins = Vec::from_iter(pins.map(|pin| self.logs.pinned(&self.log, pin)));
+        let pins = stream::iter(pins).buffered(PINS_AT_ONCE).try_collect().await?;
+        let retained = self.retained(retained).await?;
+        Ok(Round { table, fence, head, retained, pins, released })
+    }
+
+    /// Deletes all that is found through the old part of the log, which may then be trimmed.
+    async fn delete_files(&mut self, round: &Round, is_full: bool) -> Result<Swept> {
+        let oldest = self.delete_expired(round).await?;
+        let orphans = self.delete_orphans(round).await?;
+        if let Some(retained) = &round.retained {
+            self.delete_taken_slots(&round.head, retained).await?;
+            if is_full {
+                self.delete_all_unreferenced(round, retained, &oldest).await?;
+            }
+        }
+        Ok(Swept {
+            oldest: round.fence.oldest,
+            orphans,
+            full: self.full_time(&round.head.state, is_full),
+            pins: round.released.iter().map(|pin| pin.id).collect(),
+        })
+    }
+}

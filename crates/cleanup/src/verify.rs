@@ -1,0 +1,298 @@
+//! Checks a log, its checkpoints and its files against each other. Only reads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::AddAssign;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_bucket::Haste;
+use ledgerline_format::{
+    Action, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Layers, LiveFile, LogId,
+    Manifest, Mark, Position, Record, Result, Root, Segment, State, TableId, layout,
+};
+use ledgerline_log::{Head, Log, Logs};
+use ledgerline_manifest::{Manifests, fetch};
+use serde::Serialize;
+
+use crate::expired::batches;
+
+const FILES_AT_ONCE: usize = 32;
+/// Cleanup that runs meanwhile takes objects away, and then the check begins again.
+const TRIES: usize = 8;
+/// A lost segment looks like the end of the log, so this many positions past the end are probed.
+const PAST_THE_END: u64 = 8;
+
+/// What was checked, and found sound.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Verified {
+    /// Segments.
+    pub segments: u64,
+    /// The commits in those.
+    pub commits: u64,
+    /// Checkpoints.
+    pub checkpoints: u64,
+    /// Pins in force.
+    pub pins: u64,
+    /// Data files that a retained or pinned version has.
+    pub files: u64,
+}
+
+impl AddAssign for Verified {
+    fn add_assign(&mut self, other: Self) {
+        self.segments += other.segments;
+        self.commits += other.commits;
+        self.checkpoints += other.checkpoints;
+        self.pins += other.pins;
+        self.files += other.files;
+    }
+}
+
+/// Looks at one data file, which this crate cannot read.
+pub type CheckFile<'a> = dyn Fn(DataFile) -> BoxFuture<'a, Result<()>> + Sync + 'a;
+
+/// Replays all that is left of a log. Fails with `Corrupt`, naming the first bad object.
+pub async fn verify(logs: &Logs, log: LogId, check_file: &CheckFile<'_>) -> Result<Verified> {
+    let log = logs.log(log);
+    let mut head = log.refresh().await?;
+    for _ in 0..TRIES {
+        let error = match Check::new(logs, &log, &head, check_file).run().await {
+            Err(error @ (Error::Corrupt { .. } | Error::Expired(_))) => error,
+            result => return result,
+        };
+        let later = log.refresh().await?;
+        let progress =
+            |head: &Head| (head.state.fence, head.floors.count, head.state.table.pins.clone());
+        if progress(&later) == progress(&head) {
+            return Err(error);
+        }
+        head = later;
+    }
+    Err(Error::Unavailable(
+        "cleanup retained overtaking the check; pause it and try again".to_owned(),
+    ))
+}
+
+/// What a checkpoint at some position has to agree with.
+#[derive(PartialEq)]
+struct Expected {
+    segment: u64,
+    mark: Mark,
+    next_ids: (u64, u64),
+    files: u64,
+}
+
+impl Expected {
+    fn new(state: &State, files: u64) -> Self {
+        let next_ids = (state.table.next_file, state.table.next_row);
+        Self { segment: state.segment, mark: state.table.mark, next_ids, files }
+    }
+}
+
+struct Check<'a, 'f> {
+    logs: &'a Logs,
+    log: &'a Arc<Log>,
+    head: &'a Head,
+    check_file: &'a CheckFile<'f>,
+    /// Its own, so that nothing comes from a cache.
+    manifests: Manifests,
+    state: State,
+    live: IdSet,
+    dead: IdSet,
+    expected: BTreeMap<Position, Expected>,
+    seen_pieces: BTreeSet<FileName>,
+    seen_files: IdSet,
+    verified: Verified,
+}
+
+impl<'a, 'f> Check<'a, 'f> {
+    fn new(
+        logs: &'a Logs,
+        log: &'a Arc<Log>,
+        head: &'a Head,
+        check_file: &'a CheckFile<'f>,
+    ) -> Self {
+        Self {
+            logs,
+            log,
+            head,
+            check_file,
+            manifests: Manifests::new(logs.objects().clone()),
+            state: State::default(),
+            live: IdSet::new(),
+            dead: IdSet::new(),
+            expected: BTreeMap::new(),
+            seen_pieces: BTreeSet::new(),
+            seen_files: IdSet::new(),
+            verified: Verified::default(),
+        }
+    }
+
+    /// The lake log has no files, so its manifests are empty and any id will do.
+    fn table(&self) -> TableId {
+        if let LogId::Table(table) = self.log.id() { table } else { TableId(0) }
+    }
+
+    async fn run(mut self) -> Result<Verified> {
+        // What lies between the floor and this checkpoint may be half deleted.
+        let retained = self.head.state.fence.checkpoint;
+        let start = self.log.checkpoint_where(self.head, |c| c.number <= retained).await?;
+        if let Some(start) = start {
+            let root = self.root(start).await?;
+            (self.live, self.dead) = self.contents(&root.manifest).await?;
+            self.state = root.state;
+        }
+        let mut replay = self.log.replay(self.head, start);
+        while let Some(run) = replay.next().await? {
+            for segment in &run.segments {
+                self.segment(segment).await?;
+            }
+        }
+        self.end_of_log().await?;
+        if self.state.table.definition.is_some() {
+            self.versions().await?;
+        }
+        Ok(self.verified)
+    }
+
+    async fn segment(&mut self, segment: &Segment) -> Result<()> {
+        let mut commits = Vec::new();
+        self.state.apply(segment, &mut commits);
+        for commit in &commits {
+            self.commit(commit, segment.position).await?;
+        }
+        self.expected.insert(segment.position, Expected::new(&self.state, self.live.len()));
+        if let Some(newest) = self.head.state.checkpoints.newest()
+            && newest.position == segment.position
+        {
+            let manifest = self.log.base(Some(newest)).await?.manifest.clone();
+            let (live, dead) = self.contents(&manifest).await?;
+            if live != self.live || dead != self.dead {
+                return Err(self.disagrees(newest));
+            }
+        }
+        for record in &segment.records {
+            if let Record::Accepted { action: Action::Checkpoint(checkpoint), .. } = record {
+                self.checkpoint(*checkpoint).await?;
+            }
+        }
+        self.verified.segments += 1;
+        Ok(())
+    }
+
+    async fn commit(&mut self, commit: &Commit, position: Position) -> Result<()> {
+        let (objects, table, change) = (self.logs.objects(), self.table(), &commit.change);
+        if !change.remove.is_subset(&self.live) {
+            let problem =
+                format!("version {} removes a file that is not live", commit.mark.version);
+            return Err(Error::corrupt(&layout::segment(self.log.id(), position), problem));
+        }
+        self.live -= &change.remove;
+        self.live.extend(commit.added().chain(change.revive.iter().cloned()).map(|live| live.id));
+        if let Some(retire) = &change.retire {
+            self.dead -= fetch(objects, table, retire).await?;
+        }
+        if let Some(kill) = &change.kill {
+            self.dead |= fetch(objects, table, kill).await?;
+        }
+        if let Some(keys) = &change.keys {
+            fetch(objects, table, keys).await?;
+        }
+        self.verified.commits += 1;
+        Ok(())
+    }
+
+    async fn checkpoint(&mut self, checkpoint: Checkpoint) -> Result<()> {
+        self.expected = self.expected.split_off(&checkpoint.position);
+        // The first one was the starting point.
+        let Some(expected) = self.expected.remove(&checkpoint.position) else { return Ok(()) };
+        let root = self.root(checkpoint).await?;
+        let files = self.manifests.totals(self.table(), &root.manifest, &[]).await?.files;
+        if Expected::new(&root.state, files) != expected || checkpoint.mark != expected.mark {
+            return Err(self.disagrees(checkpoint));
+        }
+        Ok(())
+    }
+
+    async fn root(&mut self, checkpoint: Checkpoint) -> Result<Root> {
+        let root = self.log.root(checkpoint).await?;
+        let root = root.ok_or_else(|| Error::missing(&self.log.root_key(checkpoint)))?;
+        self.pieces(&root.manifest).await?;
+        self.verified.checkpoints += 1;
+        Ok(root)
+    }
+
+    /// Reads the pieces of a manifest that the one before it did not have.
+    async fn pieces(&mut self, manifest: &Manifest) -> Result<()> {
+        let mut unseen = manifest.clone();
+        unseen.runs.retain(|run| !self.seen_pieces.contains(&run.piece.name));
+        for Layers { layers, .. } in [&mut unseen.removed, &mut unseen.dead] {
+            layers.retain(|layer| !self.seen_pieces.contains(&layer.piece.name));
+        }
+        self.seen_pieces = manifest.pieces().collect();
+        self.manifests.check(self.table(), &unseen).await
+    }
+
+    async fn contents(&self, manifest: &Manifest) -> Result<(IdSet, IdSet)> {
+        let dead = self.manifests.dead_rows(self.table(), manifest, &[], &[0..=u64::MAX]).await?;
+        Ok((self.manifests.ids(self.table(), manifest, &[]).await?, dead))
+    }
+
+    fn disagrees(&self, checkpoint: Checkpoint) -> Error {
+        Error::corrupt(&self.log.root_key(checkpoint), "it disagrees with the log")
+    }
+
+    async fn end_of_log(&self) -> Result<()> {
+        let next = self.state.position + 1;
+        for position in next + 1..next + PAST_THE_END {
+            if self.log.segment(position, Haste::Normal).await?.is_some() {
+                let filled = self.log.segment(next, Haste::Normal).await?;
+                return filled
+                    .map(drop)
+                    .ok_or_else(|| Error::missing(&layout::segment(self.log.id(), next)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the files of the oldest retained version, of every later commit, and of every pin.
+    async fn versions(&mut self) -> Result<()> {
+        let (log, state) = (self.log, &self.head.state);
+        let oldest = state.fence.oldest;
+        let start = log.checkpoint_where(self.head, |c| c.mark.version <= oldest).await?;
+        let base = log.base(start).await?;
+        let first = start.filter(|_| base.definition.is_some()).map_or(0, |c| c.mark.version + 1);
+        let tail = log.commits(self.head, first..=oldest).try_concat().await?;
+        self.version(&base.manifest, &tail).await?;
+
+        let mut later =
+            std::pin::pin!(log.commits(self.head, oldest + 1..=state.table.mark.version));
+        while let Some(commits) = later.try_next().await? {
+            let added = commits.iter().flat_map(|c| c.added().chain(c.change.revive.clone()));
+            self.files(added.collect()).await?;
+        }
+        for pin in state.table.pins.values() {
+            let manifest = self.logs.pinned(log, pin).await?.base.manifest.clone();
+            self.pieces(&manifest).await?;
+            self.version(&manifest, &[]).await?;
+            self.verified.pins += 1;
+        }
+        Ok(())
+    }
+
+    async fn version(&mut self, manifest: &Manifest, tail: &[Commit]) -> Result<()> {
+        let unseen = self.manifests.ids(self.table(), manifest, tail).await? - &self.seen_files;
+        for batch in batches(&unseen) {
+            self.files(self.manifests.files_by_id(self.table(), manifest, tail, &batch).await?)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn files(&mut self, mut files: Vec<LiveFile>) -> Result<()> {
+        files.retain(|live| self.seen_files.insert(live.id));
+        self.verified.files += files.len() as u64;
+        let checks = Vec::from_iter(files.into_iter().map(|live| (self.check_file)(live.file)));
+        stream::iter(checks).buffered(FILES_AT_ONCE).try_collect().await
+    }
+}

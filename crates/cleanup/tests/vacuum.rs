@@ -1,0 +1,309 @@
+//! What cleanup deletes, what it keeps, and what it costs.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use common::{FULL, HOUR, MINUTE, World, adding, definition, described, edit, ids};
+use ledgerline_bucket::Bucket;
+use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
+use ledgerline_cleanup::{Options, Report, vacuum_lake, vacuum_lake_log, vacuum_table};
+use ledgerline_format::{Change, Error, Location, LogId, Operation, layout};
+use ledgerline_log::Target;
+use tokio::time::sleep;
+
+#[tokio::test(start_paused = true)]
+async fn a_version_stays_for_its_retention_after_its_successor() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", HOUR, MINUTE).await;
+    let first = process.append(table).await.unwrap();
+    sleep(HOUR * 5).await;
+    let second = process.compact(table).await.unwrap();
+
+    sleep(HOUR - MINUTE).await;
+    assert_eq!(process.vacuum(table).await.data_files, 0);
+    assert_eq!(world.process().files(table, Target::Version(first)).await.unwrap().len(), 1);
+
+    sleep(MINUTE * 2).await;
+    assert_eq!(process.vacuum(table).await.data_files, 1);
+    let read = world.process().files(table, Target::Version(first)).await;
+    assert!(matches!(read, Err(Error::Expired(_))), "{read:?}");
+    assert_eq!(world.process().files(table, Target::Version(second)).await.unwrap().len(), 1);
+    world.assert_no_garbage(table).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_table_gets_all_its_space_back_as_a_dry_run_foretold() {
+    for commits in [2, 100] {
+        let world = World::new(1);
+        let process = world.process();
+        let table = process.create("t", MINUTE, MINUTE).await;
+        for _ in 0..commits {
+            process.append(table).await.unwrap();
+        }
+        process.kill_many(table).await.unwrap();
+        process.killing_many(table).await.unwrap();
+        process.upload(table).await.unwrap();
+        process.compact(table).await.unwrap();
+        sleep(HOUR).await;
+
+        let (cleaner, before) = (world.process(), world.keys_under("").await);
+        let dry = Options { dry_run: true, full: false };
+        let foretold = vacuum_lake(&cleaner.logs, dry, |_, _| {}).await.unwrap();
+        let counts = cleaner.faulty.take_counts();
+        assert_eq!(
+            (counts.puts + counts.creates + counts.deletes, world.keys_under("").await),
+            (0, before.clone())
+        );
+
+        for report in [foretold, cleaner.vacuum(table).await] {
+            assert_eq!((report.data_files, report.orphan_files), (commits, 1));
+            assert_eq!(report.versions_expired, commits + 2);
+        }
+        world.assert_no_garbage(table).await;
+        assert_eq!(world.keys(table, "sets/").await, [""; 0]);
+        assert!(world.keys(table, "log/").await.len() <= 5, "only the records of this run");
+        let base = cleaner.logs.view(table, Target::Latest).await.unwrap().base.clone();
+        for key in world.keys(table, "checkpoints/").await.iter().filter(|key| before.contains(key))
+        {
+            assert!(base.manifest.pieces().any(|piece| key.ends_with(&piece.to_string())), "{key}");
+        }
+        let again = cleaner.vacuum(table).await;
+        assert_eq!(Report { metadata_files: 0, bytes: 0, ..again }, Report::default());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_staged_file_is_safe_for_its_grace_and_refused_after_it() {
+    let world = World::new(1);
+    let (writer, cleaner) = (world.process(), world.process());
+    let table = writer.create("t", Duration::ZERO, HOUR).await;
+    let (prompt, late) = (writer.upload(table).await.unwrap(), writer.upload(table).await.unwrap());
+    sleep(HOUR - MINUTE).await;
+    assert_eq!(cleaner.vacuum(table).await.orphan_files, 0);
+    writer.commit(table, adding(prompt), None).await.unwrap();
+    sleep(MINUTE * 2).await;
+    assert_eq!(cleaner.vacuum(table).await.orphan_files, 1);
+    assert!(matches!(writer.commit(table, adding(late), None).await, Err(Error::Expired(_))));
+    world.assert_no_garbage(table).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_listing_hid_is_found_by_the_next_run_or_the_weekly_full_one() {
+    for (lag, wait) in [(MINUTE * 2, MINUTE), (HOUR * 2, HOUR * 24 * 8)] {
+        let world = World::new(1);
+        let process = world.process();
+        let table = process.create("t", MINUTE, Duration::ZERO).await;
+        process.append(table).await.unwrap();
+        process.upload(table).await.unwrap();
+        process.faulty.set(|faults| faults.listing = Listing::Lagging(lag));
+        sleep(lag * 3 / 4).await;
+        assert_eq!(process.vacuum(table).await.orphan_files, 0);
+        sleep(wait).await;
+        assert_eq!(process.vacuum(table).await.orphan_files, 1);
+        world.assert_no_garbage(table).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn foreign_files_go_by_their_dates_and_imported_or_unknown_ones_never() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", MINUTE, HOUR).await;
+    let put = async |key: &str| {
+        world.bucket.put(&format!("tables/{table}/{key}"), Bytes::new()).await.unwrap()
+    };
+    let add =
+        async |location| process.commit(table, adding(described(location)), None).await.unwrap();
+    let foreign = |path: &str| Location::Foreign {
+        path: path.to_owned(),
+        modified: process.logs.objects().now(),
+    };
+    for key in ["foreign/expired", "foreign/live", "foreign/orphan", "data/0/notes.txt", "imported"]
+    {
+        put(key).await;
+    }
+    add(foreign("expired")).await;
+    add(Location::Imported(format!("tables/{table}/imported"))).await;
+    process.compact(table).await.unwrap();
+    add(foreign("live")).await;
+    sleep(HOUR * 2).await;
+    put("foreign/young").await;
+
+    let report = vacuum_table(&process.logs, table, FULL).await.unwrap();
+    assert_eq!((report.data_files, report.orphan_files), (1, 1));
+    let left = world.keys(table, "").await.join(" ");
+    for kept in ["foreign/live", "foreign/young", "notes.txt", "imported"] {
+        assert!(left.contains(kept), "{kept} is not in {left}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_keeps_the_files_that_it_brings_back() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", HOUR, MINUTE).await;
+    let first = process.append(table).await.unwrap();
+    process.compact(table).await.unwrap();
+    sleep(HOUR - MINUTE).await;
+    process.restore(table, first).await.unwrap();
+    sleep(MINUTE * 2).await;
+    for (data_files, wait) in [(0, HOUR), (1, Duration::ZERO)] {
+        assert_eq!(vacuum_table(&process.logs, table, FULL).await.unwrap().data_files, data_files);
+        process.verify(table).await.unwrap();
+        sleep(wait).await;
+    }
+    world.assert_no_garbage(table).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_routine_run_costs_the_same_on_a_table_a_hundred_times_as_large() {
+    let mut requests = Vec::new();
+    for files in [300, 30_000] {
+        let world = World::new(1);
+        let process = world.process();
+        let table = process.create("t", MINUTE, MINUTE).await;
+        let mut change = Change::default();
+        for _ in 0..files {
+            change.add.push(process.upload(table).await.unwrap());
+        }
+        let saw = process.commit(table, change, None).await.unwrap();
+        sleep(HOUR).await;
+        process.vacuum(table).await;
+
+        let remove = ids(&process.files(table, Target::Latest).await.unwrap()[100..103]);
+        let change = Change { operation: Operation::Delete, remove, ..Change::default() };
+        process.commit(table, change, Some(saw)).await.unwrap();
+        sleep(HOUR).await;
+        let cleaner = world.process();
+        assert_eq!(cleaner.vacuum(table).await.data_files, 3);
+        requests.push(cleaner.faulty.take_counts());
+    }
+    let [small, large] = requests[..] else { unreachable!() };
+    assert!(large.gets <= small.gets + 8, "{requests:?}");
+    // A folder of more than a page costs a listing for each shard, however large it is.
+    assert!(large.lists <= small.lists + 32, "{requests:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_error_stops_the_run_before_it_deletes() {
+    let world = World::new(1);
+    let (process, cleaner) = (world.process(), world.process());
+    let table = process.create("t", MINUTE, MINUTE).await;
+    let version = process.append(table).await.unwrap();
+    process.pin("held", table, version, HOUR * 9).await.unwrap();
+    process.compact(table).await.unwrap();
+    sleep(HOUR).await;
+    let pin = process.logs.log(table).refresh().await.unwrap().state.table.pin_on(version).cloned();
+    let snapshot = pin.unwrap().snapshot.to_string();
+    cleaner.faulty.script(move |_, key| key.ends_with(&snapshot).then_some(Fault::Rejected));
+    assert!(vacuum_table(&cleaner.logs, table, FULL).await.is_err());
+    assert_eq!(cleaner.faulty.take_counts().deletes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_table_goes_when_its_retention_and_its_pins_are_over() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", HOUR, MINUTE).await;
+    let version = process.append(table).await.unwrap();
+    process.pin("held", table, version, HOUR * 3).await.unwrap();
+    process.logs.drop_table("t").await.unwrap();
+    let vacuum = async || vacuum_lake(&process.logs, Options::default(), |_, _| {}).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(vacuum().await.tables_purged, 0);
+        assert_eq!(world.process().files(table, Target::Version(version)).await.unwrap().len(), 1);
+        sleep(HOUR * 2).await;
+    }
+    assert_eq!(vacuum().await.tables_purged, 1);
+    assert_eq!(
+        world.keys(table, "").await,
+        ["0", "kept"].map(|name| format!("tables/{table}/floor/{name}"))
+    );
+    let catalog = &process.logs.lake().refresh().await.unwrap().state.catalog;
+    assert!(catalog.dropped.is_empty() && catalog.pins.is_empty());
+
+    // A writer that slept through it all is refused, and a full sweep finds what it left.
+    assert!(matches!(process.append(table).await, Err(Error::NotFound(_))));
+    vacuum_lake_log(&process.logs, FULL).await.unwrap();
+    assert_eq!(world.keys(table, "").await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_whose_creation_failed_leaves_only_a_floor() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", HOUR, HOUR).await;
+    assert!(process.logs.create_table("t", definition(HOUR, HOUR)).await.is_err());
+    let strays = async || {
+        vacuum_lake_log(&process.logs, FULL).await.unwrap();
+        let mut keys = world.keys_under("tables/").await;
+        keys.retain(|key| !key.contains(&table.to_string()));
+        keys
+    };
+    assert!(strays().await[0].contains("/log/"));
+    sleep(HOUR * 2).await;
+    assert!(matches!(&strays().await[..], [floor, _] if floor.ends_with("/floor/0")));
+    process.append(table).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn trimming_the_lake_log_does_not_lose_a_verdict_that_a_table_never_noted() {
+    let world = World::new(1);
+    let (process, driver) = (world.process(), world.process());
+    let tables =
+        [process.create("a", HOUR * 9, HOUR).await, process.create("b", HOUR * 9, HOUR).await];
+    let mut edits = Vec::new();
+    for table in tables {
+        edits.push(edit(table, adding(driver.upload(table).await.unwrap()), None));
+    }
+    let mut is_decided = false;
+    driver.faulty.script(move |verb, key| {
+        is_decided |= verb == Verb::Create && key.starts_with("lake/log/");
+        (is_decided && verb == Verb::Create && key.starts_with("tables/"))
+            .then_some(Fault::Stall(HOUR * 20))
+    });
+    tokio::spawn(async move { driver.logs.commit(edits).await });
+    for name in 0..20 {
+        sleep(MINUTE).await;
+        process.create(&format!("t{name}"), HOUR, HOUR).await;
+    }
+    sleep(HOUR).await;
+    assert_eq!(process.logs.log(tables[0]).refresh().await.unwrap().state.undecided().count(), 1);
+
+    vacuum_lake_log(&world.process().logs, Options::default()).await.unwrap();
+    assert!(world.keys_under("lake/log/").await.len() < 12);
+    let reader = world.process();
+    for table in tables {
+        assert_eq!(reader.files(table, Target::Latest).await.unwrap().len(), 1);
+    }
+    ledgerline_cleanup::verify(&reader.logs, LogId::Lake, &|_| unreachable!()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_position_that_a_paused_committer_holds_stays_occupied() {
+    let world = World::new(1);
+    let (holder, other) = (world.process(), world.process());
+    holder.faulty.set(|faults| faults.profile = Profile::S3);
+    let table = holder.create("t", MINUTE, HOUR * 9).await;
+    for _ in 0..40 {
+        holder.append(table).await.unwrap();
+    }
+    sleep(MINUTE / 6).await;
+    other.append(table).await.unwrap();
+    let head = other.logs.log(table).refresh().await.unwrap();
+    let held = layout::segment(table.into(), *head.state.kept.values().next().unwrap());
+    sleep(HOUR).await;
+    other.vacuum(table).await;
+    assert!(world.keys(table, "log/").await.contains(&held));
+
+    other.logs.drop_table("t").await.unwrap();
+    sleep(HOUR).await;
+    for _ in 0..2 {
+        vacuum_lake_log(&other.logs, FULL).await.unwrap();
+        assert_eq!(world.keys(table, "log/").await, [held.as_str()]);
+    }
+}

@@ -1,0 +1,68 @@
+//! Verification names whichever object is damaged.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use common::{HOUR, World};
+use ledgerline_bucket::Bucket;
+use ledgerline_format::{Error, Root, codec};
+
+#[tokio::test(start_paused = true)]
+async fn every_object_that_is_altered_or_lost_is_named() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", HOUR, HOUR).await;
+    for _ in 0..3 {
+        for _ in 0..4 {
+            process.append(table).await.unwrap();
+        }
+        process.kill_many(table).await.unwrap();
+    }
+    process.pin("p", table, 4, HOUR).await.unwrap();
+    process.compact(table).await.unwrap();
+    process.logs.close().await;
+    let sound = world.process().verify(table).await.unwrap();
+    assert_eq!((sound.commits, sound.files, sound.pins), (17, 13, 1));
+
+    let mut keys = world.keys(table, "").await;
+    keys.retain(|key| !key.ends_with("hint"));
+    // The loss of the very last segment leaves no trace.
+    let last = ledgerline_format::layout::segment(table.into(), sound.segments);
+    for key in &keys {
+        let whole = world.bucket.get(key, None).await.unwrap().unwrap().bytes;
+        let assert_named = async || {
+            let outcome = world.process().verify(table).await;
+            assert!(
+                matches!(&outcome, Err(Error::Corrupt { key: named, .. }) if named == key),
+                "{key}: {outcome:?}"
+            );
+        };
+        if !key.contains("/data/") {
+            world.bucket.put(key, whole.slice(..whole.len() - 1)).await.unwrap();
+            assert_named().await;
+        }
+        if *key != last {
+            world.bucket.delete(std::slice::from_ref(key)).await.unwrap();
+            assert_named().await;
+        }
+        world.bucket.put(key, whole).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_intact_checkpoint_that_disagrees_with_the_log_is_named() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", HOUR, HOUR).await;
+    for _ in 0..20 {
+        process.append(table).await.unwrap();
+    }
+    process.logs.close().await;
+    let log = world.process().logs.log(table);
+    let checkpoint = log.refresh().await.unwrap().state.checkpoints.iter().next().unwrap();
+    let root =
+        Root { manifest: Default::default(), ..log.root(checkpoint).await.unwrap().unwrap() };
+    world.bucket.put(&log.root_key(checkpoint), codec::encode(&root)).await.unwrap();
+    let outcome = world.process().verify(table).await;
+    assert!(matches!(outcome, Err(Error::Corrupt { key, .. }) if key == log.root_key(checkpoint)));
+}

@@ -1,0 +1,68 @@
+//! Snapshots that have a name, and outlast their tables' retention.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_cleanup as cleanup;
+use ledgerline_format::NamedPin;
+use serde::Serialize;
+
+use crate::{Lake, Result, Snapshot, Target, Time, Version};
+
+const TABLES_AT_ONCE: usize = 64;
+
+/// A named snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Pin {
+    /// Its name.
+    pub name: String,
+    /// When its lifetime is over.
+    pub expires: Time,
+    /// The version of each of its tables, by the names that they had.
+    pub versions: BTreeMap<String, Version>,
+}
+
+impl Pin {
+    fn new(name: String, pin: NamedPin) -> Self {
+        let versions = pin.tables.into_iter().map(|(table, (_, version))| (table, version));
+        Self { name, expires: pin.expires, versions: versions.collect() }
+    }
+}
+
+impl Snapshot {
+    /// Keeps these versions readable and restorable for `lifetime`, even if a table is dropped.
+    pub async fn pin(&self, name: &str, lifetime: Duration) -> Result<Pin> {
+        let views = self.tables.iter().map(|(name, table)| (name.clone(), table.view.clone()));
+        let pin = cleanup::pin(self.lake.logs(), name, &views.collect(), lifetime).await?;
+        Ok(Pin::new(name.to_owned(), pin))
+    }
+}
+
+impl Lake {
+    /// The pins whose lifetime is not over, by name.
+    pub async fn pins(&self) -> Result<Vec<Pin>> {
+        let pins = cleanup::pins(self.logs()).await?;
+        Ok(pins.into_iter().map(|(name, pin)| Pin::new(name, pin)).collect())
+    }
+
+    /// Releases a pin. Later cleanup deletes what only it held.
+    pub async fn unpin(&self, name: &str) -> Result<()> {
+        cleanup::unpin(self.logs(), name).await
+    }
+
+    /// The snapshot that was pinned under a name: these of its tables, or all of them.
+    pub async fn pinned(&self, pin: &str, names: Option<&[String]>) -> Result<Snapshot> {
+        let mut tables = cleanup::pin_named(self.logs(), pin).await?.tables;
+        if let Some(name) = names.into_iter().flatten().find(|name| !tables.contains_key(*name)) {
+            return Err(crate::Error::NotFound(format!("the pin {pin:?} holds no table {name:?}")));
+        }
+        tables.retain(|name, _| names.is_none_or(|names| names.contains(name)));
+        let views = stream::iter(tables).map(|(name, (id, version))| async move {
+            let view = self.table_by_id(id, &name).view(Target::Version(version)).await?;
+            Result::<_>::Ok((name, view))
+        });
+        let tables = views.buffer_unordered(TABLES_AT_ONCE).try_collect().await?;
+        Ok(Snapshot { lake: self.clone(), tables })
+    }
+}

@@ -1,0 +1,59 @@
+//! Cleanup and verification.
+
+use futures::FutureExt;
+use ledgerline_cleanup as cleanup;
+use ledgerline_data::count_rows;
+use ledgerline_format::{DataFile, LogId};
+
+use crate::{Error, Lake, Result, Table, VacuumOptions, VacuumReport, Verified};
+
+impl Table {
+    /// Expires old versions and pins, and deletes what nothing needs any more.
+    ///
+    /// Any number of these may run at once, beside any writers.
+    pub async fn vacuum(&self, options: VacuumOptions) -> Result<VacuumReport> {
+        cleanup::vacuum_table(self.lake.logs(), self.id, options).await
+    }
+
+    /// Checks the log, the checkpoints and the footers of the data files against each other.
+    ///
+    /// Fails with [`Error::Corrupt`], naming the first bad object.
+    pub async fn verify(&self) -> Result<Verified> {
+        let check = |file| self.verify_file(file).boxed();
+        cleanup::verify(self.lake.logs(), self.id.into(), &check).await
+    }
+
+    async fn verify_file(&self, file: DataFile) -> Result<()> {
+        let source = self.lake.source(self.id, &file.location)?;
+        let key = source.key.clone();
+        match count_rows(source, file.bytes).await? {
+            rows if rows == file.rows => Ok(()),
+            rows => Err(Error::corrupt(&key, format!("it holds {rows} rows, not {}", file.rows))),
+        }
+    }
+}
+
+impl Lake {
+    /// Cleans every table, purges the dropped ones that are due, and trims the lake's own log.
+    ///
+    /// `progress` hears how many tables are done, and of how many.
+    pub async fn vacuum(
+        &self,
+        options: VacuumOptions,
+        progress: impl Fn(u64, u64),
+    ) -> Result<VacuumReport> {
+        cleanup::vacuum_lake(self.logs(), options, progress).await
+    }
+
+    /// Checks the lake's own log, and then every table.
+    pub async fn verify(&self, progress: impl Fn(u64, u64)) -> Result<Verified> {
+        let no_files = |_| async { Ok(()) }.boxed();
+        let mut verified = cleanup::verify(self.logs(), LogId::Lake, &no_files).await?;
+        let tables = self.tables().await?;
+        for (done, table) in (1..).zip(&tables) {
+            verified += table.verify().await?;
+            progress(done, tables.len() as u64);
+        }
+        Ok(verified)
+    }
+}

@@ -1,0 +1,70 @@
+//! Cleanup, pins and verification, with real rows.
+
+use std::time::Duration;
+
+use ledgerline::{Error, ScanOptions, TableOptions, VacuumOptions};
+use ledgerline_bucket::Bucket;
+use tokio::time::sleep;
+
+use crate::{World, latest, pairs, rows, schema};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_keeps_rows_that_cleanup_would_take() {
+    let world = World::new(1);
+    let lake = world.lake();
+    let table = world.table("t", &[&[(1, 10), (2, 20)], &[(3, 30)]]).await;
+    table.delete("id = 2").await.unwrap();
+    let pin = lake.snapshot(None, None).await.unwrap().pin("close", DAY * 900).await.unwrap();
+    table.overwrite(rows(&[(4, 40)]), None).await.unwrap();
+    let open = table.scan(ScanOptions::version(2)).await.unwrap();
+    sleep(DAY * 400).await;
+
+    let vacuum = async || lake.vacuum(VacuumOptions::default(), |_, _| {}).await.unwrap();
+    assert_eq!(vacuum().await.data_files, 0);
+    assert_eq!(lake.pins().await.unwrap(), [pin]);
+    let pinned = world.lake().pinned("close", None).await.unwrap();
+    let scan = table.scan(ScanOptions::version(pinned.versions()["t"])).await.unwrap();
+    assert_eq!(pairs(&scan).await, [(1, 10), (3, 30)]);
+    assert!(matches!(table.scan(ScanOptions::version(2)).await, Err(Error::Expired(_))));
+
+    lake.unpin("close").await.unwrap();
+    assert_eq!(vacuum().await.data_files, 2);
+    for scan in [open, scan] {
+        assert!(matches!(scan.collect().await, Err(Error::Expired(_))));
+    }
+    assert_eq!(latest(&table).await, [(4, 40)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pinned_version_can_be_restored_after_its_history_is_gone() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(1, 10), (2, 20)]]).await;
+    let version = table.delete("id = 2").await.unwrap().version;
+    table.lake().snapshot(None, None).await.unwrap().pin("good", DAY * 900).await.unwrap();
+    table.overwrite(rows(&[(4, 40)]), None).await.unwrap();
+    sleep(DAY * 400).await;
+    table.vacuum(VacuumOptions::default()).await.unwrap();
+    table.restore(version).await.unwrap();
+    table.lake().unpin("good").await.unwrap();
+    sleep(DAY * 400).await;
+    assert_eq!(table.vacuum(VacuumOptions::default()).await.unwrap().data_files, 1);
+    assert_eq!(latest(&world.lake().table("t").await.unwrap()).await, [(1, 10)]);
+    assert_eq!(table.history(None).await.unwrap().last().unwrap().version, version + 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verification_names_a_data_file_that_was_cut_short() {
+    let world = World::new(1);
+    let lake = world.lake();
+    let table = lake.create_table("t", &schema(), &TableOptions::default()).await.unwrap();
+    table.append(rows(&[(1, 10)])).await.unwrap();
+    assert_eq!(lake.verify(|_, _| {}).await.unwrap().files, 1);
+
+    let folder = format!("tables/{}/data/", table.id());
+    let key = world.bucket.list(&folder, None).await.unwrap().remove(0).key;
+    let whole = world.bucket.get(&key, None).await.unwrap().unwrap().bytes;
+    world.bucket.put(&key, whole.slice(..whole.len() - 1)).await.unwrap();
+    assert!(matches!(table.verify().await, Err(Error::Corrupt { key: named, .. }) if named == key));
+}

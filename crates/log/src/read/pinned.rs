@@ -1,0 +1,37 @@
+//! Reading a version that only a pin keeps.
+
+use std::sync::Arc;
+
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{Error, LogId, Pin, Pinned, Result};
+
+use super::{Head, Target, View};
+use crate::{Base, Log, Logs};
+
+/// The pin on a version that the log no longer offers.
+pub(super) fn only_pin(head: &Head, target: Target) -> Option<&Pin> {
+    let Target::Version(version) = target else { return None };
+    let table = &head.state.table;
+    table.pin_on(version).filter(|_| version < head.state.fence.oldest || table.dropped)
+}
+
+impl Logs {
+    /// The version that a pin holds. It needs no segment and no checkpoint.
+    pub async fn pinned(&self, log: &Log, pin: &Pin) -> Result<View> {
+        let key = layout::file(log.id, Area::Checkpoints, pin.snapshot);
+        let Pinned { table, mark, definition, manifest } = self.objects().read_named(&key).await?;
+        if LogId::Table(table) != log.id || mark != pin.mark {
+            return Err(Error::corrupt(&key, "it is the snapshot of another pin"));
+        }
+        if let Some(feature) = definition.unknown_reader_feature() {
+            return Err(Error::Unsupported(format!("upgrade to read tables that use {feature:?}")));
+        }
+        let base = Arc::new(Base {
+            manifest,
+            definition: Some(definition.clone()),
+            pin: Some(pin.clone()),
+            ..Base::default()
+        });
+        Ok(View { logs: self.clone(), table, mark, definition, base, tail: Arc::default() })
+    }
+}
