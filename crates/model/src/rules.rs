@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use ledgerline_format::{Action, Catalog, Position, Request, State, Time};
+use ledgerline_format::{Action, Catalog, Position, Request, State, Time, Write};
 use serde::Serialize;
 
 macro_rules! rules {
@@ -53,18 +53,26 @@ rules! {
         FenceBeforeDelete,
         /// A cleaner waits for the verdict of every part ahead of its fence.
         FenceWaitsForParts,
-        /// A cleaner goes by its own fence, and not by a later one that it has not waited for.
-        OwnFence,
-        /// A file that the log does not name is deleted only if it began before the fence.
+        /// A cleaner stops if another has finished a later round.
+        YieldWhenOutrun,
+        /// A file that no commit added is deleted only if it began before the fence.
         SpareYoungFiles,
+        /// Orphans are looked for only among the names whose commits the table still remembers.
+        ListEachNameOnce,
+        /// What a queued change adds or brings back is not deleted.
+        SpareQueued,
+        /// What a restore after the oldest retained version brings back is not deleted.
+        SpareRestored,
         /// What a pin refers to is not deleted.
         KeepPinned,
-        /// A cleaner honours the pins that were in force at its fence, even if released since.
-        PinsAsOfFence,
+        /// A released pin's snapshot stays until a round has dealt with its files.
+        KeepUnsweptSnapshots,
         /// A pin or a restore of a version that is neither retained nor pinned is refused.
         RetainedOrPinned,
-        /// A pin counts only if the checkpoint that it shares pieces with was not yet retired.
-        PinOutlivesBase,
+        /// A pin is refused if the checkpoint that it shares pieces with is retired.
+        PinOnLiveBase,
+        /// A new piece is stamped later than the checkpoint that it builds on.
+        PiecesAfterBase,
         /// A checkpoint is refused unless its parent is the newest.
         CheckpointFollowsNewest,
     }
@@ -177,8 +185,10 @@ impl Rules {
 
 fn hide_state(rule: Rule, state: &mut State, request: &Request) {
     match (rule, request) {
+        (_, Request::Write(Write { action: Action::Swept(_), .. })) => {}
         (Rule::FenceRefusesFiles | Rule::FenceRefusesRequests, _) => state.fence.stamp = Time(0),
         (Rule::RetainedOrPinned, _) => state.fence.oldest = 0,
+        (Rule::PinOnLiveBase, _) => state.fence.checkpoint = 0,
         (Rule::RememberOutcomes, _) => forget_clients(state),
         (Rule::RefuseLowerSequences, Request::Write(write))
             if state.outcome(write.id).is_none() =>
@@ -211,6 +221,8 @@ fn hide_request(rule: Rule, state: &State, request: &mut Request) {
         (Rule::CheckpointFollowsNewest, Request::Write(write)) => {
             if let Action::Checkpoint(checkpoint) = &mut write.action {
                 checkpoint.number = state.checkpoints.next_number();
+                checkpoint.root.stamp =
+                    state.checkpoints.newest().map_or(Time(1), |c| c.root.stamp.next());
             }
         }
         _ => {}

@@ -9,7 +9,7 @@ use crate::log::*;
 
 fn pin(id: u64, version: Version) -> Action {
     let mark = Mark { version, ..Mark::default() };
-    Action::Pin(Pin { id, mark, expires: NOW, snapshot: name(0) })
+    Action::Pin(Pin { id, mark, expires: NOW, snapshot: name(id as u32), base: 0 })
 }
 
 fn checkpoint(log: &Log) -> Checkpoint {
@@ -42,13 +42,13 @@ fn each_field_of_the_fence_only_rises() {
     log.commit(append());
     log.fence(Time(5), 0);
     log.fence(Time(3), 1);
-    assert_eq!(log.state.fence, Fence { stamp: Time(5), oldest: 1 });
+    assert_eq!(log.state.fence, Fence { stamp: Time(5), oldest: 1, checkpoint: 0 });
 }
 
 #[test]
 fn a_fence_never_passes_the_newest_version() {
     let mut log = Log::table();
-    let action = Action::Fence(Fence { stamp: Time(0), oldest: 1 });
+    let action = Action::Fence(Fence { oldest: 1, ..Fence::default() });
     assert_eq!(log.record(action.clone()), Err(Refusal::Malformed));
     log.submit(&part(txn(1, 0), append()));
     let request = Request::Write(Write { id: id(2, 0), action, basis: None, part: None });
@@ -56,7 +56,7 @@ fn a_fence_never_passes_the_newest_version() {
 }
 
 #[test]
-fn an_expired_version_is_pinned_or_restored_only_while_it_is_pinned() {
+fn an_expired_version_is_restored_only_while_it_is_pinned() {
     let mut log = Log::table();
     for _ in 0..3 {
         log.commit(append());
@@ -68,6 +68,16 @@ fn an_expired_version_is_pinned_or_restored_only_while_it_is_pinned() {
     assert_eq!(log.try_commit(restore(1)), Ok(4));
     log.record(Action::Unpin(1)).unwrap();
     assert_eq!(log.try_commit(restore(1)), Err(Refusal::NotRetained(1)));
+}
+
+#[test]
+fn a_pin_on_a_retired_checkpoint_is_refused_unless_it_copies_one_in_force() {
+    let mut log = Log::table();
+    log.record(pin(1, 0)).unwrap();
+    log.record(Action::Fence(Fence { checkpoint: 1, ..Fence::default() })).unwrap();
+    assert_eq!(log.record(pin(2, 0)), Err(Refusal::Outrun));
+    let copy = Pin { id: 2, ..log.state.table.pins[&1].clone() };
+    assert_eq!(log.record(Action::Pin(copy)), Ok(0));
 }
 
 #[test]

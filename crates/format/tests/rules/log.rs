@@ -105,7 +105,7 @@ impl Log {
     }
 
     pub fn fence(&mut self, stamp: Time, oldest: Version) {
-        self.record(Action::Fence(Fence { stamp, oldest })).unwrap();
+        self.record(Action::Fence(Fence { stamp, oldest, checkpoint: 0 })).unwrap();
     }
 
     pub fn note(&mut self, verdict: Verdict) {

@@ -2,7 +2,7 @@
 
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
-    Action, Answer, CLOCK_LEAD, Change, Location, Refusal, Request, RequestId, Token,
+    Action, Answer, CLOCK_LEAD, Change, Location, Refusal, Request, RequestId, Swept, Token,
 };
 
 use crate::log::*;
@@ -77,6 +77,7 @@ fn a_file_is_committed_only_once() {
     assert_eq!(log.try_commit(adding(Location::Own(name(0)))), Err(Refusal::FileCommitted));
     assert_eq!(log.try_commit(adding(Location::Own(name(1)))), Ok(2));
     log.fence(NOW.next(), 0);
+    log.record(Action::Swept(Swept { orphans: NOW.next(), ..Swept::default() })).unwrap();
     assert_eq!(log.try_commit(adding(Location::Own(name(0)))), Err(Refusal::BehindFence));
 }
 

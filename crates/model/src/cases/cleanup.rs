@@ -10,53 +10,87 @@ const SHARING_CHECKPOINT: Job = Job::Checkpoint { shares: true };
 
 pub const CASES: &[Case] = &[
     Case {
+        name: "cleanup/two-cleaners",
+        is_short: true,
+        setup: Setup::Cleanup {
+            first: &[],
+            racing: &[Append, Overwrite, Part, EARLY_CLEANER, LATE_CLEANER],
+        },
+        branches: &[
+            "a slow writer is behind the fence",
+            "an expired file is deleted",
+            "a cleaner is outrun",
+        ],
+    },
+    Case {
         name: "cleanup/restores",
         is_short: true,
-        setup: Setup::Cleanup(&[Overwrite, Pin(1), Unpin, Restore, Part, LATE_CLEANER]),
+        setup: Setup::Cleanup {
+            first: &[],
+            racing: &[Overwrite, Pin(1), Unpin, Restore, Part, LATE_CLEANER],
+        },
         branches: &[
             "a pin comes too late",
             "a restore is refused",
             "a pin lets an expired version be restored",
-            "an expired file is deleted",
         ],
     },
     Case {
-        name: "cleanup/two-cleaners",
+        name: "cleanup/released-pins",
         is_short: true,
-        setup: Setup::Cleanup(&[Append, Overwrite, Part, EARLY_CLEANER, LATE_CLEANER]),
-        branches: &["a slow writer is behind the fence"],
+        setup: Setup::Cleanup {
+            first: &[Overwrite, Pin(1)],
+            racing: &[Unpin, Restore, Append, EARLY_CLEANER, EARLY_CLEANER],
+        },
+        branches: &["a released pin's file is deleted"],
     },
     Case {
         name: "cleanup/checkpoints",
         is_short: true,
-        setup: Setup::Cleanup(&[
-            Append,
-            FULL_CHECKPOINT,
-            SHARING_CHECKPOINT,
-            Pin(2),
-            EARLY_CLEANER,
-            LATE_CLEANER,
-        ]),
+        setup: Setup::Cleanup {
+            first: &[],
+            racing: &[FULL_CHECKPOINT, SHARING_CHECKPOINT, Pin(1), Unpin, EARLY_CLEANER],
+        },
         branches: &[
             "a checkpoint is refused",
-            "a retired checkpoint's piece is deleted",
-            "a pin's checkpoint is retired before the pin is confirmed",
+            "a retired piece is deleted",
+            "a pin's base is retired",
         ],
+    },
+    Case {
+        name: "cleanup/copied-pins",
+        is_short: false,
+        setup: Setup::Cleanup {
+            first: &[],
+            racing: &[
+                Overwrite,
+                FULL_CHECKPOINT,
+                Pin(1),
+                Unpin,
+                Pin(1),
+                Unpin,
+                EARLY_CLEANER,
+                EARLY_CLEANER,
+            ],
+        },
+        branches: &["a pin is copied from another", "a released pin's file is deleted"],
     },
     Case {
         name: "cleanup/everything",
         is_short: false,
-        setup: Setup::Cleanup(&[
-            Overwrite,
-            Pin(1),
-            Unpin,
-            Pin(1),
-            Restore,
-            FULL_CHECKPOINT,
-            Part,
-            EARLY_CLEANER,
-            LATE_CLEANER,
-        ]),
-        branches: &["a pin lets an expired version be restored"],
+        setup: Setup::Cleanup {
+            first: &[],
+            racing: &[
+                Overwrite,
+                Pin(1),
+                Unpin,
+                Restore,
+                FULL_CHECKPOINT,
+                Part,
+                EARLY_CLEANER,
+                LATE_CLEANER,
+            ],
+        },
+        branches: &["a pin lets an expired version be restored", "a cleaner is outrun"],
     },
 ];

@@ -25,7 +25,7 @@ pub struct Case {
 
 enum Setup {
     Log(Size),
-    Cleanup(&'static [Job]),
+    Cleanup { first: &'static [Job], racing: &'static [Job] },
     Requests(&'static [Sent]),
     Transactions(Cast),
 }
@@ -47,7 +47,9 @@ impl Case {
         let order = if without.is_some() { Order::BreadthFirst } else { Order::DepthFirst };
         match self.setup {
             Setup::Log(size) => search(Log { size, rules }, self.branches, order),
-            Setup::Cleanup(jobs) => search(Cleanup::new(jobs, rules), self.branches, order),
+            Setup::Cleanup { first, racing } => {
+                search(Cleanup::new(first, racing, rules), self.branches, order)
+            }
             Setup::Requests(sent) => search(Requests::new(sent, rules), self.branches, order),
             Setup::Transactions(cast) => search(Transactions { cast, rules }, self.branches, order),
         }

@@ -19,13 +19,17 @@ impl Rule {
             | Self::KeepLastFloor => ("log/zombies", Kept),
             Self::FenceRefusesFiles
             | Self::FenceBeforeDelete
-            | Self::FenceWaitsForParts
-            | Self::OwnFence
-            | Self::SpareYoungFiles => ("cleanup/two-cleaners", Kept),
-            Self::KeepPinned | Self::PinsAsOfFence | Self::RetainedOrPinned => {
+            | Self::SpareYoungFiles
+            | Self::ListEachNameOnce => ("cleanup/two-cleaners", Kept),
+            Self::FenceWaitsForParts => return ("cleanup/restores", None),
+            Self::KeepPinned | Self::SpareQueued | Self::SpareRestored | Self::RetainedOrPinned => {
                 ("cleanup/restores", Kept)
             }
-            Self::PinOutlivesBase | Self::CheckpointFollowsNewest => ("cleanup/checkpoints", Kept),
+            Self::YieldWhenOutrun => ("cleanup/released-pins", Kept),
+            Self::KeepUnsweptSnapshots => ("cleanup/checkpoints", Progress),
+            Self::PinOnLiveBase | Self::PiecesAfterBase | Self::CheckpointFollowsNewest => {
+                ("cleanup/checkpoints", Kept)
+            }
             Self::RememberOutcomes
             | Self::RefuseLowerSequences
             | Self::FenceRefusesRequests
