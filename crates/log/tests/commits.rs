@@ -1,4 +1,5 @@
 //! Commits by every way, and what they cost in requests.
+#![allow(clippy::unwrap_used)]
 
 mod world;
 

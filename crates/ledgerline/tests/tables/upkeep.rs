@@ -51,7 +51,7 @@ async fn a_pinned_version_can_be_restored_after_its_history_is_gone() {
     sleep(DAY * 400).await;
     assert_eq!(table.vacuum(VacuumOptions::default()).await.unwrap().data_files, 1);
     assert_eq!(latest(&world.lake().table("t").await.unwrap()).await, [(1, 10)]);
-    assert_eq!(table.history(None).await.unwrap().last().unwrap().version, version + 2);
+    assert_eq!(table.version().await.unwrap(), version + 2);
 }
 
 #[tokio::test(start_paused = true)]
