@@ -22,6 +22,8 @@ pub enum Failure {
     Lake(#[from] Error),
     #[error(transparent)]
     Io(#[from] io::Error),
+    #[error(transparent)]
+    Store(#[from] ledgerline_store::Error),
     #[error("the rows cannot be printed in this format: {0}")]
     Unprintable(#[from] ArrowError),
 }
@@ -33,7 +35,7 @@ impl Failure {
             Self::Io(error) if error.kind() == io::ErrorKind::BrokenPipe => {
                 return ExitCode::SUCCESS;
             }
-            Self::Io(_) | Self::Unprintable(_) => ("other", 1),
+            Self::Io(_) | Self::Store(_) | Self::Unprintable(_) => ("other", 1),
             Self::Lake(Error::InvalidInput(_)) => ("invalid_input", 2),
             Self::Lake(Error::Conflict { .. }) => ("conflict", 3),
             Self::Lake(Error::CommitUnknown(_)) => ("commit_unknown", 4),

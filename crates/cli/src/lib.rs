@@ -14,12 +14,13 @@ mod time;
 use std::process::ExitCode;
 
 use clap::Parser;
+use tokio::runtime::Builder;
 
 pub use logging::log_if_asked;
 pub use progress::Progress;
 
 /// Transactional tables on plain object storage.
-#[derive(Debug, Parser)]
+#[derive(Parser)]
 #[command(name = "ledgerline", version, after_help = failure::EXIT_CODES)]
 struct Arguments {
     #[command(flatten)]
@@ -31,8 +32,13 @@ struct Arguments {
 /// Runs the command that this process was started with.
 pub fn main() -> ExitCode {
     let Arguments { context, command } = Arguments::parse();
-    logging::start(if command.is_server() { "info" } else { "warn" }, context.json);
-    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build();
+    // A store node sets up its own logging and its own threads.
+    let runtime = if let commands::Command::Store(_) = command {
+        Builder::new_current_thread().enable_all().build()
+    } else {
+        logging::start(if command.is_server() { "info" } else { "warn" }, context.json);
+        Builder::new_multi_thread().enable_all().build()
+    };
     let result = runtime.map_err(Into::into).and_then(|runtime| {
         let result = runtime.block_on(async {
             let result = command.run(&context).await;

@@ -7,7 +7,7 @@ mod write;
 use crate::context::Context;
 use crate::failure::Result;
 
-#[derive(Debug, clap::Subcommand)]
+#[derive(clap::Subcommand)]
 pub enum Command {
     /// List the tables.
     Tables,
@@ -31,6 +31,12 @@ pub enum Command {
     Resolve { commit_id: ledgerline::CommitId },
     /// Commit for many writers at once, which makes a busy lake faster.
     Relay(ledgerline_relay::Args),
+    /// Run a node of the simulated object store.
+    #[command(subcommand)]
+    Store(ledgerline_store::StoreCommand),
+    /// Run a whole simulated object store on this machine.
+    #[command(subcommand)]
+    Cluster(ledgerline_store::ClusterCommand),
     /// Race some writers on a folder, then travel in time.
     Demo(demo::Demo),
 }
@@ -57,6 +63,8 @@ impl Command {
                 let objects = context.lake()?.logs().objects().clone();
                 Ok(ledgerline_relay::serve(objects, args, ledgerline_serve::terminated()).await?)
             }
+            Self::Store(command) => Ok(command.run().await?),
+            Self::Cluster(command) => Ok(command.run(context.json).await?),
             Self::Demo(command) => command.run(context).await,
         }
     }
