@@ -4,15 +4,16 @@
 
 mod world;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_bucket::testing::Profile;
+use ledgerline_bucket::testing::{Fault, Profile};
 use ledgerline_format::{
     Action, ClientId, LogId, Part, Position, Record, RequestId, Ruling, Segment, TxnId, Verdict,
     codec, layout,
 };
 use ledgerline_log::{Logs, Target, Via};
-use tokio::time::sleep;
+use tokio::time::{advance, sleep};
 use world::World;
 
 /// Longer than a generation of verdicts.
@@ -94,4 +95,23 @@ async fn a_late_part_is_decided_by_its_own_abort_and_not_by_an_earlier_one() {
 
     pass_generations(logs, 2).await;
     assert_eq!(logs.view(table, Target::Latest).await.unwrap().mark.version, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abort_that_the_lake_has_no_verdict_for_is_not_sent_again_at_once() {
+    let world = World::new(Profile::default(), 1);
+    let process = world.process(Via::Direct);
+    let (logs, table) = (&process.logs, process.create("a").await);
+    plant_part(logs, table.into(), txn(logs, 1), 0).await;
+    pass_generations(logs, 3).await;
+    logs.lake().refresh().await.unwrap();
+    process.bucket.script(|_, key| key.starts_with("lake/log").then_some(Fault::Stall(A_WHILE)));
+
+    let writer = process.clone();
+    tokio::spawn(async move { writer.append(&[table]).await });
+    // The clock is pushed, as it would stand still while the committer spins.
+    for _ in 0..1500 {
+        advance(Duration::from_millis(10)).await;
+    }
+    assert_eq!(logs.stats().aborts.load(Relaxed), 2);
 }

@@ -212,6 +212,9 @@ impl Tactics {
         if slot.is_some() {
             // The sweeper's silence counts from now, and its answer cannot come sooner than this.
             (self.hopeful, self.not_before) = (now, now + self.beat() * 3 / 2);
+        } else {
+            // A bucket may refuse at once.
+            self.not_before = now + self.beat() / 8;
         }
     }
 

@@ -1,0 +1,70 @@
+//! Creating, renaming and dropping tables, all over the same few names.
+
+use ledgerline_format::{Definition, Error, Isolation, Result, TableId};
+
+use super::Client;
+use crate::history::Naming;
+
+impl Client {
+    /// Makes the lasting tables, with their accounts.
+    pub async fn found_banks(&self) -> Result<()> {
+        for number in 0..self.world.plan.tables {
+            let name = format!("bank-{number}");
+            let table = self.naming(None, Some(&name), self.create(&name)).await?;
+            self.world.history().banks.push(table);
+            self.commit(&[self.open_accounts(table).await?]).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn change_names(&self) -> Result<()> {
+        let (dice, logs) = (&self.world.dice, &self.logs);
+        let (name, other) = dice.one_of([("a", "b"), ("b", "a")]);
+        match dice.within(0..4) {
+            0 => self.naming(Some(name), Some(other), logs.rename_table(name, other)).await,
+            1 => self.naming(Some(name), None, logs.drop_table(name)).await,
+            _ => {
+                let table = self.naming(None, Some(name), self.create(name)).await?;
+                self.world.history().scratch.push(table);
+                Ok(())
+            }
+        }
+    }
+
+    async fn naming<T>(
+        &self,
+        from: Option<&str>,
+        to: Option<&str>,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let naming = Naming { from: from.map(Into::into), to: to.map(Into::into), is_saved: None };
+        self.process.trace(format_args!("sends {naming:?}"));
+        let number = self.world.history().namings.len();
+        self.world.history().namings.push(naming);
+        let result = call.await;
+        if !matches!(result, Err(Error::CommitUnknown(_))) {
+            self.world.history().namings[number].is_saved = Some(result.is_ok());
+        }
+        result
+    }
+
+    async fn create(&self, name: &str) -> Result<TableId> {
+        let settings = &self.world.plan.settings;
+        let definition = Definition {
+            revision: 0,
+            reads_from_revision: 0,
+            fields: Vec::new(),
+            former_names: Vec::new(),
+            next_column: 2,
+            partition_by: Vec::new(),
+            key: Vec::new(),
+            retention: settings.retention,
+            grace: settings.grace,
+            isolation: Isolation::WriteSerializable,
+            properties: [].into(),
+            reader_features: Vec::new(),
+            writer_features: Vec::new(),
+        };
+        Ok(self.logs.create_table(name, definition).await?.id.table)
+    }
+}

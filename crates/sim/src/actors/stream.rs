@@ -1,0 +1,61 @@
+//! Named writers, which take over from each other and replay batches that are already saved.
+
+use ledgerline_format::conflict::Reason;
+use ledgerline_format::{Action, Error, Operation, Result, TableId, Token};
+use ledgerline_log::explain;
+
+use super::Client;
+use super::draft::Draft;
+use crate::rows::{GOODS, Row};
+
+/// One instance of a named writer.
+pub struct Instance {
+    number: u64,
+    /// The first holds the token.
+    tables: Vec<TableId>,
+    next: Token,
+}
+
+impl Client {
+    /// Writes one batch, or starts a new instance.
+    pub(super) async fn stream(&self, slot: &mut Option<Instance>) -> Result<()> {
+        let instance = match slot {
+            Some(instance) if self.world.dice.chance(0.9) => instance,
+            _ => slot.insert(self.take_over().await?),
+        };
+        let token = instance.next.clone();
+        // Every instance makes the same rows for the same batch, in files of its own.
+        let tag = (instance.number + 1) * 1_000_000 + token.sequence;
+        let mut drafts = Vec::new();
+        for &table in &instance.tables {
+            let mut draft = Draft::blind(table, Operation::Append);
+            self.insert(&mut draft, vec![Row { tag, key: GOODS.start, value: 0 }]).await?;
+            drafts.push(draft);
+        }
+        drafts[0].change.token = Some(token.clone());
+        drafts[0].intent.token = Some(token.clone());
+
+        let result = self.commit(&drafts).await;
+        match result {
+            Ok(()) => instance.next.sequence += 1,
+            Err(Error::Conflict { reason: Reason::Epoch, .. }) => *slot = None,
+            Err(_) => {}
+        }
+        if result.is_ok() && self.world.dice.chance(0.4) {
+            self.world.history().offsets.insert(token.name, token.sequence + 1);
+        }
+        result
+    }
+
+    async fn take_over(&self) -> Result<Instance> {
+        let number = self.world.dice.within(0..3);
+        let (name, mut tables) = (format!("stream-{number}"), self.banks());
+        tables.truncate(if number == 0 { 2 } else { 1 });
+        let head = self.logs.log(tables[0]).refresh().await?;
+        let epoch = head.state.table.streams.get(&name).map_or(1, |stream| stream.epoch + 1);
+        let claim = Action::Claim { name: name.clone(), epoch };
+        self.logs.record(tables[0].into(), claim).await?.map_err(|why| explain(&name, why))?;
+        let sequence = self.world.history().offsets.get(&name).copied().unwrap_or(0);
+        Ok(Instance { number, tables, next: Token { name, epoch, sequence } })
+    }
+}

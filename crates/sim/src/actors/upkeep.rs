@@ -1,0 +1,107 @@
+//! Cleaners, and the pins that they must respect.
+
+use std::collections::BTreeMap;
+
+use futures::FutureExt;
+use ledgerline_bucket::Bucket;
+use ledgerline_cleanup as cleanup;
+use ledgerline_format::{DataFile, Error, LogId, Result, TableId, Version};
+use ledgerline_log::Target;
+use tokio::time::sleep;
+
+use super::Client;
+use crate::history::Pin;
+use crate::plan::seconds;
+
+impl Client {
+    /// Cleans until the storm is over.
+    pub async fn clean(&self) {
+        let dice = &self.world.dice;
+        while self.world.next_chore().await {
+            let options = cleanup::Options { dry_run: dice.chance(0.05), full: dice.chance(0.25) };
+            let Some(&table) = self.some_tables(1).first() else { return };
+            let result = match dice.within(0..10) {
+                0..5 => cleanup::vacuum_table(&self.logs, table, options).await.map(drop),
+                5..9 => self.clean_lake(options).await,
+                _ => self.verify(table).await,
+            };
+            self.excuse(result);
+        }
+    }
+
+    pub async fn clean_lake(&self, options: cleanup::Options) -> Result<()> {
+        self.process.trace(format_args!("cleans the lake with {options:?}"));
+        let report = cleanup::vacuum_lake(&self.logs, options, |_, _| {}).await?;
+        for (what, count) in [
+            ("cleanup: expired a version", report.versions_expired),
+            ("cleanup: deleted an expired file", report.data_files),
+            ("cleanup: deleted an orphan", report.orphan_files),
+            ("cleanup: released a lapsed pin", report.pins_expired),
+            ("cleanup: purged a table", report.tables_purged),
+            ("cleanup: outrun by another cleaner", report.outrun),
+        ] {
+            self.world.add(what, if options.dry_run { 0 } else { count });
+        }
+        Ok(())
+    }
+
+    /// The system's own check, which must never find fault.
+    pub async fn verify(&self, table: TableId) -> Result<()> {
+        let store = &self.world.store;
+        let exists = |file: DataFile| {
+            let key = file.location.key(table).unwrap_or_default();
+            async move { store.get(&key, None).await?.map(drop).ok_or_else(|| Error::missing(&key)) }
+                .boxed()
+        };
+        cleanup::verify(&self.logs, LogId::Table(table), &exists).await.map(drop)
+    }
+
+    pub(super) async fn pin_or_unpin(&self) -> Result<()> {
+        let dice = &self.world.dice;
+        let Some(number) = self.some_pin().filter(|_| dice.chance(0.35)) else {
+            return self.pin().await;
+        };
+        let name = {
+            let pin = &mut self.world.history().pins[number];
+            pin.until = pin.until.min(self.world.now());
+            pin.name.clone()
+        };
+        self.process.trace(format_args!("unpins {name}"));
+        cleanup::unpin(&self.logs, &name).await
+    }
+
+    async fn pin(&self) -> Result<()> {
+        let (dice, mut views) = (&self.world.dice, BTreeMap::new());
+        if let Some((table, version)) = self.some_pinned_version().filter(|_| dice.chance(0.25)) {
+            views.insert(table.to_string(), self.logs.view(table, Target::Version(version)).await?);
+        } else {
+            let (cut, tables) = (self.logs.cut().await?, self.some_tables(dice.within(1..4)));
+            let all = cut.views(tables, Target::Latest).await?;
+            views.extend(all.into_iter().map(|view| (view.table.to_string(), view)));
+        }
+        if self.world.strikes(self.world.plan.dawdling * 3.0) {
+            sleep(self.world.fault_span()).await;
+        }
+        let name = format!("pin-{}", self.world.next_number());
+        let lifetime = seconds(dice.one_of([4, 20, 10_000]));
+        let until = self.world.now() + lifetime;
+        let versions = Vec::from_iter(views.values().map(|view| (view.table, view.mark.version)));
+        self.process.trace(format_args!("pins {versions:x?} as {name} for {lifetime:?}"));
+        cleanup::pin(&self.logs, &name, &views, lifetime).await?;
+        self.world.count("pin: made");
+        let made = self.world.next_number();
+        self.world.history().pins.push(Pin { name, versions, made, until });
+        Ok(())
+    }
+
+    fn some_pin(&self) -> Option<usize> {
+        let count = self.world.history().pins.len() as u64;
+        (count > 0).then(|| self.world.dice.within(0..count) as usize)
+    }
+
+    /// A version that is pinned, or once was.
+    pub(super) fn some_pinned_version(&self) -> Option<(TableId, Version)> {
+        let number = self.some_pin()?;
+        self.world.dice.pick(&self.world.history().pins[number].versions)
+    }
+}

@@ -1,0 +1,170 @@
+//! A writer: it chooses some work, commits it, and writes down how that ended.
+
+use ledgerline_format::{Error, Result};
+use ledgerline_log::{Target, View};
+use tokio::time::sleep;
+
+use super::Client;
+use super::draft::Draft;
+use crate::check::Checker;
+use crate::history::{Reply, Write};
+use crate::plan::Work;
+
+impl Client {
+    /// Works until the storm is over.
+    pub async fn write(&self) {
+        let mut stream = None;
+        while self.world.next_step().await {
+            let work = self.world.dice.pick(&self.world.plan.work).unwrap_or(Work::Append);
+            let result = match work {
+                Work::Stream => self.stream(&mut stream).await,
+                Work::Name => self.change_names().await,
+                Work::Pin => self.pin_or_unpin().await,
+                Work::Resolve => self.resolve_one().await,
+                Work::Exit if self.world.dice.chance(0.3) => {
+                    self.logs.close().await;
+                    return self.process.stop();
+                }
+                Work::Exit => Ok(()),
+                _ => self.change_rows(work).await,
+            };
+            self.excuse(result);
+        }
+    }
+
+    /// Nothing in a run damages an object or breaks put-if-absent, so no error may say so.
+    pub fn excuse<T>(&self, result: Result<T>) -> Option<T> {
+        let error = match result {
+            Ok(value) => return Some(value),
+            Err(error) => error,
+        };
+        self.process.trace(format_args!("meets {error:?}"));
+        if matches!(error, Error::Corrupt { .. } | Error::Unsupported(_)) {
+            self.world.violate(Checker::Alarm, format!("{:?} was told: {error}", self.process));
+        }
+        None
+    }
+
+    async fn change_rows(&self, work: Work) -> Result<()> {
+        let drafts = self.prepare(work).await?;
+        if self.world.strikes(self.world.plan.dawdling) {
+            sleep(self.world.fault_span()).await;
+        }
+        let result = self.commit(&drafts).await;
+        // Files are handed in twice by a caller who cannot tell, or who does not look.
+        let is_retried = match &result {
+            Err(Error::Unavailable(_) | Error::CommitUnknown(_)) => self.world.dice.chance(0.5),
+            _ => self.world.dice.chance(0.02),
+        };
+        if is_retried && drafts.iter().any(|draft| !draft.change.add.is_empty()) {
+            return self.commit(&drafts).await;
+        }
+        result
+    }
+
+    async fn prepare(&self, work: Work) -> Result<Vec<Draft>> {
+        let dice = &self.world.dice;
+        let tables = match work {
+            Work::Transfer => dice.some(self.banks(), dice.within(2..4)),
+            Work::Transaction => self.some_tables(dice.within(2..4)),
+            _ => self.some_tables(1),
+        };
+        let mut drafts = Vec::new();
+        if work == Work::Append || work == Work::Transaction && dice.chance(0.3) {
+            for table in tables {
+                drafts.push(self.append(table).await?);
+            }
+            return Ok(drafts);
+        }
+        let views = match *tables {
+            [table] => vec![self.logs.view(table, Target::Latest).await?],
+            _ => self.logs.cut().await?.views(tables, Target::Latest).await?,
+        };
+        let amount = dice.within(1..100) as i64;
+        for (index, view) in views.iter().enumerate() {
+            drafts.push(match work {
+                Work::Transfer if index == 0 => {
+                    self.pay(view, amount * (1 - views.len() as i64)).await?
+                }
+                Work::Transfer => self.pay(view, amount).await?,
+                Work::Transaction if index > 0 && dice.chance(0.3) => self.only_read(view),
+                Work::Transaction => {
+                    let kinds = [Work::Append, Work::Upsert, Work::Delete, Work::Overwrite];
+                    let any = dice.pick(&self.world.plan.work).filter(|_| dice.chance(0.3));
+                    self.draft(any.unwrap_or(dice.one_of(kinds)), view).await?
+                }
+                _ => self.draft(work, view).await?,
+            });
+        }
+        Ok(drafts)
+    }
+
+    async fn draft(&self, work: Work, view: &View) -> Result<Draft> {
+        match work {
+            Work::Upsert => self.upsert(view).await,
+            Work::Delete => self.delete(view).await,
+            Work::Overwrite => self.overwrite(view).await,
+            Work::Restore => self.restore(view).await,
+            Work::Compact => self.compact(view).await,
+            Work::Alter => Ok(self.alter(view)),
+            _ => self.append(view.table).await,
+        }
+    }
+
+    pub(super) async fn commit(&self, drafts: &[Draft]) -> Result<()> {
+        let intents: Vec<_> = drafts.iter().map(|draft| draft.intent.clone()).collect();
+        let write = self.world.history().writes.len();
+        self.process.trace(format_args!("sends write {write}: {intents:?}"));
+        self.world.history().writes.push(Write { intents, replies: Vec::new() });
+
+        let result = self.logs.commit(drafts.iter().map(|draft| draft.edit(write)).collect()).await;
+        let reply = match &result {
+            Ok(saved) => {
+                let tables = drafts.iter().map(|draft| draft.intent.table);
+                let marks = tables.zip(saved.marks.iter().copied()).collect();
+                Reply::Saved { at: self.world.next_number(), marks, replayed: saved.replayed }
+            }
+            Err(Error::CommitUnknown(id)) => {
+                self.world.history().unknown.push((write, *id));
+                Reply::Unknown
+            }
+            Err(error) => Reply::NotSaved(Some(error.clone())),
+        };
+        self.heard(write, reply);
+        result.map(drop)
+    }
+
+    fn heard(&self, write: usize, reply: Reply) {
+        self.process.trace(format_args!("hears of write {write}: {reply:?}"));
+        self.world.history().writes[write].replies.push(reply);
+    }
+
+    /// Resolves any process's unknown outcome.
+    pub async fn resolve_one(&self) -> Result<()> {
+        let unknown = self.world.dice.pick(&self.world.history().unknown);
+        let Some((write, id)) = unknown else { return Ok(()) };
+        let reply = match self.logs.resolve(id).await {
+            Ok(Some(mark)) => {
+                let (at, marks) = (self.world.next_number(), vec![(id.table, mark)]);
+                Reply::Saved { at, marks, replayed: false }
+            }
+            Ok(None) => Reply::NotSaved(None),
+            // Its table is gone, or that part of its history is.
+            Err(Error::CommitUnknown(_) | Error::NotFound(_)) => Reply::Unknown,
+            Err(error) => return Err(error),
+        };
+        self.heard(write, reply);
+        self.world.history().unknown.retain(|(other, _)| *other != write);
+        Ok(())
+    }
+
+    /// Appends to each lasting table, and then to all of them at once.
+    pub async fn write_everywhere(&self) -> Result<()> {
+        let mut drafts = Vec::new();
+        for table in self.banks() {
+            self.commit(&[self.append(table).await?]).await?;
+            drafts.push(self.append(table).await?);
+        }
+        self.commit(&drafts).await
+    }
+}

@@ -1,0 +1,85 @@
+//! P3, judged by the rows that writers meant to change and not by bounds, ids or hashes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ledgerline_format::{Operation, TableId};
+
+use super::truth::{Commit, Table};
+use super::{Evidence, Finding, require};
+use crate::history::Intent;
+
+pub fn commits(Evidence { truth, history, .. }: &Evidence) -> Finding {
+    for (id, commit) in truth.commits() {
+        let (table, version) = (&truth.tables[&id], commit.mark.version as usize);
+        let ahead = &table.commits[..version];
+        let follows_drop = ahead.last().is_some_and(|c| c.change.operation == Operation::Drop);
+        require!(!follows_drop, "{id} has a commit after its drop");
+        let (Some(write), Some(intent)) = (commit.write, &commit.intent) else { continue };
+        check_unseen(write, intent, ahead)?;
+        check_epoch(id, table, commit)?;
+        for intent in history.writes[write].intents.iter().filter(|i| i.operation.is_none()) {
+            let table = &truth.tables[&intent.table];
+            let place = table.only_read.get(&commit.request).copied().unwrap_or(0);
+            check_unseen(write, intent, &table.commits[..place])?;
+        }
+    }
+    Ok(())
+}
+
+fn check_unseen(write: usize, mine: &Intent, ahead: &[Commit]) -> Finding {
+    let Some(basis) = mine.basis else { return Ok(()) };
+    for commit in ahead.iter().skip(basis as usize + 1) {
+        if let Some(how) = commit.intent.as_ref().and_then(|theirs| conflict(mine, theirs)) {
+            let (table, version) = (mine.table, commit.mark.version);
+            return Err(format!("write {write} did not see version {version} of {table}: {how}"));
+        }
+    }
+    Ok(())
+}
+
+fn conflict(mine: &Intent, theirs: &Intent) -> Option<&'static str> {
+    let both = |operation| mine.operation == Some(operation) && theirs.operation == Some(operation);
+    let clashes = [
+        (share(&mine.removed, &theirs.removed), "both took the same row"),
+        (share(&mine.keys, &theirs.keys), "both wrote the same key"),
+        (share(&mine.removed_files, &theirs.removed_files), "both removed the same file"),
+        (replaces(mine, theirs) || replaces(theirs, mine), "one replaced what the other changed"),
+        (mine.read.as_ref().is_some_and(|keys| touches(theirs, keys)), "it changed what was read"),
+        (both(Operation::Alter), "both altered the table"),
+    ];
+    clashes.into_iter().find_map(|(is_so, how)| is_so.then_some(how))
+}
+
+fn share<T: PartialEq>(these: &[T], those: &[T]) -> bool {
+    these.iter().any(|one| those.contains(one))
+}
+
+fn touches(intent: &Intent, keys: &Range<i64>) -> bool {
+    intent.inserted.iter().chain(&intent.removed).any(|row| keys.contains(&row.key))
+}
+
+/// A plain append conflicts with no change of rows.
+fn replaces(replacer: &Intent, other: &Intent) -> bool {
+    other.operation != Some(Operation::Append)
+        && replacer.replaces.as_ref().is_some_and(|keys| touches(other, keys))
+}
+
+fn check_epoch(id: TableId, table: &Table, commit: &Commit) -> Finding {
+    let Some(token) = &commit.change.token else { return Ok(()) };
+    let shuts_out = |(name, epoch, ahead): &(String, u64, usize)| {
+        *name == token.name && *epoch > token.epoch && *ahead as u64 <= commit.mark.version
+    };
+    require!(!table.claims.iter().any(shuts_out), "{id} took {token:?} after a later epoch");
+    Ok(())
+}
+
+pub fn names(Evidence { truth, .. }: &Evidence) -> Finding {
+    let mut names = BTreeMap::new();
+    for (_, naming) in &truth.namings {
+        let had_it = naming.from.iter().all(|from| names.remove(from) == Some(naming.table));
+        let was_free = naming.to.iter().all(|to| names.insert(to, naming.table).is_none());
+        require!(had_it && was_free, "{naming:?} took or gave up the name of another table");
+    }
+    Ok(())
+}

@@ -1,0 +1,120 @@
+//! Counts the rare things that a run reached, so that a quiet run is known to have tried.
+
+use ledgerline_format::conflict::Reason;
+use ledgerline_format::{Action, Error, Operation, Record, Refusal, Ruling};
+
+use super::Evidence;
+use crate::history::Reply;
+use crate::world::{Past, World};
+
+pub fn count(world: &World, evidence: &Evidence, past: &Past) {
+    let Evidence { truth, history, .. } = evidence;
+    let requests = world.bucket.take_counts();
+    world.add("fault: error, 409, lost reply or late write", requests.faults);
+    world.add("requests", requests.gets + requests.creates + requests.puts + requests.deletes);
+
+    for (_, commit) in truth.commits() {
+        world.count("commits");
+        world.count(operation(commit.change.operation));
+    }
+    let segments = truth.tables.values().flat_map(|table| &table.segments).chain(&truth.lake);
+    for segment in segments {
+        world.add("log: segment of several records", u64::from(segment.records.len() > 1));
+        world.add("log: segment that holds the next position", u64::from(segment.holds));
+        segment.records.iter().filter_map(record).for_each(|what| world.count(what));
+    }
+    for (txn, _, verdict) in truth.tables.values().flat_map(|table| &table.parts) {
+        world.add("log: part of a later attempt", u64::from(txn.attempt > 0));
+        let has_lapsed = verdict.as_ref().is_some_and(|verdict| {
+            let mut records = truth.lake.iter().flat_map(|segment| &segment.records);
+            !records.any(|r| matches!(r, Record::Verdict(v, _) if v == verdict))
+        });
+        world.add("log: part that lapsed with no verdict", u64::from(has_lapsed));
+    }
+    for write in &history.writes {
+        world.count(outcome(&write.replies));
+    }
+    for (_, seen) in history.reads.iter().flat_map(|read| &read.tables) {
+        world.count(match seen {
+            Ok(_) => "read: rows",
+            Err(Error::Expired(_)) => "read: expired",
+            Err(Error::NotFound(_)) => "read: not found",
+            Err(_) => "read: unavailable",
+        });
+    }
+    for (key, life) in &past.lives {
+        if key.contains("/log/") {
+            world.add("cleanup: trimmed position written again", u64::from(life.reborn));
+            let log = if key.starts_with("lake/") {
+                "cleanup: trimmed a position of the lake"
+            } else {
+                "cleanup: trimmed a position of a table"
+            };
+            world.add(log, u64::from(life.deleted.is_some()));
+        }
+    }
+}
+
+fn operation(operation: Operation) -> &'static str {
+    match operation {
+        Operation::Create => "commit: create",
+        Operation::Alter => "commit: alter",
+        Operation::Drop => "commit: drop",
+        Operation::Append | Operation::Import => "commit: append",
+        Operation::Delete => "commit: delete",
+        Operation::Update | Operation::Upsert | Operation::Merge => "commit: upsert",
+        Operation::Overwrite => "commit: overwrite",
+        Operation::Restore(_) => "commit: restore",
+        Operation::Compact => "commit: compact",
+    }
+}
+
+fn record(record: &Record) -> Option<&'static str> {
+    Some(match record {
+        Record::Accepted { action: Action::Nothing, .. } => "log: part that changes nothing",
+        Record::Accepted { .. } | Record::Note(_) => return None,
+        Record::Refused { refusal: why, .. } => return refusal(why),
+        Record::Proposal(_) => "log: proposal that had to wait",
+        Record::Verdict(verdict, _) => match verdict.ruling {
+            Ruling::Commit { .. } => "verdict: commit",
+            Ruling::Abort => "verdict: abort",
+            Ruling::Refuse(_) => "verdict: name refused",
+        },
+    })
+}
+
+fn refusal(refusal: &Refusal) -> Option<&'static str> {
+    Some(match refusal {
+        Refusal::Conflict(_, Reason::SameRow) => "refused: same row",
+        Refusal::Conflict(_, Reason::SameKey) => "refused: same key",
+        Refusal::Conflict(_, Reason::SameFile) => "refused: same file",
+        Refusal::Conflict(_, Reason::Replaced) => "refused: range replaced",
+        Refusal::Conflict(_, Reason::ReadChanged) => "refused: read changed",
+        Refusal::Conflict(_, Reason::Definition) => "refused: definition changed",
+        Refusal::Conflict(_, Reason::Epoch) => "refused: old epoch",
+        Refusal::Behind => "refused: must catch up",
+        Refusal::Replayed(..) => "refused: batch replayed",
+        Refusal::FileCommitted => "refused: file already committed",
+        Refusal::BehindFence => "refused: behind the fence",
+        Refusal::NotRetained(_) => "refused: version not retained",
+        Refusal::NoTable => "refused: table dropped",
+        Refusal::Outrun => "refused: checkpoint outrun",
+        Refusal::Withdrawn => "refused: withdrawn",
+        Refusal::ClockAhead => "refused: clock ahead",
+        _ => return None,
+    })
+}
+
+fn outcome(replies: &[Reply]) -> &'static str {
+    match replies {
+        [] => "write: its process died",
+        [Reply::Saved { replayed: true, .. }] => "write: replayed",
+        [Reply::Saved { .. }] => "write: saved",
+        [Reply::NotSaved(Some(Error::Conflict { .. }))] => "write: conflict",
+        [Reply::NotSaved(Some(Error::Expired(_)))] => "write: expired",
+        [Reply::NotSaved(_)] => "write: not saved for another reason",
+        [.., Reply::Saved { .. }] => "write: unknown, then saved",
+        [.., Reply::NotSaved(_)] => "write: unknown, then not saved",
+        [.., Reply::Unknown] => "write: unknown for good",
+    }
+}

@@ -1,0 +1,99 @@
+//! P6, and the other half of P2: nothing goes before its time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledgerline_format::{Action, Error, Record, TableId, Time, Version, layout};
+use ledgerline_log::Target;
+
+use super::{Evidence, Finding, require};
+use crate::history::Pin;
+use crate::world::Past;
+
+/// Processes read the store's clock to within about a second, each in its own direction.
+const CLOCK_ERROR: Duration = Duration::from_secs(2);
+
+impl Evidence<'_> {
+    /// The earliest time at which a version may expire. Never, while it is a table's newest.
+    pub(super) fn may_expire(&self, table: TableId, version: Version) -> Option<Time> {
+        let next = self.truth.commit(table, version + 1).map(|next| next.mark.time);
+        Some(next.or(self.truth.dropped(table))? + self.plan.settings.retention - CLOCK_ERROR)
+    }
+
+    /// The pins that hold a version until after `time`.
+    fn pins_on(&self, version: (TableId, Version), time: Time) -> impl Iterator<Item = &Pin> {
+        let pins = self.history.pins.iter().filter(move |pin| pin.until - CLOCK_ERROR > time);
+        pins.filter(move |pin| pin.versions.contains(&version))
+    }
+
+    /// When each fence of a table reached the store, and the oldest version that it retains.
+    fn fences(&self, table: TableId, past: &Past) -> Vec<(Time, Version)> {
+        let mut fences = Vec::new();
+        for segment in &self.truth.tables[&table].segments {
+            for record in &segment.records {
+                if let Record::Accepted { action: Action::Fence(fence), .. } = record {
+                    let life = &past.lives[&layout::segment(table.into(), segment.position)];
+                    fences.push((life.written, fence.oldest));
+                }
+            }
+        }
+        fences
+    }
+}
+
+pub fn files(evidence: &Evidence, past: &Past) -> Finding {
+    let Evidence { truth, history, plan } = evidence;
+    let mut committed = BTreeSet::new();
+    for &table in truth.tables.keys() {
+        let (fences, is_dropped) = (evidence.fences(table, past), truth.dropped(table).is_some());
+        for commit in truth.commits_of(table) {
+            let version = commit.mark.version;
+            for key in commit.files.values() {
+                committed.insert(&**key);
+                let Some(deleted) = past.lives.get(&**key).and_then(|life| life.deleted) else {
+                    continue;
+                };
+                let is_fenced =
+                    fences.iter().any(|&(at, oldest)| at <= deleted && oldest > version);
+                let is_due = evidence.may_expire(table, version).is_some_and(|due| due <= deleted);
+                let pin = evidence.pins_on((table, version), deleted).next();
+                require!(
+                    (is_fenced || is_dropped) && is_due && pin.is_none(),
+                    "{key} was deleted at {deleted:?} under version {version}: \
+                     fenced {is_fenced}, due {is_due}, pin {pin:?}"
+                );
+            }
+        }
+    }
+    for (table, key, began) in &history.uploads {
+        let Some(deleted) = past.lives.get(key).and_then(|life| life.deleted) else { continue };
+        require!(
+            committed.contains(key.as_str())
+                || truth.dropped(*table).is_some()
+                || *began + plan.settings.grace <= deleted,
+            "{key} was deleted {:?} after it began, within its grace period",
+            deleted.since(*began)
+        );
+    }
+    Ok(())
+}
+
+pub fn versions(evidence: &Evidence) -> Finding {
+    for read in &evidence.history.reads {
+        for &(table, ref seen) in &read.tables {
+            let Err(error @ (Error::Expired(_) | Error::NotFound(_))) = seen else { continue };
+            let Some(version) = evidence.oldest_fit(read, table) else { continue };
+            let mut pins = evidence.pins_on((table, version), read.ended_at);
+            let is_pinned = pins.any(|pin| pin.made < read.began);
+            let is_due = evidence.may_expire(table, version).is_some_and(|at| at <= read.ended_at);
+            require!(
+                !(is_pinned && read.target == Target::Version(version))
+                    && (is_due || matches!(error, Error::NotFound(_))),
+                "read {} of version {version} of {table} was told {error:?}: \
+                 due {is_due}, pinned {is_pinned}",
+                read.began
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,203 @@
+//! What really happened, from the first object ever written at each position of each log.
+//!
+//! This is a second reading of the format. It shares no logic with the code under test, it forgets
+//! nothing, and it gets a version's rows from what writers meant rather than from files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ledgerline_format::{
+    Action, Change, FileId, Floor, LogId, Mark, Naming, Operation, Part, Position, Record,
+    RequestId, Ruling, Segment, TableId, Time, TxnId, Verdict, Version, codec, layout,
+};
+
+use crate::history::{History, Intent};
+use crate::rows::{self, Row};
+use crate::world::{Past, World};
+
+#[derive(Debug)]
+pub struct Commit {
+    pub mark: Mark,
+    pub request: RequestId,
+    pub change: Arc<Change>,
+    /// None for a create or a drop.
+    pub write: Option<usize>,
+    pub intent: Option<Intent>,
+    /// The table's rows after it, sorted.
+    pub rows: Vec<Row>,
+    /// The keys of the table's files after it.
+    pub files: BTreeMap<FileId, Arc<str>>,
+}
+
+#[derive(Debug, Default)]
+pub struct Table {
+    pub segments: Vec<Segment>,
+    /// By version.
+    pub commits: Vec<Commit>,
+    /// The parts that changed nothing, each with the number of commits ahead of it.
+    pub only_read: BTreeMap<RequestId, usize>,
+    /// Writes that wait behind an undecided part, and are sure to be commits after it.
+    pub queued: Vec<usize>,
+    /// Every part, with its verdict if it has one.
+    pub parts: Vec<(TxnId, Part, Option<Verdict>)>,
+    /// The claims of named writers, each with the number of commits ahead of it.
+    pub claims: Vec<(String, u64, usize)>,
+    next_file: FileId,
+}
+
+#[derive(Debug, Default)]
+pub struct Truth {
+    pub lake: Vec<Segment>,
+    pub tables: BTreeMap<TableId, Table>,
+    /// The changes of names, in order.
+    pub namings: Vec<(Position, Naming)>,
+}
+
+impl Truth {
+    pub fn new(past: &Past, history: &History) -> Self {
+        let mut truth = Self { lake: segments(past, LogId::Lake), ..Self::default() };
+        let mut verdicts = BTreeMap::<_, Vec<_>>::new();
+        for record in truth.lake.iter().flat_map(|segment| &segment.records) {
+            let Record::Verdict(verdict, _) = record else { continue };
+            verdicts.entry(verdict.txn).or_default().push(verdict.clone());
+            if let Ruling::Commit { naming: Some(naming), .. } = &verdict.ruling {
+                truth.namings.push((verdict.position, Naming::clone(naming)));
+            }
+        }
+        let ids = past.lives.keys().filter_map(|key| key.strip_prefix("tables/")?.get(..16));
+        let ids = BTreeSet::from_iter(ids).into_iter();
+        for id in ids.filter_map(|id| u64::from_str_radix(id, 16).ok()).map(TableId) {
+            truth.tables.insert(id, Table::new(id, segments(past, id.into()), &verdicts, history));
+        }
+        truth
+    }
+
+    pub fn commits_of(&self, table: TableId) -> &[Commit] {
+        self.tables.get(&table).map_or(&[], |table| &table.commits)
+    }
+
+    pub fn commit(&self, table: TableId, version: Version) -> Option<&Commit> {
+        self.commits_of(table).get(version as usize)
+    }
+
+    pub fn commits(&self) -> impl Iterator<Item = (TableId, &Commit)> {
+        self.tables.iter().flat_map(|(&id, table)| table.commits.iter().map(move |c| (id, c)))
+    }
+
+    /// When a table was dropped, by the time of that commit.
+    pub fn dropped(&self, table: TableId) -> Option<Time> {
+        let last = self.commits_of(table).last()?;
+        (last.change.operation == Operation::Drop).then_some(last.mark.time)
+    }
+
+    /// The newest version whose time is no later than `time`.
+    pub fn as_of(&self, table: TableId, time: Time) -> Option<Version> {
+        let early = self.commits_of(table).iter().take_while(|commit| commit.mark.time <= time);
+        early.last().map(|commit| commit.mark.version)
+    }
+
+    pub fn trace(&self, world: &World) {
+        let tables = self.tables.iter().map(|(id, table)| (id.to_string(), &table.segments));
+        for (log, segments) in tables.chain([("lake".to_owned(), &self.lake)]) {
+            for Segment { position, time, records, .. } in segments {
+                for record in records {
+                    world.trace(format_args!("log {log} at {position}, {time:?}: {record:?}"));
+                }
+            }
+        }
+        for (table, Commit { mark, write, .. }) in self.commits() {
+            world.trace(format_args!("table {table} has write {write:?} at {mark:?}"));
+        }
+    }
+}
+
+/// A log up to its end, or up to where it was when cleanup declared it gone.
+fn segments(past: &Past, log: LogId) -> Vec<Segment> {
+    let floors = (0..).map_while(|number| past.lives.get(&layout::floor(log, number)));
+    let gone = floors.last().filter(|floor| matches!(codec::decode(&floor.first), Ok(Floor::Gone)));
+    let lives = (1..).map_while(|position| past.lives.get(&layout::segment(log, position)));
+    let lives = lives.take_while(|life| gone.is_none_or(|gone| life.written <= gone.written));
+    lives.map_while(|life| codec::decode(&life.first).ok()).collect()
+}
+
+impl Table {
+    fn new(
+        id: TableId,
+        segments: Vec<Segment>,
+        verdicts: &BTreeMap<TxnId, Vec<Verdict>>,
+        history: &History,
+    ) -> Self {
+        let mut table = Self::default();
+        let mut is_held_up = false;
+        let records = segments.iter().flat_map(|s| s.records.iter().map(|record| (s.time, record)));
+        for (mut time, record) in records.clone() {
+            let Record::Accepted { id: request, action, part } = record else { continue };
+            let mut lake = 0;
+            if let Some(part) = part {
+                let txn = TxnId { request: *request, attempt: part.attempt };
+                let first = verdicts.get(&txn).and_then(|verdicts| verdicts.first());
+                // A part that the lake log never decided can only have lapsed, which a note says.
+                let lapse = records.clone().find_map(|(_, record)| match record {
+                    Record::Note(note) if note.txn == txn && note.ruling == Ruling::Abort => {
+                        Some(note)
+                    }
+                    _ => None,
+                });
+                let verdict = first.or(lapse);
+                table.parts.push((txn, part.clone(), verdict.cloned()));
+                is_held_up |= verdict.is_none();
+                let Some(Verdict { ruling: Ruling::Commit { time: at, .. }, position, .. }) =
+                    verdict
+                else {
+                    continue;
+                };
+                (time, lake) = (*at, *position);
+            }
+            let ahead = table.commits.len();
+            match action {
+                Action::Change(change) if is_held_up => {
+                    table.queued.extend(rows::label_among(&change.taken));
+                }
+                Action::Change(change) => table.commit(id, *request, change, (time, lake), history),
+                Action::Nothing => drop(table.only_read.insert(*request, ahead)),
+                Action::Claim { name, epoch } => table.claims.push((name.clone(), *epoch, ahead)),
+                _ => {}
+            }
+        }
+        Self { segments, ..table }
+    }
+
+    fn commit(
+        &mut self,
+        id: TableId,
+        request: RequestId,
+        change: &Arc<Change>,
+        (time, lake): (Time, Position),
+        history: &History,
+    ) {
+        let last = self.commits.last();
+        let before = last.map(|last| last.mark).unwrap_or_default();
+        let (time, lake) = (time.max(before.time.next()), lake.max(before.lake));
+        let mark = Mark { version: self.commits.len() as u64, time, lake };
+
+        let write = rows::label_among(&change.taken);
+        let intents = write.map(|write| &history.writes[write].intents);
+        let intent = intents.and_then(|all| all.iter().find(|intent| intent.table == id)).cloned();
+        let mut rows = last.map(|last| last.rows.clone()).unwrap_or_default();
+        if let Some(intent) = &intent {
+            rows.retain(|row| !intent.removed.contains(row));
+            rows.extend(&intent.inserted);
+            rows.sort_unstable();
+        }
+
+        let mut files = last.map(|last| last.files.clone()).unwrap_or_default();
+        files.retain(|file, _| !change.remove.contains(*file));
+        let revived = change.revive.iter().map(|live| (live.id, &live.file));
+        for (number, file) in (self.next_file..).zip(&change.add).chain(revived) {
+            files.insert(number, file.location.key(id).unwrap_or_default().into());
+        }
+        self.next_file += change.add.len() as u64;
+        let change = change.clone();
+        self.commits.push(Commit { mark, request, change, write, intent, rows, files });
+    }
+}

@@ -1,0 +1,113 @@
+//! What clients asked for and what they were told.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ledgerline_format::{
+    CommitId, Error, FileId, Mark, Operation, Position, RequestId, TableId, Time, Token, Version,
+};
+use ledgerline_log::Target;
+
+use crate::check::Violation;
+use crate::rows::Row;
+
+#[derive(Debug, Default)]
+pub struct History {
+    /// The tables that last for the whole run, and hold the accounts.
+    pub banks: Vec<TableId>,
+    /// Those that come and go.
+    pub scratch: Vec<TableId>,
+    pub writes: Vec<Write>,
+    pub namings: Vec<Naming>,
+    pub reads: Vec<Read>,
+    pub pins: Vec<Pin>,
+    /// The key of each data file, and when it truly began.
+    pub uploads: Vec<(TableId, String, Time)>,
+    /// Versions as a table's history listed them.
+    pub listed: Vec<(TableId, Mark, RequestId)>,
+    /// Unknown outcomes that nobody has resolved yet, with their writes.
+    pub unknown: Vec<(usize, CommitId)>,
+    /// The batch from which each named writer resumes. It lags, as a stream's own checkpoint does.
+    pub offsets: BTreeMap<String, u64>,
+    pub violations: Vec<Violation>,
+}
+
+/// What a write means to do to one table, in terms of rows.
+#[derive(Clone, Debug)]
+pub struct Intent {
+    pub table: TableId,
+    /// None for a table that was only read.
+    pub operation: Option<Operation>,
+    pub basis: Option<Version>,
+    /// The keys that it read, if it is serializable.
+    pub read: Option<Range<i64>>,
+    pub inserted: Vec<Row>,
+    pub removed: Vec<Row>,
+    pub removed_files: Vec<FileId>,
+    /// The keys of a keyed write.
+    pub keys: Vec<i64>,
+    pub replaces: Option<Range<i64>>,
+    pub token: Option<Token>,
+}
+
+/// One call of `commit`.
+#[derive(Debug)]
+pub struct Write {
+    pub intents: Vec<Intent>,
+    /// Empty if its process died first. More follow if it is resolved.
+    pub replies: Vec<Reply>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// At this moment it was known to have these places.
+    Saved {
+        at: u64,
+        marks: Vec<(TableId, Mark)>,
+        replayed: bool,
+    },
+    /// With the error, unless `resolve` said so.
+    NotSaved(Option<Error>),
+    Unknown,
+}
+
+/// One call that creates, renames or drops a table.
+#[derive(Debug)]
+pub struct Naming {
+    pub from: Option<String>,
+    pub to: Option<String>,
+    /// None while unknown.
+    pub is_saved: Option<bool>,
+}
+
+/// A pin that was acknowledged.
+#[derive(Debug)]
+pub struct Pin {
+    pub name: String,
+    pub versions: Vec<(TableId, Version)>,
+    /// The moment at which it was acknowledged.
+    pub made: u64,
+    /// When its lifetime ends, or when someone first asked to release it.
+    pub until: Time,
+}
+
+/// A read of one table, or a cut of several.
+#[derive(Debug)]
+pub struct Read {
+    /// Moments, which only order events.
+    pub began: u64,
+    pub ended: u64,
+    pub ended_at: Time,
+    pub target: Target,
+    pub keys: Range<i64>,
+    /// For a cut: its lake position, and the names there.
+    pub lake: Option<(Position, BTreeMap<String, TableId>)>,
+    pub tables: Vec<(TableId, Result<Seen, Error>)>,
+}
+
+#[derive(Debug)]
+pub struct Seen {
+    pub mark: Mark,
+    /// Sorted.
+    pub rows: Vec<Row>,
+}

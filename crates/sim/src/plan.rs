@@ -1,0 +1,193 @@
+//! What a seed decides before its run begins.
+//!
+//! Each seed leaves out many kinds of fault and of work. A bug that needs two of them to meet is
+//! found sooner when the others are not in the way.
+
+use std::time::Duration;
+
+use ledgerline_bucket::testing::{Faults, Listing, Profile};
+use ledgerline_log::Via;
+
+use crate::dice::Dice;
+
+/// One thing that a writer may do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    Append,
+    Stream,
+    Upsert,
+    Delete,
+    Overwrite,
+    Restore,
+    Compact,
+    Alter,
+    Transfer,
+    Transaction,
+    Name,
+    Pin,
+    Resolve,
+    Exit,
+}
+
+/// Each kind of work, how often a seed has any of it, and its greatest weight.
+const MENU: [(Work, f64, u64); 14] = [
+    (Work::Append, 0.8, 8),
+    (Work::Stream, 0.4, 6),
+    (Work::Upsert, 0.6, 6),
+    (Work::Delete, 0.5, 4),
+    (Work::Overwrite, 0.4, 3),
+    (Work::Restore, 0.3, 3),
+    (Work::Compact, 0.6, 4),
+    (Work::Alter, 0.2, 1),
+    (Work::Transfer, 0.6, 6),
+    (Work::Transaction, 0.6, 6),
+    (Work::Name, 0.3, 4),
+    (Work::Pin, 0.4, 4),
+    (Work::Resolve, 0.8, 2),
+    (Work::Exit, 0.3, 1),
+];
+
+#[derive(Debug)]
+pub struct Plan {
+    pub tables: u64,
+    /// Each writer process's way to a committer, and how many callers share it.
+    pub writers: Vec<(Via, u64)>,
+    pub readers: u64,
+    pub relays: u64,
+    pub cleaners: u64,
+    /// A kind of work appears as often as it should be chosen.
+    pub work: Vec<Work>,
+    /// The lengths of each burst of work, and of the lull after it.
+    pub rounds: Vec<(Duration, Duration)>,
+    /// The longest pause between two steps of an actor.
+    pub think: Duration,
+    /// How often a writer dawdles between writing its files and committing them.
+    pub dawdling: f64,
+    pub serializable: f64,
+    /// How often a set of rows or keys goes in a file of its own.
+    pub large_sets: f64,
+    pub settings: Settings,
+    pub hazards: Hazards,
+}
+
+/// Options of the code under test.
+#[derive(Debug)]
+pub struct Settings {
+    pub checkpoint_every: u64,
+    pub timeout: Duration,
+    pub patience: Duration,
+    pub hedge: bool,
+    pub retention: Duration,
+    pub grace: Duration,
+}
+
+#[derive(Debug)]
+pub struct Hazards {
+    pub bucket: Faults,
+    /// Rates for each write and each call. Reads are many, so they get a tenth of these.
+    pub crashes: f64,
+    pub freezes: f64,
+    pub stalls: f64,
+    pub rejections: f64,
+    /// The rate at which calls to relays are lost, and at which they arrive twice.
+    pub bad_calls: f64,
+    /// The mean time between blows that come from outside: kills, outages and the like.
+    pub blows_every: Option<Duration>,
+    /// No freeze, stall or outage is longer.
+    pub longest: Duration,
+    /// No clock is further off.
+    pub skew: Duration,
+    /// Whether the store rounds its times down to a second.
+    pub rounds_times: bool,
+}
+
+impl Plan {
+    pub fn new(dice: &Dice) -> Self {
+        // The lake log is trimmed only after ten minutes, and a failed create after an hour.
+        let age = dice.chance(0.15).then(|| seconds(dice.one_of([700, 700, 4000])));
+        let relays = if age.is_some() { 0 } else { dice.one_of([0, 0, 1, 2, 3]) };
+        let via = || match relays {
+            0 => dice.one_of([Via::Direct, Via::Inbox, Via::Auto]),
+            _ => dice.one_of([Via::Direct, Via::Inbox, Via::Auto, Via::Relay]),
+        };
+        let shared = dice.chance(0.5).then(via);
+        let writer = |_| (shared.unwrap_or_else(via), dice.one_of([1, 1, 2, 3]));
+        let served = MENU.iter().filter(|(_, rate, _)| dice.chance(*rate));
+        let work =
+            served.flat_map(|&(work, _, most)| vec![work; dice.within(1..most + 1) as usize]);
+        let lull = age.unwrap_or(seconds(dice.one_of([0, 3, 20, 20])));
+        let round =
+            |_| (millis(dice.within(400..2500)), lull.mul_f64(dice.one_of([0.0, 0.2, 0.9, 1.0])));
+        Self {
+            tables: dice.one_of([1, 2, 2, 3]),
+            writers: (0..dice.one_of([1, 2, 2, 3, 3, 4, 6])).map(writer).collect(),
+            readers: dice.within(1..3),
+            relays,
+            cleaners: dice.one_of([0, 1, 1, 2, 2]),
+            work: work.chain([Work::Append]).collect(),
+            rounds: (0..dice.within(2..6)).map(round).collect(),
+            think: millis(dice.one_of([50, 400, 1500])),
+            dawdling: dice.one_of([0.0, 0.03, 0.15]),
+            serializable: dice.one_of([0.0, 0.3, 1.0]),
+            large_sets: dice.one_of([0.0, 0.2, 0.8]),
+            settings: Settings::new(dice),
+            hazards: Hazards::new(dice, age),
+        }
+    }
+
+    /// Whether the accounts must always add up. A restore puts back old balances.
+    pub fn keeps_balance(&self) -> bool {
+        !self.work.contains(&Work::Restore)
+    }
+}
+
+impl Settings {
+    fn new(dice: &Dice) -> Self {
+        Self {
+            checkpoint_every: dice.one_of([2, 3, 5, 8, 32]),
+            timeout: seconds(dice.one_of([2, 5, 20, 60])),
+            patience: seconds(dice.one_of([1, 4, 30])),
+            hedge: dice.chance(0.7),
+            retention: millis(dice.one_of([0, 500, 3_000, 20_000])),
+            grace: seconds(dice.one_of([2, 5, 20])),
+        }
+    }
+}
+
+impl Hazards {
+    fn new(dice: &Dice, age: Option<Duration>) -> Self {
+        let rate = |high: f64| dice.one_of([0.0, 0.0, high / 8.0, high]);
+        let longest = seconds(dice.one_of([2, 10, 40, 70]));
+        let longest = age.filter(|_| dice.chance(0.7)).map_or(longest, |age| age + longest);
+        let lag = Listing::Lagging(dice.span(seconds(60)));
+        Self {
+            bucket: Faults {
+                profile: dice.one_of([Profile::S3, Profile::S3, Profile::S3Narrow]),
+                errors: rate(0.15),
+                lost_replies: rate(0.25),
+                late_writes: rate(0.2),
+                late_by: dice.span(longest * 2),
+                conflicts: rate(0.25),
+                listing: dice.one_of([Listing::Fresh, lag]),
+                ignores_conditions: false,
+            },
+            crashes: rate(0.03),
+            freezes: rate(0.04),
+            stalls: rate(0.08),
+            rejections: if dice.chance(0.15) { rate(0.05) } else { 0.0 },
+            bad_calls: rate(0.15),
+            blows_every: dice.chance(0.6).then(|| millis(dice.one_of([500, 2000]))),
+            longest,
+            skew: millis(dice.one_of([0, 300, 5_000, 600_000])),
+            rounds_times: dice.chance(0.5),
+        }
+    }
+}
+
+pub const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}

@@ -1,0 +1,119 @@
+//! Stand-ins for Parquet: files that list their rows.
+
+use std::ops::{Bound, Range};
+
+use bytes::Bytes;
+use ledgerline_bucket::Bucket;
+use ledgerline_format::{
+    Bounds, ColumnBounds, ColumnId, Error, Filter, IdSet, LiveFile, Result, RowId, Value,
+};
+use ledgerline_log::View;
+
+use crate::world::World;
+
+const KEY: ColumnId = 1;
+/// A column that no file has. See [`label`].
+const LABEL: ColumnId = 99;
+
+/// The keys of bank accounts, which only transfers touch.
+pub const ACCOUNTS: Range<i64> = 0..3;
+/// The keys of everything else.
+pub const GOODS: Range<i64> = 10..26;
+pub const EVERY_KEY: Range<i64> = 0..100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Row {
+    /// Tells it from every other row of its table, without the help of row ids.
+    pub tag: u64,
+    pub key: i64,
+    pub value: i64,
+}
+
+/// A file's content. Only a rewritten file stores ids that mean anything.
+pub fn encode(rows: &[(RowId, Row)]) -> Bytes {
+    let words = rows.iter().flat_map(|(id, row)| [*id, row.tag, row.key as u64, row.value as u64]);
+    words.flat_map(u64::to_le_bytes).collect()
+}
+
+fn decode(live: &LiveFile, bytes: &[u8]) -> Vec<(RowId, Row)> {
+    let words: Vec<_> = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+    let row = |(&[stored, tag, key, value], counted): (&[u64; 4], _)| {
+        let id = if live.file.stored_ids.is_some() { stored } else { counted };
+        (id, Row { tag, key: key as i64, value: value as i64 })
+    };
+    words.as_chunks().0.iter().zip(live.first_row..).map(row).collect()
+}
+
+fn column(column: ColumnId, min: Option<i64>, max: Option<i64>) -> ColumnBounds {
+    let values = min.is_some();
+    ColumnBounds {
+        column,
+        min: min.map(Value::Int),
+        max: max.map(Value::Int),
+        nulls: false,
+        values,
+    }
+}
+
+pub fn bounds<'a>(rows: impl Iterator<Item = &'a Row> + Clone) -> Bounds {
+    let keys = rows.map(|row| row.key);
+    Bounds(vec![column(KEY, keys.clone().min(), keys.max())])
+}
+
+pub fn filter(keys: &Range<i64>) -> Filter {
+    Filter::Between(
+        KEY,
+        Bound::Included(Value::Int(keys.start)),
+        Bound::Excluded(Value::Int(keys.end)),
+    )
+}
+
+/// Bounds that match no range of keys. In a change they carry the number of its write into the log.
+pub fn label(write: usize) -> Bounds {
+    Bounds(vec![column(KEY, None, None), column(LABEL, Some(write as i64), None)])
+}
+
+pub fn label_among(all: &[Bounds]) -> Option<usize> {
+    match all.iter().find_map(|bounds| bounds.get(LABEL))?.min {
+        Some(Value::Int(write)) => Some(write as usize),
+        _ => None,
+    }
+}
+
+/// The files of a version that may hold some keys, and what is in them.
+#[derive(Debug)]
+pub struct Scan {
+    pub keys: Range<i64>,
+    pub files: Vec<(LiveFile, Vec<(RowId, Row)>)>,
+    pub dead: IdSet,
+}
+
+impl Scan {
+    /// Data files come straight from the store. They are most of the requests, and the least telling.
+    pub async fn read(world: &World, view: &View, keys: Range<i64>) -> Result<Self> {
+        let live = view.files(&filter(&keys)).await?;
+        let dead = view.dead_rows(&Vec::from_iter(live.iter().map(LiveFile::row_range))).await?;
+        let mut files = Vec::new();
+        for live in live {
+            let key = live.file.location.key(view.table).unwrap_or_default();
+            let Some(object) = world.store.get(&key, None).await? else {
+                return Err(view.explain(Error::missing(&key)).await);
+            };
+            let rows = decode(&live, &object.bytes);
+            files.push((live, rows));
+        }
+        Ok(Self { keys, files, dead })
+    }
+
+    /// The live rows with those keys.
+    pub fn live(&self) -> impl Iterator<Item = (RowId, Row)> {
+        let rows = self.files.iter().flat_map(|(_, rows)| rows).copied();
+        rows.filter(|(id, row)| self.keys.contains(&row.key) && !self.dead.contains(*id))
+    }
+
+    /// The dead rows that lie in its files.
+    pub fn dead_in_files(&self) -> IdSet {
+        let ids = self.files.iter().flat_map(|(_, rows)| rows).map(|(id, _)| *id);
+        ids.filter(|id| self.dead.contains(*id)).collect()
+    }
+}

@@ -1,0 +1,155 @@
+//! One run: found the tables, work through a storm, show progress in the calm, read everything.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_format::{Error, Result};
+use ledgerline_log::{Logs, Target, Via};
+use tokio::task::{JoinHandle, spawn_local};
+use tokio::time::{sleep, timeout};
+
+use crate::actors::{Client, collect_stats};
+use crate::check::Checker;
+use crate::plan::{millis, seconds};
+use crate::rows::EVERY_KEY;
+use crate::world::{Process, Role, World, nemesis};
+
+/// How long after the last fault has ended each process may take to finish its work. What it was
+/// doing then may first have to run into a timeout of up to a minute.
+const PROGRESS: Duration = seconds(120);
+/// How many of a table's last versions the audit reads, beside one in each four before them.
+const AUDITED: u64 = 4;
+
+pub async fn play(world: &Arc<World>) {
+    let founder = Process::start(world, Role::Writer(Via::Direct));
+    if let Err(error) = Client::new(&founder).found_banks().await {
+        return world.violate(Checker::Progress, format!("with no fault at all: {error}"));
+    }
+    founder.stop();
+
+    nemesis::unleash(world);
+    let plan = &world.plan;
+    // Now and then two relays believe that they have the same address.
+    let addresses = (0..plan.relays).map(|at| if world.dice.chance(0.1) { 0 } else { at });
+    let relays: Vec<_> = addresses.map(|at| spawn_local(keep_relay(world.clone(), at))).collect();
+    let writers = plan.writers.iter().map(|&(via, callers)| (Role::Writer(via), callers));
+    let clients = writers.chain((0..plan.readers).map(|_| (Role::Reader, 1)));
+    let clients = clients.chain((0..plan.cleaners).map(|_| (Role::Cleaner, 1)));
+    let clients = clients.map(|(role, callers)| spawn_local(keep(world.clone(), role, callers)));
+    let mut clients: Vec<_> = clients.collect();
+    nemesis::rage(world).await;
+
+    let limit = nemesis::aftermath(world) + PROGRESS;
+    if timeout(limit, join_all(&mut clients)).await.is_err() {
+        let stuck = world.living().into_iter().filter(|p| !matches!(p.role, Role::Relay(_)));
+        let stuck = Vec::from_iter(stuck);
+        world.violate(Checker::Progress, format!("{stuck:?} not done {limit:?} after the storm"));
+    }
+    clients.iter().chain(&relays).for_each(JoinHandle::abort);
+    world.living().iter().for_each(|process| process.stop());
+    // Whatever is still on its way to the bucket gets there before the audit.
+    sleep(nemesis::aftermath(world)).await;
+    match timeout(PROGRESS, audit(world)).await {
+        Ok(Ok(())) => {}
+        Ok(Err(error)) => world.violate(Checker::Progress, format!("the audit failed: {error}")),
+        Err(_) => world.violate(Checker::Progress, "the audit never ended".to_owned()),
+    }
+}
+
+/// Collects a process's counts however it ends.
+struct Meter(Arc<World>, Logs);
+
+impl Drop for Meter {
+    fn drop(&mut self) {
+        collect_stats(&self.0, &self.1);
+    }
+}
+
+/// Restarts a client until one lives to see the calm, and does its work there.
+async fn keep(world: Arc<World>, role: Role, callers: u64) {
+    loop {
+        let process = Process::start(&world, role);
+        let client = Client::new(&process);
+        let _meter = Meter(world.clone(), client.logs.clone());
+        tokio::select! {
+            biased;
+            () = process.crashed.cancelled() => {}
+            () = live(&client, callers) => return process.stop(),
+        }
+        sleep(world.dice.span(seconds(2))).await;
+    }
+}
+
+async fn live(client: &Client, callers: u64) {
+    match client.process.role {
+        Role::Reader => {
+            client.read().await;
+            insist(client, || client.read_cut(client.banks(), Target::Latest)).await;
+        }
+        Role::Cleaner => {
+            client.clean().await;
+            insist(client, || client.clean_lake(ledgerline_cleanup::Options::default())).await;
+        }
+        Role::Writer(_) | Role::Relay(_) => {
+            join_all((0..callers).map(|_| client.write())).await;
+            insist(client, || client.write_everywhere()).await;
+        }
+    }
+}
+
+async fn insist<F: Future<Output = Result<()>>>(client: &Client, work: impl Fn() -> F) {
+    while client.excuse(work().await).is_none() {
+        sleep(seconds(1)).await;
+    }
+}
+
+async fn keep_relay(world: Arc<World>, address: u64) {
+    loop {
+        let process = Process::start(&world, Role::Relay(address));
+        let relay = process.open_relay(address);
+        let _meter = Meter(world.clone(), relay.logs().clone());
+        tokio::select! {
+            biased;
+            () = process.crashed.cancelled() => {}
+            _ = relay.run() => process.stop(),
+        }
+        sleep(millis(50) + world.dice.span(seconds(3))).await;
+    }
+}
+
+/// With nothing but the bucket left, settles every unknown outcome and reads every table.
+async fn audit(world: &Arc<World>) -> Result<()> {
+    let resolver = Client::new(&Process::start(world, Role::Writer(Via::Direct)));
+    while !world.history().unknown.is_empty() {
+        insist(&resolver, || resolver.resolve_one()).await;
+    }
+    resolver.process.stop();
+
+    let auditor = Client::new(&Process::start(world, Role::Reader));
+    let (banks, scratch) = (auditor.banks(), world.history().scratch.clone());
+    let pinned = Vec::from_iter(world.history().pins.iter().flat_map(|pin| pin.versions.clone()));
+    for (table, version) in pinned {
+        auditor.excuse(auditor.read_table(table, Target::Version(version), EVERY_KEY).await);
+    }
+    auditor.read_cut(banks.clone(), Target::Latest).await?;
+    for table in scratch {
+        auditor.excuse(auditor.read_table(table, Target::Latest, EVERY_KEY).await);
+    }
+    for table in banks {
+        auditor.verify(table).await?;
+        let head = auditor.logs.settled(&auditor.logs.log(table)).await?;
+        let (oldest, newest) = (head.state.fence.oldest, head.state.table.mark.version);
+        match auditor.list_history(table, oldest + 1..=newest).await {
+            Ok(()) | Err(Error::Expired(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let is_audited =
+            |version: &u64| version + AUDITED > newest || (version - oldest).is_multiple_of(4);
+        let reads = (oldest..=newest).filter(is_audited).map(Target::Version);
+        let reads = reads.map(|target| auditor.read_table(table, target, EVERY_KEY));
+        join_all(reads).await.into_iter().collect::<Result<()>>()?;
+    }
+    auditor.process.stop();
+    Ok(())
+}

@@ -1,0 +1,252 @@
+//! A simulated process: its clock, and the gate through which all its requests pass.
+//!
+//! Its tasks share one runtime with everyone else's, so it is stopped from the outside. Nothing
+//! leaves a crashed process, and nothing leaves or reaches a frozen one until it thaws.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use ledgerline_bucket::testing::Verb;
+use ledgerline_bucket::{Bucket, Creation, Env, Failure, Listed, Object, Objects, Policy};
+use ledgerline_format::Time;
+use ledgerline_log::relay::Relay;
+use ledgerline_log::{Logs, Options, Via};
+use ledgerline_manifest::Shape;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use super::World;
+use crate::check::Checker;
+use crate::plan::millis;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Writer(Via),
+    /// May only get.
+    Reader,
+    /// May list.
+    Cleaner,
+    /// Serves at the address with this number.
+    Relay(u64),
+}
+
+/// Until when each thing is wrong with a process.
+#[derive(Clone, Copy, Debug)]
+pub struct Troubles {
+    pub frozen: Instant,
+    pub no_bucket: Instant,
+    /// Nothing that it sends to another process arrives.
+    pub mute: Instant,
+    /// Nothing that another process sends to it arrives.
+    pub deaf: Instant,
+}
+
+pub struct Process {
+    pub world: Arc<World>,
+    pub role: Role,
+    pub troubles: Mutex<Troubles>,
+    pub crashed: CancellationToken,
+    pub(super) relay: OnceLock<Weak<Relay>>,
+    number: u64,
+    /// Microseconds by which its wall clock is ahead.
+    skew: AtomicI64,
+}
+
+impl Process {
+    pub fn start(world: &Arc<World>, role: Role) -> Arc<Self> {
+        let now = Instant::now();
+        let process = Arc::new(Self {
+            world: world.clone(),
+            role,
+            troubles: Mutex::new(Troubles { frozen: now, no_bucket: now, mute: now, deaf: now }),
+            crashed: CancellationToken::new(),
+            relay: OnceLock::new(),
+            number: world.next_number(),
+            skew: AtomicI64::default(),
+        });
+        process.set_clock();
+        process.trace(format_args!("starts as {role:?}"));
+        world.processes.lock().push(process.clone());
+        process
+    }
+
+    /// The code under test, as this process runs it.
+    pub fn open(self: &Arc<Self>) -> Logs {
+        Logs::new(self.objects(), self.options())
+    }
+
+    pub fn open_relay(self: &Arc<Self>, address: u64) -> Arc<Relay> {
+        let relay = Relay::new(self.objects(), self.options(), self.clone(), &address.to_string());
+        let relay = Arc::new(relay);
+        self.relay.get_or_init(|| Arc::downgrade(&relay));
+        relay
+    }
+
+    fn objects(self: &Arc<Self>) -> Objects {
+        let (me, settings) = (self.clone(), &self.world.plan.settings);
+        let clock = move || Time(me.world.now().0 + me.skew.load(Relaxed));
+        let policy = Policy { patience: settings.patience, hedge: settings.hedge };
+        Objects::new(self.clone(), Env::seeded(self.world.dice.bits(), clock), policy)
+    }
+
+    fn options(self: &Arc<Self>) -> Options {
+        let settings = &self.world.plan.settings;
+        Options {
+            via: if let Role::Writer(via) = self.role { via } else { Via::Auto },
+            timeout: settings.timeout,
+            checkpoint_every: settings.checkpoint_every,
+            manifest_shape: Shape::TINY,
+            network: Some(self.clone()),
+        }
+    }
+
+    /// Sets its wall clock to a new wrong time.
+    pub fn set_clock(&self) {
+        let most = self.world.plan.hazards.skew.as_micros() as u64;
+        self.skew.store(self.world.dice.within(0..2 * most) as i64 - most as i64, Relaxed);
+    }
+
+    /// Ends it. Requests that have left it may still arrive.
+    pub fn stop(&self) {
+        self.crashed.cancel();
+        self.world.processes.lock().retain(|other| other.number != self.number);
+    }
+
+    pub fn crash(&self) {
+        self.trace(format_args!("crashes"));
+        self.world.count("fault: crash");
+        self.stop();
+    }
+
+    pub fn freeze(&self, span: Duration) {
+        self.trace(format_args!("freezes for {span:?}"));
+        self.world.count("fault: freeze");
+        self.troubles.lock().frozen = Instant::now() + span;
+    }
+
+    pub fn trace(&self, event: fmt::Arguments) {
+        self.world.trace(format_args!("p{:<4} {event}", self.number));
+    }
+
+    /// A point at which it may crash or freeze. Returns once it runs, or false if it never will.
+    pub(super) async fn runs(&self, exposure: f64) -> bool {
+        let hazards = &self.world.plan.hazards;
+        if !self.crashed.is_cancelled() && self.troubles.lock().frozen <= Instant::now() {
+            if self.world.strikes(hazards.crashes * exposure) {
+                self.crash();
+            } else if self.world.strikes(hazards.freezes * exposure) {
+                self.freeze(self.world.fault_span());
+            }
+        }
+        while let Some(thaw) = self.thaws_at() {
+            sleep_until(thaw).await;
+        }
+        !self.crashed.is_cancelled()
+    }
+
+    fn thaws_at(&self) -> Option<Instant> {
+        Some(self.troubles.lock().frozen).filter(|thaw| *thaw > Instant::now())
+    }
+
+    async fn pass<T: Brief>(
+        &self,
+        verb: Verb,
+        key: &str,
+        request: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        self.check_access(verb, key);
+        let (world, hazards) = (&self.world, &self.world.plan.hazards);
+        let exposure = if verb == Verb::Get { 0.02 } else { 0.5 };
+        if !self.runs(exposure).await || world.strikes(hazards.rejections * exposure) {
+            return Err(Failure::Rejected("simulated".to_owned()));
+        }
+        if self.troubles.lock().no_bucket > Instant::now() {
+            sleep(millis(300)).await;
+            return Err(Failure::Transient("cut off".to_owned()));
+        }
+        let sent = Instant::now();
+        self.stall(exposure).await;
+        let reply = request.await;
+        self.stall(exposure).await;
+        let brief = reply.as_ref().map_or("failed", Brief::brief);
+        self.trace(format_args!("  {verb:?} {key}: {brief} after {:?}", sent.elapsed()));
+        if self.runs(exposure).await { reply } else { Err(Failure::Rejected("dead".to_owned())) }
+    }
+
+    /// Holds up one request or one reply, while the process runs on.
+    pub(super) async fn stall(&self, exposure: f64) {
+        if self.world.strikes(self.world.plan.hazards.stalls * exposure) {
+            self.world.count("fault: stall");
+            sleep(self.world.fault_span()).await;
+        }
+    }
+
+    fn check_access(&self, verb: Verb, key: &str) {
+        let is_allowed = match self.role {
+            Role::Reader => verb == Verb::Get,
+            Role::Cleaner => true,
+            Role::Writer(_) | Role::Relay(_) => verb != Verb::List,
+        };
+        if !is_allowed {
+            self.world.violate(Checker::Access, format!("a {:?} sent {verb:?} {key}", self.role));
+        }
+    }
+}
+
+#[async_trait]
+impl Bucket for Process {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
+        self.pass(Verb::Get, key, self.world.bucket.get(key, range)).await
+    }
+
+    async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
+        self.pass(Verb::Create, key, self.world.bucket.create(key, bytes)).await
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
+        self.pass(Verb::Put, key, self.world.bucket.put(key, bytes)).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+        self.pass(Verb::Delete, &keys.join(" "), self.world.bucket.delete(keys)).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
+        self.pass(Verb::List, prefix, self.world.bucket.list(prefix, after)).await
+    }
+}
+
+impl fmt::Debug for Process {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p{}", self.number)
+    }
+}
+
+/// A reply in one word, for the trace.
+trait Brief {
+    fn brief(&self) -> &'static str {
+        "done"
+    }
+}
+
+impl Brief for () {}
+
+impl Brief for Vec<Listed> {}
+
+impl Brief for Option<Object> {
+    fn brief(&self) -> &'static str {
+        if self.is_some() { "found" } else { "absent" }
+    }
+}
+
+impl Brief for Creation {
+    fn brief(&self) -> &'static str {
+        if *self == Self::Created { "created" } else { "contested" }
+    }
+}

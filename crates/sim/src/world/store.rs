@@ -1,0 +1,99 @@
+//! The bucket's content, with a memory of all that ever happened to it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use ledgerline_bucket::{Bucket, Creation, Env, Failure, Listed, Memory, Object};
+use ledgerline_format::Time;
+use parking_lot::{Mutex, MutexGuard};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The life of one key.
+#[derive(Debug)]
+pub struct Life {
+    /// What it held first. In a log that is the segment which counts, whatever came later.
+    pub first: Bytes,
+    pub written: Time,
+    pub deleted: Option<Time>,
+    /// Whether it was written again after it was deleted.
+    pub reborn: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Past {
+    pub lives: BTreeMap<String, Life>,
+    /// A hash of every request that arrived, with its time and content.
+    pub digest: u64,
+}
+
+#[derive(Debug)]
+pub struct Store {
+    env: Env,
+    objects: Memory,
+    past: Mutex<Past>,
+}
+
+impl Store {
+    pub fn new(env: Env, rounds_times: bool) -> Self {
+        let (exact, unit) = (env.clone(), if rounds_times { 1_000_000 } else { 1 });
+        let objects = Memory::new(Env::seeded(0, move || Time(exact.now().0 / unit * unit)));
+        Self { env, objects, past: Mutex::default() }
+    }
+
+    pub fn past(&self) -> MutexGuard<'_, Past> {
+        self.past.lock()
+    }
+
+    fn witness(&self, key: &str, bytes: &[u8]) {
+        let digest = &mut self.past().digest;
+        *digest = xxh3_64_with_seed(key.as_bytes(), *digest ^ self.env.now().0.cast_unsigned());
+        *digest = xxh3_64_with_seed(bytes, *digest);
+    }
+
+    fn wrote(&self, key: &str, first: Bytes) {
+        let life = Life { first, written: self.env.now(), deleted: None, reborn: false };
+        let mut past = self.past();
+        let life = past.lives.entry(key.to_owned()).or_insert(life);
+        life.reborn |= life.deleted.is_some();
+    }
+}
+
+#[async_trait]
+impl Bucket for Store {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
+        self.witness(key, &[]);
+        self.objects.get(key, range).await
+    }
+
+    async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
+        self.witness(key, &bytes);
+        let creation = self.objects.create(key, bytes.clone()).await?;
+        if creation == Creation::Created {
+            self.wrote(key, bytes);
+        }
+        Ok(creation)
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
+        self.witness(key, &bytes);
+        self.wrote(key, bytes.clone());
+        self.objects.put(key, bytes).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+        for key in keys {
+            self.witness(key, &[]);
+            if let Some(life) = self.past().lives.get_mut(key) {
+                life.deleted.get_or_insert(self.env.now());
+            }
+        }
+        self.objects.delete(keys).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
+        self.witness(prefix, &[]);
+        self.objects.list(prefix, after).await
+    }
+}

@@ -1,0 +1,45 @@
+//! The short form: a few hundred seeds, which must keep every promise and reach every rare branch.
+
+use std::collections::BTreeSet;
+use std::thread;
+
+use ledgerline_sim::{Report, run};
+
+const SEEDS: u64 = 240;
+const THREADS: u64 = 4;
+
+/// Each of these is reached by at least one seed in twenty, so that no change of timing loses it.
+const BRANCHES: &str = include_str!("branches.txt");
+
+fn run_all() -> Vec<(u64, Report)> {
+    let share =
+        |first| (first..SEEDS).step_by(THREADS as usize).map(|seed| (seed, run(seed, false)));
+    let threads = (0..THREADS).map(|first| thread::spawn(move || Vec::from_iter(share(first))));
+    Vec::from_iter(threads).into_iter().flat_map(thread::JoinHandle::join).flatten().collect()
+}
+
+#[test]
+fn every_promise_is_kept_and_every_branch_is_reached() {
+    let reports = run_all();
+    assert_eq!(reports.len() as u64, SEEDS);
+    for (seed, Report { violations, .. }) in &reports {
+        let replay = format!("cargo run --release -p ledgerline-sim -- --replay {seed}");
+        assert!(violations.is_empty(), "{violations:#?}\nreplay: {replay}");
+    }
+    let counts = reports.iter().flat_map(|(_, report)| &report.counts);
+    let reached: BTreeSet<_> = counts.filter(|(_, count)| **count > 0).map(|(at, _)| *at).collect();
+    let missed: Vec<_> = BRANCHES.lines().filter(|branch| !reached.contains(branch)).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:#?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let mut digests = BTreeSet::new();
+    for seed in 0..20 {
+        // Another thread has other keys for its hash maps, and other chance within Tokio.
+        let again = thread::spawn(move || run(seed, false));
+        let report = run(seed, false);
+        assert_eq!(report, again.join().unwrap(), "seed {seed}");
+        assert!(digests.insert(report.digest), "seed {seed} is the same as an earlier one");
+    }
+}
