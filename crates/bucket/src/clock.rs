@@ -7,35 +7,46 @@ use tokio::time::Instant;
 
 /// Stores round their times down to a second.
 const ROUNDING: Duration = Duration::from_secs(1);
+/// A look that took longer than this says little about the time.
+const QUICK: Duration = Duration::from_secs(1);
 /// A wall clock that strays this far from the steady one was set, or the machine slept.
 const JUMP: Duration = Duration::from_millis(500);
 const LIFETIME: Duration = Duration::from_secs(3600);
+const ROUGH_LIFETIME: Duration = Duration::from_secs(30);
 
 /// What one look at the store's clock showed.
 #[derive(Clone, Copy, Debug)]
 pub struct Calibration {
     steady: Instant,
     wall: Time,
-    /// Microseconds to add to the wall clock.
-    offset: i64,
+    store: Time,
+    is_rough: bool,
 }
 
 impl Calibration {
-    /// The store dated an object `modified`, by a put sent at `sent` and answered at `answered`.
-    pub fn new(sent: Time, answered: Time, steady: Instant, modified: Time) -> Self {
-        // The smallest correction that fits what was seen: none, for a clock that is right.
-        let (least, most) = (modified.0 - answered.0, (modified + ROUNDING).0 - sent.0);
-        Self { steady, wall: answered, offset: least.max(0).min(most) }
+    /// The store dated an object `modified` at some moment since `sent`. The wall clock now says `wall`.
+    pub fn new(sent: Instant, wall: Time, modified: Time) -> Self {
+        let steady = Instant::now();
+        // The smallest correction that fits what was seen: none, for a clock that is right. After a
+        // slow look it errs towards the past, since cleanup by a fast clock would delete too soon.
+        let store = wall.clamp(modified, modified + ROUNDING + QUICK.min(steady - sent));
+        Self { steady, wall, store, is_rough: steady - sent > QUICK }
+    }
+
+    /// Whether it may be more than two seconds slow. It is never more than that fast.
+    pub fn is_rough(&self) -> bool {
+        self.is_rough
     }
 
     /// The time now. It follows the steady clock, so a wall clock that jumps cannot drag it.
     pub fn now(&self) -> Time {
-        Time(self.wall.0.saturating_add(self.offset)) + self.steady.elapsed()
+        self.store + self.steady.elapsed()
     }
 
     /// Whether it is time for another look.
     pub fn is_stale(&self, wall: Time) -> bool {
-        let expected = self.wall + self.steady.elapsed();
-        wall.since(expected).max(expected.since(wall)) > JUMP || self.steady.elapsed() > LIFETIME
+        let (age, expected) = (self.steady.elapsed(), self.wall + self.steady.elapsed());
+        let lifetime = if self.is_rough { ROUGH_LIFETIME } else { LIFETIME };
+        wall.since(expected).max(expected.since(wall)) > JUMP || age > lifetime
     }
 }

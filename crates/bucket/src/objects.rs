@@ -223,21 +223,26 @@ impl Objects {
         if is_ready() {
             return Ok(());
         }
-        let sent = self.env.now();
+        let mut calibration = self.probe().await?;
+        if calibration.is_rough() {
+            calibration = self.probe().await?;
+        }
+        *self.calibration.lock() = Some(calibration);
+        Ok(())
+    }
+
+    async fn probe(&self) -> Result<Calibration> {
+        let sent = Instant::now();
         self.put(layout::PROBE, Bytes::new(), Haste::Normal).await?;
         let read = async {
             let probe = self.get(layout::PROBE, None, Haste::Normal).await?;
             // Another writer's probe may have replaced ours, so the window ends only now.
             let modified = probe.ok_or_else(|| Error::missing(layout::PROBE))?.modified;
-            Ok(Calibration::new(sent, self.env.now(), Instant::now(), modified))
+            Ok(Calibration::new(sent, self.env.now(), modified))
         };
         let (calibration, creation) =
             futures::try_join!(read, self.create(layout::PROBE, Bytes::new()))?;
-        if creation == Creation::Created {
-            return Err(no_put_if_absent());
-        }
-        *self.calibration.lock() = Some(calibration);
-        Ok(())
+        if creation == Creation::Created { Err(no_put_if_absent()) } else { Ok(calibration) }
     }
 
     /// Looks for a bucket that checks and then writes, in two steps. Worth doing once for a lake.

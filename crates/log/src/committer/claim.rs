@@ -206,6 +206,20 @@ impl Logs {
         let objects = self.objects();
         let kills = changes.iter().flat_map(|c| &c.kill).map(|set| fetch(objects, table, set));
         let keys = changes.iter().flat_map(|c| &c.keys).map(|set| fetch(objects, table, set));
-        futures::try_join!(try_join_all(kills), try_join_all(keys)).map(drop)
+        let Err(error) = futures::try_join!(try_join_all(kills), try_join_all(keys)) else {
+            return Ok(());
+        };
+        if matches!(error, Error::Corrupt { .. }) {
+            // Cleanup deletes no set that the fence has not passed, unless its commit has expired.
+            let state = &self.log(log).refresh().await?.state;
+            let mut names = changes.iter().flat_map(|change| change.set_files());
+            if state.fence.oldest > 0 || names.any(|name| name.stamp < state.fence.stamp) {
+                return Err(Error::Expired(
+                    "the commit, or the version that it read, is too old to be checked; write it again"
+                        .to_owned(),
+                ));
+            }
+        }
+        Err(error)
     }
 }
