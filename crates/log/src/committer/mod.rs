@@ -200,7 +200,11 @@ impl Committer {
         let Some(shared) = self.log.cached() else { return };
         let is_ahead =
             |mine: Option<&Head>| mine.is_none_or(|m| m.state.position < shared.state.position);
-        if !self.is_moving && is_ahead(self.tip.as_ref()) {
+        let floors = *self.log.last_floors.lock();
+        if let Some(tip) = &mut self.tip {
+            tip.floors = tip.floors.or_later(floors);
+        }
+        if !self.is_moving && !floors.cover(shared.state.position) && is_ahead(self.tip.as_ref()) {
             self.tactics.saw(&shared.state, self.log.staleness());
             self.tip = Some(Head::clone(&shared));
         }

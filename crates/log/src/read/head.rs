@@ -96,13 +96,16 @@ impl Log {
         };
         match result.await {
             // Perhaps only the work of a paused writer, on positions that were trimmed.
-            Err(Error::Corrupt { .. }) => self.open(floors).await,
+            Err(Error::Corrupt { .. }) => {
+                self.open(self.floors(floors, Haste::Normal).await?).await
+            }
             result => result,
         }
     }
 
     /// Finds the head with no earlier one to go by. The result is unconfirmed.
-    pub(crate) async fn open(&self, mut floors: Floors) -> Result<Head> {
+    pub(crate) async fn open(&self, floors: Floors) -> Result<Head> {
+        let mut floors = floors.or_later(*self.last_floors.lock());
         loop {
             if floors.last == Some(Floor::Gone) {
                 return Err(Error::NotFound("the table was dropped".to_owned()));

@@ -171,7 +171,7 @@ impl Logs {
             Ok(Err(error)) => error,
             Err(_) => timed_out(),
         };
-        if !delivery.cancel() || matches!(error, Error::NotFound(_)) && edits.len() == 1 {
+        if !delivery.cancel() {
             return Err(error);
         }
         match timeout(LAST_WORD.min(self.0.options.timeout), self.withdraw(&txn)).await {

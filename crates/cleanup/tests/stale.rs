@@ -1,0 +1,91 @@
+//! Writers that meet what cleanup has left of the log that they knew. Each was found by simulation.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::time::Duration;
+
+use common::{FULL, HOUR, MINUTE, Process, World};
+use ledgerline_bucket::Bucket;
+use ledgerline_bucket::testing::{Fault, Verb};
+use ledgerline_cleanup::vacuum_lake;
+use ledgerline_format::{Error, Result, TableId, Version, layout};
+use ledgerline_log::Target;
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_outlasts_its_set_has_expired_and_is_no_sign_of_damage() {
+    let world = World::new(1);
+    let (slow, other) = (world.process(), world.process());
+    let table = other.create("t", HOUR, MINUTE).await;
+    let saw = other.append(table).await.unwrap();
+    let change = slow.killing_many(table).await.unwrap();
+    other.kill_many(table).await.unwrap();
+    sleep(HOUR * 2).await;
+    other.vacuum(table).await;
+    other.kill_many(table).await.unwrap();
+
+    let outcome = slow.commit(table, change, Some(saw + 1)).await;
+    assert!(matches!(outcome, Err(Error::Expired(_))), "{outcome:?}");
+}
+
+/// Appends after so many earlier appends, and hears nothing until the table has been purged.
+async fn append_across_a_purge(earlier: u64) -> (Process, TableId, Result<Version>) {
+    let world = World::new(1);
+    let (writer, other) = (world.process(), world.process());
+    let table = other.create("t", SECOND, SECOND).await;
+    for _ in 0..earlier {
+        writer.append(table).await.unwrap();
+    }
+    writer.faulty.script(|verb, key| {
+        (verb == Verb::Create && key.contains("/log/")).then_some(Fault::SlowReply(SECOND * 20))
+    });
+    let purge = async {
+        sleep(SECOND).await;
+        assert_eq!(other.logs.view(table, Target::Latest).await.unwrap().mark.version, earlier + 1);
+        other.logs.drop_table("t").await.unwrap();
+        sleep(SECOND * 5).await;
+        assert_eq!(vacuum_lake(&other.logs, FULL, |_, _| {}).await.unwrap().tables_purged, 1);
+        assert!(writer.logs.view(table, Target::Latest).await.is_err());
+    };
+    let (outcome, ()) = tokio::join!(writer.append(table), purge);
+    (writer, table, outcome)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_was_read_is_not_called_unsaved_once_its_table_is_purged() {
+    let (.., outcome) = append_across_a_purge(1).await;
+    assert!(matches!(outcome, Err(Error::CommitUnknown(_))), "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_whose_table_was_purged_stops() {
+    let (writer, table, outcome) = append_across_a_purge(8).await;
+    assert_eq!(outcome, Ok(9));
+    let outcome = writer.append(table).await;
+    assert!(matches!(outcome, Err(Error::NotFound(_))), "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_gets_past_a_stray_segment_with_no_hint_to_help() {
+    let world = World::new(1);
+    let (writer, other) = (world.process(), world.process());
+    let table = other.create("t", SECOND, SECOND).await;
+    for _ in 0..10 {
+        other.append(table).await.unwrap();
+    }
+    writer.append(table).await.unwrap();
+    let next = writer.logs.log(table).cached().unwrap().state.position + 1;
+    let first = world.bucket.get(&layout::segment(table.into(), 1), None).await.unwrap().unwrap();
+    let last = other.append(table).await.unwrap();
+    sleep(SECOND * 10).await;
+    other.vacuum(table).await;
+    assert!(world.bucket.get(&layout::segment(table.into(), next), None).await.unwrap().is_none());
+    world.bucket.put(&layout::segment(table.into(), next), first.bytes).await.unwrap();
+    world.bucket.delete(&[layout::hint(table.into())]).await.unwrap();
+    writer.faulty.set(|faults| faults.profile = ledgerline_bucket::testing::Profile::S3);
+
+    assert_eq!(writer.append(table).await, Ok(last + 1));
+}
