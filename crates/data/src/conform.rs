@@ -6,6 +6,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, FixedSizeListArray, ListArray, MapArray, RecordBatch,
     RecordBatchOptions, StructArray, new_null_array,
 };
+use arrow::buffer::OffsetBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field as ArrowField, Fields, SchemaRef};
 use arrow::error::ArrowError;
@@ -160,7 +161,7 @@ impl Conform<'_> {
             }
             (_, None) => return Err(self.mismatch(array, field)),
         };
-        list.map_err(|error| invalid(format!("in {:?}: {error}", field.name)))
+        list.and_then(trim).map_err(|error| invalid(format!("in {:?}: {error}", field.name)))
     }
 
     fn leaf(self, array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
@@ -213,6 +214,17 @@ fn in_utc(array: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
         }
         _ => Ok(array.clone()),
     }
+}
+
+/// A slice of a list still holds the whole list's items, which would be weighed and cast each time.
+fn trim(list: ListArray) -> Result<ListArray, ArrowError> {
+    let (first, last) = (list.offsets()[0] as usize, list.offsets()[list.len()] as usize);
+    if last - first == list.values().len() {
+        return Ok(list);
+    }
+    let (item, offsets, values, nulls) = list.into_parts();
+    let offsets = OffsetBuffer::from_lengths(offsets.lengths());
+    ListArray::try_new(item, offsets, values.slice(first, last - first), nulls)
 }
 
 fn item_of(list: &DataType) -> Option<Arc<ArrowField>> {

@@ -17,7 +17,7 @@ use parquet::schema::types::TypePtr;
 use crate::conform::{Conform, Origin};
 use crate::shape::ROW_ID_FIELD;
 use crate::types::Form;
-use crate::{ROW_ID_COLUMN, Shape, WriteOptions, invalid, stats};
+use crate::{ROW_ID_COLUMN, Shape, WriteOptions, checksums, invalid, stats};
 
 /// A file that is being put together in memory.
 pub type OpenFile = SerializedFileWriter<Vec<u8>>;
@@ -120,8 +120,7 @@ impl Encoder {
             group.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut writer))?;
             writer.close()?;
         }
-        let metadata = file.finish()?;
-        Ok((std::mem::take(file.inner_mut()), metadata))
+        checksums::finish(file)
     }
 }
 

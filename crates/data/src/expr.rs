@@ -1,44 +1,22 @@
-//! SQL expressions over a table's columns. DataFusion parses and evaluates them.
+//! SQL expressions over a table's columns. DataFusion evaluates them.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, DataFusionError};
 use datafusion::execution::context::ExecutionProps;
-use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::prelude::SessionConfig;
 use ledgerline_format::{Bounds, Error, Field, Filter, Result, Time};
 
 use crate::conform::{Conform, Origin, cast};
 use crate::prune::filter_against;
 use crate::types::{Form, is_nested};
 use crate::{Shape, arrow_type, filter_for, invalid};
-
-/// Only a source of functions and settings. A process that never filters never makes it.
-static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
-    let mut config = SessionConfig::new();
-    config.options_mut().sql_parser.enable_ident_normalization = false;
-    SessionStateBuilder::new().with_config(config).with_default_features().build()
-});
-
-/// Parses an expression. Column names are case-sensitive.
-pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
-    let bad = |problem| invalid(format!("cannot read the expression {sql:?}: {problem}"));
-    let dialect = SESSION.config_options().sql_parser.dialect;
-    let parsed =
-        SESSION.sql_to_expr_with_alias(sql, &dialect).map_err(|e| bad(e.strip_backtrace()))?;
-    if let Some(stray) = &parsed.alias {
-        return Err(bad(format!("{stray} is unexpected")));
-    }
-    let schema = frame(shape.schema())?;
-    SESSION.create_logical_expr_from_sql_expr(parsed, &schema).map_err(|e| bad(e.strip_backtrace()))
-}
 
 /// A condition on rows.
 #[derive(Clone, Debug)]

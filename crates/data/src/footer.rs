@@ -18,7 +18,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use crate::conform::{Conform, Origin};
 use crate::types::Form;
 use crate::work::decode;
-use crate::{Shape, WriteOptions, invalid, stats};
+use crate::{Shape, WriteOptions, checksums, invalid, stats};
 
 /// A file up to this long is read with one request, whatever is wanted of it.
 const SMALL_FILE_BYTES: u64 = 2 << 20;
@@ -58,12 +58,17 @@ pub struct Fetched {
 }
 
 impl Fetched {
-    fn from(&self, start: u64, length: u64) -> Option<Bytes> {
-        let reaching = self.parts.iter().filter_map(|(offset, bytes)| {
+    /// As much as there is from `start` on.
+    fn from(&self, start: u64) -> Option<Bytes> {
+        let rests = self.parts.iter().filter_map(|(offset, bytes)| {
             let skip = usize::try_from(start.checked_sub(*offset)?).ok()?;
-            (bytes.len().checked_sub(skip)? as u64 >= length).then(|| bytes.slice(skip..))
+            (skip <= bytes.len()).then(|| bytes.slice(skip..))
         });
-        reaching.max_by_key(Bytes::len)
+        rests.max_by_key(Bytes::len)
+    }
+
+    fn get(&self, range: &Range<u64>) -> Option<Bytes> {
+        self.get_bytes(range.start, usize::try_from(range.end - range.start).ok()?).ok()
     }
 }
 
@@ -77,16 +82,26 @@ impl ChunkReader for Fetched {
     type T = bytes::buf::Reader<Bytes>;
 
     fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
-        self.from(start, 0).map(Buf::reader).ok_or_else(outside)
+        self.from(start).map(Buf::reader).ok_or_else(outside)
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
-        self.from(start, length as u64).map(|bytes| bytes.slice(..length)).ok_or_else(outside)
+        let rest = self.from(start).filter(|rest| rest.len() >= length);
+        rest.map(|rest| rest.slice(..length)).ok_or_else(outside)
     }
 }
 
 fn outside() -> ParquetError {
     ParquetError::General("a page lies outside its column".to_owned())
+}
+
+/// One leaf column of one row group.
+#[derive(Debug)]
+pub struct Chunk {
+    /// Counts through the whole file.
+    index: usize,
+    range: Range<u64>,
+    pub decoded_bytes: u64,
 }
 
 /// A file whose footer has been read.
@@ -95,10 +110,11 @@ pub struct Footer {
     pub source: Source,
     pub metadata: ArrowReaderMetadata,
     tail: Fetched,
+    has_checksums: bool,
 }
 
 impl Footer {
-    pub async fn read(source: Source, length: u64) -> Result<Self> {
+    pub async fn read(source: Source, location: &Location, length: u64) -> Result<Self> {
         let start = if length <= SMALL_FILE_BYTES { 0 } else { length - TAIL_BYTES };
         let mut tail = source.get(start..length, length).await?;
         let damaged = || Error::corrupt(&source.key, "it does not end as a Parquet file does");
@@ -108,13 +124,19 @@ impl Footer {
             let start = length.checked_sub(footer_bytes as u64).ok_or_else(damaged)?;
             tail = source.get(start..length, length).await?;
         }
+        let footer = &tail[tail.len() - footer_bytes..];
+        // Another engine may copy our entries into a file of its own, where they mean nothing.
+        let has_checksums = checksums::is_present(footer) && matches!(location, Location::Own(_));
+        if has_checksums && !checksums::footer_is_intact(footer) {
+            return Err(Error::corrupt(&source.key, "its footer's checksum does not match"));
+        }
         let metadata = decode(&source.key, || {
-            let thrift = &tail[tail.len() - footer_bytes..tail.len() - FOOTER_SIZE];
+            let thrift = &footer[..footer_bytes - FOOTER_SIZE];
             let metadata = Arc::new(ParquetMetaDataReader::decode_metadata(thrift)?);
             ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new())
         })?;
         let tail = Fetched { length, parts: vec![(length - tail.len() as u64, tail)] };
-        Ok(Self { source, metadata, tail })
+        Ok(Self { source, metadata, tail, has_checksums })
     }
 
     pub fn fields(&self) -> &Fields {
@@ -135,35 +157,57 @@ impl Footer {
         decode(&self.source.key, bounds).ok()?
     }
 
-    /// Fetches these top-level columns of one row group. Also gives their decoded size, roughly.
-    pub async fn fetch(&self, group: usize, roots: &[usize]) -> Result<(Fetched, u64)> {
-        let (schema, length) = (self.metadata.parquet_schema(), self.tail.length);
-        let chunks = self.metadata.metadata().row_group(group).columns().iter().enumerate();
-        let (mut ranges, mut decoded) = (Vec::<Range<u64>>::new(), 0_u64);
-        for (_, chunk) in
-            chunks.filter(|(leaf, _)| roots.contains(&schema.get_column_root_idx(*leaf)))
-        {
-            let (start, bytes) = decode(&self.source.key, || Ok::<_, Error>(chunk.byte_range()))?;
-            let end = start.checked_add(bytes).filter(|end| *end <= length);
-            let end = end.ok_or_else(|| Error::corrupt(&self.source.key, outside()))?;
-            decoded = decoded.saturating_add(chunk.uncompressed_size().unsigned_abs());
+    /// The column chunks of these top-level columns in one row group.
+    pub fn chunks(&self, group: usize, roots: &[usize]) -> Result<Vec<Chunk>> {
+        let (schema, key) = (self.metadata.parquet_schema(), &self.source.key);
+        let all = self.metadata.metadata().row_group(group).columns().iter().enumerate();
+        let wanted = all.filter(|(leaf, _)| roots.contains(&schema.get_column_root_idx(*leaf)));
+        let chunks = wanted.map(|(leaf, chunk)| {
+            let (start, bytes) = decode(key, || Ok::<_, Error>(chunk.byte_range()))?;
+            let end = start.checked_add(bytes).filter(|end| *end <= self.tail.length);
+            Ok(Chunk {
+                index: group * schema.num_columns() + leaf,
+                range: start..end.ok_or_else(|| Error::corrupt(key, outside()))?,
+                decoded_bytes: chunk.uncompressed_size().unsigned_abs(),
+            })
+        });
+        chunks.collect()
+    }
+
+    /// Fetches chunks, with one request for those that lie close together.
+    pub async fn fetch(&self, chunks: &[Chunk]) -> Result<Fetched> {
+        let mut ranges = Vec::<Range<u64>>::new();
+        for Chunk { range, .. } in chunks {
             match ranges.last_mut() {
-                _ if self.tail.from(start, bytes).is_some() => {}
+                _ if self.tail.get(range).is_some() => {}
                 Some(last)
-                    if (last.end..last.end + GAP_BYTES).contains(&start)
-                        && end - last.start <= REQUEST_BYTES =>
+                    if (last.end..last.end + GAP_BYTES).contains(&range.start)
+                        && range.end - last.start <= REQUEST_BYTES =>
                 {
-                    last.end = end;
+                    last.end = range.end;
                 }
-                _ => ranges.push(start..end),
+                _ => ranges.push(range.clone()),
             }
         }
-        let get =
-            async |range: Range<u64>| Ok((range.start, self.source.get(range, length).await?));
-        let mut parts: Vec<_> =
-            try_join_all(ranges.into_iter().map(get)).await.map_err(|e: Error| e)?;
+        let length = self.tail.length;
+        let get = async |range: Range<u64>| {
+            Ok::<_, Error>((range.start, self.source.get(range, length).await?))
+        };
+        let mut parts = try_join_all(ranges.into_iter().map(get)).await?;
         parts.extend(self.tail.parts.iter().cloned());
-        Ok((Fetched { length, parts }, decoded))
+        Ok(Fetched { length, parts })
+    }
+
+    /// Checks fetched chunks against their checksums, if the file has any.
+    pub fn check(&self, chunks: &[Chunk], fetched: &Fetched) -> Result<()> {
+        let is_intact = |Chunk { index, range, .. }: &Chunk| {
+            let bytes = fetched.get(range).unwrap_or_default();
+            checksums::chunk_is_intact(self.metadata.metadata(), *index, &bytes)
+        };
+        if self.has_checksums && !chunks.iter().all(is_intact) {
+            return Err(Error::corrupt(&self.source.key, "a column's checksum does not match"));
+        }
+        Ok(())
     }
 }
 
@@ -176,7 +220,7 @@ pub async fn describe(
     location: Location,
     bytes: u64,
 ) -> Result<DataFile> {
-    let (footer, definition) = (Footer::read(source, bytes).await?, shape.definition());
+    let (footer, definition) = (Footer::read(source, &location, bytes).await?, shape.definition());
     let origin =
         if matches!(location, Location::Imported(_)) { Origin::User } else { Origin::File };
     let misfit =
@@ -211,6 +255,6 @@ pub async fn describe(
 }
 
 /// How many rows the footer of a file of this length lists.
-pub async fn count_rows(source: Source, length: u64) -> Result<u64> {
-    Ok(Footer::read(source, length).await?.group_rows().sum())
+pub async fn count_rows(source: Source, location: &Location, length: u64) -> Result<u64> {
+    Ok(Footer::read(source, location, length).await?.group_rows().fold(0, u64::saturating_add))
 }

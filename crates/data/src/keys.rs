@@ -16,7 +16,7 @@ use crate::value::{Cell, for_each};
 use crate::{Shape, invalid, partition};
 
 /// More ranges skip more files, and take longer to test against each.
-const MOST_RANGES: usize = 128;
+pub const MOST_RANGES: usize = 128;
 
 /// The hash of each row's key. `batch` must hold the key's columns, in the table's types.
 pub fn key_hashes(shape: &Shape, batch: &RecordBatch) -> Result<Vec<u128>> {
@@ -134,7 +134,7 @@ impl KeyCollector {
 }
 
 /// At most [`MOST_RANGES`] ranges that cover the given ones, leaving open the widest gaps.
-fn cover<'a>(mut ranges: Vec<(Cell<'a>, Cell<'a>)>) -> Vec<(Cell<'a>, Cell<'a>)> {
+pub fn cover<'a>(mut ranges: Vec<(Cell<'a>, Cell<'a>)>) -> Vec<(Cell<'a>, Cell<'a>)> {
     ranges.sort_unstable_by(|a, b| a.0.partial_cmp(&b.0).unwrap_or(std::cmp::Ordering::Equal));
     ranges.dedup_by(|next, kept| {
         let overlaps = next.0 <= kept.1;

@@ -7,6 +7,7 @@
 //! [`DataFile`]: ledgerline_format::DataFile
 //! [`Filter`]: ledgerline_format::Filter
 
+mod checksums;
 mod conform;
 mod define;
 mod encode;
@@ -14,6 +15,7 @@ pub mod evolve;
 mod expr;
 mod footer;
 mod keys;
+mod parse;
 mod partition;
 mod prune;
 mod read;
@@ -25,9 +27,10 @@ mod work;
 mod write;
 
 pub use define::{TableOptions, define};
-pub use expr::{Assignments, Predicate, parse};
+pub use expr::{Assignments, Predicate};
 pub use footer::{Source, count_rows, describe};
 pub use keys::{KeyCollector, Keys, key_hashes};
+pub use parse::parse;
 pub use partition::partition_text;
 pub use prune::filter_for;
 pub use read::{Batches, FileBatches, Reader, row_ids};

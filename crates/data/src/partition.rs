@@ -110,6 +110,7 @@ fn month_of(day: i64) -> Option<i64> {
 }
 
 /// Rows that share all their partition values.
+#[derive(Debug)]
 pub struct Share {
     /// Equal for the same partition, in any batch.
     pub key: Vec<u8>,

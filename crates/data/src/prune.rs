@@ -7,20 +7,25 @@ use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, Like, Operator, TryCast};
 use ledgerline_format::{Field, Filter, Transform, Type, Value};
 
+use crate::keys::{MOST_RANGES, cover};
 use crate::types::leaf_type;
 use crate::value::value_at;
 use crate::{Shape, partition, widens};
 
+/// A filter may go into the log, and is tested against every file, so it must stay small.
+const MOST_TERMS: usize = 1024;
+const DEEPEST: usize = 24;
+
 /// A filter that every row for which `expr` is true meets. `expr`'s types must be settled.
 pub fn filter_for(shape: &Shape, expr: &Expr) -> Filter {
-    Pruner(shape).rows_where(expr, true)
+    Pruner { shape, depth: 0 }.rows_where(expr, true)
 }
 
 /// A filter that every row for which `expr` is false or null meets.
 pub fn filter_against(shape: &Shape, expr: &Expr) -> Filter {
     let columns = expr.column_refs().into_iter().filter_map(|c| shape.column(&c.name).ok());
     let nulls = columns.map(|field| Filter::Null(field.id));
-    any(nulls.chain([Pruner(shape).rows_where(expr, false)]))
+    any(nulls.chain([Pruner { shape, depth: 0 }.rows_where(expr, false)]))
 }
 
 /// The rows in which a column has this value. Names the bucket, if the column is bucketed.
@@ -38,13 +43,24 @@ pub fn equals(shape: &Shape, field: &Field, value: &Value) -> Filter {
 }
 
 fn all(parts: impl IntoIterator<Item = Filter>) -> Filter {
-    let parts: Vec<_> = parts.into_iter().filter(|part| *part != Filter::ALL).collect();
+    let (parts, mut room) = (parts.into_iter().filter(|part| *part != Filter::ALL), MOST_TERMS);
+    let fits = |part: &Filter| room.checked_sub(terms(part)).map(|left| room = left).is_some();
+    let parts: Vec<_> = parts.filter(fits).collect();
     <[_; 1]>::try_from(parts).map_or_else(Filter::And, |[only]| only)
 }
 
 fn any(parts: impl IntoIterator<Item = Filter>) -> Filter {
     let parts: Vec<_> = parts.into_iter().collect();
-    if parts.contains(&Filter::ALL) { Filter::ALL } else { Filter::Or(parts) }
+    let is_vague =
+        parts.contains(&Filter::ALL) || parts.iter().map(terms).sum::<usize>() > MOST_TERMS;
+    if is_vague { Filter::ALL } else { Filter::Or(parts) }
+}
+
+fn terms(filter: &Filter) -> usize {
+    match filter {
+        Filter::And(parts) | Filter::Or(parts) => parts.iter().map(terms).sum(),
+        Filter::Null(_) | Filter::Between(..) => 1,
+    }
 }
 
 /// SQL holds the two zeros equal, and bounds do not, so a range that ends at zero takes in both.
@@ -56,12 +72,17 @@ fn between(field: &Field, low: Bound<Value>, high: Bound<Value>) -> Filter {
     Filter::Between(field.id, end(low, -0.0), end(high, 0.0))
 }
 
-struct Pruner<'a>(&'a Shape);
+#[derive(Clone, Copy)]
+struct Pruner<'a> {
+    shape: &'a Shape,
+    depth: usize,
+}
 
 impl Pruner<'_> {
     /// The rows for which `expr` may be `truth`, or may be null though no column is.
     fn rows_where(&self, expr: &Expr, truth: bool) -> Filter {
-        self.understood(expr, truth).unwrap_or(Filter::ALL)
+        let inner = (self.depth < DEEPEST).then_some(Self { depth: self.depth + 1, ..*self });
+        inner.and_then(|inner| inner.understood(expr, truth)).unwrap_or(Filter::ALL)
     }
 
     fn understood(&self, expr: &Expr, truth: bool) -> Option<Filter> {
@@ -98,6 +119,18 @@ impl Pruner<'_> {
                 self.compare(expr, Operator::GtEq, low)?,
                 self.compare(expr, Operator::LtEq, high)?,
             ]),
+            Expr::InList(InList { expr, list, negated })
+                if *negated != truth && list.len() > MOST_RANGES =>
+            {
+                let field = self.column(expr)?;
+                let values = list.iter().map(|item| constant_for(field, item));
+                let values = values.collect::<Option<Vec<_>>>()?;
+                let ranges =
+                    cover(values.iter().map(|value| (value.into(), value.into())).collect());
+                any(ranges
+                    .into_iter()
+                    .map(|(low, high)| between(field, Included(low.into()), Included(high.into()))))
+            }
             Expr::InList(InList { expr, list, negated }) => {
                 let op = if *negated == truth { Operator::NotEq } else { Operator::Eq };
                 let parts = list.iter().map(|item| self.compare(expr, op, item));
@@ -114,7 +147,7 @@ impl Pruner<'_> {
         let below = |end: fn(Value) -> Bound<Value>| between(field, Unbounded, end(value.clone()));
         let above = |end: fn(Value) -> Bound<Value>| between(field, end(value.clone()), Unbounded);
         Some(match op {
-            Operator::Eq | Operator::IsNotDistinctFrom => equals(self.0, field, &value),
+            Operator::Eq | Operator::IsNotDistinctFrom => equals(self.shape, field, &value),
             Operator::NotEq => any([below(Excluded), above(Excluded)]),
             Operator::Lt => below(Excluded),
             Operator::LtEq => below(Included),
@@ -140,7 +173,7 @@ impl Pruner<'_> {
     /// The column that `expr` is, under any casts that leave its values as they are.
     fn column(&self, expr: &Expr) -> Option<&Field> {
         match expr {
-            Expr::Column(column) => self.0.column(&column.name).ok(),
+            Expr::Column(column) => self.shape.column(&column.name).ok(),
             Expr::Cast(Cast { expr, field: to }) | Expr::TryCast(TryCast { expr, field: to }) => {
                 let field = self.column(expr).filter(|_| matches!(**expr, Expr::Column(_)))?;
                 let to = leaf_type(to.data_type()).filter(|to| *to != Type::Date)?;

@@ -17,11 +17,11 @@ use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
 
 use crate::conform::{Conform, Origin};
-use crate::footer::{Footer, Source};
+use crate::footer::{Fetched, Footer, Source};
 use crate::shape::{ROW_ID_FIELD, plain_schema};
 use crate::types::Form;
 use crate::work::{Task, compute, decode, parallelism};
-use crate::{Predicate, ROW_ID, ROW_ID_COLUMN, Shape, expr, invalid};
+use crate::{Keys, Predicate, ROW_ID, ROW_ID_COLUMN, Shape, expr, invalid};
 
 const BATCH_ROWS: usize = 64 << 10;
 /// A row group is decoded this much at a time, as another engine's may be huge.
@@ -57,6 +57,7 @@ pub struct Reader {
     filter: Filter,
     dead: Arc<IdSet>,
     only: Option<Arc<IdSet>>,
+    keys: Option<Arc<Keys>>,
     parallelism: usize,
     /// How many files are opened ahead of the one being read.
     opening: usize,
@@ -85,6 +86,7 @@ impl Reader {
             filter: predicate.map_or(Filter::ALL, |predicate| predicate.filter().clone()),
             dead: Arc::default(),
             only: None,
+            keys: None,
             parallelism: parallelism(),
             opening: parallelism() * 4,
         })
@@ -98,6 +100,12 @@ impl Reader {
     /// Leaves out all rows but those with these ids.
     pub fn only(self, ids: Arc<IdSet>) -> Self {
         Self { only: Some(ids), ..self }
+    }
+
+    /// Leaves out all rows but those with these keys. The key's columns must be among those read.
+    pub fn with_keys(self, keys: Arc<Keys>) -> Self {
+        let filter = keys.filter().clone();
+        Self { keys: Some(keys), ..self.skipping(filter) }
     }
 
     /// Also skips the row groups that cannot match `filter`. Other rows that fail it are still given.
@@ -143,7 +151,7 @@ impl Reader {
     }
 
     async fn open(self: Arc<Self>, file: LiveFile, source: Source) -> Result<Vec<Group>> {
-        let footer = Footer::read(source, file.file.bytes).await?;
+        let footer = Footer::read(source, &file.file.location, file.file.bytes).await?;
         if footer.group_rows().fold(0, u64::saturating_add) != file.file.rows {
             let problem = format!("it should hold {} rows", file.file.rows);
             return Err(Error::corrupt(&footer.source.key, problem));
@@ -221,21 +229,19 @@ impl Group {
     async fn start(self) -> Result<FileBatches> {
         let OpenFile { footer, roots, file: LiveFile { id, .. }, .. } = &*self.open;
         let id = *id;
-        let (fetched, bytes) = footer.fetch(self.index, roots).await?;
-        let rows = footer.group_rows().nth(self.index).unwrap_or_default();
+        let chunks = footer.chunks(self.index, roots)?;
+        let fetched = footer.fetch(&chunks).await?;
+        let rows = self.unread.end - self.unread.start;
+        let bytes = chunks.iter().map(|chunk| chunk.decoded_bytes).fold(0, u64::saturating_add);
+        let effort = bytes.max(rows.saturating_mul(roots.len() as u64));
         // Wide rows come in shorter batches, which keeps a column of text within 32-bit offsets.
         let batch_rows = BATCH_ROWS.min((rows.saturating_mul(8 << 20) / bytes.max(1)) as usize);
-        let decoder = decode(&footer.source.key, || {
-            let metadata = footer.metadata.clone();
-            let columns = ProjectionMask::roots(metadata.parquet_schema(), roots.iter().copied());
-            ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, metadata)
-                .with_row_groups(vec![self.index])
-                .with_projection(columns)
-                .with_batch_size(batch_rows.max(1))
-                .build()
-        })?;
-        let effort = bytes.max(rows.saturating_mul(roots.len() as u64));
-        let (first, rest) = compute(effort, move || self.burst(decoder)).await?;
+        let begin = move || {
+            self.open.footer.check(&chunks, &fetched)?;
+            let decoder = self.decoder(fetched, batch_rows.max(1))?;
+            self.burst(decoder)
+        };
+        let (first, rest) = compute(effort, begin).await?;
         let rest = stream::try_unfold(rest, move |rest| async move {
             let Some((group, decoder)) = rest else { return Ok(None) };
             compute(effort, move || group.burst(decoder)).await.map(Some)
@@ -243,6 +249,19 @@ impl Group {
         let bursts = stream::iter([Ok(first)]).chain(rest);
         let batches = bursts.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten();
         Ok(batches.map_ok(move |batch| (id, batch)).boxed())
+    }
+
+    fn decoder(&self, fetched: Fetched, batch_rows: usize) -> Result<ParquetRecordBatchReader> {
+        let OpenFile { footer, roots, .. } = &*self.open;
+        decode(&footer.source.key, || {
+            let metadata = footer.metadata.clone();
+            let columns = ProjectionMask::roots(metadata.parquet_schema(), roots.iter().copied());
+            ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, metadata)
+                .with_row_groups(vec![self.index])
+                .with_projection(columns)
+                .with_batch_size(batch_rows)
+                .build()
+        })
     }
 
     fn burst(
@@ -290,6 +309,10 @@ impl Group {
                     && reader.only.as_ref().is_none_or(|only| only.contains(id))
             });
             batch = filter_record_batch(&batch, &keep).map_err(invalid)?;
+        }
+        if let Some(keys) = &reader.keys {
+            let found = keys.find(&reader.shape, &batch)?;
+            batch = filter_record_batch(&batch, &found).map_err(invalid)?;
         }
         let given = batch.project(&reader.projection).map_err(invalid)?;
         match &reader.predicate {

@@ -1,7 +1,7 @@
 //! Streams rows into data files, in bounded memory.
 //!
-//! Rows pass through four stages, each with a limit: they wait by partition for a row group's
-//! worth, are encoded, wait for a file's worth, and are uploaded with one put.
+//! Rows pass through five stages, each with a limit: they are split by partition, wait for a row
+//! group's worth, are encoded, wait for a file's worth, and are uploaded with one put.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use ledgerline_format::{ColumnBounds, DataFile, Definition, FileName, Location, 
 use parquet::basic::{Compression, ZstdLevel};
 
 use crate::encode::{self, Encoder, Group};
+use crate::partition::Share;
 use crate::work::{Task, compute, parallelism};
 use crate::{Shape, invalid, partition};
 
@@ -107,6 +108,7 @@ pub struct Writer {
     shape: Shape,
     target_bytes: u64,
     encoder: Arc<Encoder>,
+    splitting: VecDeque<Task<Vec<Share>>>,
     rows: Piles<RecordBatch>,
     encoding: VecDeque<Task<(Vec<u8>, Pile<Group>)>>,
     groups: Piles<Group>,
@@ -122,6 +124,7 @@ impl Writer {
             target_bytes: options.target_bytes.max(1),
             encoder: Arc::new(Encoder::new(shape.clone(), options)?),
             shape,
+            splitting: VecDeque::new(),
             rows: Piles::EMPTY,
             encoding: VecDeque::new(),
             groups: Piles::EMPTY,
@@ -141,14 +144,15 @@ impl Writer {
     /// Writes rows that are in the table's shape, with a column of row ids if those are stored.
     pub async fn write_shaped(&mut self, batch: &RecordBatch) -> Result<()> {
         for slice in slices(batch).filter(|slice| slice.num_rows() > 0) {
-            for share in partition::split(&self.shape, slice)? {
-                let bytes = weight(&share.rows);
-                let more = Pile { partition: share.bounds, items: vec![share.rows], bytes };
-                if let Some(full) =
-                    self.rows.add(share.key, more, GROUP_BYTES.min(self.target_bytes))
-                {
-                    self.encode(full).await?;
-                }
+            let shape = self.shape.clone();
+            if shape.definition().partition_by.is_empty() {
+                self.pile_up(partition::split(&shape, slice)?).await?;
+                continue;
+            }
+            let split = compute(weight(&slice), move || partition::split(&shape, slice));
+            self.splitting.push_back(Task::spawn(split));
+            if self.splitting.len() > parallelism() / 2 {
+                self.collect_shares().await?;
             }
         }
         Ok(())
@@ -156,6 +160,9 @@ impl Writer {
 
     /// Waits until every file is in the bucket.
     pub async fn finish(mut self) -> Result<Vec<DataFile>> {
+        while !self.splitting.is_empty() {
+            self.collect_shares().await?;
+        }
         while let Some(rest) = self.rows.piles.pop_first() {
             self.encode(rest).await?;
         }
@@ -169,6 +176,21 @@ impl Writer {
             self.files.push(upload.await?);
         }
         Ok(self.files)
+    }
+
+    async fn collect_shares(&mut self) -> Result<()> {
+        let Some(oldest) = self.splitting.pop_front() else { return Ok(()) };
+        self.pile_up(oldest.await?).await
+    }
+
+    async fn pile_up(&mut self, shares: Vec<Share>) -> Result<()> {
+        for Share { key, bounds, rows } in shares {
+            let more = Pile { partition: bounds, bytes: weight(&rows), items: vec![rows] };
+            if let Some(full) = self.rows.add(key, more, GROUP_BYTES.min(self.target_bytes)) {
+                self.encode(full).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn encode(&mut self, (key, rows): (Vec<u8>, Pile<RecordBatch>)) -> Result<()> {

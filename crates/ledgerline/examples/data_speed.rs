@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use ledgerline::arrow::array::{
     ArrayRef, Float64Array, Int32Array, Int64Array, RecordBatch, StringArray,
     TimestampMicrosecondArray,
@@ -65,8 +64,8 @@ fn write_plain(batches: &[RecordBatch]) -> Result<Bytes, ParquetError> {
     writer.into_inner().map(Bytes::from)
 }
 
-fn read_plain(file: &Bytes) -> Result<(), ParquetError> {
-    Ok(ParquetRecordBatchReader::try_new(file.clone(), 64 << 10)?.try_for_each(|b| b.map(drop))?)
+fn read_plain(file: &Bytes) -> Result<Vec<RecordBatch>, ParquetError> {
+    Ok(ParquetRecordBatchReader::try_new(file.clone(), 64 << 10)?.collect::<Result<_, _>>()?)
 }
 
 /// Runs `work` on each item, with a thread for each.
@@ -119,10 +118,7 @@ async fn bulk(batches: &[RecordBatch]) -> Outcome {
         );
         time(&format!("append {label}"), 1, async || load().await.map(drop)).await?;
         let scan = table.scan(ScanOptions::default()).await?;
-        time(&format!("scan   {label}"), 1, async || {
-            Ok(scan.stream().try_for_each(async |_| Ok(())).await?)
-        })
-        .await?;
+        time(&format!("scan   {label}"), 1, async || Ok(scan.collect().await.map(drop)?)).await?;
     }
     Ok(())
 }
@@ -136,10 +132,7 @@ async fn row_changes(batches: &[RecordBatch], rows: i64) -> Outcome {
         time(&format!("upsert {keys} scattered keys"), 1, upsert).await?;
     }
     let scan = table.scan(ScanOptions::default()).await?;
-    time("scan after the upserts", 1, async || {
-        Ok(scan.stream().try_for_each(async |_| Ok(())).await?)
-    })
-    .await
+    time("scan after the upserts", 1, async || Ok(scan.collect().await.map(drop)?)).await
 }
 
 async fn small() -> Outcome {

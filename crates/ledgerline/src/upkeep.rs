@@ -26,7 +26,7 @@ impl Table {
     async fn verify_file(&self, file: DataFile) -> Result<()> {
         let source = self.lake.source(self.id, &file.location)?;
         let key = source.key.clone();
-        match count_rows(source, file.bytes).await? {
+        match count_rows(source, &file.location, file.bytes).await? {
             rows if rows == file.rows => Ok(()),
             rows => Err(Error::corrupt(&key, format!("it holds {rows} rows, not {}", file.rows))),
         }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{Batches, FileBatches, Predicate, ROW_ID_COLUMN, Reader, Shape, row_ids};
-use ledgerline_format::{Filter, IdSet, RowId, RowIds};
+use ledgerline_format::{Filter, IdSet, Location, RowId, RowIds};
 use ledgerline_log::View;
 use parking_lot::Mutex;
 
-use crate::{Definition, Expression, LiveFile, Result, Table, Time, Version};
+use crate::{Definition, Error, Expression, LiveFile, Result, Table, Time, Version};
 
 /// What a transaction has done to a table so far.
 #[derive(Clone, Debug, Default)]
@@ -120,7 +120,7 @@ impl TableView {
             RowIds::Counted(ids) => dead.range_cardinality(ids) < live.file.rows,
             RowIds::Stored(_) => true,
         });
-        let (table, view) = (self.table.clone(), Arc::new(self.view.clone()));
+        let (table, view) = (self.table.clone(), Arc::new(self.clone()));
         let sources = stream::iter(files).map(move |live| {
             let source = table.lake.source(table.id, &live.file.location)?;
             Ok((live, source))
@@ -131,6 +131,22 @@ impl TableView {
             async move { Err(view.explain(error).await) }
         };
         batches.or_else(explain).boxed()
+    }
+
+    /// Tells damage from cleanup, which takes expired versions and a late transaction's own files.
+    async fn explain(&self, error: Error) -> Error {
+        let Error::Corrupt { key, .. } = &error else { return error };
+        let mut own = self.overlay.added.iter().map(|live| &live.file.location);
+        if let Some(Location::Own(name)) =
+            own.find(|at| at.key(self.table.id).as_ref() == Some(key))
+            && self.table.head().await.is_ok_and(|head| name.stamp < head.state.fence.stamp)
+        {
+            let table = self.table.name();
+            return Error::Expired(format!(
+                "the transaction outlasted the grace period of {table:?}"
+            ));
+        }
+        self.view.explain(error).await
     }
 
     /// The ids of all the rows in these files, dead or not. Reads only files that store them.

@@ -4,7 +4,7 @@ use ledgerline_format::Error;
 use crate::{Fixture, json, schema};
 
 #[tokio::test]
-async fn a_damaged_file_never_panics_or_gives_fewer_rows() {
+async fn a_damaged_file_is_corrupt_and_never_gives_other_rows() {
     let rows = json(&schema(&[("n", "Int64"), ("l", "List(Utf8)")]), r#"{"n": 1, "l": ["a"]} {}"#);
     let mut table = Fixture::new(&rows, &[]);
     table.write(&rows).await.unwrap();
@@ -19,7 +19,7 @@ async fn a_damaged_file_never_panics_or_gives_fewer_rows() {
             altered[at] ^= flip;
             table.objects.put(&key, altered.into(), Haste::Idle).await.unwrap();
             match table.read_all().await {
-                Ok(read) => assert_eq!(read.num_rows(), 2, "byte {at}"),
+                Ok(read) => assert!(at < "PAR1".len() && read == rows, "byte {at}"),
                 Err(error) => assert!(matches!(error, Error::Corrupt { .. }), "{error:?}"),
             }
         }

@@ -166,3 +166,26 @@ fn bad_conditions_are_refused() {
         assert!(matches!(result, Err(Error::InvalidInput(_))), "{sql}: {result:?}");
     }
 }
+
+#[tokio::test]
+async fn very_long_conditions_work_and_give_small_filters() {
+    let rows = batch([("n", Arc::new(Int32Array::from(vec![7, 14, 15, -7])))]);
+    let mut table = Fixture::new(&rows, &["n"]);
+    table.write(&rows).await.unwrap();
+    let list = |form: fn(i32) -> String, glue| (0..3000).map(form).collect::<Vec<_>>().join(glue);
+    for (sql, matches, files) in [
+        (format!("n in ({})", list(|n| (n * 7).to_string(), ", ")), 2, 3),
+        (list(|n| format!("n > {} and n < {}", n * 7 - 1, n * 7 + 1), " or "), 2, 4),
+        (list(|n| format!("n <> {}", n * 7), " and "), 2, 4),
+    ] {
+        let predicate = predicate(&table.shape, &sql).unwrap();
+        let mut kept = table.files.clone();
+        kept.retain(|live| predicate.filter().may_match(&live.file.bounds));
+        let reader = Reader::new(&table.shape, &[], Some(&predicate)).unwrap();
+        assert_eq!(table.read(reader, &kept).await.unwrap().num_rows(), matches);
+        assert!(kept.len() <= files, "{sql:.40}");
+        assert!(format!("{:?}", predicate.filter()).matches("Between").count() <= 1024);
+    }
+    let deep = predicate(&table.shape, &format!("n = 1{}", " + 1".repeat(50_000)));
+    assert!(matches!(deep, Err(Error::InvalidInput(_))));
+}

@@ -1,11 +1,12 @@
 use std::sync::Arc;
 
-use arrow::array::{AsArray, Int64Array, RecordBatch};
+use arrow::array::{AsArray, Int64Array, LargeListArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Int64Type};
 use ledgerline_bucket::Haste;
 use ledgerline_data::{ROW_ID_COLUMN, Reader, Shape, describe, evolve, row_ids};
 use ledgerline_format::{Definition, IdSet, LiveFile, Location, Result, Value};
 use parquet::arrow::ArrowWriter;
+use parquet::file::metadata::ParquetMetaDataReader;
 
 use crate::{Fixture, batch, json, schema};
 
@@ -141,4 +142,18 @@ async fn own_and_imported_files_follow_renames_drops_and_widening() {
     let after = schema(&[("b", "Int64"), ("s", inner), ("a", "Utf8")]);
     let expected = json(&after, &r#"{"b": 1, "s": {"x": 0.5, "z": "why"}}"#.repeat(2));
     assert_eq!(table.read_all().await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn a_long_batch_of_lists_is_cut_into_row_groups_by_its_true_size() {
+    let lists = (0..300_000).map(|n| Some((n..n + 8).map(Some)));
+    let rows =
+        batch([("l", Arc::new(LargeListArray::from_iter_primitive::<Int64Type, _, _>(lists)))]);
+    let mut table = Fixture::new(&rows, &[]);
+    table.write(&rows).await.unwrap();
+    let key = table.source(&table.files[0].file.location).key;
+    let file = table.objects.get(&key, None, Haste::Idle).await.unwrap().unwrap().bytes;
+    let footer = ParquetMetaDataReader::new().parse_and_finish(&file).unwrap();
+    assert!(footer.num_row_groups() <= 2, "{}", footer.num_row_groups());
+    assert_eq!(table.read_all().await.unwrap(), table.shape.conform(&rows).unwrap());
 }

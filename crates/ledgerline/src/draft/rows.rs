@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
 use ledgerline_data::{
     Assignments, KeyCollector, Predicate, ROW_ID_COLUMN, Reader, batch_bounds, key_hashes, row_ids,
@@ -35,9 +34,6 @@ impl Victims {
 
     /// Their bounds are their own in the columns that were read, and their file's in the rest.
     fn add(&mut self, file: FileId, rows: &RecordBatch) {
-        if rows.num_rows() == 0 {
-            return;
-        }
         self.ids.extend(row_ids(rows));
         let read = batch_bounds(self.view.shape(), rows);
         let mut bounds = self.candidates.get(&file).cloned().unwrap_or_default();
@@ -127,18 +123,17 @@ impl Draft {
         let stager = self.stager().await?;
         let mut collector = KeyCollector::new(&stager.shape)?;
         let staged = stager.stage(rows, |shape, batch| collector.add(shape, batch)).await?;
-        let keys = collector.finish()?;
+        let keys = Arc::new(collector.finish()?);
 
         let view = self.view().await?;
         view.note_read(keys.filter());
         let (shape, plan) = (view.shape(), view.plan(keys.filter()).await?);
         let columns = with_ids(shape.key().map(|field| field.name.clone()).collect());
-        let reader = Reader::new(shape, &columns, None)?.skipping(keys.filter().clone());
+        let reader = Reader::new(shape, &columns, None)?.with_keys(keys.clone());
         let mut victims = Victims::among(&view, &plan);
         let mut batches = view.read_by_file(reader, plan);
         while let Some((file, batch)) = batches.try_next().await? {
-            let found = filter_record_batch(&batch, &keys.find(shape, &batch)?).map_err(invalid)?;
-            victims.add(file, &found);
+            victims.add(file, &batch);
         }
         self.kill(victims);
         self.keys.extend(keys.hashes().iter().map(half));

@@ -2,10 +2,11 @@
 
 use ledgerline::arrow::array::AsArray;
 use ledgerline::arrow::datatypes::DataType;
-use ledgerline::{Error, Table, TableView, Target};
+use ledgerline::{Error, Table, TableView, Target, Time};
 use rand::rngs::StdRng;
 
 use super::plain::{Plain, Values, values};
+use super::{NAMES, RETENTION, Run};
 
 /// Its columns, all its rows, the rows that meet some condition, and the counts of both.
 pub async fn view(view: &TableView, plain: &Plain, random: &mut StdRng) {
@@ -24,16 +25,33 @@ pub async fn view(view: &TableView, plain: &Plain, random: &mut StdRng) {
     }
 }
 
-/// Every version, by number and by time, and the changes from each to the next.
-pub async fn table(table: &Table, versions: &[Plain], random: &mut StdRng) {
-    let history = table.history(usize::MAX).await.unwrap();
-    assert!(history.iter().map(|entry| entry.version).eq((0..versions.len() as u64).rev()));
-    for entry in history {
-        let (version, plain) = (entry.version, &versions[entry.version as usize]);
-        view(&table.view(Target::Version(version)).await.unwrap(), plain, random).await;
-        assert_eq!(table.view(Target::AsOf(entry.timestamp)).await.unwrap().version(), version);
-        if version > 0 {
-            changes(table, version, &versions[version as usize - 1], plain).await;
+impl Run {
+    /// Every version that must be retained, by number and by time, with the changes that led to it.
+    /// Any other version is either right too, or expired.
+    pub async fn check(&mut self, index: usize) {
+        let table = self.world.lake().table(NAMES[index]).await.unwrap();
+        table.verify().await.unwrap();
+        let (versions, history) =
+            (self.versions[index].clone(), table.history(usize::MAX).await.unwrap());
+        assert_eq!(table.version().await, Ok(versions.len() as u64 - 1));
+        for (version, plain) in versions.iter().enumerate() {
+            match table.view(Target::Version(version as u64)).await {
+                Ok(opened) => view(&opened, plain, &mut self.random).await,
+                Err(Error::Expired(_)) if self.may_expire(index, version) => {
+                    self.note("a version expired")
+                }
+                Err(error) => panic!("version {version}: {error}"),
+            }
+        }
+        let is_recent = |time: &&Time| self.world.env.now().since(**time) < RETENTION;
+        assert!(history.len() >= self.times[index].iter().filter(is_recent).count());
+        for (entry, version) in history.iter().zip((0..versions.len()).rev()) {
+            let then = table.view(Target::AsOf(entry.timestamp)).await.unwrap();
+            assert_eq!([entry.version, then.version()], [version as u64; 2]);
+        }
+        for pair in history.windows(2) {
+            let version = pair[0].version as usize;
+            changes(&table, pair[0].version, &versions[version - 1], &versions[version]).await;
         }
     }
 }

@@ -1,15 +1,18 @@
 //! Random operations from several processes, against plain lists of rows, at every version.
 //!
 //! Transactions and compactions are begun and then left while other writes pass them, so that
-//! they commit against a stale version. `SEEDS=0..1000` runs other seeds than the usual ones.
+//! they commit against a stale version. Cleanup runs in between, with a retention and a grace
+//! period of a few steps. `SEEDS=0..1000` runs other seeds than the usual ones.
 
 mod check;
+mod maintenance;
 mod plain;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ledgerline::arrow::datatypes::{DataType, Field, Schema};
-use ledgerline::{Commit, Error, Isolation, Lake, Table, TableOptions, Target, Transaction};
+use ledgerline::{Commit, Error, Isolation, Lake, TableOptions, Target, Time, Transaction};
 use ledgerline_format::{Basis, Change};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -18,7 +21,10 @@ use self::plain::{Column, Plain, Write};
 use crate::{World, only, rewrite, set};
 
 const NAMES: [&str; 2] = ["t0", "t1"];
-const STEPS: usize = 70;
+const STEPS: usize = 80;
+const STEP: Duration = Duration::from_secs(1);
+const RETENTION: Duration = Duration::from_secs(20);
+const GRACE: Duration = Duration::from_secs(8);
 
 /// Makes a write through a table, or a table in a transaction.
 macro_rules! send {
@@ -58,10 +64,14 @@ struct Run {
     lakes: [Lake; 2],
     /// Each table at each version.
     versions: [Vec<Plain>; 2],
-    pending: Vec<Pending>,
+    /// When each of those was made, or an earlier time.
+    times: [Vec<Time>; 2],
+    pinned: BTreeMap<String, [usize; 2]>,
+    /// Each with the time at which it began.
+    pending: Vec<(Time, Pending)>,
     next_place: usize,
-    /// How often each rare thing happened.
-    seen: BTreeMap<&'static str, usize>,
+    /// The rare things that have happened.
+    seen: BTreeSet<&'static str>,
 }
 
 impl Run {
@@ -73,7 +83,13 @@ impl Run {
             let partition_by =
                 partitions[random.random_range(0..4)].iter().map(ToString::to_string);
             let (partition_by, key) = (partition_by.collect(), vec!["id".to_owned()]);
-            let options = TableOptions { partition_by, key, ..TableOptions::default() };
+            let options = TableOptions {
+                partition_by,
+                key,
+                retention: RETENTION,
+                grace: GRACE,
+                ..TableOptions::default()
+            };
             world.lake().create_table(name, &Schema::new(fields.to_vec()), &options).await.unwrap();
         }
         let (lakes, versions) =
@@ -85,7 +101,9 @@ impl Run {
             versions,
             pending: Vec::new(),
             next_place: 3,
-            seen: BTreeMap::new(),
+            times: [(); 2].map(|()| vec![Time(0)]),
+            pinned: BTreeMap::new(),
+            seen: BTreeSet::new(),
         }
     }
 
@@ -96,18 +114,27 @@ impl Run {
     fn saved(&mut self, table: usize, commit: Commit, plain: Plain) {
         assert_eq!(commit.version, self.versions[table].len() as u64);
         self.versions[table].push(plain);
+        self.times[table].push(commit.timestamp);
+    }
+
+    /// Whether a version may be gone: it is not pinned, and its successor is older than retention.
+    fn may_expire(&self, table: usize, version: usize) -> bool {
+        let replaced = self.times[table].get(version + 1);
+        self.pinned.values().all(|pinned| pinned[table] != version)
+            && replaced.is_some_and(|time| self.world.env.now().since(*time) >= RETENTION)
     }
 
     fn note(&mut self, what: &'static str) {
-        *self.seen.entry(what).or_default() += 1;
+        self.seen.insert(what);
     }
 
     async fn step(&mut self) {
+        tokio::time::sleep(STEP).await;
         let (index, process) = (self.random.random_range(0..2), self.random.random_range(0..2));
         let table = self.lakes[process].table(NAMES[index]).await.unwrap();
         // The model writes the newest columns, so the process must have heard of them.
         table.definition().await.unwrap();
-        match self.random.random_range(0..100) {
+        match self.random.random_range(0..120) {
             0..36 => {
                 let mut plain = self.now(index);
                 let write = plain.random_write(&mut self.random);
@@ -121,15 +148,13 @@ impl Run {
             36..54 => Box::pin(self.begin(process)).await,
             54..62 => {
                 let (change, basis) = rewrite(&table.view(Target::Latest).await.unwrap()).await;
-                self.pending.push(Pending::Compaction(index, Box::new(change), basis));
+                let compaction = Pending::Compaction(index, Box::new(change), basis);
+                self.pending.push((self.world.env.now(), compaction));
             }
             62..88 => Box::pin(self.finish()).await,
-            88..92 => {
-                let version = self.random.random_range(0..self.versions[index].len());
-                let commit = table.restore(version as u64).await.unwrap();
-                self.saved(index, commit, self.versions[index][version].clone());
-            }
-            92..98 => Box::pin(self.alter(index, &table)).await,
+            88..94 => Box::pin(self.restore(index, &table)).await,
+            94..100 => Box::pin(self.alter(index, &table)).await,
+            100..118 => Box::pin(self.upkeep(index, &table)).await,
             _ => self.lakes[process] = self.world.lake(),
         }
     }
@@ -154,18 +179,23 @@ impl Run {
                 check::view(&table.view().await.unwrap(), &part.after, &mut self.random).await;
             }
         }
-        self.pending.push(Pending::Transaction(transaction, isolation, parts));
+        let transaction = Pending::Transaction(transaction, isolation, parts);
+        self.pending.push((self.world.env.now(), transaction));
     }
 
     async fn finish(&mut self) {
         if self.pending.is_empty() {
             return;
         }
-        match self.pending.swap_remove(self.random.random_range(0..self.pending.len())) {
+        let (began, pending) =
+            self.pending.swap_remove(self.random.random_range(0..self.pending.len()));
+        let is_late = self.world.env.now().since(began) >= GRACE;
+        match pending {
             Pending::Compaction(index, change, basis) => {
                 let table = self.lakes[0].table(NAMES[index]).await.unwrap();
                 match table.commit_change(*change, basis).await {
                     Ok(commit) => self.saved(index, commit, self.now(index)),
+                    Err(Error::Expired(_)) if is_late => {}
                     Err(Error::Conflict { .. }) => self.note("a compaction was refused"),
                     Err(error) => panic!("{error}"),
                 }
@@ -178,6 +208,7 @@ impl Run {
                         self.saved(index, commits[NAMES[index]], merged);
                     }
                 }
+                Err(Error::Expired(_)) if is_late => self.note("a transaction was too late"),
                 Err(Error::Conflict { table, version, .. }) => {
                     let index = NAMES.iter().position(|name| *name == table).unwrap();
                     assert!(version as usize >= parts[&index].version, "it saw that version");
@@ -205,55 +236,21 @@ impl Run {
         }
         now
     }
-
-    async fn alter(&mut self, index: usize, table: &Table) {
-        let mut plain = self.now(index);
-        let at = self.random.random_range(0..plain.columns.len());
-        let Column { name, place, .. } = plain.columns[at].clone();
-        let mut unused =
-            ["a", "b", "c", "d"].into_iter().filter(|n| plain.columns.iter().all(|c| c.name != *n));
-        let commit = match (self.random.random_range(0..4), unused.next()) {
-            (0, Some(new)) => {
-                plain.columns.push(Column {
-                    place: self.next_place,
-                    name: new.into(),
-                    is_wide: false,
-                });
-                self.next_place += 1;
-                table.add_column(&Field::new(new, DataType::Int16, true)).await
-            }
-            (1, Some(new)) => {
-                plain.columns[at].name = new.into();
-                table.rename_column(&name, new).await
-            }
-            (2, _) if place >= 2 => {
-                plain.columns.remove(at);
-                table.drop_column(&name).await
-            }
-            _ => {
-                plain.columns[at].is_wide = true;
-                table.widen_column(&name, &DataType::Int64).await
-            }
-        };
-        self.saved(index, commit.unwrap(), plain);
-    }
 }
 
 async fn run(seeds: impl Iterator<Item = u64>) {
-    let mut seen = BTreeMap::new();
+    let mut seen = BTreeSet::new();
     for seed in seeds {
         println!("seed {seed}");
         let mut run = Run::new(seed).await;
         for _ in 0..STEPS {
             Box::pin(run.step()).await;
         }
-        for (name, versions) in NAMES.iter().zip(&run.versions) {
-            let table = run.world.lake().table(name).await.unwrap();
-            Box::pin(check::table(&table, versions, &mut run.random)).await;
-        }
+        Box::pin(run.check(0)).await;
+        Box::pin(run.check(1)).await;
         seen.append(&mut run.seen);
     }
-    assert_eq!(seen.len(), 3, "some cases never came up: {seen:?}");
+    assert_eq!(seen.len(), 5, "some cases never came up: {seen:?}");
 }
 
 #[tokio::test(start_paused = true)]

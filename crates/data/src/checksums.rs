@@ -1,0 +1,67 @@
+//! Checksums in a file's footer: one for each column chunk, and one for the footer itself.
+//!
+//! A reader fetches whole chunks, so it can check exactly what it reads. Other engines ignore them.
+
+use crc32c::{crc32c, crc32c_append};
+use parquet::errors::Result;
+use parquet::file::metadata::{KeyValue, ParquetMetaData};
+
+use crate::encode::OpenFile;
+
+const CHUNKS: &str = "ledgerline.chunks.crc32c";
+const FOOTER: &str = "ledgerline.footer.crc32c";
+const DIGITS: usize = 8;
+
+fn hex(checksum: u32) -> String {
+    format!("{checksum:08x}")
+}
+
+/// Ends a file whose row groups are all written.
+pub fn finish(mut file: OpenFile) -> Result<(Vec<u8>, ParquetMetaData)> {
+    file.flush()?;
+    let chunks = file.flushed_row_groups().iter().flat_map(|group| group.columns());
+    let checksums = chunks.map(|chunk| {
+        let (start, length) = chunk.byte_range();
+        hex(crc32c(&file.inner()[start as usize..][..length as usize]))
+    });
+    let chunks = KeyValue::new(CHUNKS.to_owned(), checksums.collect::<String>());
+    file.append_key_value_metadata(chunks);
+    file.append_key_value_metadata(KeyValue::new(FOOTER.to_owned(), hex(0)));
+    let (start, metadata) = (file.bytes_written(), file.finish()?);
+
+    let mut bytes = std::mem::take(file.inner_mut());
+    if let Some((at, checksum)) = of_footer(&bytes[start..]) {
+        bytes[start + at..][..DIGITS].copy_from_slice(checksum.as_bytes());
+    }
+    Ok((bytes, metadata))
+}
+
+/// Where a footer's checksum lies, and what it should be: that of all the rest, to the file's end.
+fn of_footer(footer: &[u8]) -> Option<(usize, String)> {
+    let key = find(footer, FOOTER)?;
+    // Thrift puts a field's header and its length between the key and the value.
+    let at = key + FOOTER.len() + 2;
+    let (before, after) = (footer.get(..at)?, footer.get(at + DIGITS..)?);
+    Some((at, hex(crc32c_append(crc32c(before), after))))
+}
+
+/// Whether a footer claims to have checksums. One damaged key leaves the other.
+pub fn is_present(footer: &[u8]) -> bool {
+    [FOOTER, CHUNKS].iter().any(|key| find(footer, key).is_some())
+}
+
+fn find(footer: &[u8], key: &str) -> Option<usize> {
+    footer.windows(key.len()).rposition(|window| window == key.as_bytes())
+}
+
+/// Whether a footer has its checksum, and matches it.
+pub fn footer_is_intact(footer: &[u8]) -> bool {
+    of_footer(footer).is_some_and(|(at, checksum)| footer[at..].starts_with(checksum.as_bytes()))
+}
+
+/// Whether the file's `index`th column chunk has its checksum, and matches it.
+pub fn chunk_is_intact(metadata: &ParquetMetaData, index: usize, chunk: &[u8]) -> bool {
+    let mut pairs = metadata.file_metadata().key_value_metadata().into_iter().flatten();
+    let all = pairs.find(|pair| pair.key == CHUNKS).and_then(|pair| pair.value.as_deref());
+    all.and_then(|all| all.get(index * DIGITS..(index + 1) * DIGITS)) == Some(&hex(crc32c(chunk)))
+}
