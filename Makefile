@@ -49,6 +49,7 @@ lint: .tools/ready
 test-rust: develop
 	cargo test --locked --workspace
 	scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored
+	scripts/with-cluster cargo test --locked --workspace --test contract -- --ignored
 
 test-python: develop
 	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native

@@ -3,7 +3,8 @@
 from . import _native
 from ._lake import Lake, open
 from ._read import Changes, Result, Scan, Snapshot, TableView
-from ._records import Commit, HistoryEntry, Settings, Staged, WriterState
+from ._records import Commit, HistoryEntry, Pin, Settings, Staged, WriterState
+from ._reports import VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction, TransactionTable
 from .errors import (
@@ -34,6 +35,7 @@ __all__ = [
     "Lake",
     "LedgerlineError",
     "NotFoundError",
+    "Pin",
     "Result",
     "Scan",
     "Settings",
@@ -45,6 +47,8 @@ __all__ = [
     "TransactionTable",
     "UnavailableError",
     "UnsupportedError",
+    "VacuumReport",
+    "VerifyReport",
     "WriterState",
     "open",
 ]

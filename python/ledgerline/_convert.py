@@ -15,6 +15,7 @@ from . import _native
 from .errors import InvalidInputError
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+_LAST = datetime.max.replace(tzinfo=timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
 
 
@@ -144,10 +145,12 @@ def assignments(values: Assignments) -> list[tuple[str, str]]:
     return [(column, sql(value)) for column, value in values.items()]
 
 
-def span(name: str, length: timedelta | float | None) -> timedelta | None:
+def optional_span(name: str, length: timedelta | float | None) -> timedelta | None:
+    return None if length is None else span(name, length)
+
+
+def span(name: str, length: timedelta | float) -> timedelta:
     """A timedelta, or a number of seconds."""
-    if length is None:
-        return None
     try:
         result = length if isinstance(length, timedelta) else timedelta(seconds=length)
         if result >= timedelta(0):
@@ -167,4 +170,4 @@ def micros(time: datetime | None) -> int | None:
 
 
 def time(micros: int) -> datetime:
-    return _EPOCH + timedelta(microseconds=micros)
+    return _EPOCH + min(timedelta(microseconds=micros), _LAST - _EPOCH)

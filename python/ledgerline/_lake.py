@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import atexit
+import json
 import os
 import weakref
 from collections.abc import Iterable, Mapping
@@ -11,7 +12,8 @@ from typing import Any, Literal
 
 from . import _convert, _native
 from ._read import Snapshot
-from ._records import Commit, Isolation
+from ._records import Commit, Isolation, Pin
+from ._reports import VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction
 from .errors import InvalidInputError
@@ -39,7 +41,7 @@ def open(
         hedge: Whether to send a second copy of a slow request.
     """
     options = {key: str(value) for key, value in (storage_options or {}).items()}
-    return Lake(os.fspath(uri), options, via, _convert.span("timeout", timeout), hedge)
+    return Lake(os.fspath(uri), options, via, _convert.optional_span("timeout", timeout), hedge)
 
 
 class Lake:
@@ -85,8 +87,8 @@ class Lake:
             _convert.schema_capsule(schema),
             _convert.names(partition_by or []),
             _convert.names(key or []),
-            _convert.span("retention", retention),
-            _convert.span("grace", grace),
+            _convert.optional_span("retention", retention),
+            _convert.optional_span("grace", grace),
             isolation,
             dict(properties or {}),
         )
@@ -116,11 +118,31 @@ class Lake:
         return Transaction(self, self._handle.transaction(isolation))
 
     def snapshot(
-        self, tables: Iterable[str] | None = None, *, as_of: datetime | None = None
+        self, tables: Iterable[str] | None = None, *, as_of: datetime | None = None, pin: str | None = None
     ) -> Snapshot:
-        """One consistent cut through the named tables or all, now or at a past time."""
+        """One consistent cut through the named tables or all, now, at a time, or as pinned."""
         names = None if tables is None else _convert.names(tables)
-        return Snapshot(self, self._handle.snapshot(names, _convert.micros(as_of)))
+        if pin is None:
+            return Snapshot(self, self._handle.snapshot(names, _convert.micros(as_of)))
+        if as_of is not None:
+            raise InvalidInputError("give a pin or a time, not both")
+        return Snapshot(self, self._handle.pinned(pin, names))
+
+    def pins(self) -> list[Pin]:
+        """The pins whose lifetime is not over, sorted by name."""
+        return [Pin._of(pin) for pin in json.loads(self._handle.pins())]
+
+    def unpin(self, name: str) -> None:
+        """Releases a pin. A later vacuum deletes what only it held."""
+        self._handle.unpin(name)
+
+    def vacuum(self, *, dry_run: bool = False, full: bool = False) -> VacuumReport:
+        """Runs `Table.vacuum` on every table, and removes the dropped tables that are due."""
+        return VacuumReport(**json.loads(self._handle.vacuum(dry_run, full)))
+
+    def verify(self) -> VerifyReport:
+        """Checks the lake's own log, and runs `Table.verify` on every table."""
+        return VerifyReport(**json.loads(self._handle.verify()))
 
     def resolve(self, commit_id: str) -> Commit | None:
         """Settles a `CommitUnknownError`: the commit if it is saved, None if it never will be."""

@@ -4,11 +4,11 @@ from __future__ import annotations
 
 import json
 from collections.abc import Iterable, Iterator
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import TYPE_CHECKING, Any, cast
 
 from . import _convert, _native
-from ._records import Settings
+from ._records import Pin, Settings
 
 if TYPE_CHECKING:
     import pandas
@@ -150,6 +150,10 @@ class Snapshot:
     def table(self, name: str) -> TableView:
         """One of its tables."""
         return TableView(self._lake, name, self._snapshot.table(name))
+
+    def pin(self, name: str, ttl: timedelta | float = timedelta(days=90)) -> Pin:
+        """Keeps these versions readable for `ttl`, past their retention and even after a drop."""
+        return Pin._of(json.loads(self._snapshot.pin(name, _convert.span("ttl", ttl))))
 
     def __repr__(self) -> str:
         return f"<Snapshot {self.versions}>"

@@ -108,3 +108,17 @@ class Settings:
         retention = timedelta(seconds=fields.pop("retention_seconds"))
         grace = timedelta(seconds=fields.pop("grace_seconds"))
         return cls(retention=retention, grace=grace, **fields)
+
+
+@dataclass(frozen=True, slots=True)
+class Pin:
+    """A named snapshot."""
+
+    name: str
+    expires: datetime
+    versions: dict[str, int]
+    """The version of each of its tables, by the names that they had."""
+
+    @classmethod
+    def _of(cls, pin: dict[str, Any]) -> Pin:
+        return cls(pin["name"], _convert.time(pin["expires"]), pin["versions"])

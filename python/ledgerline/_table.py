@@ -12,6 +12,7 @@ from . import _convert, _native
 from ._convert import ArrowSchema, Assignments, Rows
 from ._read import Changes, Scan, TableView
 from ._records import Commit, HistoryEntry, Isolation, Settings, Staged, WriterState, encode_staged
+from ._reports import VacuumReport, VerifyReport
 from .errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -155,6 +156,19 @@ class Table:
         """Shuts out earlier instances of a writer. Write with its `epoch`, after its `sequence`."""
         return WriterState(**json.loads(self._handle.claim_writer(writer)))
 
+    # Upkeep. Any of it may run at any time, beside any readers and writers.
+
+    def vacuum(self, *, dry_run: bool = False, full: bool = False) -> VacuumReport:
+        """Deletes what no retained version, pin or write within its grace period needs.
+
+        `full` also looks at every old file, for any that a lagging listing hid from earlier runs.
+        """
+        return VacuumReport(**json.loads(self._handle.vacuum(dry_run, full)))
+
+    def verify(self) -> VerifyReport:
+        """Checks the log, checkpoints and data files against each other, or raises CorruptError."""
+        return VerifyReport(**json.loads(self._handle.verify()))
+
     # Altering. None of these touches a data file, and older versions keep their columns.
     # A nested field is named by a path with dots.
 
@@ -183,7 +197,7 @@ class Table:
         properties: Mapping[str, str | None] | None = None,
     ) -> Commit:
         """Changes the settings that are given. A property set to None is removed."""
-        spans = _convert.span("retention", retention), _convert.span("grace", grace)
+        spans = _convert.optional_span("retention", retention), _convert.optional_span("grace", grace)
         return Commit._of(self._handle.configure(*spans, isolation, dict(properties or {})))
 
     def __repr__(self) -> str:

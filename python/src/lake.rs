@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline::{Options, TableId, TableOptions, Time};
+use ledgerline::{Options, TableId, TableOptions, Time, VacuumOptions};
+use ledgerline_cli::Progress;
 use pyo3::prelude::*;
 
 use crate::capsule::{Capsule, import_schema};
@@ -11,7 +12,7 @@ use crate::errors::raise;
 use crate::read::View;
 use crate::runtime::{Local, Threads, run, wait};
 use crate::table::Table;
-use crate::values::{self, Commit, Token, variant};
+use crate::values::{self, Commit, Token, json, variant};
 use crate::write::Writer;
 
 #[pyclass(frozen, module = "ledgerline._native")]
@@ -107,6 +108,27 @@ impl Lake {
         Ok(Snapshot(Local::new(snapshot)))
     }
 
+    fn pinned(&self, py: Python<'_>, pin: &str, names: Option<Vec<String>>) -> PyResult<Snapshot> {
+        Ok(Snapshot(Local::new(run(py, self.lake.get()?.pinned(pin, names.as_deref()))?)))
+    }
+
+    fn pins(&self, py: Python<'_>) -> PyResult<String> {
+        json(run(py, self.lake.get()?.pins())?)
+    }
+
+    fn unpin(&self, py: Python<'_>, name: &str) -> PyResult<()> {
+        run(py, self.lake.get()?.unpin(name))
+    }
+
+    fn vacuum(&self, py: Python<'_>, dry_run: bool, full: bool) -> PyResult<String> {
+        let progress = Progress::new("vacuuming").callback();
+        json(run(py, self.lake.get()?.vacuum(VacuumOptions { dry_run, full }, progress))?)
+    }
+
+    fn verify(&self, py: Python<'_>) -> PyResult<String> {
+        json(run(py, self.lake.get()?.verify(Progress::new("verifying").callback()))?)
+    }
+
     /// Has it finish its background work, without waiting for that.
     fn begin_closing(&self) {
         if let Ok(lake) = self.lake.get().cloned() {
@@ -169,6 +191,10 @@ pub struct Snapshot(Local<ledgerline::Snapshot>);
 impl Snapshot {
     fn versions(&self) -> PyResult<BTreeMap<String, u64>> {
         Ok(self.0.get()?.versions())
+    }
+
+    fn pin(&self, py: Python<'_>, name: &str, ttl: Duration) -> PyResult<String> {
+        json(run(py, self.0.get()?.pin(name, ttl))?)
     }
 
     fn table(&self, name: &str) -> PyResult<View> {

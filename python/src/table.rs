@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline::{Target, Time};
+use ledgerline::{Target, Time, VacuumOptions};
+use ledgerline_cli::Progress;
 use pyo3::prelude::*;
 use pyo3::types::PyIterator;
 
@@ -56,6 +57,16 @@ impl Table {
 
     fn restore(&self, py: Python<'_>, view: &View) -> PyResult<Commit> {
         run(py, self.0.get()?.restore_to(view.0.get()?)).map(commit)
+    }
+
+    fn vacuum(&self, py: Python<'_>, dry_run: bool, full: bool) -> PyResult<String> {
+        let _progress = Progress::new("vacuuming");
+        json(run(py, self.0.get()?.vacuum(VacuumOptions { dry_run, full }))?)
+    }
+
+    fn verify(&self, py: Python<'_>) -> PyResult<String> {
+        let _progress = Progress::new("verifying");
+        json(run(py, self.0.get()?.verify())?)
     }
 
     fn add_column(&self, field: &Capsule<'_>, within: Option<&str>) -> PyResult<Commit> {

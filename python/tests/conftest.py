@@ -44,3 +44,19 @@ def lake(folder):
 @pytest.fixture
 def table(lake):
     return lake.create_table("shipments", SCHEMA, key=["id"])
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    """A store of three nodes, which the `AWS_*` variables point to. Gives a `cluster` command."""
+
+    def run(verb, *flags):
+        return run_json("cluster", verb, "--dir", tmp_path / "cluster", *flags)
+
+    up = run("up", "--nodes", 3)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", up["endpoint"])
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", up["access_key_id"])
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", up["secret_access_key"])
+    monkeypatch.delenv("AWS_SESSION_TOKEN", raising=False)
+    yield run
+    run("down")

@@ -41,9 +41,9 @@ async fn a_folder_write_survives_the_removal_of_empty_folders() {
     futures::join!(churn("1"), churn("2"), churn("3"));
 }
 
-/// Runs on the S3 of the `AWS_*` variables, in the bucket that `scripts/with-radosgw` names.
+/// Runs on the S3 of the `AWS_*` variables, in the bucket that `LEDGERLINE_TEST_BUCKET` names.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs an S3 server: run it under scripts/with-radosgw"]
+#[ignore = "needs an S3 server: run it under scripts/with-radosgw or scripts/with-cluster"]
 async fn s3() {
     let name = std::env::var("LEDGERLINE_TEST_BUCKET").unwrap();
     let uri = format!("s3://{name}/contract/{:x}", Env::system().random());

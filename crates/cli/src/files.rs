@@ -36,9 +36,9 @@ pub fn check(path: &Path, schema: &SchemaRef, options: &TableOptions) -> Result<
 
 /// The rows of some files. Text is read as the types of `table`, so `007` stays a string.
 pub fn rows(paths: Vec<PathBuf>, table: SchemaRef) -> Rows {
-    let (progress, total) = (Progress::new("reading files"), paths.len() as u64);
+    let (progress, total) = (Progress::new("reading files").callback(), paths.len() as u64);
     let files = stream::iter(paths.into_iter().zip(0..)).map(move |(path, done)| {
-        progress.set(done, total);
+        progress(done, total);
         let reader = open(&path, Some(&table)).map_err(|error| unreadable(&path, &error))?;
         Result::<_>::Ok(stream::iter(reader).map_err(move |error| unreadable(&path, &error)))
     });

@@ -1,7 +1,9 @@
 //! The commands.
 
 mod demo;
+mod pins;
 mod read;
+mod upkeep;
 mod write;
 
 use crate::context::Context;
@@ -29,6 +31,19 @@ pub enum Command {
     Drop { table: String },
     /// Settle a commit whose outcome was unknown.
     Resolve { commit_id: ledgerline::CommitId },
+    /// Keep some tables readable as they are, under a name.
+    Pin(pins::Pin),
+    /// Release a pin.
+    Unpin { name: String },
+    /// List the pins.
+    Pins,
+    /// Delete what no retained version, pin or write under way needs.
+    Vacuum(upkeep::Vacuum),
+    /// Check logs, checkpoints and data files against each other.
+    Verify {
+        /// Without one, the whole lake.
+        table: Option<String>,
+    },
     /// Commit for many writers at once, which makes a busy lake faster.
     Relay(ledgerline_relay::Args),
     /// Run a node of the simulated object store.
@@ -59,6 +74,11 @@ impl Command {
             Self::Rename { table, new_name } => write::rename(context, &table, &new_name).await,
             Self::Drop { table } => write::drop(context, &table).await,
             Self::Resolve { commit_id } => write::resolve(context, commit_id).await,
+            Self::Pin(command) => command.run(context).await,
+            Self::Unpin { name } => pins::unpin(context, &name).await,
+            Self::Pins => pins::list(context).await,
+            Self::Vacuum(command) => command.run(context).await,
+            Self::Verify { table } => upkeep::verify(context, table).await,
             Self::Relay(args) => {
                 let objects = context.lake()?.logs().objects().clone();
                 Ok(ledgerline_relay::serve(objects, args, ledgerline_serve::terminated()).await?)

@@ -20,10 +20,17 @@ pub struct When {
     /// The last version made by this time: 2027-01-31T09:00:00Z, 2027-01-31 (UTC) or '2h ago'.
     #[arg(long, value_name = "TIME", value_parser = time::instant)]
     as_of: Option<Time>,
+    /// The version that this pin holds.
+    #[arg(long, value_name = "NAME")]
+    pin: Option<String>,
 }
 
 impl When {
     pub async fn view(&self, context: &Context, table: &str) -> Result<TableView> {
+        if let Some(pin) = &self.pin {
+            let snapshot = context.lake()?.pinned(pin, Some(&[table.to_owned()])).await?;
+            return Ok(snapshot.table(table)?.clone());
+        }
         let target = self.version.map(Target::Version).or(self.as_of.map(Target::AsOf));
         Ok(context.table(table).await?.view(target.unwrap_or_default()).await?)
     }

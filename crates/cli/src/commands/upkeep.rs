@@ -1,0 +1,59 @@
+//! Commands that keep a lake small, fast and whole.
+
+use indicatif::HumanBytes;
+use ledgerline::{VacuumOptions, VacuumReport, Verified};
+
+use crate::Progress;
+use crate::context::Context;
+use crate::failure::Result;
+
+#[derive(Debug, clap::Args)]
+pub struct Vacuum {
+    /// Without one, every table and the lake's own log.
+    table: Option<String>,
+    /// Only say what would go.
+    #[arg(long)]
+    dry_run: bool,
+    /// Also look at every old file, for any that a lagging listing hid from earlier runs.
+    #[arg(long)]
+    full: bool,
+}
+
+impl Vacuum {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let options = VacuumOptions { dry_run: self.dry_run, full: self.full };
+        let report = {
+            let progress = Progress::new("vacuuming").callback();
+            match &self.table {
+                Some(table) => context.table(table).await?.vacuum(options).await?,
+                None => context.lake()?.vacuum(options, progress).await?,
+            }
+        };
+        let VacuumReport { data_files, orphan_files, metadata_files, .. } = report;
+        let VacuumReport { versions_expired, pins_expired, tables_purged, .. } = report;
+        let text = format!(
+            "{} {data_files} data files, {orphan_files} orphans and {metadata_files} metadata \
+             files ({})\nexpired: {versions_expired} versions, {pins_expired} pins, \
+             {tables_purged} dropped tables",
+            if self.dry_run { "would delete" } else { "deleted" },
+            HumanBytes(report.bytes),
+        );
+        context.print(report, text)
+    }
+}
+
+pub async fn verify(context: &Context, table: Option<String>) -> Result<()> {
+    let report = {
+        let progress = Progress::new("verifying").callback();
+        match table {
+            Some(table) => context.table(&table).await?.verify().await?,
+            None => context.lake()?.verify(progress).await?,
+        }
+    };
+    let Verified { segments, commits, checkpoints, pins, files } = report;
+    let text = format!(
+        "ok: {commits} commits in {segments} segments, {checkpoints} checkpoints, {pins} pins \
+         and {files} data files"
+    );
+    context.print(report, text)
+}

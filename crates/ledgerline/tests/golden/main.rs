@@ -1,0 +1,147 @@
+//! The lakes in `tests/golden`: every release must read them, and no damage to them may panic.
+#![allow(clippy::unwrap_used, clippy::panic, reason = "these are tests")]
+
+mod fuzz;
+mod make;
+mod mutate;
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use ledgerline::arrow::array::RecordBatch;
+use ledgerline::arrow::util::display::array_value_to_string;
+use ledgerline::{
+    Error, Lake, Options, Result, ScanOptions, Settings, Table, TableView, Target, Time,
+    VacuumOptions,
+};
+use ledgerline_bucket::{Bucket, Env, Memory};
+use tokio::time::Instant;
+
+/// 2026-01-01, when the lakes were written by their own clocks.
+const WRITTEN: Time = Time(1_767_225_600_000_000);
+const DAY: Duration = Duration::from_hours(24);
+
+/// A lake's objects, by key.
+type Objects = BTreeMap<String, Bytes>;
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/golden")
+}
+
+fn releases() -> Vec<PathBuf> {
+    let folders = root().read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let mut folders: Vec<_> = folders.filter(|path| path.is_dir()).collect();
+    folders.sort();
+    assert!(!folders.is_empty());
+    folders
+}
+
+fn load(folder: &Path, prefix: &str) -> Objects {
+    let mut objects = Objects::new();
+    for entry in folder.read_dir().unwrap().map(Result::unwrap) {
+        let key = format!("{prefix}{}", entry.file_name().display());
+        if entry.path().is_dir() {
+            objects.extend(load(&entry.path(), &format!("{key}/")));
+        } else {
+            objects.insert(key, std::fs::read(entry.path()).unwrap().into());
+        }
+    }
+    objects
+}
+
+fn env(seed: u64, from: Time) -> Env {
+    let began = Instant::now();
+    Env::seeded(seed, move || from + began.elapsed())
+}
+
+/// A copy in memory, a month after it was written.
+async fn open(objects: &Objects) -> Lake {
+    let env = env(2, WRITTEN + DAY * 30);
+    let bucket = Arc::new(Memory::new(env.clone()));
+    for (key, bytes) in objects {
+        bucket.put(key, bytes.clone()).await.unwrap();
+    }
+    Lake::new(bucket, env, Options::default())
+}
+
+/// All that a lake says, as text. Only an error in the format or in its reader can change it.
+async fn transcript(lake: &Lake) -> Result<String> {
+    let mut out = String::new();
+    for table in lake.tables().await? {
+        writeln!(out, "# table {}", table.name()).unwrap();
+        transcribe_table(&mut out, &table).await?;
+    }
+    for pin in lake.pins().await? {
+        for (name, view) in lake.pinned(&pin.name, None).await?.tables() {
+            writeln!(out, "# pin {} of {name}", pin.name).unwrap();
+            transcribe_view(&mut out, view).await?;
+        }
+    }
+    Ok(out)
+}
+
+async fn transcribe_table(out: &mut String, table: &Table) -> Result<()> {
+    let Settings { key, partition_by, .. } = Settings::of(&*table.definition().await?);
+    let writer = table.writer("gps-7").await?;
+    writeln!(out, "key {key:?}, partition by {partition_by:?}").unwrap();
+    writeln!(out, "gps-7: epoch {}, sequence {:?}", writer.epoch, writer.sequence).unwrap();
+    for entry in table.history(100).await? {
+        writeln!(out, "{:?} {}", entry.operation, entry.id).unwrap();
+        let view = table.view(Target::AsOf(entry.timestamp)).await?;
+        transcribe_view(out, &view).await?;
+    }
+    if let Err(Error::Expired(_)) = table.scan(ScanOptions::version(0)).await {
+        writeln!(out, "version 0 has expired").unwrap();
+    }
+    Ok(())
+}
+
+async fn transcribe_view(out: &mut String, view: &TableView) -> Result<()> {
+    let names: Vec<_> = view.schema().fields().iter().map(|field| field.name().as_str()).collect();
+    let (version, Time(time)) = (view.version(), view.timestamp());
+    writeln!(out, "  version {version} at {time}: {}", names.join(" | ")).unwrap();
+    let batches: Vec<_> = view.scan(None, None)?.stream().try_collect().await?;
+    let mut rows: Vec<_> = batches.iter().flat_map(lines).collect();
+    rows.sort();
+    rows.iter().for_each(|row| writeln!(out, "    {row}").unwrap());
+    let some = view.scan(None, Some("id >= 3".into()))?.count().await?;
+    writeln!(out, "    ({some} with id >= 3)").unwrap();
+    Ok(())
+}
+
+fn lines(batch: &RecordBatch) -> impl Iterator<Item = String> {
+    (0..batch.num_rows()).map(|row| {
+        let cells = batch.columns().iter().map(|cells| array_value_to_string(cells, row));
+        cells.map(Result::unwrap_or_default).collect::<Vec<_>>().join(" | ").trim_end().to_owned()
+    })
+}
+
+/// Writes on top of a lake, checkpoints it and cleans it.
+async fn carry_on(lake: &Lake) -> Result<()> {
+    for table in lake.tables().await? {
+        table.update(vec![("id".to_owned(), "id + 100".into())], Some("id = 3".into())).await?;
+        make::checkpoint(lake, table.id().into()).await?;
+    }
+    lake.vacuum(VacuumOptions::default(), |_, _| ()).await?;
+    lake.verify(|_, _| ()).await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_golden_lake_reads_as_it_did_and_can_be_carried_on() {
+    for release in releases() {
+        let lake = open(&load(&release.join("lake"), "")).await;
+        let expected = std::fs::read_to_string(release.join("expected.txt")).unwrap();
+        let found = transcript(&lake).await.unwrap();
+        for (number, (found, expected)) in (1..).zip(found.lines().zip(expected.lines())) {
+            assert_eq!(found, expected, "line {number} of {}/expected.txt", release.display());
+        }
+        assert_eq!(found.len(), expected.len());
+        lake.verify(|_, _| ()).await.unwrap();
+        carry_on(&lake).await.unwrap();
+    }
+}

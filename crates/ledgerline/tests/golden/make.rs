@@ -1,0 +1,142 @@
+//! Writes a golden lake that uses every part of the format. `scripts/write-golden` runs it.
+
+use std::sync::Arc;
+
+use ledgerline::arrow::array::RecordBatch;
+use ledgerline::arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use ledgerline::arrow::json::ReaderBuilder;
+use ledgerline::{Isolation, Lake, Options, Result, Table, TableOptions, Token, VacuumOptions};
+use ledgerline_bucket::{Bucket, Memory};
+use ledgerline_format::LogId;
+
+use crate::{DAY, WRITTEN, env, root, transcript};
+
+#[tokio::test(start_paused = true)]
+#[ignore = "writes to tests/golden: run scripts/write-golden"]
+async fn write_a_golden_lake() {
+    let release = root().join(std::env::var("LEDGERLINE_GOLDEN").unwrap());
+    std::fs::create_dir(&release).unwrap();
+    let env = env(1, WRITTEN);
+    let bucket = Arc::new(Memory::new(env.clone()));
+    let lake = Lake::new(bucket.clone(), env, Options::default());
+    fill(&lake).await.unwrap();
+    std::fs::write(release.join("expected.txt"), transcript(&lake).await.unwrap()).unwrap();
+    lake.close().await;
+    for object in bucket.list("", None).await.unwrap() {
+        let path = release.join("lake").join(&object.key);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, bucket.get(&object.key, None).await.unwrap().unwrap().bytes).unwrap();
+    }
+}
+
+async fn fill(lake: &Lake) -> Result<()> {
+    let key = vec!["id".to_owned()];
+    let brief = TableOptions { key: key.clone(), retention: DAY, ..TableOptions::default() };
+    let trimmed = lake.create_table("trimmed", &plain_schema(), &brief).await?;
+    expire_some(lake, &trimmed).await?;
+
+    let partition_by = vec!["depot".to_owned(), "bucket(2, id)".to_owned()];
+    let options = TableOptions { key, partition_by, ..TableOptions::default() };
+    let shipments = lake.create_table("shipments", &plain_schema(), &options).await?;
+    change_rows(lake, &shipments).await?;
+
+    let tx = lake.transaction(Isolation::Serializable);
+    tx.table("trimmed").await?.append(plain([9])).await?;
+    tx.table("shipments").await?.delete("id = 2").await?;
+    tx.commit().await?;
+    change_columns(&shipments).await?;
+
+    let options = TableOptions { partition_by: vec!["day(seen)".into()], ..Default::default() };
+    let types = lake.create_table("draft", &rich_schema(), &options).await?;
+    types.append(parse(rich_schema(), RICH_ROWS)).await?;
+    checkpoint(lake, types.id().into()).await?;
+    checkpoint(lake, LogId::Lake).await?;
+    lake.rename_table("draft", "types").await?;
+    lake.create_table("dropped", &plain_schema(), &TableOptions::default()).await?;
+    lake.drop_table("dropped").await
+}
+
+/// Leaves a fence, a floor, and a pin on a version that is under both.
+async fn expire_some(lake: &Lake, table: &Table) -> Result<()> {
+    table.append(plain([1, 2])).await?;
+    lake.snapshot(None, None).await?.pin("opening", DAY * 365_000).await?;
+    table.overwrite(plain([3, 4]), None).await?;
+    for id in [5, 6] {
+        table.append(plain([id])).await?;
+        checkpoint(lake, table.id().into()).await?;
+    }
+    checkpoint(lake, LogId::Lake).await?;
+    tokio::time::sleep(DAY * 3).await;
+    table.delete("id = 4").await?;
+    assert!(lake.vacuum(VacuumOptions::default(), |_, _| ()).await?.versions_expired > 0);
+    Ok(())
+}
+
+async fn change_rows(lake: &Lake, table: &Table) -> Result<()> {
+    let epoch = table.claim_writer("gps-7").await?.epoch;
+    let token = Token { name: "gps-7".to_owned(), epoch, sequence: 812 };
+    table.once(token).append(plain([1, 2, 3, 4])).await?;
+    let kept = table.upsert(plain([4, 5])).await?.version;
+    table.overwrite(plain([7]), Some("depot = 'oslo'".into())).await?;
+    checkpoint(lake, table.id().into()).await?;
+    table.restore(kept).await?;
+    // Enough keys that they go in a file of their own, in rows that are gone again at once.
+    let tx = lake.transaction(Isolation::default());
+    tx.join(table)?.upsert(plain(1000..3000)).await?;
+    tx.join(table)?.delete("id >= 1000").await?;
+    tx.commit().await?;
+    table.update(vec![("kg".to_owned(), "kg * 2".into())], Some("id = 1".into())).await?;
+    checkpoint(lake, table.id().into()).await
+}
+
+async fn change_columns(table: &Table) -> Result<()> {
+    table.add_column(&Field::new("note", DataType::Utf8, true)).await?;
+    table.rename_column("kg", "weight").await?;
+    table.widen_column("weight", &DataType::Int64).await?;
+    let row = r#"{"id": 8, "depot": null, "weight": 5000000000, "note": "fragile"}"#;
+    table.append(parse(table.schema().await?, row)).await?;
+    table.drop_column("note").await.map(drop)
+}
+
+pub async fn checkpoint(lake: &Lake, log: LogId) -> Result<()> {
+    let log = lake.logs().log(log);
+    lake.logs().checkpoint(&log, &*log.refresh().await?).await.map(drop)
+}
+
+fn plain_schema() -> SchemaRef {
+    let columns = [("id", DataType::Int64), ("depot", DataType::Utf8), ("kg", DataType::Int32)];
+    Arc::new(Schema::new(columns.map(|(name, kind)| Field::new(name, kind, true)).to_vec()))
+}
+
+fn plain(ids: impl IntoIterator<Item = usize>) -> Vec<RecordBatch> {
+    let depot = |id| ["lyon", "oslo"][id % 2];
+    let row = |id| format!(r#"{{"id": {id}, "depot": "{}", "kg": {}}}"#, depot(id), id * 10);
+    parse(plain_schema(), &ids.into_iter().map(row).collect::<String>())
+}
+
+fn rich_schema() -> SchemaRef {
+    let field = |name, kind| Field::new(name, kind, true);
+    let name = Field::new("keys", DataType::Utf8, false);
+    Arc::new(Schema::new(vec![
+        field("id", DataType::UInt64),
+        field("open", DataType::Boolean),
+        field("ratio", DataType::Float64),
+        field("price", DataType::Decimal128(30, 2)),
+        field("due", DataType::Date32),
+        field("seen", DataType::Timestamp(TimeUnit::Microsecond, Some("+01:00".into()))),
+        Field::new_list("stops", field("item", DataType::Utf8), true),
+        Field::new_struct("size", vec![field("w", DataType::Int16)], true),
+        Field::new_map("tags", "entries", name, field("values", DataType::Int8), false, true),
+    ]))
+}
+
+const RICH_ROWS: &str = r#"
+    {"id": 18446744073709551615, "open": true, "ratio": -0.5, "price": "12345678901234567890.25",
+     "due": "1969-12-31", "seen": "2026-03-01T00:30:00+01:00", "stops": ["Gdańsk", null],
+     "size": {"w": -3}, "tags": {"a": 1, "b": null}}
+    {"id": 3}
+"#;
+
+fn parse(schema: SchemaRef, lines: &str) -> Vec<RecordBatch> {
+    ReaderBuilder::new(schema).build(lines.as_bytes()).unwrap().map(Result::unwrap).collect()
+}

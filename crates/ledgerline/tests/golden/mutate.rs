@@ -1,0 +1,99 @@
+//! Damage that a checksum does not catch: what a faulty or hostile writer could store.
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use rmpv::Value;
+
+const MAGIC: &[u8] = b"LDGL";
+const HEADER_BYTES: usize = 11;
+
+/// One edit of an object's body.
+#[derive(Clone, Debug)]
+pub enum Mutation {
+    /// Overwrites a byte, with no regard for the encoding.
+    Byte(Index, u8),
+    /// Changes one value and keeps its type, so that the result usually decodes.
+    Value(Index, Index, u64),
+}
+
+pub fn mutations() -> impl Strategy<Value = Vec<Mutation>> {
+    let edges = [0, 1, 2, 255, 1 << 16, (1 << 31) - 1, (1 << 32) - 1, 1 << 39, 1 << 63, u64::MAX];
+    let number = prop_oneof![
+        3 => proptest::sample::select(edges.to_vec()),
+        1 => Just(i64::MAX as u64),
+        2 => 0..20u64,
+        1 => any::<u64>(),
+    ];
+    let mutation = prop_oneof![
+        1 => any::<(Index, u8)>().prop_map(|(at, byte)| Mutation::Byte(at, byte)),
+        6 => (any::<(Index, Index)>(), number).prop_map(|((a, b), n)| Mutation::Value(a, b, n)),
+    ];
+    proptest::collection::vec(mutation, 1..4)
+}
+
+/// Where each frame of an object starts. The pieces of a manifest hold several.
+pub fn frames(object: &[u8]) -> Vec<usize> {
+    (0..object.len()).filter(|at| object[*at..].starts_with(MAGIC)).collect()
+}
+
+/// The object with one frame mutated, and that frame's checksum made right again.
+pub fn mutate(object: &[u8], frame: Index, mutations: &[Mutation]) -> Bytes {
+    let starts = frames(object);
+    let frame = frame.index(starts.len());
+    let (start, end) = (starts[frame], starts.get(frame + 1).copied().unwrap_or(object.len()));
+    let (header, body) = object[start..end].split_at(HEADER_BYTES);
+    let is_packed = header[HEADER_BYTES - 1] == 1;
+    let mut body = if is_packed { zstd::decode_all(body).unwrap() } else { body.to_vec() };
+    mutations.iter().for_each(|mutation| apply(&mut body, mutation));
+    let checked = [&header[8..10], &[0], &body].concat();
+    let checksum = crc32c::crc32c(&checked).to_le_bytes();
+    [&object[..start], MAGIC, &checksum, &checked, &object[end..]].concat().into()
+}
+
+fn apply(body: &mut Vec<u8>, mutation: &Mutation) {
+    match mutation {
+        Mutation::Byte(at, byte) => *at.get_mut(body) = *byte,
+        Mutation::Value(which, at, number) => {
+            let Ok(mut value) = rmpv::decode::read_value(&mut body.as_slice()) else { return };
+            let mut count = 0;
+            visit(&mut value, &mut |_| count += 1);
+            let (chosen, mut seen) = (which.index(count), 0);
+            visit(&mut value, &mut |value| {
+                if seen == chosen {
+                    change(value, *at, *number);
+                }
+                seen += 1;
+            });
+            body.clear();
+            rmpv::encode::write_value(body, &value).unwrap();
+        }
+    }
+}
+
+fn visit(value: &mut Value, each: &mut impl FnMut(&mut Value)) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(|item| visit(item, each)),
+        Value::Map(fields) => fields.iter_mut().for_each(|(_, field)| visit(field, each)),
+        _ => {}
+    }
+    each(value);
+}
+
+fn change(value: &mut Value, at: Index, number: u64) {
+    let is_odd = at.index(2) == 1;
+    match value {
+        Value::Integer(_) if at.index(4) == 0 => *value = number.cast_signed().into(),
+        Value::Integer(_) | Value::Nil => *value = number.into(),
+        Value::Boolean(flag) => *flag = !*flag,
+        Value::String(_) => *value = (*at.get(&["", "id", "../x", "append", "int8"])).into(),
+        Value::Binary(bytes) if !bytes.is_empty() => *at.get_mut(bytes) = number as u8,
+        Value::Array(items) if items.is_empty() => items.push(number.into()),
+        Value::Array(items) if is_odd => items.push(at.get(items).clone()),
+        Value::Array(items) => drop(items.remove(at.index(items.len()))),
+        Value::Map(fields) if is_odd && !fields.is_empty() => {
+            fields.remove(number as usize % fields.len());
+        }
+        _ => *value = Value::Nil,
+    }
+}

@@ -1,0 +1,69 @@
+"""Pins, vacuum and verify. Their rules are tested in Rust, where time can be moved."""
+
+import os
+import pty
+import subprocess
+from datetime import datetime, timedelta, timezone
+
+import pytest
+from conftest import command, ids, rows, run_json
+
+import ledgerline as ll
+
+
+def test_a_pin_outlives_its_table(lake, table):
+    table.append(rows(1))
+    pin = lake.snapshot().pin("march-close", ttl=timedelta(days=90))
+    assert (pin.name, pin.versions, lake.pins()) == ("march-close", {"shipments": 1}, [pin])
+    assert round((pin.expires - datetime.now(timezone.utc)) / timedelta(days=1)) == 90
+    table.delete("true")
+    table.restore(lake.snapshot(pin="march-close").table("shipments"))
+    assert ids(table.scan()) == [1]
+    lake.drop_table("shipments")
+    assert ids(lake.snapshot(["shipments"], pin="march-close").table("shipments").scan()) == [1]
+    lake.unpin("march-close")
+    with pytest.raises(ll.NotFoundError):
+        lake.snapshot(pin="march-close")
+
+
+def test_vacuum_keeps_what_is_retained_or_staged(lake, table):
+    table.append(rows(1))
+    table.overwrite(rows(2))
+    staged = table.stage(rows(3))
+    for report in table.vacuum(dry_run=True), table.vacuum(full=True), lake.vacuum():
+        assert (report.data_files, report.orphan_files) == (0, 0)
+    table.commit(staged)
+    assert (ids(table.scan(version=1)), ids(table.scan())) == ([1], [2, 3])
+
+
+def test_verify_names_a_missing_file(lake, table, folder):
+    table.append(rows(1))
+    assert table.verify().files == lake.verify().files == 1
+    (file,) = folder.glob("tables/*/data/*/*")
+    file.unlink()
+    with pytest.raises(ll.CorruptError, match=file.name):
+        lake.verify()
+
+
+def test_the_commands(table, folder, monkeypatch):
+    monkeypatch.setenv("LEDGERLINE_LAKE", str(folder))
+    table.append(rows(1))
+    pin = run_json("pin", "close", "shipments", "--ttl", "7d")
+    table.delete("true")
+    assert run_json("pins") == [pin]
+    assert run_json("scan", "shipments", "--pin", "close", "--count") == {"version": 1, "rows": 1}
+    assert run_json("restore", "shipments", "--pin", "close")["version"] == 3
+    run_json("unpin", "close")
+    assert run_json("pins") == []
+    assert run_json("vacuum", "--dry-run")["data_files"] == run_json("vacuum", "shipments")["bytes"]
+    assert run_json("verify")["files"] == run_json("verify", "shipments")["files"] == 1
+
+
+def test_progress_shows_only_on_a_terminal(table, folder, monkeypatch):
+    monkeypatch.setenv("TERM", "xterm")
+    verify = [command(), "--lake", folder, "verify"]
+    assert subprocess.run(verify, capture_output=True, check=True).stderr == b""
+    screen, terminal = pty.openpty()
+    subprocess.run(verify, stdout=subprocess.DEVNULL, stderr=terminal, check=True)
+    os.close(terminal)
+    assert b"verifying" in os.read(screen, 65536)
