@@ -4,6 +4,7 @@ A document's `python` blocks share one namespace, and its `console` blocks' `$` 
 in order and in one empty folder. Put `<!-- not run -->` on the line before a block to leave it out.
 """
 
+import dataclasses
 import os
 import re
 import subprocess
@@ -12,11 +13,13 @@ from pathlib import Path
 import pytest
 from conftest import command
 
+import ledgerline as ll
+
 ROOT = Path(__file__).parents[2]
 BLOCK = re.compile(r"(?<!<!-- not run -->\n)^```(python|console)\n(.*?)^```", re.M | re.S)
 
 
-@pytest.mark.parametrize("name", ["README.md"])
+@pytest.mark.parametrize("name", ["README.md", "docs/guide.md", "docs/api.md"])
 def test_its_examples_run(name, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("PATH", str(Path(command()).parent), prepend=os.pathsep)
@@ -30,3 +33,17 @@ def test_its_examples_run(name, tmp_path, monkeypatch):
         else:
             script = "\n".join(re.findall(r"^\$ (.*)", block[2], re.M))
             subprocess.run(["bash", "-euxo", "pipefail", "-c", script], check=True)
+
+
+def test_the_reference_names_everything_and_everything_has_a_docstring():
+    mentioned = set(re.findall(r"`(?:ll\.)?(\w+)", (ROOT / "docs/api.md").read_text()))
+    public = {name: getattr(ll, name) for name in ll.__all__}
+    for kind in list(public.values()):
+        if isinstance(kind, type) and not dataclasses.is_dataclass(kind):
+            public |= {name: member for name, member in vars(kind).items() if name[0] != "_"}
+    assert [name for name, member in public.items() if not member.__doc__] == []
+
+    usage = subprocess.run([command(), "-h"], capture_output=True, text=True).stdout
+    commands = re.findall(r"^  (\w+)", usage.split("Commands:")[1].split("\n\n")[0], re.M)
+    assert "scan" in commands
+    assert {*public, *commands} - mentioned - {"help"} == set()
