@@ -118,7 +118,11 @@ class Lake:
         return Transaction(self, self._handle.transaction(isolation))
 
     def snapshot(
-        self, tables: Iterable[str] | None = None, *, as_of: datetime | None = None, pin: str | None = None
+        self,
+        tables: Iterable[str] | None = None,
+        *,
+        as_of: datetime | None = None,
+        pin: str | None = None,
     ) -> Snapshot:
         """One consistent cut through the named tables or all, now, at a time, or as pinned."""
         names = None if tables is None else _convert.names(tables)

@@ -197,7 +197,10 @@ class Table:
         properties: Mapping[str, str | None] | None = None,
     ) -> Commit:
         """Changes the settings that are given. A property set to None is removed."""
-        spans = _convert.optional_span("retention", retention), _convert.optional_span("grace", grace)
+        spans = (
+            _convert.optional_span("retention", retention),
+            _convert.optional_span("grace", grace),
+        )
         return Commit._of(self._handle.configure(*spans, isolation, dict(properties or {})))
 
     def __repr__(self) -> str:

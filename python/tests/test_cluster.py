@@ -7,10 +7,9 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import ledgerline as ll
 import pytest
 from conftest import SCHEMA, ids, rows, run_json
-
-import ledgerline as ll
 
 LAKE = "s3://corvid/lake"
 WRITERS, COMMITS, KILLED = 32, 8, 8

@@ -10,10 +10,9 @@ import re
 import subprocess
 from pathlib import Path
 
+import ledgerline as ll
 import pytest
 from conftest import command
-
-import ledgerline as ll
 
 ROOT = Path(__file__).parents[2]
 BLOCK = re.compile(r"(?<!<!-- not run -->\n)^```(python|console)\n(.*?)^```", re.M | re.S)

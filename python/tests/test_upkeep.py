@@ -5,10 +5,9 @@ import pty
 import subprocess
 from datetime import datetime, timedelta, timezone
 
+import ledgerline as ll
 import pytest
 from conftest import command, ids, rows, run_json
-
-import ledgerline as ll
 
 
 def test_a_pin_outlives_its_table(lake, table):

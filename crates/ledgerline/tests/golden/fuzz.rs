@@ -91,7 +91,7 @@ proptest! {
                 replay(&mut state, &mut tail, &segment);
             }
         }
-        tail.commits().iter().for_each(|commit| commit.added().for_each(|live| drop(live.row_ids())));
+        tail.commits().iter().flat_map(|commit| commit.added()).for_each(|live| _ = live.row_ids());
     }
 }
 
