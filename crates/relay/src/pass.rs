@@ -30,7 +30,7 @@ fn key(secret: &str) -> String {
 /// Makes a new pass, and returns its secret.
 pub async fn issue(objects: &Objects) -> Result<String> {
     let secret = format!("{:016x}{:016x}", objects.env().random(), objects.env().random());
-    objects.put(&key(&secret), Bytes::new(), Haste::Prompt).await?;
+    objects.put(&key(&secret), Bytes::new(), Haste::Normal).await?;
     Ok(secret)
 }
 

@@ -9,11 +9,12 @@ mod route;
 mod server;
 
 use std::fmt::Debug;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::codec::Framed;
-use ledgerline_format::{Answer, LogId, Request};
+use ledgerline_format::{Answer, Definition, LogId, Request, TableId};
 use serde::{Deserialize, Serialize};
 
 pub use self::roster::{Member, roster};
@@ -46,6 +47,8 @@ enum Call {
     Ping,
     /// A commit to this log is coming.
     Announce(LogId),
+    /// What is this table's latest definition?
+    Define(TableId),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
     Submit {
         log: LogId,
@@ -61,6 +64,7 @@ enum Reply {
     Ready,
     Answer(Answer),
     Ending(Ending),
+    Definition(Arc<Definition>),
     /// The table is gone, files and all.
     Gone,
     /// Try elsewhere.

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_bucket::{Haste, Objects};
-use ledgerline_format::{Answer, Error, LogId, Request, Result, codec, layout};
+use ledgerline_format::{
+    Answer, Definition, Error, LogId, Request, Result, TableId, codec, layout,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,6 +24,8 @@ const PING_AFTER: Duration = Duration::from_millis(250);
 const PING_TIMEOUT: Duration = Duration::from_millis(400);
 /// Even a relay that answers pings is given up on after this long.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// After this long a writer reads a definition for itself.
+const DEFINE_TIMEOUT: Duration = Duration::from_millis(800);
 /// A relay keeps a log open for much longer than this.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(120);
 
@@ -216,6 +220,18 @@ impl Logs {
         match self.ask_relays(LogId::Lake, || Call::Drive(txn.clone()), delivery).await? {
             Some(Reply::Ending(ending)) => Ok(ending),
             _ => self.drive_here(txn, delivery).await,
+        }
+    }
+
+    pub(crate) async fn definition_from_relay(&self, table: TableId) -> Option<Arc<Definition>> {
+        let delivery = Delivery::default();
+        let reply = timeout(
+            DEFINE_TIMEOUT,
+            self.ask_relays(table.into(), || Call::Define(table), &delivery),
+        );
+        match reply.await {
+            Ok(Ok(Some(Reply::Definition(definition)))) => Some(definition),
+            _ => None,
         }
     }
 
