@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use rand::RngCore;
 use tokio::time::{Instant, sleep_until};
 
@@ -99,7 +99,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let load = Load::parse();
     let connect = |endpoint: &str| {
         let builder =
-            AmazonS3Builder::from_env().with_bucket_name(&load.bucket).with_allow_http(true);
+            AmazonS3Builder::from_env().with_bucket_name(&load.bucket).with_client_options(
+                ClientOptions::new().with_allow_http(true).with_timeout_disabled(),
+            );
         let builder =
             builder.with_config("aws_endpoint_url_s3".parse()?, endpoint).with_endpoint(endpoint);
         builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }).build()
@@ -130,6 +132,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         "verb": format!("{:?}", run.load.verb).to_lowercase(),
         "rate": run.load.rate,
         "per_second": (done as f64 / seconds).round(),
+        "done": done,
         "failed": waits.len() - done,
         "p50_ms": ms(0.5), "p99_ms": ms(0.99), "p999_ms": ms(0.999), "max_ms": ms(1.0),
     });

@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -20,6 +20,11 @@ use crate::router::Routes;
 use crate::shard::{self, Command, Proposal, Query, Ticket};
 use crate::{Error, Result};
 
+const PROPOSED_BYTES: u64 = 48 << 20;
+/// For a while a byte is in the log, the journal and a value file, and a node follows twice as
+/// much as it leads.
+const DISK_BYTES_PER_BYTE: u64 = 9;
+
 pub struct Node {
     pub id: NodeId,
     pub disk: Disk,
@@ -32,7 +37,10 @@ pub struct Node {
     arrivals: Arrivals,
     map: watch::Sender<Map>,
     saving_map: Mutex<()>,
-    disk_full: AtomicBool,
+    /// Free bytes above the reserve.
+    room: AtomicU64,
+    /// Object bytes proposed here and not yet applied.
+    proposed: AtomicU64,
     failures: mpsc::UnboundedSender<Error>,
     runtime: tokio::runtime::Handle,
 }
@@ -61,7 +69,8 @@ impl Node {
             arrivals: Arrivals::default(),
             map,
             saving_map: Mutex::default(),
-            disk_full: AtomicBool::new(false),
+            room: u64::MAX.into(),
+            proposed: 0.into(),
             failures,
             runtime: tokio::runtime::Handle::current(),
         });
@@ -111,7 +120,14 @@ impl Node {
     }
 
     async fn propose(&self, shard: ShardId, ticket: Ticket, command: Command) -> Response {
-        let stores_bytes = command.payload().is_some();
+        let (stores_bytes, bytes) =
+            (command.payload().is_some(), command.payload().unwrap_or(0) as u64);
+        let ahead = self.proposed.fetch_add(bytes, Relaxed);
+        let _applied = scopeguard::guard((), |()| _ = self.proposed.fetch_sub(bytes, Relaxed));
+        if stores_bytes && ahead > PROPOSED_BYTES.min(self.room.load(Relaxed) / DISK_BYTES_PER_BYTE)
+        {
+            return Response::Failed; // The sender tries again shortly.
+        }
         let entry = encode(&Proposal { ticket, time: shard::now(), command }).into();
         match self.replicas.propose(shard, entry, stores_bytes).await {
             Ok(outcome) => Response::Written(outcome),
@@ -196,12 +212,12 @@ impl Node {
     }
 
     pub fn is_disk_full(&self) -> bool {
-        self.disk_full.load(Relaxed)
+        self.room.load(Relaxed) == 0
     }
 
-    pub fn set_disk_full(&self, full: bool) {
-        if self.disk_full.swap(full, Relaxed) != full {
-            tracing::warn!(full, "the disk's free space crossed the reserve");
+    pub fn set_room(&self, room: u64) {
+        if (self.room.swap(room, Relaxed) == 0) != (room == 0) {
+            tracing::warn!(full = room == 0, "the disk's free space crossed the reserve");
         }
     }
 

@@ -74,9 +74,12 @@ fn reclaim_space(node: &Arc<Node>) -> Result<()> {
                 stored_bytes.saturating_sub(deleted_bytes),
                 freed.entry(current.generation).or_default(),
             );
-            // A rewrite needs room for what it keeps.
-            if deleted_bytes - *freed >= WORTH_FREEING_BYTES.max(live / 3) && live < free {
-                free -= live;
+            let garbage = deleted_bytes - *freed;
+            let worth = WORTH_FREEING_BYTES.max(if node.is_disk_full() { 0 } else { live / 3 });
+            // Files that are a quarter garbage are rewritten, which needs room for the rest.
+            if let Some(left) = free.checked_sub(live.min(3 * garbage)).filter(|_| garbage >= worth)
+            {
+                free = left;
                 *freed = deleted_bytes;
                 due.push((shard, current.generation, current.keyspace.clone()));
             }

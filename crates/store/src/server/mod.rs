@@ -3,11 +3,11 @@
 mod admin;
 mod http;
 mod recovery;
+mod space;
 
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -91,7 +91,14 @@ impl Serve {
             .build()?;
         let ended = runtime.block_on(self.serve());
         runtime.shutdown_background();
-        ended.or_else(|error| recovery::restart(&self.dir, error))
+        let Err(error) = ended else { return Ok(()) };
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let stop = stop_signal()?;
+            tokio::select! {
+                failed = recovery::restart(&self.dir, error) => failed,
+                () = stop => Ok(()),
+            }
+        })
     }
 
     /// While the lock is held, the file names a live process.
@@ -116,8 +123,7 @@ impl Serve {
         let dialer = Dialer { secret, founding: map.founding, tls: self.tls.load()? };
         recovery::set_aside_if_damaged(&self.dir, self.id, &map, &dialer).await?;
 
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let stop = stop_signal()?;
         let (failures, mut failure) = mpsc::unbounded_channel();
         let node = Node::start(self.id, Disk::open(&self.dir)?, map, dialer, failures)?;
         let listener = http::listen(&self.listen)
@@ -128,14 +134,14 @@ impl Serve {
         tokio::spawn(gossip::run(node.clone()));
         tokio::spawn(placement::run(node.clone(), *self.tuning.dead_after));
         tokio::spawn(Throttle::run(node.clone()));
-        tokio::spawn(watch_space(node.clone(), self.tuning.reserve_mib));
+        let reserve_mib = self.tuning.reserve_mib;
+        node.spawn_thread("space", move |node| space::watch(node, reserve_mib))?;
         let serving =
             tokio::spawn(http::serve(listener, node.clone(), self.tuning.bucket.clone(), keys));
 
         tokio::select! {
             Some(error) = failure.recv() => return Err(error),
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            () = stop => {}
         }
         tracing::info!("draining");
         node.stopping.cancel();
@@ -172,12 +178,15 @@ impl Serve {
     }
 }
 
-async fn watch_space(node: Arc<Node>, reserve_mib: Option<u32>) {
-    while let Ok((free, total)) = disk::space(&node.disk.folder) {
-        let reserve = reserve_mib.map_or((total / 4).min(1 << 30), |mib| u64::from(mib) << 20);
-        node.set_disk_full(free < reserve);
-        sleep(Duration::from_millis(if free < 4 * reserve { 50 } else { 500 })).await;
-    }
+fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
 }
 
 /// Waits for the replicas, which see that the node is stopping, to pass on their leadership.

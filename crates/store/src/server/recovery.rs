@@ -19,20 +19,21 @@ const MARKER: &str = "suspect";
 const ROOM_TO_START_BYTES: u64 = 16 << 20;
 
 /// Returns only if the error is one that a restart cannot cure.
-pub fn restart(folder: &Path, error: Error) -> Result<()> {
+pub async fn restart(folder: &Path, error: Error) -> Result<()> {
     let is_storage = matches!(error, Error::Objects(_) | Error::Log(_));
     let is_full = || Ok::<_, Error>(disk::space(folder)?.0 < ROOM_TO_START_BYTES);
     if is_full()? {
         tracing::error!(%error, "the disk is full; waiting for room");
+        super::space::drop_ballast(folder);
         while is_full()? {
-            std::thread::sleep(Duration::from_millis(200));
+            sleep(Duration::from_millis(200)).await;
         }
     } else if error.is_corruption() || matches!(error, Error::Objects(fjall::Error::Poisoned)) {
         tracing::error!(%error, "the data folder is damaged");
         std::fs::write(folder.join(MARKER), error.to_string())?;
     } else if is_storage {
         tracing::error!(%error, "the disk failed; trying again");
-        std::thread::sleep(Duration::from_secs(1));
+        sleep(Duration::from_secs(1)).await;
     } else {
         return Err(error);
     }
