@@ -112,7 +112,9 @@ pub async fn run(
     let (lake, host) = (store.lake().to_owned(), "127.0.0.1".to_owned());
     let start = wall_clock() + CURTAIN_S;
     let plan = Plan { workload, settings, seed, lake, start, dawn, machine: 0, machines: 1, host };
-    drive(&plan, &out, &mut store).await?;
+    let driven = drive(&plan, &out, &mut store).await;
+    store.keep_logs(&out)?;
+    driven?;
 
     eprintln!("Every writer and relay is gone. Checking the lake against {}", out.display());
     store.speed_up().await;

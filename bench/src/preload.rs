@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline::{Lake, Options, Table, TableOptions, Time, Via};
+use ledgerline::{Lake, Options, Table, TableOptions, Time, VacuumOptions, Via};
 use ledgerline_bucket::{Bucket, Env, Haste, Memory, Objects, Policy};
 use ledgerline_format::{
     Basis, Bounds, Change, ColumnBounds, DataFile, Definition, FileName, Location, Operation, Value,
@@ -74,6 +74,11 @@ pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time
     }
     *behind.lock() = Duration::ZERO;
     load_rows(&past, &tables, workload.lake.days).await?;
+    // Or the first cleanup of the run would have a month's work to do.
+    try_join_all(
+        tables[..workload.lake.hot_tables].iter().map(|it| it.vacuum(VacuumOptions::default())),
+    )
+    .await?;
     lake.close().await;
     let written = began.elapsed();
 
@@ -105,7 +110,7 @@ async fn create_tables(lake: &Lake, workload: &Workload) -> Result<Vec<Table>> {
 async fn pin(lake: &Lake, workload: &Workload) -> Result<()> {
     let names: Vec<_> = (0..workload.lake.hot_tables).map(table_name).collect();
     let snapshot = lake.snapshot(Some(&names), None).await?;
-    let _ = (snapshot, PIN); // PIN
+    snapshot.pin(PIN, Duration::from_hours(365 * 24)).await?;
     Ok(())
 }
 

@@ -15,6 +15,7 @@ pub struct Workload {
     pub name: String,
     pub about: String,
     pub duration_s: f64,
+    pub start_s: f64,
     pub drain_s: f64,
     pub processes: usize,
     pub store: Store,

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use ledgerline::{Error, Lake, TableView, Target};
+use ledgerline::{Error, Lake, TableView};
 use ledgerline_format::Filter;
 use rand::Rng;
 use rand::rngs::StdRng;
 
 use super::{Process, together};
-use crate::past::OLD_TICKS;
+use crate::past::{OLD_TICKS, PIN};
 use crate::plan::connect;
 use crate::record::{Read, Record, Seen, Sought, Warmth};
 use crate::rows::table_name;
@@ -104,11 +104,7 @@ async fn open(
             let late_in_tick = process.past.tick.mul_f64(tick as f64 + 0.9);
             lake.snapshot(Some(&names), Some(process.plan.dawn + late_in_tick)).await?
         }
-        Sought::Pinned => {
-            // PIN
-            let version = process.past.version(tables[0], crate::past::PINNED_TICK + 1);
-            return Ok(vec![lake.table(&names[0]).await?.view(Target::Version(version)).await?]);
-        }
+        Sought::Pinned => lake.pinned(PIN, Some(&names)).await?,
     };
     names.iter().map(|name| snapshot.table(name).cloned()).collect()
 }

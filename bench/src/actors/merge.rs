@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use ledgerline::{Isolation, Rows, Table};
+use ledgerline::{Isolation, Lake, Rows};
 use rand::Rng;
 
 use super::{Process, outcome, together};
@@ -36,9 +36,8 @@ async fn merge_now_and_then(process: Arc<Process>, job: usize) -> Result<()> {
         let rank = process.past.tables.pick_below(workload.lake.hot_tables, &mut chance);
         let lot = Lot { table: rank, blocks: first..first + blocks, rows: BLOCK };
         plan.sleep_until(time).await;
-        let table = lake.table(&table_name(rank)).await?;
         for tag in tags.by_ref() {
-            let lost = matches!(merge(&process, &table, &lot, tag).await?, Outcome::Conflict(_));
+            let lost = matches!(merge(&process, &lake, &lot, tag).await?, Outcome::Conflict(_));
             if !lost || plan.now() > last_start {
                 break;
             }
@@ -49,7 +48,7 @@ async fn merge_now_and_then(process: Arc<Process>, job: usize) -> Result<()> {
     Ok(())
 }
 
-async fn merge(process: &Process, table: &Table, lot: &Lot, tag: Tag) -> Result<Outcome> {
+async fn merge(process: &Process, lake: &Lake, lot: &Lot, tag: Tag) -> Result<Outcome> {
     let (plan, scheduled) = (&process.plan, process.plan.now());
     let (name, lots) = (process.part.name(), vec![lot.clone()]);
     let began = Began { tag, kind: Kind::Merge, process: name, scheduled, is_first: true, lots };
@@ -60,8 +59,8 @@ async fn merge(process: &Process, table: &Table, lot: &Lot, tag: Tag) -> Result<
 
     let (mut basis, mut due) = (None, scheduled);
     let versions = async {
-        let transaction = table.lake().transaction(Isolation::default());
-        let joined = transaction.join(table)?;
+        let transaction = lake.transaction(Isolation::default());
+        let joined = transaction.table(&table_name(lot.table)).await?;
         basis = Some(joined.view().await?.version());
         joined.upsert(rows).await?;
         plan.sleep_until(scheduled + plan.workload.merges.work_s).await;

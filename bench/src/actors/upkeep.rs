@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::FutureExt;
-use ledgerline::CompactOptions;
+use ledgerline::{CompactOptions, Lake, VacuumOptions, VacuumReport};
 
 use super::{Process, together};
 use crate::record::{Chore, Record};
@@ -15,7 +15,10 @@ pub async fn upkeep(process: &Arc<Process>) -> Result<()> {
     let (part, workload) = (process.part, &process.plan.workload);
     let compactors = part.share(workload.upkeep.compactors);
     let compactors = compactors.map(|number| compact(process.clone(), number).boxed());
-    together(compactors).await
+    let cleaners = part.share(workload.lake.hot_tables);
+    let cleaners = cleaners.map(|rank| clean_hot_table(process.clone(), rank).boxed());
+    let rest = (part.index == 0).then(|| clean_the_rest(process.clone()).boxed());
+    together(compactors.chain(cleaners).chain(rest)).await
 }
 
 /// Every hot table has a compactor, and the others go where the load is.
@@ -43,6 +46,58 @@ async fn compact(process: Arc<Process>, number: usize) -> Result<()> {
     Ok(())
 }
 
+async fn clean_hot_table(process: Arc<Process>, rank: usize) -> Result<()> {
+    let (workload, lake) = (&process.plan.workload, process.lake()?);
+    let mut chance = chance(process.plan.seed, "cleaner", rank as u64);
+    for time in periodic(workload.upkeep.vacuum_every_s, workload.duration_s, &mut chance) {
+        clean(&process, time, rank, vacuum(&lake, rank)).await;
+    }
+    Ok(())
+}
+
+/// The lake's own log as often as a hot table, and the other tables in turn.
+async fn clean_the_rest(process: Arc<Process>) -> Result<()> {
+    let (workload, lake) = (&process.plan.workload, process.lake()?);
+    let (upkeep, cold) = (&workload.upkeep, workload.lake.hot_tables..workload.lake.tables);
+    let mut chance = chance(process.plan.seed, "cleaner of the rest", 0);
+    let turns =
+        periodic(upkeep.vacuum_all_every_s / cold.len() as f64, workload.duration_s, &mut chance);
+    let tables = async {
+        for (time, rank) in turns.into_iter().zip(cold.cycle()) {
+            clean(&process, time, rank, vacuum(&lake, rank)).await;
+        }
+    };
+    let log = async {
+        for time in periodic(upkeep.vacuum_every_s, workload.duration_s, &mut chance) {
+            let vacuum = ledgerline_cleanup::vacuum_lake_log(lake.logs(), VacuumOptions::default());
+            clean(&process, time, 0, vacuum).await;
+        }
+    };
+    tokio::join!(tables, log);
+    Ok(())
+}
+
+async fn vacuum(lake: &Lake, rank: usize) -> ledgerline::Result<VacuumReport> {
+    lake.table(&table_name(rank)).await?.vacuum(VacuumOptions::default()).await
+}
+
+async fn clean(
+    process: &Process,
+    time: f64,
+    rank: usize,
+    vacuum: impl Future<Output = ledgerline::Result<VacuumReport>>,
+) {
+    let Some(chore) = begin(process, time, rank).await else { return };
+    let chore = match vacuum.await {
+        Ok(done) => {
+            Chore { files: done.data_files + done.orphan_files + done.metadata_files, ..chore }
+        }
+        Err(error) => Chore { failure: Some(error.into()), ..chore },
+    };
+    process.recorder.write(&Record::Chore(Chore { at: process.plan.now(), ..chore }));
+}
+
+/// Waits for a chore's time. One that falls behind is not begun after the end of the run.
 async fn begin(process: &Process, time: f64, table: usize) -> Option<Chore> {
     process.plan.sleep_until(time).await;
     let began = process.plan.now();

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use super::guards::{Figures, mean};
-use super::waits::START_S;
 use crate::meter::Bill;
 use crate::record::Records;
 
@@ -24,8 +23,8 @@ struct Period<'a> {
 }
 
 impl Figures {
-    pub(super) fn add_costs(&mut self, records: &Records) {
-        let (all, later) = (Period { records, from: f64::MIN }, Period { records, from: START_S });
+    pub(super) fn add_costs(&mut self, records: &Records, start_s: f64) {
+        let (all, later) = (Period { records, from: f64::MIN }, Period { records, from: start_s });
         let (bill, commits) = (all.bill(), all.commits());
         self.set("cost.dollars_per_million", all.per_million(bill));
         self.set("cost.after_start", later.per_million(later.bill()));

@@ -32,7 +32,7 @@ impl Figures {
         self.load(workload, records);
         self.long_jobs(records, verdict);
         self.stalls(workload, records);
-        self.add_costs(records);
+        self.add_costs(records, workload.start_s);
         self.gauges(workload, records);
         self.usage(workload, records);
     }
@@ -115,6 +115,7 @@ impl Figures {
             self.set(format!("level.{name}_max"), series(name).map(|(_, v)| v).reduce(f64::max));
             self.set(format!("growth.{name}"), growth(workload, series(name)));
         }
+        self.set("harness.sockets_max", series("sockets").map(|(_, v)| v).reduce(f64::max));
         self.set("memory.writer_mb", series("writer_mb").map(|(_, v)| v).reduce(f64::max));
         let [put, get] =
             ["put_s", "get_s"].map(|name| Waits::of_seconds(series(name).map(|s| s.1)));

@@ -30,7 +30,8 @@ pub struct Report<'a> {
 
 impl<'a> Report<'a> {
     pub fn new(plan: &'a Plan, records: &'a Records, verdict: &'a Verdict) -> Self {
-        let (classes, mut figures) = (waits::by_class(records), Figures::default());
+        let (classes, mut figures) =
+            (waits::by_class(records, plan.workload.start_s), Figures::default());
         for (class, waits) in &classes {
             figures.set(format!("{class}.count"), waits.count() as f64);
             for (name, share) in QUANTILES {
@@ -75,12 +76,15 @@ impl<'a> Report<'a> {
 
     fn write_waits(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let heads = ["count", "never", "p50", "p99", "p99.9", "max"].map(|h| format!("{h:>8}"));
-        writeln!(f, "{:<24}{}  p99 limit", "wait in ms", heads.concat())?;
+        let limit = if f.alternate() { "  p99 limit" } else { "" };
+        writeln!(f, "{:<24}{}{limit}", "wait in ms", heads.concat())?;
         for (class, waits) in &self.classes {
             let (count, never) = (waits.count(), waits.endless());
             let cells = QUANTILES.map(|(_, share)| format!("{:>8.0}", waits.quantile(share)));
             let limit = self.beside_limit(&format!("{class}.p99"));
-            writeln!(f, "{class:<24}{count:>8}{never:>8}{}    {limit}", cells.concat())?;
+            let limit = if f.alternate() { limit.as_str() } else { "" };
+            let line = format!("{class:<24}{count:>8}{never:>8}{}    {limit}", cells.concat());
+            writeln!(f, "{}", line.trim_end())?;
         }
         Ok(())
     }
@@ -132,7 +136,7 @@ impl<'a> Report<'a> {
     }
 }
 
-/// The alternate form, `{:#}`, has every guard.
+/// The alternate form, `{:#}`, has every guard and limit.
 impl Display for Report<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Plan { workload, seed, settings, .. } = self.plan;

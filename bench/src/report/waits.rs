@@ -5,8 +5,6 @@ use std::collections::BTreeMap;
 use crate::record::{Attempt, Kind, Outcome, Records, Sought, Struck, Warmth};
 use crate::workload::Blow;
 
-/// Every writer starts cold at once. Figures `after_start` leave out this much of the run.
-pub const START_S: f64 = 5.0;
 /// A table with fewer commits has no p99 to speak of. Its slowest still counts in its class.
 const COMMITS_FOR_A_P99: usize = 100;
 
@@ -65,7 +63,7 @@ pub fn streamed(records: &Records) -> impl Iterator<Item = &Attempt> + Clone {
     counted(records).filter(|attempt| matches!(attempt.began.kind, Kind::Append | Kind::MultiTable))
 }
 
-pub fn by_class(records: &Records) -> Vec<(&'static str, Waits)> {
+pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
     let of = |kind| counted(records).filter(move |attempt| attempt.began.kind == kind);
     let lost = |attempt: &&Attempt| {
         attempt.ended.as_ref().is_some_and(|ended| matches!(ended.outcome, Outcome::Conflict(_)))
@@ -75,7 +73,7 @@ pub fn by_class(records: &Records) -> Vec<(&'static str, Waits)> {
         Waits::of_seconds(reads.map(|r| if r.seen.is_ok() { r.at - r.due } else { f64::INFINITY }))
     };
     let (warm, first) = (|a: &&Attempt| !a.began.is_first, |a: &&Attempt| a.began.is_first);
-    let later = |attempt: &&Attempt| attempt.began.scheduled >= START_S;
+    let later = |attempt: &&Attempt| attempt.began.scheduled >= start_s;
     let mut classes = vec![
         ("append", Waits::of_seconds(of(Kind::Append).map(wait))),
         ("append.warm", Waits::of_seconds(of(Kind::Append).filter(warm).map(wait))),

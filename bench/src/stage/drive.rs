@@ -7,11 +7,11 @@ use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 
 use super::Store;
-use super::flock::{Accountant, Flock, myself, signal};
+use super::flock::{Accountant, Flock, myself, signal, sockets};
 use super::progress::Progress;
 use crate::actors::{Part, Role, cast};
 use crate::plan::Plan;
-use crate::record::{Record, Recorder, Struck};
+use crate::record::{Gauge, Record, Recorder, Struck};
 use crate::workload::{Blow, Fault, Victim};
 
 /// How long past the drain a process may take to end by itself.
@@ -58,7 +58,7 @@ pub async fn drive(plan: &Plan, folder: &Path, store: &mut Store) -> Result<()> 
             Event::Strike(fault) => driver.strike(fault),
             Event::Thaw(fault) => driver.thaw(fault),
             Event::Reading if at > plan.workload.duration_s && driver.is_done() => break,
-            Event::Reading => driver.take_readings().await,
+            Event::Reading => driver.take_readings().await?,
         }
     }
     driver.count_requests().await;
@@ -124,13 +124,16 @@ impl Driver<'_> {
         }
     }
 
-    async fn take_readings(&mut self) {
+    async fn take_readings(&mut self) -> Result<()> {
+        self.store.ensure_alive()?;
         let (now, workers) = (self.plan.now(), self.workers.running());
         let all = workers.iter().cloned().chain(self.store.nodes());
         let processes: Vec<_> = all.map(|(_, group, id)| (group, id)).collect();
         for usage in self.accountant.usage(&processes, now, self.plan.machine) {
             self.recorder.write(&Record::Usage(usage));
         }
+        let values = sockets().map(|count| ("sockets".to_owned(), count)).into_iter().collect();
+        self.recorder.write(&Record::Gauge(Gauge { at: now, values }));
         let is_writing = workers.iter().any(|(_, group, _)| *group == Role::Writers.group());
         let followed = [Role::Writers.group(), Role::Relay.group()];
         let writers = workers.iter().filter(|(_, group, _)| followed.contains(group));
@@ -143,6 +146,7 @@ impl Driver<'_> {
         if self.frozen.is_empty() {
             self.count_requests().await;
         }
+        Ok(())
     }
 
     async fn count_requests(&mut self) {

@@ -119,3 +119,9 @@ pub fn resident_megabytes(process: u32) -> Option<f64> {
     let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
     Some(line.split_whitespace().next()?.parse::<f64>().ok()? / 1024.0)
 }
+
+/// The TCP sockets in use on the machine. A connection over loopback has two.
+pub fn sockets() -> Option<f64> {
+    let counts = std::fs::read_to_string("/proc/net/sockstat").ok()?;
+    counts.split_once("TCP: inuse")?.1.split_whitespace().next()?.parse().ok()
+}

@@ -1,6 +1,7 @@
 //! The store of a run: a cluster started for it, or one that is already running.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,7 +32,7 @@ pub struct Store {
     environment: BTreeMap<&'static str, String>,
     nodes: Vec<Node>,
     http: reqwest::Client,
-    _folder: Option<TempDir>,
+    folder: Option<TempDir>,
 }
 
 #[derive(Deserialize)]
@@ -89,7 +90,7 @@ impl Store {
     ) -> Result<Self> {
         let http =
             reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(10)).build()?;
-        Ok(Self { lake, environment, nodes, http, _folder: folder })
+        Ok(Self { lake, environment, nodes, http, folder })
     }
 
     pub fn lake(&self) -> &str {
@@ -116,6 +117,27 @@ impl Store {
         for node in &mut self.nodes {
             node.pid.take_if(|pid| *pid == process);
         }
+    }
+
+    /// Fails if a node has ended that nobody killed.
+    pub fn ensure_alive(&self) -> Result<()> {
+        for (name, _, process) in self.nodes() {
+            ensure!(
+                is_alive(process),
+                "the store's {name} has crashed: its log is with the records"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn keep_logs(&self, folder: &Path) -> Result<()> {
+        for log in self.folder.iter().flat_map(std::fs::read_dir).flatten() {
+            let log = log?;
+            if log.file_name().to_string_lossy().ends_with(".log") {
+                std::fs::copy(log.path(), folder.join(log.file_name()))?;
+            }
+        }
+        Ok(())
     }
 
     /// Imitates a cloud. Every node is told, so that none has to wait to hear it from another.
@@ -161,12 +183,15 @@ impl Drop for Store {
     }
 }
 
+fn is_alive(process: u32) -> bool {
+    Pid::from_raw(process.cast_signed()).is_some_and(|pid| test_kill_process(pid).is_ok())
+}
+
 /// In a node: ends the process once the run that started it is gone, however that went.
 pub fn end_with_owner() {
-    let owner = std::env::var(OWNER).ok().and_then(|pid| Pid::from_raw(pid.parse().ok()?));
-    let Some(owner) = owner else { return };
+    let Some(owner) = std::env::var(OWNER).ok().and_then(|pid| pid.parse().ok()) else { return };
     std::thread::spawn(move || {
-        while test_kill_process(owner).is_ok() {
+        while is_alive(owner) {
             std::thread::sleep(Duration::from_secs(1));
         }
         std::process::exit(1);
