@@ -45,6 +45,14 @@ rules! {
         FloorBelowHead,
         /// A dropped table's last floor stays for ever.
         KeepLastFloor,
+        /// Cleanup leaves a position that was taken from its holder, until the holder writes again.
+        KeepTakenPosition,
+        /// A writer that finds its segment under the floor deletes it only if it is not kept.
+        StrayIsNotKept,
+        /// A hold spares the floor read only on top of a confirmed segment.
+        HoldOnConfirmedTip,
+        /// A hold covers only the first claim of its position.
+        HoldOneClaim,
     }
     2 {
         /// The log accepts no new file that began before the fence.

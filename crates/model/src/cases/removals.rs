@@ -12,6 +12,10 @@ impl Rule {
             Self::FloorAfterPut | Self::ChainSegments | Self::FloorBelowHead => {
                 ("log/zombies", Saved)
             }
+            Self::KeepTakenPosition
+            | Self::StrayIsNotKept
+            | Self::HoldOnConfirmedTip
+            | Self::HoldOneClaim => ("log/holders", Saved),
             Self::FloorAfterEnd => ("log/zombies", Fresh),
             Self::FloorBeforeDelete
             | Self::FloorsRise
