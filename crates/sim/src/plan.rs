@@ -66,6 +66,8 @@ pub struct Plan {
     pub serializable: f64,
     /// How often a set of rows or keys goes in a file of its own.
     pub large_sets: f64,
+    /// How often a data file is named as another engine would, and dated by the store.
+    pub foreign_files: f64,
     pub settings: Settings,
     pub hazards: Hazards,
 }
@@ -130,6 +132,7 @@ impl Plan {
             dawdling: dice.one_of([0.0, 0.03, 0.15]),
             serializable: dice.one_of([0.0, 0.3, 1.0]),
             large_sets: dice.one_of([0.0, 0.2, 0.8]),
+            foreign_files: dice.one_of([0.0, 0.0, 0.3]),
             settings: Settings::new(dice),
             hazards: Hazards::new(dice, age),
         }

@@ -7,7 +7,8 @@ use ledgerline_bucket::Haste;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Attached, Basis, Change, DataFile, IdSet, Location, Operation, Result, RowId, TableId,
+    Attached, Basis, Change, DataFile, Error, IdSet, Location, Operation, Result, RowId, TableId,
+    Time,
 };
 use ledgerline_log::{Edit, View};
 
@@ -107,19 +108,27 @@ impl Client {
     pub(super) async fn upload(&self, table: TableId, rows: &[(RowId, Row)]) -> Result<DataFile> {
         let revision = self.logs.definition(table).await?.revision;
         let name = self.logs.data_names(table).await?();
-        let bytes = rows::encode(rows);
-        let file = DataFile {
-            location: Location::Own(name),
-            bytes: bytes.len() as u64,
+        let (objects, bytes) = (self.logs.objects(), rows::encode(rows));
+        let length = bytes.len() as u64;
+        let mut location = match self.world.dice.chance(self.world.plan.foreign_files) {
+            true => Location::Foreign { path: name.to_string(), modified: Time::default() },
+            false => Location::Own(name),
+        };
+        let key = location.key(table).unwrap_or_default();
+        self.world.history().uploads.push((table, key.clone(), self.world.now()));
+        objects.put(&key, bytes, Haste::Normal).await?;
+        if let Location::Foreign { modified, .. } = &mut location {
+            let object = objects.get(&key, None, Haste::Normal).await?;
+            *modified = object.ok_or_else(|| Error::Expired(key))?.modified;
+        }
+        Ok(DataFile {
+            location,
+            bytes: length,
             rows: rows.len() as u64,
             revision,
             bounds: rows::bounds(rows.iter().map(|(_, row)| row)),
             stored_ids: None,
-        };
-        let key = layout::file(table.into(), Area::Data, name);
-        self.world.history().uploads.push((table, key.clone(), self.world.now()));
-        self.logs.objects().put(&key, bytes, Haste::Normal).await?;
-        Ok(file)
+        })
     }
 
     pub(super) async fn attach_ids(

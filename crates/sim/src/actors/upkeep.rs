@@ -21,8 +21,9 @@ impl Client {
             let options = cleanup::Options { dry_run: dice.chance(0.05), full: dice.chance(0.25) };
             let Some(&table) = self.some_tables(1).first() else { return };
             let result = match dice.within(0..10) {
-                0..5 => cleanup::vacuum_table(&self.logs, table, options).await.map(drop),
-                5..9 => self.clean_lake(options).await,
+                0..4 => cleanup::vacuum_table(&self.logs, table, options).await.map(drop),
+                4..7 => self.clean_lake(options).await,
+                7..9 => cleanup::vacuum_lake_log(&self.logs, options).await.map(drop),
                 _ => self.verify(table).await,
             };
             self.excuse(result);
