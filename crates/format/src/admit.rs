@@ -136,7 +136,7 @@ fn check_queue(
 
 fn may_repeat(mine: &Change, theirs: &Change) -> bool {
     matches!((&mine.token, &theirs.token), (Some(a), Some(b)) if a.name == b.name)
-        || mine.own_names().any(|name| theirs.own_names().any(|other| other == name))
+        || mine.new_names().any(|name| theirs.new_names().any(|other| other == name))
 }
 
 fn check_change(state: &State, change: &Change) -> Result<(), Obstacle> {
@@ -152,7 +152,7 @@ fn check_change(state: &State, change: &Change) -> Result<(), Obstacle> {
     if let Some(token) = &change.token {
         check_token(state, token)?;
     }
-    require(!change.own_names().any(|name| table.has_committed(name)), Refusal::FileCommitted)?;
+    require(!change.new_names().any(|name| table.has_committed(name)), Refusal::FileCommitted)?;
     let is_fresh = change.oldest_stamp().is_none_or(|stamp| stamp >= state.fence.stamp);
     require(is_fresh, Refusal::BehindFence)?;
     if let Operation::Restore(version) = change.operation {

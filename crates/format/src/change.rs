@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{self, Area};
 use crate::{
@@ -201,11 +202,15 @@ impl Change {
         ids.chain(self.keys.iter().filter_map(Attached::file))
     }
 
-    /// The names of the new data files that we named.
-    pub(crate) fn own_names(&self) -> impl Iterator<Item = FileName> {
+    /// The names by which a table remembers its new data files. Were one committed twice, removing
+    /// it once would lose it. A foreign file is the only one of an origin that its path gives.
+    pub(crate) fn new_names(&self) -> impl Iterator<Item = FileName> {
         self.add.iter().filter_map(|file| match file.location {
             Location::Own(name) => Some(name),
-            _ => None,
+            Location::Foreign { ref path, modified } => {
+                Some(FileName { stamp: modified, origin: xxh3_64(path.as_bytes()), number: 0 })
+            }
+            Location::Imported(_) => None,
         })
     }
 

@@ -20,7 +20,7 @@ pub struct Stream {
     pub saved: Option<(u64, Mark)>,
 }
 
-/// The committed files of one origin. Were a file added twice, removing it once would lose it.
+/// The committed files of one origin.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Origin {
     newest: Time,
@@ -106,7 +106,7 @@ impl Table {
                 self.next_row = self.next_row.saturating_add(file.rows);
             }
         }
-        for name in change.own_names() {
+        for name in change.new_names() {
             let origin = self.origins.entry(name.origin).or_default();
             origin.newest = origin.newest.max(name.stamp);
             origin.numbers.insert(name.number);

@@ -81,6 +81,15 @@ fn a_file_is_committed_only_once() {
     assert_eq!(log.try_commit(adding(Location::Own(name(0)))), Err(Refusal::BehindFence));
 }
 
+#[test]
+fn a_file_of_another_engine_is_committed_only_once() {
+    let foreign = |path: &str| adding(Location::Foreign { path: path.into(), modified: NOW });
+    let mut log = Log::table();
+    log.commit(foreign("a.parquet"));
+    assert_eq!(log.try_commit(foreign("a.parquet")), Err(Refusal::FileCommitted));
+    assert_eq!(log.try_commit(foreign("b.parquet")), Ok(2));
+}
+
 fn batch(epoch: u64, sequence: u64) -> Change {
     Change { token: Some(Token { name: "feed".into(), epoch, sequence }), ..append() }
 }
