@@ -119,7 +119,7 @@ impl Client {
         objects.put(&key, bytes, Haste::Normal).await?;
         if let Location::Foreign { modified, .. } = &mut location {
             let object = objects.get(&key, None, Haste::Normal).await?;
-            *modified = object.ok_or_else(|| Error::Expired(key))?.modified;
+            *modified = object.ok_or(Error::Expired(key))?.modified;
         }
         Ok(DataFile {
             location,
