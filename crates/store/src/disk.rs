@@ -1,7 +1,9 @@
 //! A node's data folder: Raft logs in raft-engine, objects in fjall, and a copy of the map.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use fjall::{
@@ -14,6 +16,8 @@ use crate::{Error, Result};
 
 /// For all of a node's shards together.
 const MEMTABLE_BYTES: u64 = 16 << 20;
+
+const HOLED: &str = "holed";
 
 /// Tells apart the successive copies of one shard on one node.
 pub type Generation = u64;
@@ -28,6 +32,9 @@ impl Disk {
     pub fn open(folder: &Path) -> Result<Self> {
         let data = folder.join("data");
         fs::create_dir_all(&data)?;
+        let mut sealed = journals(folder);
+        sealed.pop();
+        let written = sealed.iter().map(written_length).collect::<Result<Vec<_>>>()?;
         let objects = Database::builder(data.join("objects"))
             .manual_journal_persist(true) // The Raft log is what makes a write durable.
             .journal_compression(CompressionType::None)
@@ -35,6 +42,16 @@ impl Disk {
             .cache_size(48 << 20)
             .worker_threads(2)
             .open()?;
+        // The engine cuts a journal off at the first record that does not parse. That is right
+        // for the last journal, but in an earlier one it leaves a hole that nothing else shows.
+        for (journal, written) in sealed.iter().zip(written) {
+            if journal.metadata()?.len() < written {
+                replace_file(&data.join(HOLED), b"")?;
+            }
+        }
+        if data.join(HOLED).exists() {
+            return Err(Error::Corrupt);
+        }
         let log = Engine::open(raft_engine::Config {
             dir: data.join("log").to_string_lossy().into_owned(),
             batch_compression_threshold: ReadableSize(0),
@@ -93,15 +110,7 @@ impl Disk {
     /// The engine holds up all writes while it syncs its journal, which it does for every flush.
     /// Syncing the file from outside first leaves it next to nothing to wait for.
     fn drain_journal(&self) -> Result<()> {
-        for entry in fs::read_dir(self.folder.join("data/objects"))? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == "jnl")
-                && let Ok(journal) = File::open(path)
-            {
-                journal.sync_data()?;
-            }
-        }
-        Ok(())
+        Ok(journals(&self.folder).last().map_or(Ok(()), File::sync_data)?)
     }
 
     /// Flushes the fullest memtable if it is due, and says whether it was. Left to the engine,
@@ -126,6 +135,31 @@ impl Disk {
     pub fn save_map(&self, map: &Map) -> Result<()> {
         replace_file(&self.folder.join("map.json"), &serde_json::to_vec(map)?)
     }
+}
+
+/// The engine's journals, oldest first.
+fn journals(folder: &Path) -> Vec<File> {
+    let numbered = |entry: fs::DirEntry| {
+        let number: u64 = entry.file_name().to_str()?.strip_suffix(".jnl")?.parse().ok()?;
+        Some((number, File::open(entry.path()).ok()?))
+    };
+    let entries = fs::read_dir(folder.join("data/objects")).into_iter().flatten().flatten();
+    entries.filter_map(numbered).collect::<BTreeMap<_, _>>().into_values().collect()
+}
+
+/// A file's length without the zeros that were allocated ahead.
+fn written_length(file: &File) -> Result<u64> {
+    let (mut end, mut block) = (file.metadata()?.len(), vec![0; 1 << 16]);
+    while end > 0 {
+        let start = end.saturating_sub(block.len() as u64);
+        let block = &mut block[..(end - start) as usize];
+        file.read_exact_at(block, start)?;
+        if let Some(last) = block.iter().rposition(|byte| *byte != 0) {
+            return Ok(start + last as u64 + 1);
+        }
+        end = start;
+    }
+    Ok(0)
 }
 
 /// The free and the total bytes of a folder's file system.
@@ -153,7 +187,6 @@ pub fn set_aside(folder: &Path) -> Result<()> {
 
 /// Writes a file that only its owner may read, all or nothing.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
-    use std::os::unix::fs::OpenOptionsExt;
     let draft = path.with_extension("draft");
     let mut file =
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
@@ -169,4 +202,33 @@ fn sync_folder(folder: &Path) -> Result<()> {
 
 fn keyspace_name(shard: ShardId, generation: Generation) -> String {
     format!("{shard}-{generation:x}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn folder_with_two_journals() -> tempfile::TempDir {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::open(folder.path()).unwrap();
+        let (quiet, busy) =
+            (disk.create_keyspace(0, 0).unwrap(), disk.create_keyspace(1, 0).unwrap());
+        quiet.insert("never flushed", "").unwrap();
+        while journals(folder.path()).len() < 2 {
+            busy.insert("filler", vec![1; 16 << 20]).unwrap();
+            disk.flush(&busy).unwrap();
+        }
+        folder
+    }
+
+    #[test]
+    fn a_hole_in_an_earlier_journal_is_noticed() {
+        Disk::open(folder_with_two_journals().path()).unwrap();
+        let folder = folder_with_two_journals();
+        let first = File::options().write(true).open(folder.path().join("data/objects/0.jnl"));
+        first.unwrap().write_all_at(&[0xff], 0).unwrap();
+        for _attempt in 0..2 {
+            assert!(matches!(Disk::open(folder.path()), Err(Error::Corrupt)));
+        }
+    }
 }

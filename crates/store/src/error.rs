@@ -60,8 +60,8 @@ impl Error {
     /// Whether stored bytes are wrong, as opposed to the disk refusing a call.
     pub(crate) fn is_corruption(&self) -> bool {
         let garbled = |error: &std::io::Error| {
-            use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-            matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+            use std::io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+            matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
         };
         match self {
             Self::Objects(fjall::Error::Io(error))
@@ -69,8 +69,8 @@ impl Error {
             | Self::Log(raft_engine::Error::Io(error)) => garbled(error),
             Self::Objects(fjall::Error::Poisoned | fjall::Error::Locked)
             | Self::Objects(fjall::Error::KeyspaceDeleted) => false,
-            Self::Log(raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_)) => true,
-            Self::Objects(_) | Self::Decode(_) | Self::Corrupt => true,
+            Self::Log(raft_engine::Error::TryAgain(_) | raft_engine::Error::Full) => false,
+            Self::Log(_) | Self::Objects(_) | Self::Decode(_) | Self::Corrupt => true,
             _ => false,
         }
     }

@@ -81,6 +81,9 @@ impl Log {
 
     pub fn open(node: Arc<Node>, shard: ShardId, record: Record, members: Members) -> Result<Self> {
         let mut log = Self { members, ..Self::blank(node, shard, record) };
+        if log.node.disk.log.first_index(shard) > Some(log.record.base.index + 1) {
+            return Err(Error::Corrupt);
+        }
         if let Some(index) = log.node.disk.log.last_index(shard) {
             log.before_tail = Mark { term: log.stored_term(index)?, index };
         }

@@ -304,6 +304,7 @@ impl Member {
             shard: self.shard,
             term: self.raft.raft.term,
             leader: self.leader(),
+            first_index: self.raft.raft.raft_log.first_index(),
             last_index: self.last().index,
             serving: whole || leaving,
             members,

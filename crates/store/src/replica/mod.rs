@@ -55,6 +55,7 @@ pub struct Report {
     pub term: u64,
     pub leader: Option<NodeId>,
     pub members: Members,
+    pub first_index: u64,
     pub last_index: u64,
     /// It has a leader, and holds all that it may have acknowledged before it started.
     pub serving: bool,

@@ -21,6 +21,7 @@ fn step(
         term: 1,
         leader,
         members,
+        first_index: 1,
         last_index: 1,
         serving: true,
         fitness,

@@ -115,6 +115,10 @@ impl Member {
 
     fn store(&mut self, ready: &mut Ready, outbox: &mut Outbox) -> Result<Receipt> {
         let (shard, fitness) = (self.shard, self.fitness());
+        if !ready.snapshot().is_empty() {
+            // Otherwise a campaign would look for unapplied entries that the copy has replaced.
+            self.raft.raft.raft_log.applied = ready.snapshot().get_metadata().index;
+        }
         let (log, batch) = (self.raft.mut_store(), &mut outbox.write.batch);
         let mut replaced = None;
         if !ready.snapshot().is_empty() {

@@ -7,6 +7,7 @@ mod space;
 
 use std::fs::File;
 use std::io::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -125,7 +126,9 @@ impl Serve {
 
         let stop = stop_signal()?;
         let (failures, mut failure) = mpsc::unbounded_channel();
-        let node = Node::start(self.id, Disk::open(&self.dir)?, map, dialer, failures)?;
+        // The engines panic on some garbled files.
+        let open = || Node::start(self.id, Disk::open(&self.dir)?, map, dialer, failures);
+        let node = catch_unwind(AssertUnwindSafe(open)).unwrap_or(Err(Error::Corrupt))?;
         let listener = http::listen(&self.listen)
             .await
             .map_err(|error| Error::Listen(self.listen.clone(), error))?;

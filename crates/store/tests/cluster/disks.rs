@@ -62,6 +62,28 @@ async fn a_follower_that_forgets_is_refilled_by_a_leader_that_never_noticed() {
     objects.verify(&cluster.client(1)).await;
 }
 
+#[tokio::test]
+async fn a_replica_made_from_a_copy_can_lead_at_once() {
+    let cluster = Cluster::up("--shards 1").await;
+    let objects = Objects(0..50, 1000);
+    objects.write(&cluster.client(1)).await;
+    let is_trimmed = async |node| {
+        let replica = &cluster.replicas(node).await[0];
+        replica["first_index"].as_u64() > replica["last_index"].as_u64()
+    };
+    cluster.kill(&[1]).await;
+    fs::remove_dir_all(cluster.folder(1)).unwrap();
+    eventually("the new leader's log to be trimmed", async || {
+        let leader = cluster.replicas(2).await[0]["leader"].as_u64().filter(|leader| *leader != 1);
+        leader.is_some() && is_trimmed(2).await && is_trimmed(3).await
+    })
+    .await;
+    cluster.run("up").await;
+    eventually("node 1 to lead", async || cluster.replicas(1).await[0]["leader"] == 1).await;
+    assert!(cluster.log(1).contains("installed a copy"));
+    objects.verify(&cluster.client(1)).await;
+}
+
 fn value_files(folder: &Path) -> Vec<PathBuf> {
     let mut files = files_under(&folder.join("data"));
     files.retain(|file| file.parent().unwrap().ends_with("blobs"));
@@ -117,7 +139,7 @@ async fn a_folder_that_cannot_be_opened_is_copied_afresh() {
 async fn deleted_objects_give_back_their_space() {
     let cluster = Cluster::up("--nodes 1 --shards 1").await;
     let (client, kept, doomed) =
-        (cluster.client(1), Objects(0..10, 1000), Objects(10..20, 3_000_000));
+        (cluster.client(1), Objects(0..10, 1000), Objects(10..25, 3_000_000));
     kept.write(&client).await;
     doomed.write(&client).await;
     let used = || size(&value_files(&cluster.folder(1)));
