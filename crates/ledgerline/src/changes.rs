@@ -21,7 +21,8 @@ const COMMITS_AT_ONCE: usize = 8;
 ///
 /// Three more columns follow: `_change_type`, `_commit_version` and `_commit_timestamp`. The type
 /// is `insert`, `delete`, `update_preimage` or `update_postimage`. Commits come in order, and each
-/// gives its old rows before its new ones.
+/// gives its old rows before its new ones. Where a restore brought back a dropped column, rows from
+/// the time without it may show null there, or what they held before the drop.
 #[derive(Clone, Debug)]
 pub struct Changes {
     after: Version,

@@ -77,8 +77,9 @@ impl Table {
                 Ok(entries) => return Ok(entries.into_iter().rev().collect()),
                 // The oldest version is readable from its checkpoint, but its commit may be trimmed.
                 Err(error @ (Error::Expired(_) | Error::Corrupt { .. })) => {
-                    let oldest = self.head().await?.state.fence.oldest;
-                    if oldest == 0 || first > oldest {
+                    let later = self.head().await?;
+                    let oldest = later.state.fence.oldest;
+                    if first > oldest || oldest == 0 && later.floors.last.is_none() {
                         return Err(error);
                     }
                     lowest = oldest + 1;

@@ -72,7 +72,13 @@ async fn changes(table: &Table, version: u64, before: &Plain, after: &Plain) {
             sides[usize::from(matches!(kind, Some("insert" | "update_postimage")))].push(row);
         }
     }
-    sides.iter_mut().for_each(|side| side.sort());
-    let expected = [after.show(before.without(after)), after.show(after.without(before))];
+    let mut expected = [after.show(before.without(after)), after.show(after.without(before))];
+    // A restore can bring back a column in which the rows that it deletes had no value to speak of.
+    for (at, column) in after.columns.iter().enumerate() {
+        if before.columns.iter().all(|other| other.place != column.place) {
+            sides[0].iter_mut().chain(&mut expected[0]).for_each(|row| row[at] = None);
+        }
+    }
+    sides.iter_mut().chain(&mut expected).for_each(|side| side.sort());
     assert_eq!(sides, expected, "the changes of version {version}");
 }

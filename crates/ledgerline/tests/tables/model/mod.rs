@@ -21,6 +21,7 @@ use self::plain::{Column, Plain, Write};
 use crate::{World, only, rewrite, set};
 
 const NAMES: [&str; 2] = ["t0", "t1"];
+const ONCE_FAILED: [u64; 2] = [369, 645];
 const STEPS: usize = 80;
 const STEP: Duration = Duration::from_secs(1);
 const RETENTION: Duration = Duration::from_secs(20);
@@ -255,7 +256,7 @@ async fn run(seeds: impl Iterator<Item = u64>) {
 
 #[tokio::test(start_paused = true)]
 async fn random_operations_match_the_model() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..24".to_owned());
+    let Ok(seeds) = std::env::var("SEEDS") else { return run((0..24).chain(ONCE_FAILED)).await };
     let (first, end) = seeds.split_once("..").unwrap();
     run(first.parse().unwrap()..end.parse().unwrap()).await;
 }
