@@ -11,7 +11,7 @@ use ledgerline::{
 use ledgerline_bucket::{Bucket, Creation, Failure, Listed, Object};
 use tokio::sync::Semaphore;
 
-use crate::{World, compact, latest, only, pairs, rows, set};
+use crate::{World, compact, latest, only, pairs, rewrite, rows, set};
 
 const DOCUMENT: &str = include_str!("../../../../docs/conflicts.md");
 
@@ -169,10 +169,12 @@ async fn serializable_on_the_same_row() {
 #[tokio::test(start_paused = true)]
 async fn an_overwrite_outlasts_a_compaction_of_the_files_that_it_removes() {
     let table = World::new(1).table("t", &[&[(1, 10), (2, 20)], &[(3, 30), (4, 40)]]).await;
+    let (compaction, basis) = rewrite(&table.view(Target::Latest).await.unwrap()).await;
+    // The compaction missed this delete, so its file holds the row, which must stay dead.
     table.delete("id = 2").await.unwrap();
     let transaction = table.lake().transaction(Isolation::default());
     transaction.join(&table).unwrap().overwrite(rows(&[(1, 11)]), only("id < 4")).await.unwrap();
-    compact(&table).await.unwrap();
+    table.commit_change(compaction, basis).await.unwrap();
     assert_eq!(transaction.commit().await.unwrap()["t"].rows_removed, 2);
     assert_eq!(latest(&table).await, [(1, 11), (4, 40)]);
 
