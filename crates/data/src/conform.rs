@@ -203,6 +203,10 @@ impl Conform<'_> {
 
 /// Fails where Arrow's default would put a null.
 pub fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
+    // Arrow divides by a power of ten, which can miss the nearest float. Parsing never does.
+    if array.data_type().is_decimal() && to.is_floating() {
+        return cast(&cast(array, &DataType::Utf8)?, to);
+    }
     cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() })
 }
 

@@ -10,7 +10,8 @@ use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::BinaryExpr;
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use ledgerline_format::{Bounds, Error, Field, Filter, Result, Time};
 
 use crate::conform::{Conform, Origin, cast};
@@ -139,13 +140,15 @@ fn resolve(shape: &Shape, expr: Expr, now: Time) -> Result<Expr> {
 }
 
 pub fn compile(expr: &Expr, schema: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
-    datafusion::physical_expr::create_physical_expr(
-        expr,
-        &frame(schema)?,
-        &ExecutionProps::new(),
-        &Default::default(),
-    )
-    .map_err(bad_expression)
+    let (schema, properties) = (frame(schema)?, ExecutionProps::new());
+    let compiled = create_physical_expr(expr, &schema, &properties, &Default::default());
+    // DataFusion's integers wrap around by default, and an update would store the result.
+    let checked = |expr: Arc<dyn PhysicalExpr>| {
+        let binary = expr.downcast_ref::<BinaryExpr>().cloned();
+        let checked = binary.map(|binary| Arc::new(binary.with_fail_on_overflow(true)) as _);
+        Ok(checked.map_or(Transformed::no(expr), Transformed::yes))
+    };
+    Ok(compiled.and_then(|expr| expr.transform_up(checked)).map_err(bad_expression)?.data)
 }
 
 /// Which rows meet a condition. Null counts as no.

@@ -3,13 +3,16 @@
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
-use datafusion::common::DFSchema;
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, DataFusionError, ScalarValue};
 use datafusion::execution::{SessionState, SessionStateBuilder};
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, VisitMut, VisitorMut};
 use ledgerline_format::Result;
 
+use crate::conform::cast;
 use crate::{Shape, invalid};
 
 const DEEPEST: usize = 128;
@@ -18,6 +21,7 @@ const DEEPEST: usize = 128;
 static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     let mut config = SessionConfig::new();
     config.options_mut().sql_parser.enable_ident_normalization = false;
+    config.options_mut().sql_parser.parse_float_as_decimal = true;
     SessionStateBuilder::new().with_config(config).with_default_features().build()
 });
 
@@ -30,28 +34,50 @@ pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
     if let Some(stray) = &parsed.alias {
         return Err(bad(format!("{stray} is unexpected")));
     }
-    let mut flatten = Flatten::default();
-    let _ = parsed.expr.visit(&mut flatten);
-    if !flatten.cut_off.is_empty() {
+    let mut tidy = Tidy::default();
+    let _ = parsed.expr.visit(&mut tidy);
+    if !tidy.cut_off.is_empty() {
         // Even dropping it whole could overflow the stack.
-        while let Some(mut rest) = flatten.cut_off.pop() {
-            let _ = rest.visit(&mut flatten);
+        while let Some(mut rest) = tidy.cut_off.pop() {
+            let _ = rest.visit(&mut tidy);
         }
         return Err(bad(format!("it nests more than {DEEPEST} deep")));
     }
     let schema = DFSchema::try_from(shape.schema().clone()).map_err(invalid)?;
     let planned = SESSION.create_logical_expr_from_sql_expr(parsed, &schema);
-    planned.map_err(|error| bad(error.strip_backtrace()))
+    let settled =
+        planned.and_then(|expr| expr.transform_up(|expr| settle_fractions(expr, &schema)));
+    settled.map(|expr| expr.data).map_err(|error| bad(error.strip_backtrace()))
 }
 
-/// Balances long runs of AND or of OR, and cuts off whatever is still too deep.
+/// A number such as 0.1 stays an exact decimal beside a decimal, and is a float anywhere else.
+///
+/// As a float it would match the wrong decimals, and as a decimal it would cut `n / 3.0` short.
+fn settle_fractions(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>, DataFusionError> {
+    let is_decimal = |expr: &Expr| expr.get_type(schema).is_ok_and(|kind| kind.is_decimal());
+    let mut is_exact = matches!(expr, Expr::Cast(_) | Expr::TryCast(_));
+    expr.apply_children(|child| {
+        is_exact |= !matches!(child, Expr::Literal(..)) && is_decimal(child);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    expr.map_children(|child| match &child {
+        Expr::Literal(value, _) if !is_exact && is_decimal(&child) => {
+            let float = cast(&value.to_array()?, &DataType::Float64)?;
+            Ok(Transformed::yes(lit(ScalarValue::try_from_array(&float, 0)?)))
+        }
+        _ => Ok(Transformed::no(child)),
+    })
+}
+
+/// Balances long runs of AND or of OR, and cuts off whatever is still too deep. Also marks numbers
+/// with an exponent as floats, since no decimal may hold them.
 #[derive(Default)]
-struct Flatten {
+struct Tidy {
     depth: usize,
     cut_off: Vec<ast::Expr>,
 }
 
-impl VisitorMut for Flatten {
+impl VisitorMut for Tidy {
     type Break = ();
 
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
@@ -70,7 +96,17 @@ impl VisitorMut for Flatten {
         ControlFlow::Continue(())
     }
 
-    fn post_visit_expr(&mut self, _: &mut ast::Expr) -> ControlFlow<()> {
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        if let ast::Expr::Value(literal) = expr
+            && let ast::Value::Number(text, _) = &literal.value
+            && text.contains(['e', 'E'])
+        {
+            *expr = ast::Expr::TypedString(ast::TypedString {
+                data_type: ast::DataType::DoublePrecision,
+                value: ast::Value::SingleQuotedString(text.clone()).into(),
+                uses_odbc_syntax: false,
+            });
+        }
         self.depth -= 1;
         ControlFlow::Continue(())
     }

@@ -4,7 +4,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use ledgerline::arrow::array::{
@@ -37,9 +37,16 @@ fn shipments(ids: impl Iterator<Item = i64> + Clone) -> Outcome<RecordBatch> {
     Ok(RecordBatch::try_from_iter(columns)?)
 }
 
-/// Prints the least, median and greatest wall time of one `work`.
+/// The process's CPU time so far, which a busy machine distorts less. Zero except on Linux.
+fn cpu_time() -> Duration {
+    let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let ticks = stat.split(' ').skip(13).take(2).filter_map(|ticks| ticks.parse::<u64>().ok());
+    Duration::from_millis(ticks.sum::<u64>() * 10)
+}
+
+/// Prints the least, median and greatest wall time of one `work`, and its mean CPU time.
 async fn time(label: &str, each: u32, mut work: impl AsyncFnMut() -> Outcome) -> Outcome {
-    let mut times = Vec::new();
+    let (mut times, cpu_before) = (Vec::new(), cpu_time());
     for _ in 0..ROUNDS {
         let began = Instant::now();
         for _ in 0..each {
@@ -48,12 +55,9 @@ async fn time(label: &str, each: u32, mut work: impl AsyncFnMut() -> Outcome) ->
         times.push(began.elapsed() / each);
     }
     times.sort();
-    println!(
-        "{label:<44} {:>10.2?} {:>10.2?} {:>10.2?}",
-        times[0],
-        times[ROUNDS / 2],
-        times[ROUNDS - 1]
-    );
+    let cpu = (cpu_time() - cpu_before) / each / ROUNDS as u32;
+    let [least, median, greatest] = [0, ROUNDS / 2, ROUNDS - 1].map(|place| times[place]);
+    println!("{label:<44} {least:>10.2?} {median:>10.2?} {greatest:>10.2?} {cpu:>10.2?}");
     Ok(())
 }
 
@@ -163,7 +167,7 @@ async fn main() -> Outcome {
     let firsts = (0..rows).step_by(BATCH_ROWS as usize);
     let batches =
         firsts.map(|first| shipments(first..first + BATCH_ROWS)).collect::<Outcome<Vec<_>>>()?;
-    println!("{:<44} {:>10} {:>10} {:>10}", format!("{rows} rows"), "least", "median", "greatest");
+    println!("{:<44}      least     median   greatest        CPU", format!("{rows} rows"));
     small().await?;
     bulk(&batches).await?;
     row_changes(&batches, rows).await

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, clippy::panic)]
 
 mod damage;
+mod expressions;
 mod inputs;
 mod pruning;
 mod round_trip;

@@ -1,0 +1,32 @@
+use ledgerline_data::{Assignments, Predicate, parse};
+use ledgerline_format::{Error, Time};
+
+use crate::{Fixture, json, schema};
+
+#[test]
+fn numbers_mean_what_was_written() {
+    let schema = schema(&[("p", "Decimal128(20, 2)"), ("f", "Float64"), ("n", "Int64")]);
+    let row = |p: &str, f: &str| json(&schema, &format!(r#"{{"p": "{p}", "f": {f}, "n": 1}}"#));
+    let before = row("12345678901234567.89", "0.30000000000000004");
+    let shape = Fixture::new(&before, &[]).shape;
+    let holds = |sql| {
+        let predicate = Predicate::new(&shape, parse(&shape, sql).unwrap(), Time(0)).unwrap();
+        predicate.holds_for(&before).unwrap()
+    };
+    assert!(holds("p = 12345678901234567.89") && !holds("p in (12345678901234567.88, -0.1)"));
+    assert!(holds("f = 0.30000000000000004") && !holds("f = 0.3"));
+    assert!(holds("f between -1e-300 and 1E300") && holds("n < 1.5"));
+
+    let update = |p: &str, f: &str| {
+        let pairs =
+            [("p", p), ("f", f)].map(|(name, sql)| (name.into(), parse(&shape, sql).unwrap()));
+        Assignments::new(&shape, pairs.to_vec(), Time(0))?.apply(&before)
+    };
+    assert_eq!(
+        update("p + 0.01", "n / 3.0"),
+        Ok(row("12345678901234567.90", "0.3333333333333333"))
+    );
+    let (p, f) = ("-98765432109876543.21", "0.12345678901234568");
+    assert_eq!(update(p, f), Ok(row(p, f)));
+    assert!(matches!(update("p", "n + 9223372036854775807"), Err(Error::InvalidInput(_))));
+}
