@@ -16,6 +16,9 @@ use crate::open::not_a_lake;
 /// Long enough for the largest transfer. A small request is given up on much sooner, by its caller.
 const TIMEOUT: &str = "120s";
 
+/// Opening a log takes dozens of connections at once, which the store should soon get back.
+const IDLE_TIMEOUT: &str = "15s";
+
 /// One client for each endpoint, and at least one.
 pub fn build(url: &Url, options: &[(String, String)]) -> Result<Vec<Arc<dyn ObjectStore>>> {
     match url.scheme() {
@@ -34,7 +37,8 @@ macro_rules! configured {
             .with_url($url.as_str())
             .with_http_connector(Connector)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_config($key::Client(ClientConfigKey::Timeout), TIMEOUT);
+            .with_config($key::Client(ClientConfigKey::Timeout), TIMEOUT)
+            .with_config($key::Client(ClientConfigKey::PoolIdleTimeout), IDLE_TIMEOUT);
         parse::<$key>($options)?
             .into_iter()
             .fold(builder, |b, (key, value)| b.with_config(key, value))

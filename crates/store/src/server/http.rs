@@ -9,9 +9,11 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::process::{Resource, getrlimit};
 use s3s::service::S3Service;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
@@ -23,6 +25,12 @@ use crate::s3;
 
 /// A connection with no request for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Clients may not have every descriptor: a node that cannot open a file must stop.
+fn most_connections() -> usize {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    usize::try_from(files - (files / 2).min(2048)).unwrap_or(usize::MAX)
+}
 
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
@@ -43,13 +51,23 @@ pub async fn serve(listener: TcpListener, node: Arc<Node>, buckets: Vec<String>,
     let (s3, admin) =
         (s3::service(node.clone(), buckets, &keys), admin::routes(node.clone(), keys.admin_key));
     let site = Arc::new(Site { node, s3, admin });
-    let connections = TaskTracker::new();
+    let (connections, most) = (TaskTracker::new(), most_connections());
+    let mut closing = site.node.stopping.child_token();
     while let Some(accepted) = site.node.stopping.run_until_cancelled(listener.accept()).await {
         match accepted {
-            Ok((stream, _)) => drop(connections.spawn(site.clone().connect(stream))),
+            Ok((stream, _)) => {
+                drop(connections.spawn(site.clone().connect(stream, closing.child_token())))
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 sleep(Duration::from_millis(50)).await;
+            }
+        }
+        if connections.len() >= most {
+            tracing::warn!(most, "too many connections: closing each as soon as it is idle");
+            std::mem::replace(&mut closing, site.node.stopping.child_token()).cancel();
+            while connections.len() > most - most / 4 {
+                sleep(Duration::from_millis(5)).await;
             }
         }
     }
@@ -59,20 +77,29 @@ pub async fn serve(listener: TcpListener, node: Arc<Node>, buckets: Vec<String>,
 }
 
 impl Site {
-    async fn connect(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
+    async fn connect(
+        self: Arc<Self>,
+        stream: TcpStream,
+        closing: CancellationToken,
+    ) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60));
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
         match &self.node.peers.dialer.tls {
             Some(tls) => {
-                self.converse(timeout(Duration::from_secs(10), tls.acceptor.accept(stream)).await??)
-                    .await
+                let stream =
+                    timeout(Duration::from_secs(10), tls.acceptor.accept(stream)).await??;
+                self.converse(stream, closing).await
             }
-            None => self.converse(stream).await,
+            None => self.converse(stream, closing).await,
         }
     }
 
-    async fn converse(self: &Arc<Self>, stream: impl Stream + 'static) -> io::Result<()> {
+    async fn converse(
+        self: &Arc<Self>,
+        stream: impl Stream + 'static,
+        closing: CancellationToken,
+    ) -> io::Result<()> {
         let service = hyper::service::service_fn(|request| Box::pin(self.clone().answer(request)));
         let mut connection = pin!(
             http1::Builder::new()
@@ -81,8 +108,7 @@ impl Site {
                 .serve_connection(TokioIo::new(stream), service)
                 .with_upgrades()
         );
-        let stopping = self.node.stopping.child_token(); // Polled without contending for a lock.
-        if let Some(ended) = stopping.run_until_cancelled(connection.as_mut()).await {
+        if let Some(ended) = closing.run_until_cancelled(connection.as_mut()).await {
             return ended.map_err(io::Error::other);
         }
         connection.as_mut().graceful_shutdown();

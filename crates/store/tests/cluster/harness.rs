@@ -110,7 +110,7 @@ impl Cluster {
         edit(&mut words);
         let log =
             std::fs::File::options().append(true).open(self.folder(node).with_extension("log"));
-        let mut command = Command::new(BINARY);
+        let mut command = Command::new(&words[0]);
         command.args(&words[1..]).stdout(Stdio::null()).stderr(log.unwrap());
         self.children.push(command.spawn().unwrap());
         let health = format!("{}/health", self.endpoint(node));

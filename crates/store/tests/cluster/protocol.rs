@@ -127,3 +127,19 @@ async fn clients_and_nodes_can_use_tls() {
     Objects(0..20, 100_000).write(&cluster.client(1)).await;
     Objects(0..20, 100_000).verify(&cluster.client(2)).await;
 }
+
+#[tokio::test]
+async fn idle_clients_cannot_take_all_of_a_nodes_descriptors() {
+    let mut cluster = Cluster::up("--nodes 1").await;
+    cluster.kill(&[1]).await;
+    let limited = ["sh", "-c", r#"ulimit -n 300 && exec "$0" "$@""#].map(String::from);
+    cluster.start(1, |words| drop(words.splice(..0, limited))).await;
+
+    let address = cluster.endpoint(1).trim_start_matches("http://");
+    let _idle: Vec<_> = (0..400).map(|_| std::net::TcpStream::connect(address).unwrap()).collect();
+    crate::harness::eventually("a newcomer to be served", async || {
+        let (client, patience) = (cluster.client(1), std::time::Duration::from_secs(5));
+        matches!(tokio::time::timeout(patience, get(&client, "key")).await, Ok(Ok(None)))
+    })
+    .await;
+}
