@@ -4,12 +4,13 @@
 //! of its commits. They start a little early, so that a burst reaches the log as a burst. The first
 //! to each table does not: nothing gets to warm up unseen.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
 use futures::future::try_join_all;
 use ledgerline::{Isolation, Lake, Staged, Table};
+use ledgerline_log::Cut;
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::sync::{OnceCell, mpsc};
@@ -23,8 +24,6 @@ use crate::stage::resident_megabytes;
 
 const UPLOAD_AHEAD_S: f64 = 1.0;
 
-type Handle = Arc<OnceCell<Table>>;
-
 /// The files of one commit, and when they were all in the bucket.
 struct Upload {
     files: ledgerline::Result<Vec<(Table, Staged)>>,
@@ -36,7 +35,9 @@ struct Writer {
     lake: Lake,
     chance: StdRng,
     days: Zipf,
-    tables: BTreeMap<usize, Handle>,
+    /// The tables' names, which it looks up once.
+    names: Arc<OnceCell<Cut>>,
+    known: BTreeSet<usize>,
 }
 
 pub async fn streams(process: &Arc<Process>) -> Result<()> {
@@ -78,7 +79,8 @@ impl Writer {
             lake: process.lake()?,
             chance: chance(process.plan.seed, "writer", number as u64),
             days: Zipf::new(process.plan.workload.lake.days, 1.0),
-            tables: BTreeMap::new(),
+            names: Arc::default(),
+ known: BTreeSet::new(),
         })
     }
 
@@ -117,7 +119,7 @@ impl Writer {
     fn intend(&self, tag: Tag, kind: Kind, tables: &[usize], scheduled: f64) -> Began {
         let rows = self.process.plan.workload.streams.rows;
         let lots = tables.iter().map(|table| Lot::appended(*table, tag, rows)).collect();
-        let is_first = !tables.iter().all(|table| self.tables.contains_key(table));
+        let is_first = !tables.iter().all(|table| self.known.contains(table));
         Began { tag, kind, process: self.process.part.name(), scheduled, is_first, lots }
     }
 
@@ -126,10 +128,11 @@ impl Writer {
         let mut stages = Vec::new();
         for lot in &began.lots {
             let rows = lot.on_day(began.tag, self.days.pick(&mut self.chance))?;
-            let handle = self.tables.entry(lot.table).or_default().clone();
+            self.known.insert(lot.table);
+ let names = self.names.clone();
             let (lake, name) = (self.lake.clone(), table_name(lot.table));
             stages.push(async move {
-                let table = handle.get_or_try_init(|| lake.table(&name)).await?;
+                let table = lake.table_in(names.get_or_try_init(|| lake.logs().cut()).await?, &name)?;
                 Ok((table.clone(), table.stage(rows).await?))
             });
         }
