@@ -80,7 +80,7 @@ impl Writer {
             chance: chance(process.plan.seed, "writer", number as u64),
             days: Zipf::new(process.plan.workload.lake.days, 1.0),
             names: Arc::default(),
- known: BTreeSet::new(),
+            known: BTreeSet::new(),
         })
     }
 
@@ -129,10 +129,11 @@ impl Writer {
         for lot in &began.lots {
             let rows = lot.on_day(began.tag, self.days.pick(&mut self.chance))?;
             self.known.insert(lot.table);
- let names = self.names.clone();
+            let names = self.names.clone();
             let (lake, name) = (self.lake.clone(), table_name(lot.table));
             stages.push(async move {
-                let table = lake.table_in(names.get_or_try_init(|| lake.logs().cut()).await?, &name)?;
+                let table =
+                    lake.table_in(names.get_or_try_init(|| lake.logs().cut()).await?, &name)?;
                 Ok((table.clone(), table.stage(rows).await?))
             });
         }
