@@ -4,8 +4,10 @@ mod world;
 
 use std::time::Duration;
 
+use ledgerline_bucket::Haste;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_log::{Target, Via};
+use ledgerline_format::{Action, Fence};
+use ledgerline_log::{Head, Target, Via};
 use world::World;
 
 #[tokio::test(start_paused = true)]
@@ -21,4 +23,19 @@ async fn versions_before_the_first_checkpoint_stay_readable() {
         let view = process.logs.view(table, Target::Version(version)).await.unwrap();
         assert_eq!(view.mark.version, version);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_create_is_found_behind_a_checkpoint_from_before_its_verdict() {
+    let logs = World::new(Profile::default(), 1).process(Via::Direct).logs;
+    let created = logs.create_table("a", world::definition()).await.unwrap();
+    let log = logs.log(created.id.table);
+    let mut undecided = Head::default();
+    let first = log.segment(1, Haste::Idle).await.unwrap().unwrap();
+    undecided.state.apply(&first, &mut undecided.tail);
+    logs.checkpoint(&log, &undecided).await.unwrap().unwrap();
+    let fence = Fence { stamp: created.id.request.stamp.next(), ..Fence::default() };
+    logs.record(log.id(), Action::Fence(fence)).await.unwrap().unwrap();
+
+    assert_eq!(logs.resolve(created.id).await, Ok(Some(created.marks[0])));
 }

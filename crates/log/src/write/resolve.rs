@@ -73,6 +73,8 @@ impl Logs {
         let floor = head.floors.checkpoint();
         let is_whole = floor.as_ref().is_none_or(is_early);
         let start = if is_whole { log.checkpoint_where(&head, is_early).await? } else { floor };
+        // A checkpoint from before the table's creation also says version 0, but does not cover it.
+        let start = start.filter(|start| start.mark != Mark::default());
         let first = start.map_or(0, |start| start.mark.version + 1);
         match first_commit(&log, &head, first, |commit| commit.request == id.request).await? {
             None if !is_whole => Err(Error::CommitUnknown(id)),
