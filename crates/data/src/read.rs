@@ -156,6 +156,9 @@ impl Reader {
             let problem = format!("it should hold {} rows", file.file.rows);
             return Err(Error::corrupt(&footer.source.key, problem));
         }
+        if file.first_row.checked_add(file.file.rows).is_none() {
+            return Err(Error::corrupt(&footer.source.key, "its rows' ids are out of range"));
+        }
         let origin = self.origin(&file);
         let mut bounds = vec![Bounds::default(); footer.group_rows().count()];
         for field in self.shape.definition().fields.iter().filter(|f| names(&self.filter, f)) {

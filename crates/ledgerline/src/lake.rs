@@ -27,6 +27,8 @@ pub struct Options {
     pub hedge: bool,
     /// A checkpoint is due after this many positions of a log.
     pub checkpoint_every: u64,
+    /// How large the parts of new manifests are. Tests make them tiny.
+    pub manifest_shape: ledgerline_manifest::Shape,
     /// The way to relays. [`Lake::open`] uses HTTP if none is given, and [`Lake::new`] does without.
     pub network: Option<Arc<dyn Network>>,
 }
@@ -40,6 +42,7 @@ impl Default for Options {
             timeout: log.timeout,
             hedge: Policy::default().hedge,
             checkpoint_every: log.checkpoint_every,
+            manifest_shape: log.manifest_shape,
             network: log.network,
         }
     }
@@ -86,14 +89,17 @@ impl Lake {
     }
 
     fn at(uri: String, objects: Objects, options: Options) -> Self {
-        let Options { storage_options, via, timeout, checkpoint_every, network, .. } = options;
-        let options = ledgerline_log::Options {
+        let Options {
+            storage_options,
             via,
             timeout,
             checkpoint_every,
+            manifest_shape,
             network,
-            ..Default::default()
-        };
+            ..
+        } = options;
+        let options =
+            ledgerline_log::Options { via, timeout, checkpoint_every, manifest_shape, network };
         let logs = Logs::new(objects, options);
         Self(Arc::new(Shared { uri, logs, storage_options, outside: Mutex::default() }))
     }

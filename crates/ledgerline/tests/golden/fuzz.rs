@@ -1,6 +1,7 @@
 //! Damages the newest golden lake. `PROPTEST_CASES` and `PROPTEST_RNG_SEED` make a longer search.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::{LazyLock, Once};
 
 use ledgerline::Error;
@@ -10,7 +11,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::{Config, RngSeed};
 
-use crate::mutate::{frames, mutate, mutations};
+use crate::mutate::{frames, kind, mutate, mutations, numeric_fields, set_all};
 use crate::{DAY, Objects, carry_on, load, open, releases, transcript};
 
 static LAKE: LazyLock<Objects> =
@@ -47,6 +48,36 @@ fn run<T>(work: impl Future<Output = T>) -> T {
     let result = runtime.block_on(async { tokio::time::timeout(DAY / 24, work).await });
     assert_eq!(PANICS.get(), before, "a task panicked");
     result.unwrap()
+}
+
+fn use_every_way(objects: &Objects) {
+    run(async {
+        let lake = open(objects).await;
+        drop((transcript(&lake).await, lake.verify(|_, _| ()).await, carry_on(&lake).await));
+    });
+}
+
+/// Sets each numeric field to its extremes, in all the objects of a kind at once.
+#[test]
+fn no_number_is_too_large() {
+    let kinds: BTreeSet<_> = LAKE.values().filter_map(|object| kind(object)).collect();
+    let mut failures = Vec::new();
+    for wanted in kinds {
+        let chosen: Vec<_> = LAKE.iter().filter(|(_, bytes)| kind(bytes) == Some(wanted)).collect();
+        let fields: BTreeSet<_> = chosen.iter().flat_map(|(_, o)| numeric_fields(o)).collect();
+        for field in fields {
+            for number in [u64::from(u32::MAX), i64::MAX.cast_unsigned(), u64::MAX] {
+                let mut objects = LAKE.clone();
+                for (key, object) in chosen.iter().filter(|(key, _)| key.starts_with("tables/")) {
+                    objects.insert((*key).clone(), set_all(object, &field, number));
+                }
+                if std::panic::catch_unwind(|| use_every_way(&objects)).is_err() {
+                    failures.push((char::from(wanted), field.clone(), number));
+                }
+            }
+        }
+    }
+    assert_eq!(failures, []);
 }
 
 /// Replays a segment on a state, and puts each of its records to the committer's rules as well.
@@ -106,10 +137,7 @@ proptest! {
     ) {
         let mut objects = LAKE.clone();
         objects.insert(key.clone(), mutate(&LAKE[&key], frame, &mutations));
-        run(async {
-            let lake = open(&objects).await;
-            drop((transcript(&lake).await, lake.verify(|_, _| ()).await, carry_on(&lake).await));
-        });
+        use_every_way(&objects);
     }
 
     #[test]

@@ -59,6 +59,11 @@ fn env(seed: u64, from: Time) -> Env {
     Env::seeded(seed, move || from + began.elapsed())
 }
 
+/// With these, a few files make every kind of manifest piece.
+fn options() -> Options {
+    Options { manifest_shape: ledgerline_manifest::Shape::TINY, ..Options::default() }
+}
+
 /// A copy in memory, a month after it was written.
 async fn open(objects: &Objects) -> Lake {
     let env = env(2, WRITTEN + DAY * 30);
@@ -66,7 +71,7 @@ async fn open(objects: &Objects) -> Lake {
     for (key, bytes) in objects {
         bucket.put(key, bytes.clone()).await.unwrap();
     }
-    Lake::new(bucket, env, Options::default())
+    Lake::new(bucket, env, options())
 }
 
 /// All that a lake says, as text. Only an error in the format or in its reader can change it.

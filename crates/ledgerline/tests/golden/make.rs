@@ -5,11 +5,13 @@ use std::sync::Arc;
 use ledgerline::arrow::array::RecordBatch;
 use ledgerline::arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use ledgerline::arrow::json::ReaderBuilder;
-use ledgerline::{Isolation, Lake, Options, Result, Table, TableOptions, Token, VacuumOptions};
+use ledgerline::{
+    CompactOptions, Isolation, Lake, Result, Table, TableOptions, Token, VacuumOptions,
+};
 use ledgerline_bucket::{Bucket, Memory};
 use ledgerline_format::LogId;
 
-use crate::{DAY, WRITTEN, env, root, transcript};
+use crate::{DAY, WRITTEN, env, options, root, transcript};
 
 #[tokio::test(start_paused = true)]
 #[ignore = "writes to tests/golden: run scripts/write-golden"]
@@ -18,7 +20,7 @@ async fn write_a_golden_lake() {
     std::fs::create_dir(&release).unwrap();
     let env = env(1, WRITTEN);
     let bucket = Arc::new(Memory::new(env.clone()));
-    let lake = Lake::new(bucket.clone(), env, Options::default());
+    let lake = Lake::new(bucket.clone(), env, options());
     fill(&lake).await.unwrap();
     std::fs::write(release.join("expected.txt"), transcript(&lake).await.unwrap()).unwrap();
     lake.close().await;
@@ -50,6 +52,10 @@ async fn fill(lake: &Lake) -> Result<()> {
     let types = lake.create_table("draft", &rich_schema(), &options).await?;
     types.append(parse(rich_schema(), RICH_ROWS)).await?;
     checkpoint(lake, types.id().into()).await?;
+    let sparse = lake.create_table("sparse", &plain_schema(), &TableOptions::default()).await?;
+    sparse.append(plain(0..24)).await?;
+    sparse.delete("id % 2 = 0").await?;
+    checkpoint(lake, sparse.id().into()).await?;
     checkpoint(lake, LogId::Lake).await?;
     lake.rename_table("draft", "types").await?;
     lake.create_table("dropped", &plain_schema(), &TableOptions::default()).await?;
@@ -82,10 +88,13 @@ async fn change_rows(lake: &Lake, table: &Table) -> Result<()> {
     table.restore(kept).await?;
     // Enough keys that they go in a file of their own, in rows that are gone again at once.
     let tx = lake.transaction(Isolation::default());
-    tx.join(table)?.upsert(plain(1000..3000)).await?;
+    tx.join(table)?.upsert(plain(1000..3200)).await?;
     tx.join(table)?.delete("id >= 1000").await?;
     tx.commit().await?;
     table.update(vec![("kg".to_owned(), "kg * 2".into())], Some("id = 1".into())).await?;
+    checkpoint(lake, table.id().into()).await?;
+    assert!(table.compact(CompactOptions::default()).await?.files_added > 0);
+    table.delete("id = 5").await?;
     checkpoint(lake, table.id().into()).await
 }
 

@@ -1,5 +1,7 @@
 //! Damage that a checksum does not catch: what a faulty or hostile writer could store.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -14,7 +16,7 @@ pub enum Mutation {
     /// Overwrites a byte, with no regard for the encoding.
     Byte(Index, u8),
     /// Changes one value and keeps its type, so that the result usually decodes.
-    Value(Index, Index, u64),
+    Value([Index; 3], u64),
 }
 
 pub fn mutations() -> impl Strategy<Value = Vec<Mutation>> {
@@ -27,7 +29,7 @@ pub fn mutations() -> impl Strategy<Value = Vec<Mutation>> {
     ];
     let mutation = prop_oneof![
         1 => any::<(Index, u8)>().prop_map(|(at, byte)| Mutation::Byte(at, byte)),
-        6 => (any::<(Index, Index)>(), number).prop_map(|((a, b), n)| Mutation::Value(a, b, n)),
+        6 => (any::<[Index; 3]>(), number).prop_map(|(at, number)| Mutation::Value(at, number)),
     ];
     proptest::collection::vec(mutation, 1..4)
 }
@@ -37,33 +39,58 @@ pub fn frames(object: &[u8]) -> Vec<usize> {
     (0..object.len()).filter(|at| object[*at..].starts_with(MAGIC)).collect()
 }
 
-/// The object with one frame mutated, and that frame's checksum made right again.
+/// The kind of an object's first frame.
+pub fn kind(object: &[u8]) -> Option<u8> {
+    object.strip_prefix(MAGIC)?.get(5).copied()
+}
+
+/// The object with one of its frames mutated.
 pub fn mutate(object: &[u8], frame: Index, mutations: &[Mutation]) -> Bytes {
+    let frame = frame.index(frames(object).len());
+    edit(object, frame, |body| mutations.iter().for_each(|mutation| apply(body, mutation)))
+}
+
+/// Edits a frame's body, and makes its checksum right again.
+fn edit(object: &[u8], frame: usize, edit: impl FnOnce(&mut Vec<u8>)) -> Bytes {
     let starts = frames(object);
-    let frame = frame.index(starts.len());
     let (start, end) = (starts[frame], starts.get(frame + 1).copied().unwrap_or(object.len()));
     let (header, body) = object[start..end].split_at(HEADER_BYTES);
     let is_packed = header[HEADER_BYTES - 1] == 1;
     let mut body = if is_packed { zstd::decode_all(body).unwrap() } else { body.to_vec() };
-    mutations.iter().for_each(|mutation| apply(&mut body, mutation));
+    edit(&mut body);
     let checked = [&header[8..10], &[0], &body].concat();
     let checksum = crc32c::crc32c(&checked).to_le_bytes();
     [&object[..start], MAGIC, &checksum, &checked, &object[end..]].concat().into()
 }
 
+/// The fields of an object's first frame that hold numbers.
+pub fn numeric_fields(object: &[u8]) -> BTreeSet<String> {
+    let mut fields = BTreeSet::new();
+    edit(object, 0, |body| {
+        if let Ok(mut value) = rmpv::decode::read_value(&mut body.as_slice()) {
+            visit("", &mut value, &mut |name, value| {
+                fields.extend(value.is_number().then(|| name.to_owned()));
+            });
+        }
+    });
+    fields
+}
+
 fn apply(body: &mut Vec<u8>, mutation: &Mutation) {
     match mutation {
         Mutation::Byte(at, byte) => *at.get_mut(body) = *byte,
-        Mutation::Value(which, at, number) => {
+        Mutation::Value([field, which, at], number) => {
             let Ok(mut value) = rmpv::decode::read_value(&mut body.as_slice()) else { return };
-            let mut count = 0;
-            visit(&mut value, &mut |_| count += 1);
-            let (chosen, mut seen) = (which.index(count), 0);
-            visit(&mut value, &mut |value| {
-                if seen == chosen {
+            // By name first, or the many bounds of files would crowd out the rarer fields.
+            let mut counts = BTreeMap::<_, usize>::new();
+            visit("", &mut value, &mut |name, _| *counts.entry(name.to_owned()).or_default() += 1);
+            let (field, count) = counts.iter().nth(field.index(counts.len())).unwrap();
+            let (chosen, mut seen) = (which.index(*count), 0);
+            visit("", &mut value, &mut |name, value| {
+                if name == field && seen == chosen {
                     change(value, *at, *number);
                 }
-                seen += 1;
+                seen += usize::from(name == field);
             });
             body.clear();
             rmpv::encode::write_value(body, &value).unwrap();
@@ -71,13 +98,17 @@ fn apply(body: &mut Vec<u8>, mutation: &Mutation) {
     }
 }
 
-fn visit(value: &mut Value, each: &mut impl FnMut(&mut Value)) {
+fn visit(name: &str, value: &mut Value, each: &mut impl FnMut(&str, &mut Value)) {
     match value {
-        Value::Array(items) => items.iter_mut().for_each(|item| visit(item, each)),
-        Value::Map(fields) => fields.iter_mut().for_each(|(_, field)| visit(field, each)),
+        Value::Array(items) => items.iter_mut().for_each(|item| visit(name, item, each)),
+        Value::Map(fields) => {
+            fields
+                .iter_mut()
+                .for_each(|(key, field)| visit(key.as_str().unwrap_or(name), field, each));
+        }
         _ => {}
     }
-    each(value);
+    each(name, value);
 }
 
 fn change(value: &mut Value, at: Index, number: u64) {
@@ -96,4 +127,18 @@ fn change(value: &mut Value, at: Index, number: u64) {
         }
         _ => *value = Value::Nil,
     }
+}
+
+/// The object with every number of one field set to `number`.
+pub fn set_all(object: &[u8], field: &str, number: u64) -> Bytes {
+    edit(object, 0, |body| {
+        let mut value = rmpv::decode::read_value(&mut body.as_slice()).unwrap();
+        visit("", &mut value, &mut |name, value| {
+            if name == field && value.is_number() {
+                *value = number.into();
+            }
+        });
+        body.clear();
+        rmpv::encode::write_value(body, &value).unwrap();
+    })
 }
