@@ -47,7 +47,7 @@ lint: .tools/ready
 	.tools/bin/mypy
 
 test-rust: develop
-	cargo test --locked --workspace
+	cargo test --locked --workspace --no-fail-fast
 	scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored
 	scripts/with-cluster cargo test --locked --workspace --test contract -- --ignored
 

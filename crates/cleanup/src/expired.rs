@@ -86,7 +86,8 @@ impl Sweep<'_> {
     }
 
     async fn replay(&self, round: &Round) -> Result<Expiry> {
-        let first = round.head.floors.checkpoint().map_or(0, |floor| floor.mark.version + 1);
+        let first =
+            round.head.floors.checkpoint().map_or(0, |floor| floor.mark.version.saturating_add(1));
         let covered = round.retained.as_ref().map(|retained| retained.checkpoint.mark.version);
         let mut expiry = Expiry::default();
         let mut batches = pin!(self.log.commits(&round.head, first..=round.fence.oldest));

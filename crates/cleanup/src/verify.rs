@@ -265,8 +265,9 @@ impl<'a, 'f> Check<'a, 'f> {
         let tail = log.commits(self.head, first..=oldest).try_concat().await?;
         self.version(&base.manifest, &tail).await?;
 
-        let mut later =
-            std::pin::pin!(log.commits(self.head, oldest + 1..=state.table.mark.version));
+        let mut later = std::pin::pin!(
+            log.commits(self.head, oldest.saturating_add(1)..=state.table.mark.version)
+        );
         while let Some(commits) = later.try_next().await? {
             let added = commits.iter().flat_map(|c| c.added().chain(c.change.revive.clone()));
             self.files(added.collect()).await?;

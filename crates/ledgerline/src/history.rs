@@ -48,8 +48,8 @@ impl HistoryEntry {
             operation: change.operation,
             files_added: (change.add.len() + change.revive.len()) as u64,
             files_removed: change.remove.len(),
-            rows_added: change.add.iter().map(|file| file.rows).sum(),
-            bytes_added: change.add.iter().map(|file| file.bytes).sum(),
+            rows_added: change.add.iter().map(|file| file.rows).fold(0, u64::saturating_add),
+            bytes_added: change.add.iter().map(|file| file.bytes).fold(0, u64::saturating_add),
             rows_deleted: match &change.kill {
                 None => Some(0),
                 Some(Attached::Inline(ids)) => Some(ids.len()),
@@ -69,7 +69,8 @@ impl Table {
         loop {
             let head = self.head().await?;
             let (latest, oldest) = (head.state.table.mark.version, head.state.fence.oldest);
-            let first = (latest + 1).saturating_sub(limit as u64).max(oldest).max(lowest);
+            let first =
+                latest.saturating_add(1).saturating_sub(limit as u64).max(oldest).max(lowest);
             let batches = log.commits(&head, first..=latest).map_ok(|commits| {
                 commits.iter().map(|commit| HistoryEntry::new(self.id, commit)).collect::<Vec<_>>()
             });
@@ -82,7 +83,7 @@ impl Table {
                     if first > oldest || oldest == 0 && later.floors.last.is_none() {
                         return Err(error);
                     }
-                    lowest = oldest + 1;
+                    lowest = oldest.saturating_add(1);
                 }
                 Err(error) => return Err(error),
             }

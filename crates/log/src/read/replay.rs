@@ -121,7 +121,8 @@ impl Log {
     ) -> impl Stream<Item = Result<Vec<Commit>>> + Send + use<> {
         let (first, last) = versions.into_inner();
         let held = head.tail.commits();
-        let first_held = held.front().map_or(head.tail.start() + 1, |commit| commit.mark.version);
+        let first_held =
+            held.front().map_or(head.tail.start().saturating_add(1), |commit| commit.mark.version);
         let recent = held.iter().filter(|commit| (first..=last).contains(&commit.mark.version));
         let recent = stream::iter([Ok(recent.cloned().collect())]);
 
@@ -146,7 +147,9 @@ impl Replay {
             async move {
                 let Some(mut replay) = replay else { return Ok(None) };
                 let Some(Run { mut commits, .. }) = replay.next().await? else { return Ok(None) };
-                let is_last = commits.last().is_some_and(|c| c.mark.version + 1 >= versions.end);
+                let is_last = commits
+                    .last()
+                    .is_some_and(|c| c.mark.version.saturating_add(1) >= versions.end);
                 commits.retain(|commit| versions.contains(&commit.mark.version));
                 Ok(Some((commits, (!is_last).then_some(replay))))
             }
