@@ -108,7 +108,9 @@ impl Client {
 
     pub(super) async fn restore(&self, view: &View) -> Result<Draft> {
         let back = self.world.dice.within(1..self.world.dice.one_of([3, 20]));
-        let pinned = self.some_pinned_version().filter(|(table, _)| *table == view.table);
+        let pinned = self
+            .some_pinned_version()
+            .filter(|&(table, version)| table == view.table && version <= view.mark.version);
         let version = pinned.map_or(view.mark.version.saturating_sub(back), |(_, version)| version);
         let target = Target::Version(version);
         self.restore_to(view, &self.logs.view(view.table, target).await?).await

@@ -23,12 +23,9 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
         world.add("log: segment that holds the next position", u64::from(segment.holds));
         segment.records.iter().filter_map(record).for_each(|what| world.count(what));
     }
-    for (txn, _, verdict) in truth.tables.values().flat_map(|table| &table.parts) {
+    for (txn, ruling) in truth.tables.values().flat_map(|table| &table.parts) {
         world.add("log: part of a later attempt", u64::from(txn.attempt > 0));
-        let has_lapsed = verdict.as_ref().is_some_and(|verdict| {
-            let mut records = truth.lake.iter().flat_map(|segment| &segment.records);
-            !records.any(|r| matches!(r, Record::Verdict(v, _) if v == verdict))
-        });
+        let has_lapsed = ruling.is_some() && !truth.verdicts.has(*txn);
         world.add("log: part that lapsed with no verdict", u64::from(has_lapsed));
     }
     for write in &history.writes {

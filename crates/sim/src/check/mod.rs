@@ -5,6 +5,7 @@ mod coverage;
 mod kept;
 mod reads;
 mod truth;
+mod verdicts;
 mod writes;
 
 use std::fmt;

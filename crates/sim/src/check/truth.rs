@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_format::{
-    Action, Change, FileId, Floor, LogId, Mark, Naming, Operation, Part, Position, Record,
-    RequestId, Ruling, Segment, TableId, Time, TxnId, Verdict, Version, codec, layout,
+    Action, Change, FileId, Floor, LogId, Mark, Naming, Operation, Position, Record, RequestId,
+    Ruling, Segment, TableId, Time, TxnId, Version, codec, layout,
 };
 
+use super::verdicts::{Verdicts, verdicts_in};
 use crate::history::{History, Intent};
 use crate::rows::{self, Row};
 use crate::world::{Past, World};
@@ -38,8 +39,8 @@ pub struct Table {
     pub only_read: BTreeMap<RequestId, usize>,
     /// Writes that wait behind an undecided part, and are sure to be commits after it.
     pub queued: Vec<usize>,
-    /// Every part, with its verdict if it has one.
-    pub parts: Vec<(TxnId, Part, Option<Verdict>)>,
+    /// Every part, with its fate if it has one yet.
+    pub parts: Vec<(TxnId, Option<Ruling>)>,
     /// The claims of named writers, each with the number of commits ahead of it.
     pub claims: Vec<(String, u64, usize)>,
     next_file: FileId,
@@ -48,6 +49,7 @@ pub struct Table {
 #[derive(Debug, Default)]
 pub struct Truth {
     pub lake: Vec<Segment>,
+    pub verdicts: Verdicts,
     pub tables: BTreeMap<TableId, Table>,
     /// The changes of names, in order.
     pub namings: Vec<(Position, Naming)>,
@@ -55,19 +57,20 @@ pub struct Truth {
 
 impl Truth {
     pub fn new(past: &Past, history: &History) -> Self {
-        let mut truth = Self { lake: segments(past, LogId::Lake), ..Self::default() };
-        let mut verdicts = BTreeMap::<_, Vec<_>>::new();
-        for record in truth.lake.iter().flat_map(|segment| &segment.records) {
-            let Record::Verdict(verdict, _) = record else { continue };
-            verdicts.entry(verdict.txn).or_default().push(verdict.clone());
-            if let Ruling::Commit { naming: Some(naming), .. } = &verdict.ruling {
-                truth.namings.push((verdict.position, Naming::clone(naming)));
-            }
-        }
+        let lake = segments(past, LogId::Lake);
+        let verdicts = Verdicts::new(&lake);
+        let namings =
+            lake.iter().flat_map(verdicts_in).filter_map(|verdict| match &verdict.ruling {
+                Ruling::Commit { naming, .. } => Some((verdict.position, *naming.clone()?)),
+                _ => None,
+            });
+        let mut truth =
+            Self { namings: namings.collect(), lake, tables: BTreeMap::new(), verdicts };
         let ids = past.lives.keys().filter_map(|key| key.strip_prefix("tables/")?.get(..16));
         let ids = BTreeSet::from_iter(ids).into_iter();
         for id in ids.filter_map(|id| u64::from_str_radix(id, 16).ok()).map(TableId) {
-            truth.tables.insert(id, Table::new(id, segments(past, id.into()), &verdicts, history));
+            let table = Table::new(id, segments(past, id.into()), &truth.verdicts, history);
+            truth.tables.insert(id, table);
         }
         truth
     }
@@ -121,37 +124,20 @@ fn segments(past: &Past, log: LogId) -> Vec<Segment> {
 }
 
 impl Table {
-    fn new(
-        id: TableId,
-        segments: Vec<Segment>,
-        verdicts: &BTreeMap<TxnId, Vec<Verdict>>,
-        history: &History,
-    ) -> Self {
+    fn new(id: TableId, segments: Vec<Segment>, lake_log: &Verdicts, history: &History) -> Self {
         let mut table = Self::default();
         let mut is_held_up = false;
         let records = segments.iter().flat_map(|s| s.records.iter().map(|record| (s.time, record)));
-        for (mut time, record) in records.clone() {
+        for (mut time, record) in records {
             let Record::Accepted { id: request, action, part } = record else { continue };
             let mut lake = 0;
             if let Some(part) = part {
                 let txn = TxnId { request: *request, attempt: part.attempt };
-                let first = verdicts.get(&txn).and_then(|verdicts| verdicts.first());
-                // A part that the lake log never decided can only have lapsed, which a note says.
-                let lapse = records.clone().find_map(|(_, record)| match record {
-                    Record::Note(note) if note.txn == txn && note.ruling == Ruling::Abort => {
-                        Some(note)
-                    }
-                    _ => None,
-                });
-                let verdict = first.or(lapse);
-                table.parts.push((txn, part.clone(), verdict.cloned()));
-                is_held_up |= verdict.is_none();
-                let Some(Verdict { ruling: Ruling::Commit { time: at, .. }, position, .. }) =
-                    verdict
-                else {
-                    continue;
-                };
-                (time, lake) = (*at, *position);
+                let ruling = lake_log.ruling(txn, part);
+                table.parts.push((txn, ruling.as_ref().map(|(ruling, _)| ruling.clone())));
+                is_held_up |= ruling.is_none();
+                let Some((Ruling::Commit { time: at, .. }, position)) = ruling else { continue };
+                (time, lake) = (at, position);
             }
             let ahead = table.commits.len();
             match action {

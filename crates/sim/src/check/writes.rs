@@ -131,8 +131,8 @@ pub fn all_or_none(Evidence { truth, .. }: &Evidence) -> Finding {
     for (id, table) in &truth.tables {
         for record in table.segments.iter().flat_map(|segment| &segment.records) {
             let Record::Note(note) = record else { continue };
-            let verdict = table.parts.iter().find(|(txn, ..)| *txn == note.txn);
-            let ruling = verdict.and_then(|(.., verdict)| Some(&verdict.as_ref()?.ruling));
+            let part = table.parts.iter().find(|(txn, _)| *txn == note.txn);
+            let ruling = part.and_then(|(_, ruling)| ruling.as_ref());
             let commits = |ruling: &Ruling| matches!(ruling, Ruling::Commit { .. });
             let agrees = ruling.is_some_and(|ruling| commits(ruling) == commits(&note.ruling));
             require!(agrees, "{id} noted {note:?}, and the lake log says {ruling:?}");
