@@ -64,7 +64,11 @@ impl Sweep<'_> {
         let (log, Retained { checkpoint, root }) = (self.log.id(), retained);
         if let Some(floors) = self.raise_floor(head.floors, Floor::At(*checkpoint)).await? {
             let newest = self.log.cached().and_then(|head| head.state.checkpoints.newest());
-            let hint = codec::encode(&Hint { checkpoint: newest.unwrap_or(*checkpoint), floors });
+            let hint = codec::encode(&Hint::new(
+                newest.unwrap_or(*checkpoint),
+                &head.state.checkpoints,
+                floors,
+            ));
             self.objects.put(&layout::hint(log), hint, Haste::Idle).await?;
         }
         let is_trimmed =

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// A verdict is remembered for at least this long.
-const GENERATION: Duration = Duration::from_secs(15);
+pub const GENERATION: Duration = Duration::from_secs(15);
 
 /// What a transaction does to the names of tables.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileName, LogId, Manifest, Mark, Position, State};
+use crate::{FileName, LogId, Manifest, Mark, Position, State, Time};
 
 /// Each level of the index holds this many checkpoints, spaced this much wider than the last.
 const FAN_OUT: u64 = 64;
@@ -40,6 +40,27 @@ pub struct Hint {
     pub checkpoint: Checkpoint,
     /// How many floors there were.
     pub floors: u64,
+    /// The microseconds between positions before that checkpoint, or 0 if unknown.
+    #[serde(default)]
+    pub pace: u64,
+}
+
+impl Hint {
+    /// A hint at a checkpoint that `index` holds, or that comes next in it.
+    pub fn new(checkpoint: Checkpoint, index: &Checkpoints, floors: u64) -> Self {
+        let parent = index.iter().rfind(|earlier| earlier.number < checkpoint.number);
+        let pace = parent.and_then(|parent| {
+            let micros = checkpoint.root.stamp.0.checked_sub(parent.root.stamp.0)?;
+            micros.unsigned_abs().checked_div(checkpoint.position.checked_sub(parent.position)?)
+        });
+        Self { checkpoint, floors, pace: pace.unwrap_or(0) }
+    }
+
+    /// A guess at how many positions follow the checkpoint.
+    pub fn expected(&self, now: Time) -> u64 {
+        let micros = now.since(self.checkpoint.root.stamp).as_micros();
+        u64::try_from(micros).ok().and_then(|m| m.checked_div(self.pace)).unwrap_or(u64::MAX)
+    }
 }
 
 /// How far cleanup may have trimmed a log (R1).

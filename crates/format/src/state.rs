@@ -263,7 +263,12 @@ impl State {
     fn complete(&mut self, entry: Entry, commits: &mut impl Extend<Commit>) -> Outcome {
         let (time, lake) = match entry.verdict {
             None => (entry.time, 0),
-            Some(Verdict { ruling: Ruling::Commit { time, .. }, position, .. }) => (time, position),
+            Some(Verdict { ruling: Ruling::Commit { time, naming }, position, .. }) => {
+                if let Some(naming) = naming {
+                    self.table.name = naming.to.map(Arc::from);
+                }
+                (time, position)
+            }
             Some(Verdict { ruling: Ruling::Refuse(why), .. }) => return Outcome::Refused(why),
             Some(Verdict { ruling: Ruling::Abort, txn, .. }) => {
                 return Outcome::Aborted(txn.attempt);

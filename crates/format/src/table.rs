@@ -30,6 +30,9 @@ struct Origin {
 /// A table as of its last commit.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Table {
+    /// What the lake calls it, as its own log has noted.
+    #[serde(default)]
+    pub name: Option<Arc<str>>,
     /// The last commit.
     pub mark: Mark,
     /// None until the table is created.

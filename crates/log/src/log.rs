@@ -1,8 +1,8 @@
 //! One log, and what this process knows of it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledgerline_bucket::{Haste, Objects};
@@ -49,7 +49,7 @@ pub struct Log {
     /// Most recently used first.
     bases: Mutex<VecDeque<Arc<Base>>>,
     last_data_name: Mutex<Option<FileName>>,
-    pub(crate) told_definition: OnceLock<Arc<Definition>>,
+    pub(crate) told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
     pub(crate) door: Mutex<Option<Door>>,
     pub(crate) is_checkpointing: AtomicBool,
@@ -65,7 +65,7 @@ impl Log {
             refresh_calls: AtomicU64::default(),
             bases: Mutex::default(),
             last_data_name: Mutex::default(),
-            told_definition: OnceLock::new(),
+            told_definition: Mutex::default(),
             last_floors: Mutex::default(),
             door: Mutex::default(),
             is_checkpointing: AtomicBool::default(),
@@ -108,7 +108,7 @@ impl Log {
     /// The newest definition that this process has read, or been told by a relay.
     pub(crate) fn last_definition(&self) -> Option<Arc<Definition>> {
         let read = self.cached().and_then(|head| head.state.table.definition.clone());
-        read.into_iter().chain(self.told_definition.get().cloned()).max_by_key(|it| it.revision)
+        read.into_iter().chain(self.told_definition.lock().clone()).max_by_key(|it| it.revision)
     }
 
     pub(crate) fn staleness(&self) -> Duration {

@@ -117,10 +117,7 @@ impl Committer {
         parts.is_looking = true;
         let wanted: Vec<_> = parts.watched.keys().copied().collect();
         let (logs, log) = (self.logs.clone(), self.log.clone());
-        let look = async move {
-            let lake = logs.lake().refresh().await?;
-            Ok(logs.verdicts(&log, &wanted, &lake).await?.0)
-        };
+        let look = async move { Ok(logs.latest_verdicts(&log, &wanted).await?.0) };
         self.work.push(Box::pin(async move { Event::Verdicts(look.await) }));
     }
 

@@ -17,8 +17,12 @@ use crate::Log;
 
 /// The most positions probed at once.
 const WIDEST: u64 = 64;
-/// Behind by more positions than this, a checkpoint is the quicker way to the head.
-const FAR: u64 = 96;
+/// The head is rarely further than this from the newest checkpoint.
+const NEAR: u64 = 44;
+/// After so many positions with no end, the hint must have been wrong.
+const FAR: u64 = 128;
+/// A log may have become busy in this time, so the hint is worth a request.
+const STALE: Duration = Duration::from_secs(2);
 /// Commits older than the newest checkpoint are kept within these limits, for conflict checks.
 const SPARE_COMMITS: usize = 4096;
 const SPARE_TIME: Duration = Duration::from_secs(30);
@@ -91,8 +95,14 @@ impl Log {
         let floors = head.floors;
         let expected = head.positions_in(staleness, self.objects.now());
         let result = async {
-            let head = if expected > FAR { self.leap(head).await? } else { head };
-            self.walk(head, (expected + 2).min(WIDEST), Gaps::Ignore).await
+            if staleness < STALE && expected <= NEAR {
+                return self.walk(head, expected + 2, Gaps::Ignore).await;
+            }
+            let width = if expected > NEAR { 0 } else { expected + 2 };
+            let probe = self.probe(head.state.position + 1, width, Gaps::Ignore);
+            let (hint, probed) = futures::try_join!(self.hint(), probe)?;
+            let (head, ended) = self.extend(head, probed)?;
+            if ended { Ok(head) } else { self.walk_by(head, hint, Gaps::Ignore).await }
         };
         match result.await {
             // Perhaps only the work of a paused writer, on positions that were trimmed.
@@ -133,40 +143,60 @@ impl Log {
         floors.hear_of(hint.map_or(0, |hint| hint.floors));
         let mut start = None;
         if let Some(hint) = hint {
-            start = self.start_at(hint.checkpoint, floors).await?;
+            start = self.start_at(hint.checkpoint, self.width_after(hint), floors).await?;
         }
         let (head, probed) = match (start, lowest) {
             (Some(start), _) => start,
             (None, None) => (Head { floors, ..Head::default() }, first?),
             (None, Some(lowest)) => {
-                let start = self.start_at(lowest, floors).await?;
+                let start = self.start_at(lowest, NEAR, floors).await?;
                 start.ok_or_else(|| Error::missing(&self.root_key(lowest)))?
             }
         };
         let (head, ended) = self.extend(head, probed)?;
-        if ended { Ok(head) } else { self.walk(head, 32, Gaps::Detect).await }
+        if ended { Ok(head) } else { self.walk(head, 20, Gaps::Detect).await }
     }
 
-    async fn hint(&self) -> Result<Option<Hint>> {
+    pub(super) async fn hint(&self) -> Result<Option<Hint>> {
         match self.objects.read(&layout::hint(self.id), Haste::Prompt).await {
             Err(Error::Corrupt { .. }) => Ok(None),
             result => result,
         }
     }
 
-    /// A checkpoint's state, fetched together with the segments after it.
-    async fn start_at(&self, at: Checkpoint, floors: Floors) -> Result<Option<(Head, Probed)>> {
-        let is_hot = self.objects.now().since(at.root.stamp) < Duration::from_secs(5);
-        let probe = self.probe(
-            at.position.saturating_add(1),
-            if is_hot { WIDEST } else { 36 },
-            Gaps::Detect,
-        );
+    /// How many positions to probe after a hint's checkpoint. A few too many save a round.
+    fn width_after(&self, hint: Hint) -> u64 {
+        (hint.expected(self.objects.now()).min(NEAR) * 5 / 4 + 5).min(NEAR)
+    }
+
+    /// A checkpoint's state, fetched together with so many of the segments after it.
+    async fn start_at(
+        &self,
+        at: Checkpoint,
+        width: u64,
+        floors: Floors,
+    ) -> Result<Option<(Head, Probed)>> {
+        let probe = self.probe(at.position.saturating_add(1), width, Gaps::Detect);
         let (root, probed) = futures::try_join!(self.root(at), probe)?;
         Ok(root.map(|root| {
             let tail = Tail::new(root.state.table.mark.version);
             (Head { state: root.state, tail, floors }, probed)
         }))
+    }
+
+    /// Goes on to the head, by way of the hint's checkpoint if that is well ahead.
+    async fn walk_by(&self, mut head: Head, hint: Option<Hint>, gaps: Gaps) -> Result<Head> {
+        let Some(hint) = hint else { return self.walk(head, 24, gaps).await };
+        head.floors.hear_of(hint.floors);
+        let (at, width) = (hint.checkpoint, self.width_after(hint));
+        if at.position > head.state.position + 16
+            && let Some((start, probed)) = self.start_at(at, width, head.floors).await?
+        {
+            let (head, ended) = self.extend(start, probed)?;
+            return if ended { Ok(head) } else { self.walk(head, 16, gaps).await };
+        }
+        let width = at.position.saturating_add(width).saturating_sub(head.state.position);
+        self.walk(head, width.clamp(8, WIDEST), gaps).await
     }
 
     async fn walk(&self, mut head: Head, mut width: u64, gaps: Gaps) -> Result<Head> {
@@ -179,27 +209,21 @@ impl Log {
                 return Ok(head);
             }
             walked += width;
-            width = if walked < 8 { 8 } else { walked.min(WIDEST) };
-            if walked > FAR / 2 + WIDEST {
+            width = walked.clamp(8, WIDEST);
+            if walked > FAR {
                 (head, walked) = (self.leap(head).await?, 0);
             }
         }
     }
 
-    /// Moves to a much later checkpoint, if the hint or a distant segment names one.
-    async fn leap(&self, mut head: Head) -> Result<Head> {
+    /// Moves to a much later checkpoint, if a distant segment names one. For when the hint is wrong.
+    async fn leap(&self, head: Head) -> Result<Head> {
         let position = head.state.position;
-        let is_far = |checkpoint: &Checkpoint| checkpoint.position > position + WIDEST / 2;
-        let hint = self.hint().await?;
-        head.floors.hear_of(hint.map_or(0, |hint| hint.floors));
-        let mut later = hint.map(|hint| hint.checkpoint).filter(is_far);
-        if later.is_none() && self.segment(position + 4 * WIDEST, Haste::Normal).await?.is_some() {
-            let distant = (8..28).map(|leap| self.segment(position + (1 << leap), Haste::Normal));
-            let furthest = try_join_all(distant).await?.into_iter().flatten().last();
-            later = furthest.and_then(|segment| segment.checkpoint).filter(is_far);
-        }
-        let Some(later) = later else { return Ok(head) };
-        match self.start_at(later, head.floors).await? {
+        let distant = (6..28).map(|leap| self.segment(position + (1 << leap), Haste::Normal));
+        let furthest = try_join_all(distant).await?.into_iter().flatten().last();
+        let later = furthest.and_then(|segment| segment.checkpoint);
+        let Some(later) = later.filter(|later| later.position > position) else { return Ok(head) };
+        match self.start_at(later, NEAR, head.floors).await? {
             Some((start, probed)) => Ok(self.extend(start, probed)?.0),
             None => Ok(head),
         }
@@ -207,7 +231,7 @@ impl Log {
 
     /// Fetches up to `count` positions at once, and keeps those before the first empty one.
     pub(super) async fn probe(&self, first: Position, count: u64, gaps: Gaps) -> Result<Probed> {
-        let haste = if count <= 8 { Haste::Prompt } else { Haste::Normal };
+        let haste = if count <= 16 { Haste::Prompt } else { Haste::Normal };
         let positions = first..first.saturating_add(count);
         let mut gets: FuturesOrdered<_> = positions.map(|at| self.segment(at, haste)).collect();
         let mut segments = Vec::new();

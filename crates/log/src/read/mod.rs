@@ -2,6 +2,7 @@
 
 mod floors;
 mod head;
+mod names;
 mod pinned;
 mod replay;
 mod verdicts;
@@ -9,5 +10,6 @@ mod view;
 
 pub use floors::Floors;
 pub use head::Head;
+pub(crate) use names::Description;
 pub use replay::{Replay, Run};
 pub use view::{Cut, Target, View};

@@ -1,30 +1,52 @@
 //! Learning the verdicts of parts that their table has not noted yet.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use ledgerline_format::{Answer, Error, Record, Result, Ruling, Undecided, Verdict};
+use ledgerline_bucket::Haste;
+use ledgerline_format::{Answer, Error, GENERATION, Record, Result, Ruling, Undecided, Verdict};
 
-use super::Head;
+use super::head::{Gaps, Probed};
+use super::{Floors, Head};
 use crate::{Log, Logs};
+
+/// A process that has read the lake log this lately can read it again for next to nothing.
+const FOLLOWING: Duration = Duration::from_millis(500);
+/// How many positions of a busy lake log pass while a transaction is undecided, with some to spare.
+const YOUNG: u64 = 10;
 
 impl Logs {
     /// A table's head with every commit acknowledged before this call, noted or not.
     pub async fn settled(&self, log: &Log) -> Result<Arc<Head>> {
-        // For one table the order of the two reads is free, so where a part is likely they overlap.
-        let expects_part = log.cached().is_some_and(|head| {
-            head.tail.commits().iter().rev().take(64).any(|commit| commit.tables.len() > 1)
-        });
         let lake = self.lake();
-        let (head, lake) = if expects_part {
-            futures::try_join!(log.refresh(), lake.refresh())?
-        } else {
-            let head = log.refresh().await?;
-            if head.state.queue.is_empty() {
-                return Ok(head);
-            }
-            (head, lake.refresh().await?)
+        let has_transactions = |head: Arc<Head>| {
+            head.tail.commits().iter().rev().take(64).any(|commit| commit.tables.len() > 1)
         };
-        self.with_verdicts(log, head, &lake).await
+        if lake.staleness() < FOLLOWING && log.cached().is_some_and(has_transactions) {
+            // For one table the order of the two reads is free.
+            let (head, lake) = futures::try_join!(log.refresh(), lake.refresh())?;
+            return self.with_verdicts(log, head, &lake).await;
+        }
+        let head = log.refresh().await?;
+        let parts: Vec<_> = head.state.undecided().collect();
+        let (verdicts, later) = self.latest_verdicts(log, &parts).await?;
+        Ok(noted(later.unwrap_or(head), &verdicts))
+    }
+
+    /// As [`Self::verdicts`], by the lake log as it is now.
+    pub(crate) async fn latest_verdicts(
+        &self,
+        log: &Log,
+        parts: &[Undecided],
+    ) -> Result<(Vec<Verdict>, Option<Arc<Head>>)> {
+        let lake = self.lake();
+        match young_verdicts(&lake, parts).await {
+            Ok(Some(verdicts)) => Ok((verdicts, None)),
+            Ok(None) | Err(Error::Corrupt { .. }) => {
+                self.verdicts(log, parts, &*lake.refresh().await?).await
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// A copy of `head` that has noted what `lake` decided.
@@ -35,15 +57,8 @@ impl Logs {
         lake: &Head,
     ) -> Result<Arc<Head>> {
         let parts: Vec<_> = head.state.undecided().collect();
-        if parts.is_empty() {
-            return Ok(head);
-        }
         let (verdicts, later) = self.verdicts(log, &parts, lake).await?;
-        let mut head = Head::clone(&later.unwrap_or(head));
-        for verdict in &verdicts {
-            head.state.note(verdict, &mut head.tail);
-        }
-        Ok(Arc::new(head))
+        Ok(noted(later.unwrap_or(head), &verdicts))
     }
 
     /// The verdicts that `lake` gives these parts of `log`.
@@ -117,4 +132,42 @@ async fn search(log: &Arc<Log>, lake: &Head, part: Undecided) -> Result<Option<V
         }
     }
     Ok(None)
+}
+
+fn noted(head: Arc<Head>, verdicts: &[Verdict]) -> Arc<Head> {
+    if verdicts.is_empty() {
+        return head;
+    }
+    let mut head = Arc::unwrap_or_clone(head);
+    for verdict in verdicts {
+        head.state.note(verdict, &mut head.tail);
+    }
+    Arc::new(head)
+}
+
+/// Looks in the few segments just after the parts began, which needs none of the lake's state.
+/// None if those do not settle the matter.
+async fn young_verdicts(lake: &Log, parts: &[Undecided]) -> Result<Option<Vec<Verdict>>> {
+    let Some(since) = parts.iter().map(|part| part.since).min() else {
+        return Ok(Some(Vec::new()));
+    };
+    // The segment at `since` holds no verdict of theirs, but says where to look for the floor.
+    let first = since.max(1);
+    let Probed { segments, ended } = lake.probe(first, YOUNG, Gaps::Ignore).await?;
+    let (Some(oldest), Some(newest)) = (segments.first(), segments.last()) else { return Ok(None) };
+    let verdicts =
+        segments.iter().flat_map(|segment| &segment.records).filter_map(|record| match record {
+            Record::Verdict(verdict, _) => Some(verdict),
+            _ => None,
+        });
+    let verdict_on = |part: &Undecided| verdicts.clone().find(|it| it.decides(*part)).cloned();
+    let found: Vec<_> = parts.iter().filter_map(verdict_on).collect();
+    // In less than a generation, no part can have lapsed.
+    let others_are_undecided = ended && newest.time.since(oldest.time) < GENERATION;
+    if found.len() < parts.len() && !others_are_undecided {
+        return Ok(None);
+    }
+    let mut floors = Floors::default();
+    floors.hear_of(newest.floors);
+    Ok((!lake.floors(floors, Haste::Prompt).await?.cover(first)).then_some(found))
 }

@@ -168,23 +168,6 @@ impl Logs {
         }
     }
 
-    /// A table's definition as last seen, read afresh only if it has never been seen.
-    pub async fn definition(&self, table: TableId) -> Result<Arc<Definition>> {
-        let log = self.log(table);
-        if let Some(definition) = log.last_definition() {
-            return Ok(definition);
-        }
-        // A relay has the log open, which saves a new writer some hundred requests.
-        match self.definition_from_relay(table).await {
-            Some(definition) => Ok(log.told_definition.get_or_init(|| definition).clone()),
-            None => self.latest_definition(table).await,
-        }
-    }
-
-    pub(crate) async fn latest_definition(&self, table: TableId) -> Result<Arc<Definition>> {
-        self.settled(&self.log(table)).await?.state.table.definition.clone().ok_or_else(no_table)
-    }
-
     async fn view_in(
         &self,
         log: &Arc<Log>,
@@ -310,7 +293,7 @@ fn check_exists(head: &Head, limit: Limit) -> Result<()> {
     }
 }
 
-fn no_table() -> Error {
+pub(super) fn no_table() -> Error {
     Error::NotFound("the table was dropped".to_owned())
 }
 

@@ -9,17 +9,17 @@ mod route;
 mod server;
 
 use std::fmt::Debug;
-use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::codec::Framed;
-use ledgerline_format::{Answer, Definition, LogId, Request, TableId};
+use ledgerline_format::{Answer, LogId, Request, TableId};
 use serde::{Deserialize, Serialize};
 
 pub use self::roster::{Member, roster};
 pub(crate) use self::route::Relays;
 pub use self::server::Relay;
+use crate::read::Description;
 use crate::write::{Ending, Transaction};
 
 /// Carries calls to relays.
@@ -47,8 +47,8 @@ enum Call {
     Ping,
     /// A commit to this log is coming.
     Announce(LogId),
-    /// What is this table's latest definition?
-    Define(TableId),
+    /// What are this table's name and definition?
+    Describe(TableId),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
     Submit {
         log: LogId,
@@ -64,7 +64,7 @@ enum Reply {
     Ready,
     Answer(Answer),
     Ending(Ending),
-    Definition(Arc<Definition>),
+    Description(Description),
     /// The table is gone, files and all.
     Gone,
     /// Try elsewhere.

@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_bucket::{Haste, Objects};
-use ledgerline_format::{
-    Answer, Definition, Error, LogId, Request, Result, TableId, codec, layout,
-};
+use ledgerline_format::{Answer, Error, LogId, Request, Result, TableId, codec, layout};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Call, Member, Network, Reply, roster};
 use crate::committer::Delivery;
+use crate::read::Description;
 use crate::write::{Ending, Transaction};
 use crate::{Logs, Via};
 
@@ -25,7 +24,7 @@ const PING_TIMEOUT: Duration = Duration::from_millis(400);
 /// Even a relay that answers pings is given up on after this long.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// After this long a writer reads a definition for itself.
-const DEFINE_TIMEOUT: Duration = Duration::from_millis(800);
+const DESCRIBE_TIMEOUT: Duration = Duration::from_millis(800);
 /// A relay keeps a log open for much longer than this.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(120);
 
@@ -65,6 +64,11 @@ impl Relays {
     /// Whether this process is a relay.
     pub fn is_one(&self) -> bool {
         self.me.is_some()
+    }
+
+    /// Whether this process has begun to write.
+    pub fn is_in_use(&self) -> bool {
+        !self.known.lock().announced.is_empty()
     }
 
     /// Has the log's relay open it, while the caller is still uploading.
@@ -223,14 +227,14 @@ impl Logs {
         }
     }
 
-    pub(crate) async fn definition_from_relay(&self, table: TableId) -> Option<Arc<Definition>> {
+    pub(crate) async fn description_from_relay(&self, table: TableId) -> Option<Description> {
         let delivery = Delivery::default();
         let reply = timeout(
-            DEFINE_TIMEOUT,
-            self.ask_relays(table.into(), || Call::Define(table), &delivery),
+            DESCRIBE_TIMEOUT,
+            self.ask_relays(table.into(), || Call::Describe(table), &delivery),
         );
         match reply.await {
-            Ok(Ok(Some(Reply::Definition(definition)))) => Some(definition),
+            Ok(Ok(Some(Reply::Description(description)))) => Some(description),
             _ => None,
         }
     }

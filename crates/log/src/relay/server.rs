@@ -130,7 +130,9 @@ impl Relay {
                 tokio::spawn(async move { log.recent(Duration::from_secs(3600)).await });
                 Ok(Reply::Ready)
             }
-            Call::Define(table) => logs.latest_definition(table).await.map(Reply::Definition),
+            Call::Describe(table) => {
+                logs.describe_here(&logs.log(table)).await.map(Reply::Description)
+            }
             Call::Submit { log, request, forwarded } => {
                 logs.objects().prepare_to_write().await?;
                 let delivery = Delivery::default();

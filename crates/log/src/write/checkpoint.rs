@@ -40,7 +40,8 @@ impl Logs {
         }
         self.stats().checkpoints.fetch_add(1, Relaxed);
         log.keep_base(checkpoint, &root);
-        let hint = Hint { checkpoint, floors: log.floors(head.floors, Haste::Idle).await?.count };
+        let floors = log.floors(head.floors, Haste::Idle).await?.count;
+        let hint = Hint::new(checkpoint, &state.checkpoints, floors);
         objects.put(&layout::hint(log.id), codec::encode(&hint), Haste::Idle).await?;
         Ok(Some(checkpoint))
     }

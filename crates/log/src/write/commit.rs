@@ -93,13 +93,6 @@ impl Logs {
             .map(drop)
     }
 
-    /// The table that has this name now.
-    pub async fn table_id(&self, name: &str) -> Result<TableId> {
-        check_name(name)?;
-        let table = self.lake().refresh().await?.state.catalog.names.get(name).copied();
-        table.ok_or_else(|| Error::NotFound(format!("there is no table named {name:?}")))
-    }
-
     /// Appends a bookkeeping record. Saved means that every part ahead of it has a verdict (R6).
     ///
     /// After an error the record may still land.
@@ -226,7 +219,7 @@ impl Logs {
     }
 }
 
-fn check_name(name: &str) -> Result<()> {
+pub(crate) fn check_name(name: &str) -> Result<()> {
     if is_valid_name(name) {
         return Ok(());
     }

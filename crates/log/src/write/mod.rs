@@ -7,5 +7,6 @@ mod resolve;
 mod transaction;
 
 pub(crate) use clients::Clients;
+pub(crate) use commit::check_name;
 pub use commit::{Edit, Saved, explain};
 pub(crate) use transaction::{Ending, Transaction};
