@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::Calibration;
-use crate::race::{Latency, Plan, race};
+use crate::race::{Budget, Latency, Plan, race};
 use crate::{Bucket, Creation, Env, Failure, Listed, Object};
 
 /// Without hedging, a request is still sent again after this long, in case its server froze.
@@ -67,6 +67,7 @@ pub struct Objects {
     policy: Policy,
     reads: Arc<Latency>,
     writes: Arc<Latency>,
+    budget: Arc<Budget>,
     calibration: Arc<Mutex<Option<Calibration>>>,
     calibrating: Arc<tokio::sync::Mutex<()>>,
     last_stamp: Arc<Mutex<Time>>,
@@ -81,6 +82,7 @@ impl Objects {
             policy,
             reads: Latency::new(Duration::from_millis(30)),
             writes: Latency::new(Duration::from_millis(60)),
+            budget: Budget::new(),
             calibration: Arc::default(),
             calibrating: Arc::default(),
             last_stamp: Arc::default(),
@@ -276,10 +278,11 @@ impl Objects {
         let is_small = bytes <= SMALL_BYTES;
         let transfer = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
         let usual = latency.usual();
+        let stuck = STUCK.max(usual * 8);
         let (copies, delay) = match haste {
             _ if !self.bucket.is_remote() => (1, self.policy.patience),
-            _ if !self.policy.hedge => (1, STUCK.max(usual * 8)),
-            Haste::Idle => (1, STUCK.max(usual * 8)),
+            _ if !self.policy.hedge => (1, stuck),
+            Haste::Idle => (1, stuck),
             Haste::Normal => (1, usual * 2),
             Haste::Prompt => (1, usual),
             Haste::Copies(copies) => (if is_small { copies.max(1) } else { 1 }, usual * 2),
@@ -287,6 +290,8 @@ impl Objects {
         Plan {
             copies,
             delay: delay + transfer,
+            budget: self.budget.clone(),
+            stuck: stuck + transfer,
             deadline: Instant::now() + self.policy.patience + transfer * 10,
             latency: is_small.then(|| latency.clone()),
         }

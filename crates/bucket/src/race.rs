@@ -35,6 +35,32 @@ impl Latency {
     }
 }
 
+/// Limits the copies sent for slowness. When a store is overloaded every request is slow, and
+/// copies of them all would keep it so.
+#[derive(Debug)]
+pub struct Budget(Mutex<f64>);
+
+impl Budget {
+    const EARNED_BY_A_REQUEST: f64 = 0.45;
+    const MOST: f64 = 24.0;
+
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Self::MOST / 3.0)))
+    }
+
+    fn earn(&self) {
+        let mut copies = self.0.lock();
+        *copies = Self::MOST.min(*copies + Self::EARNED_BY_A_REQUEST);
+    }
+
+    fn spend(&self) -> bool {
+        let mut copies = self.0.lock();
+        let can = *copies >= 1.0;
+        *copies -= f64::from(u8::from(can));
+        can
+    }
+}
+
 /// When to send the copies.
 #[derive(Debug)]
 pub struct Plan {
@@ -42,6 +68,10 @@ pub struct Plan {
     pub copies: usize,
     /// How long until one more goes. Triples each time.
     pub delay: Duration,
+    /// What pays for those.
+    pub budget: Arc<Budget>,
+    /// How long until one more goes whatever the budget says, in case a server froze.
+    pub stuck: Duration,
     /// When to stop sending and waiting.
     pub deadline: Instant,
     /// Where to note how long they took, if their size makes them typical.
@@ -58,7 +88,9 @@ where
     let mut in_flight: FuturesUnordered<_> = (0..plan.copies).map(|_| send()).collect();
     let (mut delay, mut backoff) = (plan.delay, FIRST_BACKOFF);
     let mut next_copy = Instant::now() + delay;
+    let mut next_free_copy = Instant::now() + plan.stuck;
     let mut failure = None;
+    plan.budget.earn();
     loop {
         tokio::select! {
             biased;
@@ -75,6 +107,7 @@ where
                 Ok(Err(transient)) => {
                     failure = Some(transient);
                     next_copy = Instant::now() + env.jitter(backoff);
+                    next_free_copy = next_copy;
                     backoff = LONGEST_BACKOFF.min(backoff * 2);
                 }
                 Err(stopped) => return Err(Failure::Transient(stopped.to_string())),
@@ -83,7 +116,12 @@ where
                 return Err(failure.unwrap_or_else(|| Failure::Transient("timed out".to_owned())));
             }
             () = sleep_until(next_copy), if in_flight.len() < MOST_IN_FLIGHT => {
+                if Instant::now() < next_free_copy && !plan.budget.spend() {
+                    next_copy = next_free_copy;
+                    continue;
+                }
                 in_flight.push(send());
+                next_free_copy = Instant::now() + plan.stuck;
                 delay = (delay * 3).min(plan.delay + Duration::from_secs(2));
                 next_copy = Instant::now() + delay;
             }
