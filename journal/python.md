@@ -38,3 +38,10 @@ a library or a binary but not both. A small build backend builds the command fir
 features for each invocation, and one difference deep down would compile DataFusion twice; the Python crate depends on
 the command's crate, so both ask for the same. `make test` keeps its debug build in `.tools/`, so that it never replaces
 the optimised one in `.venv/`.
+
+## What a process costs
+
+Two runs of an optimised build on a busy machine, in CPU time and private memory: the import takes 36 to 50 ms and 8 MB.
+Opening a lake with three `http` endpoints takes 1.0 to 1.4 ms, runtime included, and a second lake with one `https`
+endpoint 3.1 to 4.4 ms. Importing pyarrow and making one small table adds 50 MB and 32 threads, which is why the package
+never imports it unasked.

@@ -1,6 +1,7 @@
 """maturin, with the `ledgerline` executable added to the wheel: it packs one or the other alone."""
 
 import json
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -14,6 +15,7 @@ BUILD = "cargo build --release --locked -p ledgerline-cli -p ledgerline-python -
 
 
 def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
+    os.environ["MATURIN_NO_MISSING_BUILD_BACKEND_WARNING"] = "1"
     command = [*BUILD.split(), "--message-format=json-render-diagnostics"]
     messages = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.splitlines()
     (executable,) = filter(None, (json.loads(line).get("executable") for line in messages))
