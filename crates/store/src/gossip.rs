@@ -2,6 +2,7 @@
 //! otherwise, so the cost per node does not grow with the cluster.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -18,7 +19,8 @@ pub async fn run(node: Arc<Node>) {
     let mut changes = node.map_changes();
     changes.mark_changed();
     loop {
-        let news = timeout(Duration::from_secs(1), changes.changed()).await.is_ok();
+        let pause = if node.has_gossiped.load(Relaxed) { 1000 } else { 100 };
+        let news = timeout(Duration::from_millis(pause), changes.changed()).await.is_ok();
         let chosen =
             others(&node).into_iter().choose_multiple(&mut rand::rng(), if news { 3 } else { 1 });
         join_all(chosen.into_iter().map(|other| exchange(&node, other))).await;
@@ -50,6 +52,7 @@ pub async fn exchange(node: &Node, other: NodeId) -> Option<bool> {
         let merged = Box::new(node.map().clone());
         call(Request::Merge(merged)).await?;
     }
+    node.has_gossiped.store(true, Relaxed);
     Some(has_room)
 }
 

@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -34,6 +34,7 @@ pub struct Node {
     pub throttle: Throttle,
     pub counters: Counters,
     pub stopping: CancellationToken,
+    pub has_gossiped: AtomicBool,
     arrivals: Arrivals,
     map: watch::Sender<Map>,
     saving_map: Mutex<()>,
@@ -66,6 +67,7 @@ impl Node {
             throttle: Throttle::default(),
             counters: Counters::default(),
             stopping: CancellationToken::new(),
+            has_gossiped: false.into(),
             arrivals: Arrivals::default(),
             map,
             saving_map: Mutex::default(),
@@ -205,10 +207,16 @@ impl Node {
         self.disk.save_map(&map)
     }
 
+    /// Whether the node holds and serves every shard that it should. A wiped node cannot know
+    /// which those are until it has heard from another.
     pub async fn is_healthy(&self) -> bool {
-        let reports = self.replicas.reports().await;
-        !self.stopping.is_cancelled()
-            && reports.is_some_and(|reports| reports.iter().all(|report| report.serving))
+        let informed = self.has_gossiped.load(Relaxed) || self.map().addresses.len() == 1;
+        let expected = self.map().shards_on(self.id);
+        let Some(reports) = self.replicas.reports().await else { return false };
+        informed
+            && !self.stopping.is_cancelled()
+            && reports.iter().all(|report| report.serving)
+            && expected.iter().all(|shard| reports.iter().any(|report| report.shard == *shard))
     }
 
     pub fn is_disk_full(&self) -> bool {
