@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::driver::Outbox;
 use super::log::{Log, Mark, snapshot_of};
 use super::placement::Step;
+use super::reads::Reads;
 use super::rejoin::{Floor, Standing, find_floor};
 use super::{Fitness, Follower, Input, Refusal, Reply, Report};
 use crate::disk::Generation;
@@ -45,7 +46,7 @@ pub struct Member {
     led_term: u64,
     /// Replies owed, by log index. Dropped when the term or the role changes.
     pub(super) proposals: BTreeMap<u64, Reply<Outcome>>,
-    pub(super) reads: super::ready::Reads,
+    pub(super) reads: Reads,
     pub(super) incoming: Option<(Box<Machine>, Generation)>,
     pub(super) copies: HashMap<NodeId, AbortOnDropHandle<()>>,
     /// Readies that wait for the syncer, and the last ready of all.
@@ -119,6 +120,7 @@ impl Member {
         if ticks.is_multiple_of(raft.term.saturating_sub(self.led_term).clamp(1, 6)) {
             self.raft.tick();
         }
+        self.reads.quickest = None;
         if ticks.is_multiple_of(10) {
             self.mend();
         }
@@ -226,6 +228,9 @@ impl Member {
             // The leader may believe that we hold entries which we have lost.
             MessageType::MsgHeartbeat if self.is_behind() || message.commit > self.last().index => {
                 message.commit = 0;
+            }
+            MessageType::MsgHeartbeatResponse => {
+                self.reads.answered(&message.context, message.from)
             }
             MessageType::MsgAppendResponse
                 if message.reject && message.term == self.raft.raft.term =>

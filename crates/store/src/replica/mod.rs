@@ -11,6 +11,7 @@ pub mod janitor;
 mod log;
 mod member;
 pub mod placement;
+mod reads;
 mod ready;
 mod rejoin;
 mod syncer;

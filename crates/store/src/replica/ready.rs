@@ -1,6 +1,5 @@
 //! Carrying out what Raft has decided: messages to send, entries to sync and entries to apply.
 
-use std::mem::take;
 use std::time::Instant;
 
 use protobuf::Message as _;
@@ -11,44 +10,15 @@ use super::applier::Committed;
 use super::driver::Outbox;
 use super::log::Mark;
 use super::syncer::Receipt;
-use super::{Member, Reply, copy};
+use super::{Member, copy};
 use crate::map::Members;
 use crate::{Error, Result};
-
-/// Reads share a round of heartbeats. One that arrives during a round waits for the next.
-#[derive(Default)]
-pub struct Reads {
-    round: u64,
-    confirming: Vec<Reply<u64>>,
-    waiting: Vec<Reply<u64>>,
-}
-
-impl Reads {
-    pub fn add(&mut self, reply: Reply<u64>) {
-        self.waiting.push(reply);
-    }
-
-    fn start_round(&mut self) -> Vec<u8> {
-        self.round += 1;
-        self.confirming = take(&mut self.waiting);
-        self.round.to_be_bytes().to_vec()
-    }
-
-    fn end_round(&mut self, round: &[u8], index: u64) {
-        if round == self.round.to_be_bytes() {
-            for reply in self.confirming.drain(..) {
-                reply.send(Ok(index)).ok();
-            }
-        }
-    }
-}
 
 impl Member {
     pub fn flush(&mut self, outbox: &mut Outbox) -> Result<()> {
         loop {
-            let wanted = self.reads.confirming.is_empty() && !self.reads.waiting.is_empty();
-            if wanted && self.leads() && self.raft.raft.commit_to_current_term() {
-                self.raft.read_index(self.reads.start_round());
+            if self.reads.wants_round() && self.leads() && self.raft.raft.commit_to_current_term() {
+                self.start_read_round();
             }
             if !self.raft.has_ready() {
                 return Ok(());
@@ -57,6 +27,21 @@ impl Member {
             if outbox.applier.is_swamped() && self.raft.raft.raft_log.has_next_entries() {
                 return Ok(()); // The next event or tick resumes this.
             }
+        }
+    }
+
+    fn start_read_round(&mut self) {
+        let earlier = self.raft.raft.msgs.len();
+        self.raft.read_index(self.reads.start_round());
+        let one_is_enough = self.raft.store().members.voters.len() <= 3;
+        if let Some(quickest) =
+            self.reads.quickest.filter(|node| one_is_enough && self.is_voter(*node))
+        {
+            self.raft
+                .raft
+                .msgs
+                .extract_if(earlier.., |heartbeat| heartbeat.to != quickest)
+                .for_each(drop);
         }
     }
 
@@ -109,7 +94,7 @@ impl Member {
         self.since = Instant::now();
         self.heard.retain(|_, (at, _)| at.elapsed().as_secs() < 2);
         self.proposals.clear();
-        self.reads = Reads { round: self.reads.round, ..Reads::default() };
+        self.reads.refuse_all();
         self.copies.clear();
     }
 
