@@ -120,7 +120,6 @@ impl Member {
         if ticks.is_multiple_of(raft.term.saturating_sub(self.led_term).clamp(1, 6)) {
             self.raft.tick();
         }
-        self.reads.quickest = None;
         if ticks.is_multiple_of(10) {
             self.mend();
         }
@@ -228,9 +227,6 @@ impl Member {
             // The leader may believe that we hold entries which we have lost.
             MessageType::MsgHeartbeat if self.is_behind() || message.commit > self.last().index => {
                 message.commit = 0;
-            }
-            MessageType::MsgHeartbeatResponse => {
-                self.reads.answered(&message.context, message.from)
             }
             MessageType::MsgAppendResponse
                 if message.reject && message.term == self.raft.raft.term =>

@@ -3,17 +3,12 @@
 //! Reads share a round of heartbeats. One that arrives during a round waits for the next.
 
 use super::Reply;
-use crate::map::NodeId;
 
 #[derive(Default)]
 pub struct Reads {
     round: u64,
     confirming: Vec<Reply<u64>>,
     waiting: Vec<Reply<u64>>,
-    /// The follower that answered a round first. It makes a majority with the leader, so further
-    /// rounds go to it alone. If it falls silent, the next regular heartbeat carries the round to
-    /// the other.
-    pub quickest: Option<NodeId>,
 }
 
 impl Reads {
@@ -30,12 +25,6 @@ impl Reads {
         self.round += 1;
         self.confirming = std::mem::take(&mut self.waiting);
         self.round.to_be_bytes().to_vec()
-    }
-
-    pub fn answered(&mut self, round: &[u8], follower: NodeId) {
-        if round == self.round.to_be_bytes() {
-            self.quickest.get_or_insert(follower);
-        }
     }
 
     pub fn end_round(&mut self, round: &[u8], index: u64) {

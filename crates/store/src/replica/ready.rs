@@ -18,7 +18,7 @@ impl Member {
     pub fn flush(&mut self, outbox: &mut Outbox) -> Result<()> {
         loop {
             if self.reads.wants_round() && self.leads() && self.raft.raft.commit_to_current_term() {
-                self.start_read_round();
+                self.raft.read_index(self.reads.start_round());
             }
             if !self.raft.has_ready() {
                 return Ok(());
@@ -27,21 +27,6 @@ impl Member {
             if outbox.applier.is_swamped() && self.raft.raft.raft_log.has_next_entries() {
                 return Ok(()); // The next event or tick resumes this.
             }
-        }
-    }
-
-    fn start_read_round(&mut self) {
-        let earlier = self.raft.raft.msgs.len();
-        self.raft.read_index(self.reads.start_round());
-        let one_is_enough = self.raft.store().members.voters.len() <= 3;
-        if let Some(quickest) =
-            self.reads.quickest.filter(|node| one_is_enough && self.is_voter(*node))
-        {
-            self.raft
-                .raft
-                .msgs
-                .extract_if(earlier.., |heartbeat| heartbeat.to != quickest)
-                .for_each(drop);
         }
     }
 
