@@ -35,35 +35,25 @@ impl Sweep<'_> {
         Ok(round.fence.stamp.min(self.objects.now() - USUAL_LAG))
     }
 
-    /// Lists every data file from before the retained checkpoint's fence. No later commit can add one,
-    /// so it is garbage unless the oldest retained version, a pin or a restore has it.
-    pub async fn delete_all_unreferenced(
-        &mut self,
-        round: &Round,
-        retained: &Retained,
-        oldest: &Oldest,
-    ) -> Result<()> {
-        let (log, fence) = (self.log.id(), retained.root.state.fence.stamp);
-        let referenced = self.referenced(round, retained, oldest).await?;
-        let is_unused = |key: &str| referenced.binary_search(&hash(key)).is_err();
+    /// Lists every data file that is older than the retained checkpoint's fence.
+    pub async fn delete_all_unused(&mut self, round: &Round, oldest: &Oldest) -> Result<()> {
+        let (log, unused) = (self.log.id(), self.unused(round, oldest).await?);
         // Newer names have just been listed.
-        let stamps = Time::default()..fence.min(round.head.state.swept.orphans);
-        let is_own = |key: &str| layout::file_name(log, Area::Data, key).is_some();
-        let own = Listing::stamped(log, Area::Data, stamps);
-        self.delete_listed(Kind::Orphan, own, |key, _| is_own(key) && is_unused(key)).await?;
-        let is_garbage = |key: &str, modified| modified < fence - SKEW && is_unused(key);
+        let stamps = Time::default()..unused.before.min(round.head.state.swept.orphans);
+        let is_garbage = |key: &str, _| {
+            layout::file_name(log, Area::Data, key).is_some() && !unused.is_referenced(key)
+        };
+        self.delete_listed(Kind::Orphan, Listing::stamped(log, Area::Data, stamps), is_garbage)
+            .await?;
+        let is_garbage = |key: &str, modified| unused.has_foreign(key, modified);
         self.delete_listed(Kind::Orphan, Listing::all(log, "foreign/"), is_garbage).await
     }
 
-    /// Hashes of keys, ascending. A collision only spares some garbage.
-    async fn referenced(
-        &self,
-        round: &Round,
-        retained: &Retained,
-        oldest: &Oldest,
-    ) -> Result<Vec<u64>> {
+    /// Reads the whole of the oldest retained version, and of every pin.
+    pub async fn unused(&self, round: &Round, oldest: &Oldest) -> Result<Unused> {
+        let Some(Retained { root, .. }) = &round.retained else { return Ok(Unused::default()) };
         let hashed = |file: &DataFile| file.location.key(round.table).map(|key| hash(&key));
-        let queued = queued(&retained.root.state).flat_map(|change| &change.add);
+        let queued = queued(&root.state).flat_map(|change| &change.add);
         let mut hashes = Vec::from_iter(queued.filter_map(hashed));
         hashes.extend(self.revived(round).await?.iter().filter_map(|live| hashed(&live.file)));
 
@@ -78,7 +68,28 @@ impl Sweep<'_> {
             hashes.sort_unstable();
             hashes.dedup();
         }
-        Ok(hashes)
+        Ok(Unused { before: root.state.fence.stamp, referenced: hashes })
+    }
+}
+
+/// Tells garbage by its key alone, at the price of having read every key that is not.
+#[derive(Default)]
+pub struct Unused {
+    /// The retained checkpoint's fence. No later segment adds a file that is older.
+    before: Time,
+    /// Hashes of the keys in the oldest retained version, the pins and later restores, ascending.
+    /// A collision only spares some garbage.
+    referenced: Vec<u64>,
+}
+
+impl Unused {
+    fn is_referenced(&self, key: &str) -> bool {
+        self.referenced.binary_search(&hash(key)).is_ok()
+    }
+
+    /// Whether this is a foreign file that nothing uses, or ever can.
+    pub fn has_foreign(&self, key: &str, modified: Time) -> bool {
+        modified < self.before - SKEW && !self.is_referenced(key)
     }
 }
 

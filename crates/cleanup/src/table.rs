@@ -165,9 +165,9 @@ impl Sweep<'_> {
         let orphans = self.delete_orphans(round).await?;
         if let Some(retained) = &round.retained {
             self.delete_taken_slots(&round.head, retained).await?;
-            if is_full {
-                self.delete_all_unreferenced(round, retained, &oldest).await?;
-            }
+        }
+        if is_full {
+            self.delete_all_unused(round, &oldest).await?;
         }
         Ok(Swept {
             oldest: round.fence.oldest,

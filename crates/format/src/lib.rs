@@ -16,6 +16,7 @@ mod checkpoint;
 pub mod codec;
 pub mod conflict;
 mod definition;
+mod digest;
 mod error;
 mod ids;
 pub mod layout;
@@ -38,6 +39,7 @@ pub use definition::{
     Definition, Field, FormerName, Isolation, PartitionField, TimeUnit, Transform, Type,
     is_valid_name,
 };
+pub use digest::Digest;
 pub use error::{CommitId, Error, Result};
 pub use ids::{
     ClientId, ColumnId, FileId, FileName, LogId, Position, RequestId, RowId, TableId, Time, TxnId,

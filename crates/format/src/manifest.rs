@@ -4,7 +4,7 @@ use std::ops::{Add, RangeInclusive, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, ColumnId, FileId, FileName, IdSet, LiveFile};
+use crate::{Bounds, ColumnId, Digest, FileId, FileName, IdSet, LiveFile};
 
 /// Names every piece that a version needs, and holds what is too small to deserve one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub struct Manifest {
     pub removed: Layers,
     /// The dead rows.
     pub dead: Layers,
+    /// The commit that made this version, which stays in history when its segment is trimmed.
+    #[serde(default)]
+    pub last: Option<Digest>,
 }
 
 impl Manifest {

@@ -1,10 +1,11 @@
 //! A table's commits.
 
 use futures::TryStreamExt;
-use ledgerline_format::Attached;
+use ledgerline_format::Digest;
+use ledgerline_log::Head;
 use serde::{Serialize, Serializer};
 
-use crate::{CommitId, Error, Operation, Result, Table, TableId, Time, Token, Version};
+use crate::{CommitId, Error, Operation, Result, Table, TableId, Target, Time, Token, Version};
 
 /// One commit, as the log tells it.
 #[derive(Clone, Debug, Serialize)]
@@ -39,23 +40,18 @@ fn as_text<S: Serializer>(id: &CommitId, serializer: S) -> Result<S::Ok, S::Erro
 }
 
 impl HistoryEntry {
-    fn new(table: TableId, commit: &ledgerline_format::Commit) -> Self {
-        let change = &commit.change;
+    fn new(table: TableId, commit: Digest) -> Self {
         Self {
             version: commit.mark.version,
             timestamp: commit.mark.time,
             id: CommitId::new(table, commit.request),
-            operation: change.operation,
-            files_added: (change.add.len() + change.revive.len()) as u64,
-            files_removed: change.remove.len(),
-            rows_added: change.add.iter().map(|file| file.rows).fold(0, u64::saturating_add),
-            bytes_added: change.add.iter().map(|file| file.bytes).fold(0, u64::saturating_add),
-            rows_deleted: match &change.kill {
-                None => Some(0),
-                Some(Attached::Inline(ids)) => Some(ids.len()),
-                Some(Attached::File { .. }) => None,
-            },
-            writer: change.token.clone(),
+            operation: commit.operation,
+            files_added: commit.files_added,
+            files_removed: commit.files_removed,
+            rows_added: commit.rows_added,
+            bytes_added: commit.bytes_added,
+            rows_deleted: commit.rows_killed,
+            writer: commit.token,
             tables: commit.tables.to_vec(),
         }
     }
@@ -64,29 +60,40 @@ impl HistoryEntry {
 impl Table {
     /// Its last `limit` commits, newest first, as far back as they are retained.
     pub async fn history(&self, limit: usize) -> Result<Vec<HistoryEntry>> {
-        let log = self.lake.logs().log(self.id);
-        let mut lowest = 0;
+        let mut head = self.head().await?;
         loop {
-            let head = self.head().await?;
-            let (latest, oldest) = (head.state.table.mark.version, head.state.fence.oldest);
-            let first =
-                latest.saturating_add(1).saturating_sub(limit as u64).max(oldest).max(lowest);
-            let batches = log.commits(&head, first..=latest).map_ok(|commits| {
-                commits.iter().map(|commit| HistoryEntry::new(self.id, commit)).collect::<Vec<_>>()
-            });
-            match batches.try_concat().await {
-                Ok(entries) => return Ok(entries.into_iter().rev().collect()),
-                // The oldest version is readable from its checkpoint, but its commit may be trimmed.
-                Err(error @ (Error::Expired(_) | Error::Corrupt { .. })) => {
-                    let later = self.head().await?;
-                    let oldest = later.state.fence.oldest;
-                    if first > oldest || oldest == 0 && later.floors.last.is_none() {
-                        return Err(error);
-                    }
-                    lowest = oldest.saturating_add(1);
+            let error = match self.digests(&head, limit).await {
+                Ok(all) => {
+                    return Ok(all
+                        .into_iter()
+                        .rev()
+                        .map(|one| HistoryEntry::new(self.id, one))
+                        .collect());
                 }
+                Err(error @ (Error::Expired(_) | Error::Corrupt { .. })) => error,
                 Err(error) => return Err(error),
+            };
+            let earlier = std::mem::replace(&mut head, self.head().await?);
+            if head.state.fence == earlier.state.fence {
+                return Err(error);
             }
         }
+    }
+
+    async fn digests(&self, head: &Head, limit: usize) -> Result<Vec<Digest>> {
+        let (logs, state) = (self.lake.logs(), &head.state);
+        let (latest, oldest) = (state.table.mark.version, state.fence.oldest);
+        let mut first = (latest + 1).saturating_sub(limit as u64);
+        let mut digests = Vec::new();
+        if first <= oldest && state.fence.checkpoint > 0 {
+            // The oldest version's own segment may be trimmed.
+            let view = logs.view(self.id, Target::Version(oldest)).await?;
+            digests.extend(view.tail.last().map(Digest::from).or(view.base.manifest.last.clone()));
+            first = oldest + 1;
+        }
+        let batches = logs.log(self.id).commits(head, first.max(oldest)..=latest);
+        let later = batches.map_ok(|commits| Vec::from_iter(commits.iter().map(Digest::from)));
+        digests.extend(later.try_concat().await?);
+        Ok(digests)
     }
 }

@@ -13,9 +13,10 @@ mod freight;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use common::{Bill, History, Metered, PARTITION, TABLE};
 use freight::{Freight, ROWS, SERIAL};
-use ledgerline_bucket::Objects;
+use ledgerline_bucket::{Env, Haste, Objects, Policy};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Attached, Change, Filter, IdSet, Manifest, Result, Root, State, Value, codec,
@@ -23,6 +24,9 @@ use ledgerline_format::{
 use ledgerline_manifest::Manifests;
 use rand::Rng;
 use tokio::time::Instant;
+
+/// Set for the process that measures memory.
+const FOLDER: &str = "SCALE_FOLDER";
 
 struct Table {
     bucket: Arc<Metered>,
@@ -34,6 +38,11 @@ struct Table {
 }
 
 impl Table {
+    fn root(&self) -> Bytes {
+        let manifest = Arc::new(self.manifest.clone());
+        codec::encode(&Root { log: TABLE.into(), state: State::default(), manifest })
+    }
+
     /// Writes a checkpoint for each change, and prints what they cost.
     async fn run(
         &mut self,
@@ -60,12 +69,10 @@ impl Table {
             of(|c| c.0.written as f64 / 1e3)
         );
         println!("  gets {}, CPU ms {}", of(|c| c.0.gets as f64), of(|c| c.1.as_secs_f64() * 1e3));
-        let manifest = Arc::new(self.manifest.clone());
-        let root = codec::encode(&Root { log: TABLE.into(), state: State::default(), manifest });
         println!(
             "  then {} pieces, and a root of {} bytes",
             self.manifest.pieces().count(),
-            root.len()
+            self.root().len()
         );
         Ok(())
     }
@@ -105,6 +112,38 @@ impl Table {
     }
 }
 
+/// Copies the table to a folder, and has a new process plan a scan of it.
+async fn measure_memory(table: &Table) -> Result<(), Box<dyn std::error::Error>> {
+    let folder = tempfile::tempdir()?;
+    let path = folder.path().to_string_lossy().into_owned();
+    let copy = open(&path)?;
+    for name in table.manifest.pieces() {
+        let key = layout::file(TABLE.into(), Area::Checkpoints, name);
+        let piece =
+            table.objects.get(&key, None, Haste::Idle).await?.ok_or("a piece is missing")?;
+        copy.put(&key, piece.bytes, Haste::Idle).await?;
+    }
+    copy.put("root", table.root(), Haste::Idle).await?;
+    std::process::Command::new(std::env::current_exe()?).env(FOLDER, path).status()?;
+    Ok(())
+}
+
+async fn plan_once(path: &str) -> Result<(), Box<dyn std::error::Error>> {
+    let objects = open(path)?;
+    let root: Root = objects.read_named("root").await?;
+    let filter = Filter::equals(PARTITION, Value::Int(0));
+    let files = Manifests::new(objects).files(TABLE, &root.manifest, &[], &filter).await?;
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("?").trim();
+    println!("a new process found {} files of one partition, in {peak} of memory", files.len());
+    Ok(())
+}
+
+fn open(path: &str) -> Result<Objects> {
+    let bucket = ledgerline_bucket::open(path, [("", ""); 0])?;
+    Ok(Objects::new(bucket, Env::system(), Policy::default()))
+}
+
 fn like_s3(bytes: usize) -> Duration {
     let normal = (0..12).map(|_| rand::random::<f64>()).sum::<f64>() - 6.0;
     Duration::from_secs_f64(0.020 * 4f64.powf(normal / 2.326) + bytes as f64 / 90e6)
@@ -121,7 +160,10 @@ fn scattered(freight: &mut Freight, count: usize, below: u64) -> IdSet {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn main() -> Result<()> {
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    if let Ok(path) = std::env::var(FOLDER) {
+        return plan_once(&path).await;
+    }
     let argument = |place| std::env::args().nth(place).and_then(|text| text.parse::<u64>().ok());
     let files = argument(1).unwrap_or(1_000_000);
     let partitions = argument(2).unwrap_or(files / 1000).max(1).cast_signed();
@@ -135,6 +177,7 @@ async fn main() -> Result<()> {
         .run("load, 10,000 files each", files.div_ceil(10_000), |f| f.append(10_000, 100 << 20))
         .await?;
     table.plans(partitions).await?;
+    measure_memory(&table).await?;
 
     // Every tenth second, the small files from 10 to 20 seconds ago become one.
     table
@@ -159,5 +202,5 @@ async fn main() -> Result<()> {
             Change { kill, ..Change::default() }
         })
         .await?;
-    table.plans(partitions).await
+    Ok(table.plans(partitions).await?)
 }

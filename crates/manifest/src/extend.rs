@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_format::{
-    ColumnId, Commit, FileId, Filter, IdSet, LiveFile, Manifest, Result, Run, SetEdit, Totals,
+    ColumnId, Commit, Digest, FileId, Filter, IdSet, LiveFile, Manifest, Result, Run, SetEdit,
+    Totals,
 };
 
 use crate::block::Block;
@@ -39,7 +40,15 @@ impl Pieces<'_> {
         };
         let dead = async { self.edit_set(&base.dead, &self.row_edit(commits).await?).await };
         let ((removed, Files { runs, loose, .. }), dead) = try_join!(files, dead)?;
-        Ok(Manifest { partition_by, runs, loose: loose.into_values().collect(), removed, dead })
+        let last = commits.last().map(Digest::from).or_else(|| base.last.clone());
+        Ok(Manifest {
+            partition_by,
+            runs,
+            loose: loose.into_values().collect(),
+            removed,
+            dead,
+            last,
+        })
     }
 
     /// Applies commits without writing anything: new files are loose, and removed ones are marked.

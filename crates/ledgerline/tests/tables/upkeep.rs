@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline::{Error, ScanOptions, TableOptions, VacuumOptions};
+use ledgerline::{Error, Operation, ScanOptions, TableOptions, VacuumOptions};
 use ledgerline_bucket::Bucket;
 use tokio::time::sleep;
 
@@ -51,7 +51,9 @@ async fn a_pinned_version_can_be_restored_after_its_history_is_gone() {
     sleep(DAY * 400).await;
     assert_eq!(table.vacuum(VacuumOptions::default()).await.unwrap().data_files, 1);
     assert_eq!(latest(&world.lake().table("t").await.unwrap()).await, [(1, 10)]);
-    assert_eq!(table.version().await.unwrap(), version + 2);
+    let history = world.lake().table("t").await.unwrap().history(9).await.unwrap();
+    let history = Vec::from_iter(history.iter().map(|entry| (entry.version, entry.operation)));
+    assert_eq!(history, [(version + 2, Operation::Restore(version))]);
 }
 
 #[tokio::test(start_paused = true)]

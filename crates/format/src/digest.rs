@@ -1,0 +1,53 @@
+//! A commit in brief.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attached, Commit, Mark, Operation, RequestId, TableId, Token};
+
+/// What history says of a commit. Its size does not depend on how much the commit did.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Digest {
+    /// Its version and time.
+    pub mark: Mark,
+    /// The request that made it.
+    pub request: RequestId,
+    /// What the user asked for.
+    pub operation: Operation,
+    /// How many files it added or brought back.
+    pub files_added: u64,
+    /// How many files it removed.
+    pub files_removed: u64,
+    /// How many rows its new files hold.
+    pub rows_added: u64,
+    /// How long its new files are.
+    pub bytes_added: u64,
+    /// How many rows it marked dead, unless they lie in a file of their own.
+    pub rows_killed: Option<u64>,
+    /// Its named writer and batch.
+    pub token: Option<Token>,
+    /// All the tables of its transaction.
+    pub tables: Arc<[TableId]>,
+}
+
+impl From<&Commit> for Digest {
+    fn from(Commit { mark, request, tables, change, .. }: &Commit) -> Self {
+        Self {
+            mark: *mark,
+            request: *request,
+            operation: change.operation,
+            files_added: (change.add.len() + change.revive.len()) as u64,
+            files_removed: change.remove.len(),
+            rows_added: change.add.iter().map(|file| file.rows).fold(0, u64::saturating_add),
+            bytes_added: change.add.iter().map(|file| file.bytes).fold(0, u64::saturating_add),
+            rows_killed: match &change.kill {
+                None => Some(0),
+                Some(Attached::Inline(ids)) => Some(ids.len()),
+                Some(Attached::File { .. }) => None,
+            },
+            token: change.token.clone(),
+            tables: tables.clone(),
+        }
+    }
+}
