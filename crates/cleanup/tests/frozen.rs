@@ -171,8 +171,8 @@ async fn act(process: &Process, tables: [TableId; 2]) -> Result<()> {
 
 #[tokio::test(start_paused = true)]
 async fn writers_pinners_and_cleaners_race_and_freeze_at_random() {
-    let seeds = std::env::var("SEEDS").map_or(24, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
+    for seed in (setting("FIRST_SEED", 0)..).take(setting("SEEDS", 24) as usize) {
         println!("seed {seed}");
         let world = World::new(seed);
         let (first, span) = (world.process(), SECOND * (seed % 4 * 3) as u32);
