@@ -11,7 +11,7 @@ use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
 use ledgerline_cleanup::{Options, Report, vacuum_lake, vacuum_lake_log, vacuum_table};
 use ledgerline_format::{Change, Error, Location, LogId, Operation, layout};
-use ledgerline_log::Target;
+use ledgerline_log::{Target, Via};
 use tokio::time::sleep;
 
 #[tokio::test(start_paused = true)]
@@ -307,4 +307,24 @@ async fn a_position_that_a_paused_committer_holds_stays_occupied() {
         vacuum_lake_log(&other.logs, FULL).await.unwrap();
         assert_eq!(world.keys(table, "log/").await, [held.as_str()]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn inbox_slots_go_with_the_segments_that_took_them() {
+    let world = World::new(1);
+    let table = world.process().create("t", MINUTE, MINUTE).await;
+    let writers = (0..24).map(async |_| {
+        let writer = world.process_via(Via::Inbox);
+        writer.faulty.set(|faults| faults.profile = Profile::S3);
+        for _ in 0..4 {
+            writer.append(table).await.unwrap();
+        }
+    });
+    futures::future::join_all(writers).await;
+    sleep(HOUR).await;
+    let state = world.process().logs.log(table).refresh().await.unwrap().state.clone();
+    let (before, taken) = (world.keys(table, "inbox/").await, state.lanes.values().sum::<u64>());
+    world.process().vacuum(table).await;
+    assert!(taken > 10);
+    assert_eq!(world.keys(table, "inbox/").await.len(), before.len() - taken as usize);
 }

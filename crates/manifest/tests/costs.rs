@@ -12,7 +12,7 @@ use freight::{Freight, ROWS, SERIAL};
 use ledgerline_bucket::{Bucket, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Attached, Change, Error, Filter, IdSet, Manifest, Value};
-use ledgerline_manifest::{Manifests, attach_ids};
+use ledgerline_manifest::{Manifests, Shape, attach_ids};
 use rand::Rng;
 
 const BIG: u64 = 100 << 20;
@@ -113,4 +113,40 @@ async fn a_damaged_piece_is_named() {
             assert!(matches!(outcome, Err(Error::Corrupt { key: named, .. }) if named == key));
         }
     }
+}
+
+#[tokio::test]
+async fn nonsense_under_a_good_checksum_never_panics() {
+    let mut table = Table::with_files(0).await;
+    let kill = Some(Attached::Inline((0..40).map(|row| row * 3).collect()));
+    let commits = table.history.commit(Change { kill, ..table.freight.append(10, BIG) });
+    let tiny = Manifests::with_shape(table.objects.clone(), Shape::TINY);
+    let manifest = tiny.extend(TABLE, &table.manifest, &commits).await.unwrap();
+    let next = table.history.commit(Change { remove: (0..6).collect(), ..Change::default() });
+    let mut refused = 0;
+    for name in manifest.pieces() {
+        let key = layout::file(TABLE.into(), Area::Checkpoints, name);
+        let whole = table.bucket.get(&key, None).await.unwrap().unwrap().bytes;
+        let starts = (0..whole.len()).filter(|at| whole[*at..].starts_with(b"LDGL"));
+        let edges = Vec::from_iter(starts.chain([whole.len()]));
+        for _ in 0..400 {
+            let (random, mut piece) = (&mut table.freight.random, whole.to_vec());
+            let which = random.random_range(1..edges.len());
+            let frame = &mut piece[edges[which - 1]..edges[which]];
+            frame[random.random_range(11..frame.len())] = random.random();
+            let checksum = crc32c::crc32c(&frame[8..]);
+            frame[4..8].copy_from_slice(&checksum.to_le_bytes());
+            table.bucket.put(&key, piece.into()).await.unwrap();
+
+            let cold = table.cold();
+            let files = cold.files(TABLE, &manifest, &[], &Filter::Null(SERIAL)).await.map(drop);
+            let extended = cold.extend(TABLE, &manifest, &next).await.map(drop);
+            for outcome in [files, extended, cold.check(TABLE, &manifest).await] {
+                assert!(matches!(outcome, Ok(()) | Err(Error::Corrupt { .. })), "{outcome:?}");
+                refused += u32::from(outcome.is_err());
+            }
+        }
+        table.bucket.put(&key, whole).await.unwrap();
+    }
+    assert!(refused > 100);
 }

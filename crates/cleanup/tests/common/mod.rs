@@ -38,12 +38,16 @@ impl World {
 
     /// A process that never gives up waiting, so that a stalled request is as good as a freeze.
     pub fn process(&self) -> Process {
+        self.process_via(Via::Direct)
+    }
+
+    pub fn process_via(&self, via: Via) -> Process {
         let env = Env::simulated(self.seed.fetch_add(1, SeqCst), self.began);
         let faulty = Faulty::new(self.bucket.clone(), env.clone(), Faults::default());
         let objects =
             Objects::new(faulty.clone(), env, Policy { patience: HOUR * 24, hedge: false });
         let options = ledgerline_log::Options {
-            via: Via::Direct,
+            via,
             timeout: HOUR * 24,
             checkpoint_every: 6,
             manifest_shape: Shape::TINY,
