@@ -26,6 +26,8 @@ const TAIL_BYTES: u64 = 128 << 10;
 /// Fetching a gap this long costs less than another request.
 const GAP_BYTES: u64 = 512 << 10;
 const REQUEST_BYTES: u64 = 16 << 20;
+/// Bounds the memory that checking a file takes.
+const CHUNKS_AT_ONCE: usize = 4;
 
 /// Where a file's bytes are.
 #[derive(Clone, Debug)]
@@ -254,7 +256,14 @@ pub async fn describe(
     })
 }
 
-/// How many rows the footer of a file of this length lists.
-pub async fn count_rows(source: Source, location: &Location, length: u64) -> Result<u64> {
-    Ok(Footer::read(source, location, length).await?.group_rows().fold(0, u64::saturating_add))
+/// Checks a file against its checksums, if it has any, and says how many rows its footer lists.
+pub async fn check_file(source: Source, location: &Location, length: u64) -> Result<u64> {
+    let footer = Footer::read(source, location, length).await?;
+    let columns = Vec::from_iter(0..footer.fields().len());
+    for group in (0..footer.group_rows().count()).filter(|_| footer.has_checksums) {
+        for chunks in footer.chunks(group, &columns)?.chunks(CHUNKS_AT_ONCE) {
+            footer.check(chunks, &footer.fetch(chunks).await?)?;
+        }
+    }
+    Ok(footer.group_rows().fold(0, u64::saturating_add))
 }

@@ -83,13 +83,13 @@ impl Table {
     async fn digests(&self, head: &Head, limit: usize) -> Result<Vec<Digest>> {
         let (logs, state) = (self.lake.logs(), &head.state);
         let (latest, oldest) = (state.table.mark.version, state.fence.oldest);
-        let mut first = (latest + 1).saturating_sub(limit as u64);
+        let mut first = latest.saturating_add(1).saturating_sub(limit as u64);
         let mut digests = Vec::new();
         if first <= oldest && state.fence.checkpoint > 0 {
             // The oldest version's own segment may be trimmed.
             let view = logs.view(self.id, Target::Version(oldest)).await?;
             digests.extend(view.tail.last().map(Digest::from).or(view.base.manifest.last.clone()));
-            first = oldest + 1;
+            first = oldest.saturating_add(1);
         }
         let batches = logs.log(self.id).commits(head, first.max(oldest)..=latest);
         let later = batches.map_ok(|commits| Vec::from_iter(commits.iter().map(Digest::from)));

@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use ledgerline_cleanup as cleanup;
-use ledgerline_data::count_rows;
+use ledgerline_data::check_file;
 use ledgerline_format::{DataFile, LogId};
 
 use crate::{Error, Lake, Result, Table, VacuumOptions, VacuumReport, Verified};
@@ -15,7 +15,7 @@ impl Table {
         cleanup::vacuum_table(self.lake.logs(), self.id, options).await
     }
 
-    /// Checks the log, the checkpoints and the footers of the data files against each other.
+    /// Checks the log, the checkpoints and the data files against each other, by reading them all.
     ///
     /// Fails with [`Error::Corrupt`], naming the first bad object.
     pub async fn verify(&self) -> Result<Verified> {
@@ -26,7 +26,7 @@ impl Table {
     async fn verify_file(&self, file: DataFile) -> Result<()> {
         let source = self.lake.source(self.id, &file.location)?;
         let key = source.key.clone();
-        match count_rows(source, &file.location, file.bytes).await? {
+        match check_file(source, &file.location, file.bytes).await? {
             rows if rows == file.rows => Ok(()),
             rows => Err(Error::corrupt(&key, format!("it holds {rows} rows, not {}", file.rows))),
         }

@@ -57,7 +57,7 @@ async fn a_pinned_version_can_be_restored_after_its_history_is_gone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn verification_names_a_data_file_that_was_cut_short() {
+async fn verification_names_a_data_file_that_was_cut_short_or_altered() {
     let world = World::new(1);
     let lake = world.lake();
     let table = lake.create_table("t", &schema(), &TableOptions::default()).await.unwrap();
@@ -67,6 +67,11 @@ async fn verification_names_a_data_file_that_was_cut_short() {
     let folder = format!("tables/{}/data/", table.id());
     let key = world.bucket.list(&folder, None).await.unwrap().remove(0).key;
     let whole = world.bucket.get(&key, None).await.unwrap().unwrap().bytes;
-    world.bucket.put(&key, whole.slice(..whole.len() - 1)).await.unwrap();
-    assert!(matches!(table.verify().await, Err(Error::Corrupt { key: named, .. }) if named == key));
+    let mut altered = whole.to_vec();
+    altered[20] ^= 1;
+    for damaged in [whole.slice(..whole.len() - 1), altered.into()] {
+        world.bucket.put(&key, damaged).await.unwrap();
+        let outcome = table.verify().await;
+        assert!(matches!(outcome, Err(Error::Corrupt { key: named, .. }) if named == key));
+    }
 }
