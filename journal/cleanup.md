@@ -40,8 +40,9 @@ and 22, because a folder of more than a page takes one for each of its 16 shards
   broken pin if it dies in between, and a pin that cannot be read stops all cleanup. So the fence names its checkpoint, and the log refuses the pin.
 - **A pin released during a round** was neither in force nor the round's to sweep, so its snapshot was trimmed, and every later round
   would have failed. Review found this too.
-- **A foreign file can be committed twice**, and removing one copy would have deleted the other's rows. Remembering foreign names costs
-  an entry in every root for each file in the grace period. Cleanup reads the manifest instead, but only when such a file expires.
+- **A foreign file could be committed twice**, and removing one copy would have deleted the other's rows. One fix had cleanup read the whole
+  manifest whenever such a file expired, which made a routine run cost the table. It lost to having the log remember foreign names and
+  refuse the second commit (`0875558`), at the price of an entry in every root for each such file in the grace period.
 - **History went empty** on a table that was quiet for longer than its retention, because the last commit's segment was trimmed.
   Leaving that segment's stretch of log would let cleanup's own records pile up for ever. The manifest now carries a digest of its commit.
 - **A committer spun** on an abort that the lake had forgotten, and sent it again with no pause. On a paused clock that is a hang, which

@@ -62,11 +62,11 @@ impl Sweep<'_> {
         let mut done = removed.clone();
         self.spare(round, &mut removed).await?;
         let young = removed.iter().filter_map(|id| added.get(&id).cloned()).collect();
-        self.delete_data(round, &oldest, young).await?;
+        self.delete_data(round, young).await?;
         removed -= IdSet::from_iter(added.keys());
         if !removed.is_empty() {
             let floor = self.log.base(round.head.floors.checkpoint()).await?;
-            self.delete_from(round, &oldest, &floor.manifest, &removed).await?;
+            self.delete_from(round, &floor.manifest, &removed).await?;
         }
 
         // A pin on a retained version holds nothing back: its files expire with the log.
@@ -77,7 +77,7 @@ impl Sweep<'_> {
             unused -= manifests.ids(round.table, &oldest.manifest, &oldest.tail).await?;
             done |= &unused;
             self.spare(round, &mut unused).await?;
-            self.delete_from(round, &oldest, &pinned, &unused).await?;
+            self.delete_from(round, &pinned, &unused).await?;
         }
 
         let key = |name| (layout::file(self.log.id(), Area::Sets, name), 0);
@@ -131,38 +131,17 @@ impl Sweep<'_> {
         Ok(revived)
     }
 
-    async fn delete_from(
-        &mut self,
-        round: &Round,
-        oldest: &Oldest,
-        manifest: &Manifest,
-        ids: &IdSet,
-    ) -> Result<()> {
+    async fn delete_from(&mut self, round: &Round, manifest: &Manifest, ids: &IdSet) -> Result<()> {
         for batch in batches(ids) {
             let files =
                 self.logs.manifests().files_by_id(round.table, manifest, &[], &batch).await?;
             let files = files.into_iter().map(|live| (live.file.location, live.file.bytes));
-            self.delete_data(round, oldest, files.collect()).await?;
+            self.delete_data(round, files.collect()).await?;
         }
         Ok(())
     }
 
-    async fn delete_data(
-        &mut self,
-        round: &Round,
-        oldest: &Oldest,
-        mut files: Vec<(Location, u64)>,
-    ) -> Result<()> {
-        if files.iter().any(|(location, _)| matches!(location, Location::Foreign { .. })) {
-            // The table does not remember foreign names, so one may have been committed twice.
-            let unused = self.unused(round, oldest).await?;
-            files.retain(|(location, _)| match (location, location.key(round.table)) {
-                (Location::Foreign { modified, .. }, Some(key)) => {
-                    unused.has_foreign(&key, *modified)
-                }
-                _ => true,
-            });
-        }
+    async fn delete_data(&mut self, round: &Round, files: Vec<(Location, u64)>) -> Result<()> {
         let doomed =
             files.into_iter().filter_map(|(at, bytes)| Some((at.key(round.table)?, bytes)));
         self.delete(Kind::Data, doomed.collect()).await

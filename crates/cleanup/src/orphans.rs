@@ -45,12 +45,13 @@ impl Sweep<'_> {
         };
         self.delete_listed(Kind::Orphan, Listing::stamped(log, Area::Data, stamps), is_garbage)
             .await?;
-        let is_garbage = |key: &str, modified| unused.has_foreign(key, modified);
+        let is_garbage =
+            |key: &str, modified| modified < unused.before - SKEW && !unused.is_referenced(key);
         self.delete_listed(Kind::Orphan, Listing::all(log, "foreign/"), is_garbage).await
     }
 
     /// Reads the whole of the oldest retained version, and of every pin.
-    pub async fn unused(&self, round: &Round, oldest: &Oldest) -> Result<Unused> {
+    async fn unused(&self, round: &Round, oldest: &Oldest) -> Result<Unused> {
         let Some(Retained { root, .. }) = &round.retained else { return Ok(Unused::default()) };
         let hashed = |file: &DataFile| file.location.key(round.table).map(|key| hash(&key));
         let queued = queued(&root.state).flat_map(|change| &change.add);
@@ -74,7 +75,7 @@ impl Sweep<'_> {
 
 /// Tells garbage by its key alone, at the price of having read every key that is not.
 #[derive(Default)]
-pub struct Unused {
+struct Unused {
     /// The retained checkpoint's fence. No later segment adds a file that is older.
     before: Time,
     /// Hashes of the keys in the oldest retained version, the pins and later restores, ascending.
@@ -85,11 +86,6 @@ pub struct Unused {
 impl Unused {
     fn is_referenced(&self, key: &str) -> bool {
         self.referenced.binary_search(&hash(key)).is_ok()
-    }
-
-    /// Whether this is a foreign file that nothing uses, or ever can.
-    pub fn has_foreign(&self, key: &str, modified: Time) -> bool {
-        modified < self.before - SKEW && !self.is_referenced(key)
     }
 }
 

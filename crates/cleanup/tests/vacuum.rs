@@ -127,7 +127,6 @@ async fn foreign_files_go_by_their_dates_and_imported_or_unknown_ones_never() {
         put(key).await;
     }
     add(foreign("expired")).await;
-    add(foreign("live")).await;
     add(Location::Imported(format!("tables/{table}/imported"))).await;
     process.compact(table).await.unwrap();
     add(foreign("live")).await;
