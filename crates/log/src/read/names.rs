@@ -1,0 +1,125 @@
+//! From a table's name to its id.
+//!
+//! The lake log has the names, but a lake with many transactions is costly to follow. A table's own
+//! log also notes its name, so there a guess from an old catalog can be checked instead, in a log
+//! that the caller was about to read anyway.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_format::{Action, Catalog, Definition, Error, Operation, Result, State, TableId};
+
+use crate::write::check_name;
+use crate::{Cut, Log, Logs, Target, View};
+
+/// With no more positions than this to read, following the lake log is the cheaper way.
+const FEW: u64 = 4;
+
+/// What a writer needs to know of a table.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Description {
+    pub name: Option<Arc<str>>,
+    pub definition: Arc<Definition>,
+}
+
+impl Logs {
+    /// The table that has this name now.
+    pub async fn table_id(&self, name: &str) -> Result<TableId> {
+        check_name(name)?;
+        if let Some(table) = self.guess_table(name).await?
+            && self.describe(table, false).await.is_ok_and(|it| it.name.as_deref() == Some(name))
+        {
+            return Ok(table);
+        }
+        self.table_id_in_lake(name).await
+    }
+
+    /// The table that has this name now, at one version. Reads its log only once.
+    pub async fn view_named(&self, name: &str, target: Target) -> Result<View> {
+        check_name(name)?;
+        if let Some(table) = self.guess_table(name).await?
+            && let Ok((view, head)) = self.view_and_head(&self.log(table), target).await
+            && head.state.table.name.as_deref() == Some(name)
+        {
+            return view;
+        }
+        self.view(self.table_id_in_lake(name).await?, target).await
+    }
+
+    /// Begins a consistent read of these tables, and opens their logs while it reads the lake's.
+    pub async fn cut_of(&self, names: &[String]) -> Result<Cut> {
+        let catalog = self.last_catalog().unwrap_or_default();
+        for &table in names.iter().filter_map(|name| catalog.names.get(name)).take(100) {
+            let log = self.log(table);
+            tokio::spawn(async move { log.recent(Duration::from_millis(500)).await });
+        }
+        self.cut().await
+    }
+
+    /// The newest catalog that this process has seen, which is good only for guessing.
+    pub fn last_catalog(&self) -> Option<Catalog> {
+        let followed = self.lake().cached().map(|head| head.state.catalog.clone());
+        followed.or_else(|| self.0.old_names.get().cloned())
+    }
+
+    async fn table_id_in_lake(&self, name: &str) -> Result<TableId> {
+        let table = self.lake().refresh().await?.state.catalog.names.get(name).copied();
+        table.ok_or_else(|| Error::NotFound(format!("there is no table named {name:?}")))
+    }
+
+    /// A table's definition as last seen, read afresh only if it has never been seen.
+    pub async fn definition(&self, table: TableId) -> Result<Arc<Definition>> {
+        match self.log(table).last_definition() {
+            Some(definition) => Ok(definition),
+            None => Ok(self.describe(table, true).await?.definition),
+        }
+    }
+
+    /// The table that had this name a while ago, unless the lake log is quiet enough to just read.
+    async fn guess_table(&self, name: &str) -> Result<Option<TableId>> {
+        let (lake, now) = (self.lake(), self.objects().now());
+        if let Some(head) = lake.cached() {
+            let is_busy = head.positions_in(lake.staleness(), now) > FEW;
+            return Ok(head.state.catalog.names.get(name).copied().filter(|_| is_busy));
+        }
+        if self.0.old_names.get().is_none()
+            && let Some(hint) = lake.hint().await?
+            && let Some(root) = lake.root(hint.checkpoint).await?
+        {
+            let _ = self.0.old_names.set(root.state.catalog);
+        }
+        Ok(self.0.old_names.get().and_then(|catalog| catalog.names.get(name).copied()))
+    }
+
+    /// A writer asks the table's relay, which has the log open and saves it dozens of requests.
+    async fn describe(&self, table: TableId, will_write: bool) -> Result<Description> {
+        let log = self.log(table);
+        let is_writer = will_write || self.0.relays.as_ref().is_some_and(|it| it.is_in_use());
+        if is_writer && let Some(description) = self.description_from_relay(table).await {
+            *log.told_definition.lock() = Some(description.definition.clone());
+            return Ok(description);
+        }
+        self.describe_here(&log).await
+    }
+
+    pub(crate) async fn describe_here(&self, log: &Log) -> Result<Description> {
+        let mut head = log.refresh().await?;
+        if may_be_redescribed(&head.state) {
+            head = self.with_latest_verdicts(log, head).await?;
+        }
+        let table = &head.state.table;
+        let definition = table.definition.clone().filter(|_| table.exists());
+        let definition = definition.ok_or_else(super::view::no_table)?;
+        Ok(Description { name: table.name.clone(), definition })
+    }
+}
+
+/// Whether the queue holds anything that may be a rename, a drop or a new definition.
+pub(super) fn may_be_redescribed(state: &State) -> bool {
+    state.queue.iter().any(|entry| match &entry.action {
+        Action::Change(change) => {
+            change.definition.is_some() || change.operation == Operation::Drop
+        }
+        action => matches!(action, Action::Nothing),
+    })
+}
