@@ -53,7 +53,23 @@ impl Lake {
 
     /// The snapshot that was pinned under a name: these of its tables, or all of them.
     pub async fn pinned(&self, pin: &str, names: Option<&[String]>) -> Result<Snapshot> {
-        let mut tables = cleanup::pin_named(self.logs(), pin).await?.tables;
+        // A name rarely moves to another pin, so the last one seen is opened while that is checked.
+        let guess = self.logs().last_catalog().and_then(|catalog| catalog.pins.get(pin).cloned());
+        let open_guess = async { Some(self.open_pin(pin, guess.clone()?, names).await) };
+        let (named, guessed) = futures::join!(cleanup::pin_named(self.logs(), pin), open_guess);
+        match (named?, guessed) {
+            (named, Some(opened)) if Some(&named) == guess.as_ref() => opened,
+            (named, _) => self.open_pin(pin, named, names).await,
+        }
+    }
+
+    async fn open_pin(
+        &self,
+        pin: &str,
+        named: ledgerline_format::NamedPin,
+        names: Option<&[String]>,
+    ) -> Result<Snapshot> {
+        let mut tables = named.tables;
         if let Some(name) = names.into_iter().flatten().find(|name| !tables.contains_key(*name)) {
             return Err(crate::Error::NotFound(format!("the pin {pin:?} holds no table {name:?}")));
         }

@@ -26,7 +26,14 @@ impl Lake {
         names: Option<&[String]>,
         as_of: Option<Time>,
     ) -> Result<Snapshot> {
-        let (cut, target) = (self.logs().cut().await?, as_of.map_or(Target::Latest, Target::AsOf));
+        let target = as_of.map_or(Target::Latest, Target::AsOf);
+        if let Some([name]) = names {
+            // One table is consistent with itself.
+            let view = self.logs().view_named(name, target).await?;
+            let view = TableView::new(self.table_by_id(view.table, name), view);
+            return Ok(Snapshot { lake: self.clone(), tables: [(name.clone(), view)].into() });
+        }
+        let cut = self.logs().cut_of(names.unwrap_or_default()).await?;
         let all = &cut.lake.state.catalog.names;
         let tables: Vec<_> = match names {
             Some(names) => {

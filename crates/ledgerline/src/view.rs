@@ -99,7 +99,14 @@ impl TableView {
 
     /// Those files with their dead rows.
     pub async fn plan(&self, filter: &Filter) -> Result<Plan> {
-        self.plan_for(self.files(filter).await?).await
+        if *filter != Filter::ALL {
+            return self.plan_for(self.files(filter).await?).await;
+        }
+        // Every dead row is wanted, so they need not wait for the files.
+        let everywhere = [0..=u64::MAX];
+        let (files, dead) =
+            futures::try_join!(self.files(filter), self.view.dead_rows(&everywhere))?;
+        Ok(Plan { files, dead: Arc::new(dead | &self.overlay.killed) })
     }
 
     /// The dead rows of some of its files.

@@ -27,7 +27,14 @@ impl Logs {
             let (head, lake) = futures::try_join!(log.refresh(), lake.refresh())?;
             return self.with_verdicts(log, head, &lake).await;
         }
-        let head = log.refresh().await?;
+        self.with_latest_verdicts(log, log.refresh().await?).await
+    }
+
+    pub(super) async fn with_latest_verdicts(
+        &self,
+        log: &Log,
+        head: Arc<Head>,
+    ) -> Result<Arc<Head>> {
         let parts: Vec<_> = head.state.undecided().collect();
         let (verdicts, later) = self.latest_verdicts(log, &parts).await?;
         Ok(noted(later.unwrap_or(head), &verdicts))

@@ -31,6 +31,13 @@ pub enum Target {
     AsOf(Time),
 }
 
+impl Target {
+    /// Whether it stops short of this commit.
+    pub(super) fn is_before(self, mark: Mark) -> bool {
+        !Limit { target: self, lake: Position::MAX }.includes(mark)
+    }
+}
+
 /// Selects a prefix of a table's commits. Works because all of a mark's fields rise together.
 #[derive(Clone, Copy)]
 struct Limit {
@@ -168,7 +175,7 @@ impl Logs {
         }
     }
 
-    async fn view_in(
+    pub(super) async fn view_in(
         &self,
         log: &Arc<Log>,
         mut head: Arc<Head>,
