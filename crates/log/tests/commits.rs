@@ -173,3 +173,28 @@ async fn a_lost_segment_is_reported_and_a_lost_hint_is_not() {
         world.memory.put(&key, segment).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_name_is_fresh_even_when_the_lake_log_is_not_followed() {
+    let world = World::new(Profile::S3, 9);
+    let me = world.process(Via::Direct);
+    let tables = [me.create("a").await, me.create("b").await];
+    for _ in 0..40 {
+        me.append(&tables).await.unwrap();
+    }
+    sleep(Duration::from_secs(2)).await;
+    let reader = world.process(Via::Direct).logs;
+    assert_eq!(reader.table_id("a").await, Ok(tables[0]));
+    assert!(reader.lake().cached().is_none(), "it followed the lake log");
+
+    let readers = [reader, world.process(Via::Direct).logs];
+    me.logs.rename_table("a", "c").await.unwrap();
+    me.logs.rename_table("b", "a").await.unwrap();
+    assert_eq!(readers[0].table_id("a").await, Ok(tables[1]));
+    assert_eq!(readers[1].view_named("a", Target::Version(3)).await.unwrap().table, tables[1]);
+    me.logs.drop_table("a").await.unwrap();
+    for name in ["a", "b"] {
+        let new = world.process(Via::Direct).logs;
+        assert!(matches!(new.table_id(name).await, Err(Error::NotFound(_))));
+    }
+}

@@ -82,7 +82,7 @@ impl Log {
             None => self.open(Floors::default()).await?,
         };
         loop {
-            head.floors = self.floors(head.floors, Haste::Prompt).await?;
+            head.floors = self.floors(head.floors, Haste::Copies(2)).await?;
             if !head.floors.cover(head.state.position) {
                 return Ok(head);
             }
@@ -158,7 +158,7 @@ impl Log {
     }
 
     pub(super) async fn hint(&self) -> Result<Option<Hint>> {
-        match self.objects.read(&layout::hint(self.id), Haste::Prompt).await {
+        match self.objects.read(&layout::hint(self.id), Haste::Copies(2)).await {
             Err(Error::Corrupt { .. }) => Ok(None),
             result => result,
         }
@@ -231,7 +231,7 @@ impl Log {
 
     /// Fetches up to `count` positions at once, and keeps those before the first empty one.
     pub(super) async fn probe(&self, first: Position, count: u64, gaps: Gaps) -> Result<Probed> {
-        let haste = if count <= 16 { Haste::Prompt } else { Haste::Normal };
+        let haste = if count <= NEAR { Haste::Prompt } else { Haste::Normal };
         let positions = first..first.saturating_add(count);
         let mut gets: FuturesOrdered<_> = positions.map(|at| self.segment(at, haste)).collect();
         let mut segments = Vec::new();

@@ -176,5 +176,5 @@ async fn young_verdicts(lake: &Log, parts: &[Undecided]) -> Result<Option<Vec<Ve
     }
     let mut floors = Floors::default();
     floors.hear_of(newest.floors);
-    Ok((!lake.floors(floors, Haste::Prompt).await?.cover(first)).then_some(found))
+    Ok((!lake.floors(floors, Haste::Copies(2)).await?.cover(first)).then_some(found))
 }

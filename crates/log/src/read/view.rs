@@ -11,6 +11,7 @@ use ledgerline_format::{
 use ledgerline_manifest::Totals;
 
 use super::Head;
+use super::names::may_be_redescribed;
 use super::pinned::only_pin;
 use crate::{Base, Log, Logs};
 
@@ -29,13 +30,6 @@ pub enum Target {
     Version(Version),
     /// The newest whose time is no later than this.
     AsOf(Time),
-}
-
-impl Target {
-    /// Whether it stops short of this commit.
-    pub(super) fn is_before(self, mark: Mark) -> bool {
-        !Limit { target: self, lake: Position::MAX }.includes(mark)
-    }
 }
 
 /// Selects a prefix of a table's commits. Works because all of a mark's fields rise together.
@@ -160,22 +154,41 @@ impl Logs {
 
     /// One table, as fresh as this call (P5).
     pub async fn view(&self, table: TableId, target: Target) -> Result<View> {
-        let log = self.log(table);
+        let (view, _) = self.view_and_head(&self.log(table), target).await?;
+        view
+    }
+
+    /// Also the head that it went by, which is sure of the table's name.
+    pub(super) async fn view_and_head(
+        &self,
+        log: &Arc<Log>,
+        target: Target,
+    ) -> Result<(Result<View>, Arc<Head>)> {
         let limit = Limit { target, lake: Position::MAX };
-        let past = log.cached().filter(|head| !limit.includes(head.state.table.mark));
-        let Some(past) = past else {
-            return self.view_in(&log, self.settled(&log).await?, target, limit.lake).await;
+        let is_past = |head: &Head| !limit.includes(head.state.table.mark);
+        // The past cannot change, so there the head is needed only to learn whether it has expired.
+        let (early, mut head) = match log.cached().filter(|head| is_past(head)) {
+            Some(known) => {
+                let (view, head) = futures::join!(self.assemble(log, &known, limit), log.refresh());
+                (view.ok(), head?)
+            }
+            None if target == Target::Latest => {
+                let head = self.settled(log).await?;
+                return Ok((self.view_in(log, head.clone(), target, limit.lake).await, head));
+            }
+            None => (None, log.refresh().await?),
         };
-        // The past cannot change, so the head is needed only to learn whether it has expired.
-        let (view, head) = futures::join!(self.assemble(&log, &past, limit), log.refresh());
-        let state = &head?.state;
-        match view {
-            Ok(view) if view.mark.version >= state.fence.oldest && !state.table.dropped => Ok(view),
-            _ => self.view_in(&log, self.settled(&log).await?, target, limit.lake).await,
+        if !is_past(&head) || may_be_redescribed(&head.state) {
+            head = self.with_latest_verdicts(log, head).await?;
+        }
+        let state = &head.state;
+        match early.filter(|view| view.mark.version >= state.fence.oldest && !state.table.dropped) {
+            Some(view) => Ok((Ok(view), head)),
+            None => Ok((self.view_in(log, head.clone(), target, limit.lake).await, head)),
         }
     }
 
-    pub(super) async fn view_in(
+    async fn view_in(
         &self,
         log: &Arc<Log>,
         mut head: Arc<Head>,
