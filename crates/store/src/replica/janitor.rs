@@ -13,6 +13,7 @@ use crate::shard::{self, Applied, Command};
 use crate::{Error, Result};
 
 const TRIM_EVERY: Duration = Duration::from_secs(4);
+const LARGE_LOG_BYTES: usize = 64 << 20;
 /// Freeing space rewrites the shard, so it waits until there is this much, and a quarter, to gain.
 const WORTH_FREEING_BYTES: u64 = 1 << 20;
 
@@ -27,7 +28,12 @@ pub fn start(node: &Arc<Node>, scrub_every: Duration) -> Result<()> {
 fn trim_logs(node: &Arc<Node>) -> Result<()> {
     let mut synced: Vec<(ShardId, Generation, u64)> = Vec::new();
     loop {
-        sleep(TRIM_EVERY);
+        for _ in 0..4 {
+            sleep(TRIM_EVERY / 4);
+            if node.disk.log.get_used_size() > LARGE_LOG_BYTES {
+                break;
+            }
+        }
         for &(shard, generation, through) in &synced {
             node.replicas.tell(shard, Input::Compact { generation, through });
         }

@@ -180,6 +180,13 @@ impl Member {
             Input::Leader(reply) => drop(
                 reply.send(self.leads().then_some(()).ok_or(Refusal::NotLeader(self.leader()))),
             ),
+            // Raft would take any copy while it has asked for one, and drop entries that we
+            // acknowledged since the copy began.
+            Input::Install { machine, generation, .. }
+                if machine.applied().index < self.raft.raft.pending_request_snapshot =>
+            {
+                outbox.applier.discard(self.shard, generation);
+            }
             Input::Install { machine, generation, leader, term } => {
                 let msg_type = MessageType::MsgSnapshot;
                 let mut message = Message {
