@@ -7,9 +7,10 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::Haste;
+use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Layers, LiveFile, LogId,
-    Manifest, Mark, Position, Record, Result, Root, Segment, State, TableId, layout,
+    Manifest, Mark, Position, Record, Result, Root, Segment, State, TableId, Trace,
 };
 use ledgerline_log::{Head, Log, Logs};
 use ledgerline_manifest::{Manifests, fetch};
@@ -68,9 +69,7 @@ pub async fn verify(logs: &Logs, log: LogId, check_file: &CheckFile<'_>) -> Resu
         }
         head = later;
     }
-    Err(Error::Unavailable(
-        "cleanup retained overtaking the check; pause it and try again".to_owned(),
-    ))
+    Err(Error::Unavailable("cleanup kept overtaking the check; pause it and try again".to_owned()))
 }
 
 /// What a checkpoint at some position has to agree with.
@@ -218,6 +217,11 @@ impl<'a, 'f> Check<'a, 'f> {
         let root = self.log.root(checkpoint).await?;
         let root = root.ok_or_else(|| Error::missing(&self.log.root_key(checkpoint)))?;
         self.pieces(&root.manifest).await?;
+        let traces = root.stretch.iter().flat_map(|stretch| &stretch.traces);
+        if let Some(own) = traces.last().filter(|last| last.name.stamp == checkpoint.root.stamp) {
+            let key = layout::file(self.log.id(), Area::Checkpoints, own.name);
+            self.logs.objects().read_named::<Trace>(&key).await?;
+        }
         self.verified.checkpoints += 1;
         Ok(root)
     }

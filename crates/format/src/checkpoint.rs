@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileName, LogId, Manifest, Mark, Position, State, Time};
+use crate::{FileName, LogId, Manifest, Mark, Position, State, Stretch, Time};
 
 /// Each level of the index holds this many checkpoints, spaced this much wider than the last.
-const FAN_OUT: u64 = 64;
+pub(crate) const FAN_OUT: u64 = 64;
 
 /// Names a checkpoint's root, and says what it covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,9 @@ pub struct Root {
     pub state: State,
     /// The table's files as of the state's last commit.
     pub manifest: Arc<Manifest>,
+    /// What its commits and those of recent checkpoints may conflict with. Without it, ask the log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stretch: Option<Arc<Stretch>>,
 }
 
 /// Where to start looking. Overwritten at will, and never trusted.

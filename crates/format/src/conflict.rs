@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attached, Basis, Change, Filter, IdSet, KeySet, Operation, Table, Version};
+use crate::{Attached, Basis, Bounds, Change, Filter, IdSet, KeySet, Operation, Table, Version};
 
 /// Why two commits cannot both succeed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -35,7 +35,7 @@ pub struct Unfetched;
 pub fn last_suspect(change: Option<&Change>, basis: &Basis, table: &Table) -> Version {
     match change {
         _ if basis.read.is_some() => table.mark.version,
-        Some(change) if !change.remove.is_empty() || is_restore(change) => table.last_rewrite,
+        Some(change) if minds_compaction(change) => table.last_rewrite,
         Some(change) if !change.is_blind() => table.last_row_change,
         _ => 0,
     }
@@ -66,13 +66,40 @@ pub fn check(
     })
 }
 
+/// All that [`check`] needs of a change that came first. None if only a read can conflict with it,
+/// and only through [`rows_touched`].
+pub(crate) fn footprint(change: &Change) -> Option<Change> {
+    if change.is_blind() && !is_restore(change) {
+        return None;
+    }
+    let mut footprint = Change { definition: None, token: None, ..change.clone() };
+    footprint.revive.truncate(1);
+    if change.operation == Operation::Compact {
+        footprint.add.clear();
+    }
+    if !change.remove.is_empty() {
+        footprint.retire = None;
+    }
+    Some(footprint)
+}
+
+/// Whether it can conflict with a change that only moves rows.
+pub(crate) fn minds_compaction(change: &Change) -> bool {
+    !change.remove.is_empty() || is_restore(change)
+}
+
+/// Together these cover the rows that it adds or takes away.
+pub(crate) fn rows_touched(change: &Change) -> impl Iterator<Item = &Bounds> {
+    change.add.iter().map(|file| &file.bounds).chain(&change.taken)
+}
+
 fn is_restore(change: &Change) -> bool {
     matches!(change.operation, Operation::Restore(_))
 }
 
 /// Whether `change` may add or take away a row that meets `filter`.
 fn touches(change: &Change, filter: &Filter) -> bool {
-    let mut rows = change.add.iter().map(|file| &file.bounds).chain(&change.taken);
+    let mut rows = rows_touched(change);
     is_restore(change)
         || change.operation != Operation::Compact && rows.any(|bounds| filter.may_match(bounds))
 }

@@ -27,6 +27,7 @@ mod request;
 mod reservation;
 mod sets;
 mod state;
+mod stretch;
 mod table;
 mod tail;
 
@@ -51,5 +52,6 @@ pub use request::{Answer, Basis, Post, Request, Ticket, Undecided, Write};
 pub use reservation::{LEASE, Reservation, Reservations};
 pub use sets::{Attached, IdSet, KeySet};
 pub use state::{Entry, Outcome, State};
-pub use table::{Stream, Table};
+pub use stretch::{STRETCH, Stretch, Trace, TraceName};
+pub use table::{Import, Stream, Table};
 pub use tail::Tail;

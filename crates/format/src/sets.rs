@@ -12,8 +12,47 @@ use crate::FileName;
 pub type IdSet = roaring::RoaringTreemap;
 
 /// The 64-bit hashes of the keys that a write touched. Stored ascending and little-endian.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct KeySet(Vec<u64>);
+#[derive(Clone, Debug, Default)]
+pub struct KeySet(Vec<u64>, OnceLock<Sieve>);
+
+/// A set is sieved when it is compared with one that is this many times smaller.
+const LOPSIDED: usize = 64;
+
+/// One bit for each of many equal ranges of hashes, set if the range holds any.
+///
+/// A merge's million keys meet those of every upsert that it missed. This answers for most of
+/// them with one read of memory, where a search takes twenty.
+#[derive(Clone, Debug)]
+struct Sieve(Vec<u64>);
+
+impl Sieve {
+    fn new(hashes: &[u64]) -> Self {
+        let mut sieve = Self(vec![0; hashes.len() / 2 + 1]);
+        for hash in hashes {
+            let (word, bit) = sieve.place(*hash);
+            sieve.0[word] |= bit;
+        }
+        sieve
+    }
+
+    fn place(&self, hash: u64) -> (usize, u64) {
+        let index = (u128::from(hash) * (self.0.len() as u128 * 64)) >> 64;
+        ((index / 64) as usize, 1 << (index % 64))
+    }
+
+    fn may_hold(&self, hash: u64) -> bool {
+        let (word, bit) = self.place(hash);
+        self.0[word] & bit != 0
+    }
+}
+
+impl PartialEq for KeySet {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for KeySet {}
 
 impl KeySet {
     /// How many hashes it holds.
@@ -34,6 +73,10 @@ impl KeySet {
     /// Whether the sets share no hash. Costs little more than the smaller set's length.
     pub fn is_disjoint(&self, other: &Self) -> bool {
         let (few, many) = if self.len() < other.len() { (self, other) } else { (other, self) };
+        if few.len() < many.len() / LOPSIDED {
+            let sieve = many.1.get_or_init(|| Sieve::new(&many.0));
+            return !few.0.iter().any(|hash| sieve.may_hold(*hash) && many.contains(*hash));
+        }
         let mut rest = many.0.as_slice();
         few.0.iter().all(|hash| {
             let mut reach = 1;
@@ -51,7 +94,7 @@ impl FromIterator<u64> for KeySet {
         let mut hashes = Vec::from_iter(hashes);
         hashes.sort_unstable();
         hashes.dedup();
-        Self(hashes)
+        Self(hashes, OnceLock::new())
     }
 }
 
@@ -70,7 +113,7 @@ impl<'de> Deserialize<'de> for KeySet {
         if !rest.is_empty() || !hashes.is_sorted() {
             return Err(D::Error::custom("key hashes must be whole and ascending"));
         }
-        Ok(Self(hashes))
+        Ok(Self(hashes, OnceLock::new()))
     }
 }
 

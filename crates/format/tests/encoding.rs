@@ -95,3 +95,15 @@ fn key_hashes_out_of_order_are_refused() {
     assert_eq!(decode([1, 2]), Ok(KeySet::from_iter([1, 2])));
     assert!(matches!(decode([2, 1]), Err(DecodeError::Malformed(_))));
 }
+
+#[test]
+fn a_large_key_set_meets_exactly_its_own_keys() {
+    use ledgerline_format::KeySet;
+    let spread = (1..5000).map(|key: u64| key.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let hashes = Vec::from_iter(spread.chain([0, u64::MAX]));
+    let many = KeySet::from_iter(hashes.iter().copied());
+    for hash in hashes {
+        assert!(!KeySet::from_iter([hash ^ 1, hash]).is_disjoint(&many));
+        assert!(many.is_disjoint(&KeySet::from_iter([hash ^ 1])));
+    }
+}

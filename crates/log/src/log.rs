@@ -9,7 +9,7 @@ use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Checkpoint, Checkpoints, Definition, Error, FileName, LogId, Manifest, Pin, Position, Result,
-    Root, Segment,
+    Root, Segment, Stretch,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -34,6 +34,8 @@ pub struct Base {
     pub earlier: Checkpoints,
     /// Present if this is the snapshot of a pin, and no checkpoint.
     pub pin: Option<Pin>,
+    /// The traces of its commits, and of those shortly before.
+    pub stretch: Option<Arc<Stretch>>,
 }
 
 /// A log, shared by everything in the process that uses it.
@@ -188,6 +190,7 @@ impl Log {
                 definition: root.state.table.definition.clone(),
                 earlier: root.state.checkpoints.clone(),
                 pin: None,
+                stretch: root.stretch.clone(),
             });
             let mut bases = self.bases.lock();
             bases.truncate(CACHED_BASES - 1);

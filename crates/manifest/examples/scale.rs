@@ -40,7 +40,7 @@ struct Table {
 impl Table {
     fn root(&self) -> Bytes {
         let manifest = Arc::new(self.manifest.clone());
-        codec::encode(&Root { log: TABLE.into(), state: State::default(), manifest })
+        codec::encode(&Root { log: TABLE.into(), state: State::default(), manifest, stretch: None })
     }
 
     /// Writes a checkpoint for each change, and prints what they cost.

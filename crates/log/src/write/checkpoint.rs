@@ -4,9 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use ledgerline_bucket::Haste;
-use ledgerline_format::{Action, Checkpoint, Hint, LogId, Result, Root, codec, layout};
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{
+    Action, Checkpoint, Commit, FileName, Hint, LogId, Manifest, Result, Root, Stretch, TableId,
+    codec,
+};
 
-use crate::{Head, Log, Logs};
+use crate::{Base, Head, Log, Logs};
 
 impl Logs {
     /// Checkpoints a log at `head`, which must come from [`Log::refresh`].
@@ -26,14 +30,16 @@ impl Logs {
             // Named first, so that the fence's check of this name covers the pieces too.
             root: objects.unique_name_after(parent.map(|c| c.root.stamp).unwrap_or_default()),
         };
-        let mut manifest = log.base(parent).await?.manifest.clone();
+        let base = log.base(parent).await?;
         let covered = parent.map_or(0, |parent| parent.mark.version);
         let Some(commits) = head.tail.after(covered) else { return Ok(None) };
-        if let (LogId::Table(table), false) = (log.id, commits.is_empty()) {
-            let commits = Vec::from_iter(commits);
-            manifest = Arc::new(self.manifests().extend(table, &manifest, &commits).await?);
-        }
-        let root = Root { log: log.id, state: state.clone(), manifest };
+        let (manifest, stretch) = match log.id {
+            LogId::Lake => (base.manifest.clone(), None),
+            LogId::Table(table) => {
+                self.write_pieces(table, &base, &Vec::from_iter(commits), checkpoint.root).await?
+            }
+        };
+        let root = Root { log: log.id, state: state.clone(), manifest, stretch };
         objects.put(&log.root_key(checkpoint), codec::encode(&root), Haste::Idle).await?;
         if self.record(log.id, Action::Checkpoint(checkpoint)).await?.is_err() {
             return Ok(None);
@@ -44,6 +50,33 @@ impl Logs {
         let hint = Hint::new(checkpoint, &state.checkpoints, floors);
         objects.put(&layout::hint(log.id), codec::encode(&hint), Haste::Idle).await?;
         Ok(Some(checkpoint))
+    }
+
+    /// Writes all that a table's root names.
+    async fn write_pieces(
+        &self,
+        table: TableId,
+        base: &Base,
+        commits: &[Commit],
+        root: FileName,
+    ) -> Result<(Arc<Manifest>, Option<Arc<Stretch>>)> {
+        let manifest = async {
+            match commits {
+                [] => Ok(base.manifest.clone()),
+                _ => self.manifests().extend(table, &base.manifest, commits).await.map(Arc::new),
+            }
+        };
+        let stretch = async {
+            let mut stretch = Stretch::following(base.checkpoint, base.stretch.as_deref());
+            // With its root's stamp, cleanup takes it when it takes the root.
+            let name = FileName { number: root.number + 1, ..root };
+            if let Some(trace) = stretch.extend(commits, name) {
+                let key = layout::file(table.into(), Area::Checkpoints, name);
+                self.objects().put(&key, codec::encode(&trace), Haste::Idle).await?;
+            }
+            Ok(Some(Arc::new(stretch)))
+        };
+        futures::try_join!(manifest, stretch)
     }
 
     pub(crate) fn checkpoint_in_background(&self, log: &Arc<Log>, head: Arc<Head>) {

@@ -1,12 +1,9 @@
 //! The ways to ask for a commit, and what their endings mean to the caller.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::try_join_all;
-use ledgerline_format::conflict::{self, Unfetched};
 use ledgerline_format::{
     Action, Answer, Basis, Change, CommitId, Definition, Error, LogId, Mark, Naming, Operation,
     Refusal, Request, Result, TableId, Write, is_valid_name,
@@ -181,41 +178,6 @@ impl Logs {
         let write = Write { id: txn.id, action: action.clone(), basis: basis.clone(), part: None };
         let answer = self.submit((*table).into(), Request::Write(write), delivery.clone()).await?;
         Ok(Ending::of(&[answer]).unwrap_or(Ending::Forgotten))
-    }
-
-    /// Checks an edit against the commits since its basis, and moves its basis up to the head.
-    async fn catch_up(&self, edit: &mut Edit) -> Result<()> {
-        let Some(basis) = &mut edit.basis else { return Ok(()) };
-        let (log, mine) = (self.log(edit.table), edit.change.as_deref());
-        let head = log.refresh().await?;
-        let table = &head.state.table;
-        // A replay conflicts with its own first copy, and the committer tells it so.
-        let token = mine.and_then(|change| change.token.as_ref());
-        let saved = token.and_then(|token| Some((table.streams.get(&token.name)?.saved?.0, token)));
-        if saved.is_some_and(|(last, token)| last >= token.sequence) {
-            return Ok(());
-        }
-        let suspects = basis.version + 1..=conflict::last_suspect(mine, basis, table);
-        let mut batches = pin!(log.commits(&head, suspects));
-        while let Some(mut commits) = batches.try_next().await? {
-            let check = |theirs: &Change| conflict::check(mine, basis.read.as_ref(), theirs);
-            commits.retain(|commit| check(&commit.change) != Ok(None));
-            for some in commits.chunks(8) {
-                let unfetched = some.iter().filter(|c| check(&c.change) == Err(Unfetched));
-                let changes = unfetched.map(|c| c.change.clone()).chain(edit.change.clone());
-                self.fetch_sets(log.id, &changes.collect::<Vec<_>>()).await?;
-                for commit in some {
-                    if let Ok(Some(reason)) = check(&commit.change) {
-                        return Err(explain(
-                            &edit.name,
-                            Refusal::Conflict(commit.mark.version, reason),
-                        ));
-                    }
-                }
-            }
-        }
-        basis.version = basis.version.max(table.mark.version);
-        Ok(())
     }
 }
 

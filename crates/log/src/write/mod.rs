@@ -1,5 +1,6 @@
 //! Committing: from a caller's edits to a saved, refused or unknown outcome.
 
+mod catch_up;
 mod checkpoint;
 mod clients;
 mod commit;

@@ -3,6 +3,7 @@
 #![allow(dead_code, clippy::unwrap_used, reason = "shared by the tests and the example")]
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -12,10 +13,12 @@ use bytes::Bytes;
 use ledgerline_bucket::testing::{Counts, Faults, Faulty, Profile};
 use ledgerline_bucket::{Env, Memory, Objects, Policy};
 use ledgerline_format::{
-    Bounds, Change, DataFile, Definition, Isolation, Location, Result, TableId,
+    Basis, Bounds, Change, ColumnBounds, DataFile, Definition, Isolation, Location, Operation,
+    Result, TableId, Value,
 };
 use ledgerline_log::relay::{Network, Relay, Unreachable};
 use ledgerline_log::{Edit, Logs, Options, Saved, Via};
+use ledgerline_manifest::{attach_ids, attach_keys};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -117,6 +120,19 @@ impl Process {
         Change { add: vec![file], ..Change::default() }
     }
 
+    /// A write of these keys, which kills the rows with the same numbers.
+    pub async fn upsert(&self, table: TableId, keys: Range<u64>, version: u64) -> Edit {
+        let objects = self.logs.objects();
+        let hashes = keys.clone().map(|key| key.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let change = Change {
+            operation: Operation::Upsert,
+            keys: attach_keys(objects, table, hashes.collect()).await.unwrap(),
+            kill: attach_ids(objects, table, keys.collect()).await.unwrap(),
+            ..self.staged(table).await
+        };
+        Edit { basis: Some(Basis { version, read: None }), ..edit(table, change) }
+    }
+
     pub async fn append(&self, tables: &[TableId]) -> Result<Saved> {
         let mut edits = Vec::new();
         for &table in tables {
@@ -128,6 +144,14 @@ impl Process {
 
 pub fn edit(table: TableId, change: Change) -> Edit {
     Edit { table, name: "t".to_owned(), change: Some(Arc::new(change)), basis: None }
+}
+
+/// Says that the rows which an edit adds all hold `value` in column 1.
+pub fn bound(edit: &mut Edit, value: i64) {
+    let (min, max) = (Some(Value::Int(value)), Some(Value::Int(value)));
+    let bounds = Bounds(vec![ColumnBounds { column: 1, min, max, nulls: false, values: true }]);
+    let change = Arc::make_mut(edit.change.as_mut().unwrap());
+    change.add.iter_mut().for_each(|file| file.bounds = bounds.clone());
 }
 
 pub fn definition() -> Definition {

@@ -1,0 +1,94 @@
+//! What a conflict check needs of old commits, so that a long job need not read the log it missed.
+//!
+//! A checkpoint that covers any commit that is not blind writes a [`Trace`] of those commits. Its
+//! root lists the traces of its *stretch*: the checkpoints since the last multiple of
+//! [`STRETCH`]. The roots that end stretches are the ones that the index keeps longest.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::FAN_OUT;
+use crate::{Bounds, Change, Checkpoint, Commit, FileName, Filter, Version, conflict};
+
+/// How many checkpoints make a stretch.
+pub const STRETCH: u64 = FAN_OUT;
+
+/// The [`conflict::footprint`]s of the commits between two checkpoints, oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Trace(pub Vec<(Version, Arc<Change>)>);
+
+/// Names a trace, and says enough to pass over it unread.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TraceName {
+    /// Its name in [`crate::layout::Area::Checkpoints`].
+    pub name: FileName,
+    /// Its first commit.
+    pub first: Version,
+    /// Its last commit.
+    pub last: Version,
+    /// Whether it holds more than compactions.
+    pub changes_rows: bool,
+}
+
+/// Sums up the commits after some version, through those of the root that holds it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stretch {
+    /// That version.
+    pub after: Version,
+    /// Oldest first.
+    pub traces: Vec<TraceName>,
+    /// Covers the rows of the commits that are in no trace, if they have any.
+    pub appended: Option<Bounds>,
+}
+
+impl Stretch {
+    /// What follows a checkpoint: more of its stretch, or a new one.
+    pub fn following(parent: Option<Checkpoint>, its: Option<&Self>) -> Self {
+        let Some(parent) = parent else { return Self::default() };
+        let open = its.filter(|_| parent.number % STRETCH != 0).cloned();
+        open.unwrap_or(Self { after: parent.mark.version, ..Self::default() })
+    }
+
+    /// Takes in a checkpoint's commits. Gives the trace to write under `name`, if they need one.
+    pub fn extend(&mut self, commits: &[Commit], name: FileName) -> Option<Trace> {
+        let mut trace = Vec::new();
+        for Commit { mark, change, .. } in commits {
+            match conflict::footprint(change) {
+                Some(footprint) => trace.push((mark.version, Arc::new(footprint))),
+                None => conflict::rows_touched(change).for_each(|bounds| self.cover(bounds)),
+            }
+        }
+        let (first, last) = (trace.first()?.0, trace.last()?.0);
+        let changes_rows = trace.iter().any(|(_, change)| change.changes_rows());
+        self.traces.push(TraceName { name, first, last, changes_rows });
+        Some(Trace(trace))
+    }
+
+    fn cover(&mut self, bounds: &Bounds) {
+        let wider = self.appended.as_ref().map(|appended| appended.union(bounds));
+        self.appended = Some(wider.unwrap_or_else(|| bounds.clone()));
+    }
+
+    /// The traces that hold every commit within `versions` that may conflict with a write.
+    /// None if it takes the commits themselves to tell.
+    pub fn suspects(
+        &self,
+        versions: &RangeInclusive<Version>,
+        mine: Option<&Change>,
+        read: Option<&Filter>,
+    ) -> Option<Vec<FileName>> {
+        let appended = read.zip(self.appended.as_ref());
+        if *versions.start() <= self.after || appended.is_some_and(|(r, rows)| r.may_match(rows)) {
+            return None;
+        }
+        let suspects = self.traces.iter().filter(|trace| {
+            trace.first <= *versions.end()
+                && trace.last >= *versions.start()
+                && (trace.changes_rows || mine.is_some_and(conflict::minds_compaction))
+        });
+        Some(suspects.map(|trace| trace.name).collect())
+    }
+}
