@@ -4,7 +4,7 @@ from . import _native
 from ._lake import Lake, open
 from ._read import Changes, Result, Scan, Snapshot, TableView
 from ._records import Commit, HistoryEntry, Pin, Settings, Staged, WriterState
-from ._reports import VacuumReport, VerifyReport
+from ._reports import CompactReport, ImportReport, VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction, TransactionTable
 from .errors import (
@@ -27,10 +27,12 @@ __all__ = [
     "Changes",
     "Commit",
     "CommitUnknownError",
+    "CompactReport",
     "ConflictError",
     "CorruptError",
     "ExpiredError",
     "HistoryEntry",
+    "ImportReport",
     "InvalidInputError",
     "Lake",
     "LedgerlineError",

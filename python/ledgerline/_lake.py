@@ -13,7 +13,7 @@ from typing import Any, Literal
 from . import _convert, _native
 from ._read import Snapshot
 from ._records import Commit, Isolation, Pin
-from ._reports import VacuumReport, VerifyReport
+from ._reports import ImportReport, VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction
 from .errors import InvalidInputError
@@ -139,6 +139,18 @@ class Lake:
     def unpin(self, name: str) -> None:
         """Releases a pin. A later vacuum deletes what only it held."""
         self._handle.unpin(name)
+
+    def import_files(
+        self, table: str, folder: str | os.PathLike[str], *, only_new: bool = False
+    ) -> ImportReport:
+        """Adds the Parquet files under a folder or an `s3://` prefix to a table, as one commit.
+
+        The files are read where they lie and never deleted, so they must stay there unchanged.
+        A missing table is created with their columns. A file that was imported before raises
+        `AlreadyExistsError`, or with `only_new` is passed over.
+        """
+        report = self._handle.import_files(table, os.fspath(folder), only_new)
+        return ImportReport(**json.loads(report))
 
     def vacuum(self, *, dry_run: bool = False, full: bool = False) -> VacuumReport:
         """Runs `Table.vacuum` on every table, and removes the dropped tables that are due."""

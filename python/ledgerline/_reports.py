@@ -4,6 +4,42 @@ from dataclasses import dataclass
 
 
 @dataclass(frozen=True, slots=True)
+class CompactReport:
+    """What a compaction did."""
+
+    version: int | None
+    """Its last commit, or None if nothing was worth rewriting."""
+    attempts: int
+    """Rewrites that it began. Each ended as one of `commits` or of `conflicts`."""
+    commits: int
+    conflicts: int
+    yielded: int
+    """Jobs that it left unread, because another compactor had just taken them."""
+    files_removed: int
+    files_added: int
+    bytes_removed: int
+    bytes_written: int
+    bytes_wasted: int
+    """The part of `bytes_written` that was never committed."""
+    rows_dropped: int
+    """Deleted rows that it left out."""
+
+
+@dataclass(frozen=True, slots=True)
+class ImportReport:
+    """What an import added."""
+
+    version: int
+    created: bool
+    """Whether it created the table."""
+    files: int
+    rows: int
+    bytes: int
+    skipped: int
+    """Files that were empty, or imported before."""
+
+
+@dataclass(frozen=True, slots=True)
 class VacuumReport:
     """What a vacuum deleted, or in a dry run would delete."""
 

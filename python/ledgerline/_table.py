@@ -6,13 +6,13 @@ import json
 import sys
 from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Literal
 
 from . import _convert, _native
 from ._convert import ArrowSchema, Assignments, Rows
 from ._read import Changes, Scan, TableView
 from ._records import Commit, HistoryEntry, Isolation, Settings, Staged, WriterState, encode_staged
-from ._reports import VacuumReport, VerifyReport
+from ._reports import CompactReport, VacuumReport, VerifyReport
 from .errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -157,6 +157,27 @@ class Table:
         return WriterState(**json.loads(self._handle.claim_writer(writer)))
 
     # Upkeep. Any of it may run at any time, beside any readers and writers.
+
+    def compact(
+        self,
+        *,
+        target_bytes: int | None = None,
+        sort_by: Iterable[str] | None = None,
+        effort: Literal["background", "normal", "full"] = "normal",
+    ) -> CompactReport:
+        """Merges small files, and rewrites those with many deleted rows. No row changes.
+
+        Any number of processes may call this at once: they share the work.
+
+        Args:
+            target_bytes: How long files should be. The `target-bytes` property, or 128 MiB.
+            sort_by: Rewrites every partition in the order of these columns.
+            effort: `"background"` is for calling in a loop beside streams: it lets files gather.
+                `"full"` merges all small files and drops every deleted row, whatever the gain.
+        """
+        target = None if target_bytes is None else _convert.whole("target_bytes", target_bytes)
+        report = self._handle.compact(target, _convert.names(sort_by or []), effort)
+        return CompactReport(**json.loads(report))
 
     def vacuum(self, *, dry_run: bool = False, full: bool = False) -> VacuumReport:
         """Deletes what no retained version, pin or write within its grace period needs.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline::{Options, TableId, TableOptions, Time, VacuumOptions};
+use ledgerline::{ImportOptions, Options, TableId, TableOptions, Time, VacuumOptions};
 use ledgerline_cli::Progress;
 use pyo3::prelude::*;
 
@@ -118,6 +118,18 @@ impl Lake {
 
     fn unpin(&self, py: Python<'_>, name: &str) -> PyResult<()> {
         run(py, self.lake.get()?.unpin(name))
+    }
+
+    fn import_files(
+        &self,
+        py: Python<'_>,
+        table: &str,
+        folder: &str,
+        only_new: bool,
+    ) -> PyResult<String> {
+        let options = ImportOptions { only_new, ..ImportOptions::default() };
+        let progress = Progress::new("importing").callback();
+        json(run(py, self.lake.get()?.import(table, folder, &options, progress))?)
     }
 
     fn vacuum(&self, py: Python<'_>, dry_run: bool, full: bool) -> PyResult<String> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline::{Target, Time, VacuumOptions};
+use ledgerline::{CompactOptions, Target, Time, VacuumOptions};
 use ledgerline_cli::Progress;
 use pyo3::prelude::*;
 use pyo3::types::PyIterator;
@@ -57,6 +57,19 @@ impl Table {
 
     fn restore(&self, py: Python<'_>, view: &View) -> PyResult<Commit> {
         run(py, self.0.get()?.restore_to(view.0.get()?)).map(commit)
+    }
+
+    fn compact(
+        &self,
+        py: Python<'_>,
+        target_bytes: Option<u64>,
+        sort_by: Vec<String>,
+        effort: &str,
+    ) -> PyResult<String> {
+        let effort = variant(effort)?;
+        let options = CompactOptions { target_bytes, sort_by, effort, ..CompactOptions::default() };
+        let mut compactor = self.0.get()?.compactor(options);
+        json(run(py, compactor.run(Progress::new("compacting").callback()))?)
     }
 
     fn vacuum(&self, py: Python<'_>, dry_run: bool, full: bool) -> PyResult<String> {

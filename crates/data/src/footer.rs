@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::Fields;
+use arrow::datatypes::{Fields, SchemaRef};
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
 use ledgerline_bucket::{Haste, Objects};
@@ -266,4 +266,10 @@ pub async fn check_file(source: Source, location: &Location, length: u64) -> Res
         }
     }
     Ok(footer.group_rows().fold(0, u64::saturating_add))
+}
+
+/// The columns of a file of this length that is to be imported.
+pub async fn file_schema(source: Source, length: u64) -> Result<SchemaRef> {
+    let location = Location::Imported(source.key.clone());
+    Ok(Footer::read(source, &location, length).await?.metadata.schema().clone())
 }

@@ -29,8 +29,10 @@ mod changes;
 mod compact;
 mod draft;
 mod history;
+mod import;
 mod input;
 mod lake;
+mod maintain;
 mod pins;
 mod provider;
 mod restore;
@@ -47,6 +49,7 @@ mod writers;
 pub use changes::Changes;
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
 pub use history::HistoryEntry;
+pub use import::{ImportOptions, ImportReport};
 pub use input::{Expression, Rows};
 pub use lake::{Lake, Options};
 pub use ledgerline_cleanup::{Options as VacuumOptions, Report as VacuumReport, Verified};
@@ -57,6 +60,7 @@ pub use ledgerline_format::{
     Version,
 };
 pub use ledgerline_log::{Target, Via};
+pub use maintain::{MaintainReport, Maintainer};
 pub use pins::Pin;
 pub use provider::{from_datafusion, to_datafusion};
 pub use scan::{Scan, ScanOptions};

@@ -1,6 +1,7 @@
 //! The commands.
 
 mod demo;
+mod maintain;
 mod pins;
 mod read;
 mod upkeep;
@@ -23,6 +24,8 @@ pub enum Command {
     Create(write::Create),
     /// Add the rows of some files, as one commit.
     Append(write::Append),
+    /// Add a folder of Parquet files where they lie, and create the table if need be.
+    Import(write::Import),
     /// Make a new version with the rows of an old one.
     Restore(write::Restore),
     /// Rename a table.
@@ -37,6 +40,10 @@ pub enum Command {
     Unpin { name: String },
     /// List the pins.
     Pins,
+    /// Merge small files, and rewrite those with many deleted rows.
+    Compact(upkeep::Compact),
+    /// Keep every table checkpointed, compacted and cleaned. Run any number.
+    Maintain(maintain::Maintain),
     /// Delete what no retained version, pin or write under way needs.
     Vacuum(upkeep::Vacuum),
     /// Check logs, checkpoints and data files against each other.
@@ -59,7 +66,7 @@ pub enum Command {
 impl Command {
     /// Whether it runs until it is stopped, and so should log what it does.
     pub fn is_server(&self) -> bool {
-        matches!(self, Self::Relay(_))
+        matches!(self, Self::Maintain(maintain::Maintain { once: false, .. }) | Self::Relay(_))
     }
 
     pub async fn run(self, context: &Context) -> Result<()> {
@@ -77,6 +84,9 @@ impl Command {
             Self::Pin(command) => command.run(context).await,
             Self::Unpin { name } => pins::unpin(context, &name).await,
             Self::Pins => pins::list(context).await,
+            Self::Import(command) => command.run(context).await,
+            Self::Compact(command) => command.run(context).await,
+            Self::Maintain(command) => command.run(context).await,
             Self::Vacuum(command) => command.run(context).await,
             Self::Verify { table } => upkeep::verify(context, table).await,
             Self::Relay(args) => {

@@ -1,11 +1,45 @@
 //! Commands that keep a lake small, fast and whole.
 
 use indicatif::HumanBytes;
-use ledgerline::{VacuumOptions, VacuumReport, Verified};
+use ledgerline::{CompactOptions, CompactReport, Effort, VacuumOptions, VacuumReport, Verified};
 
 use crate::Progress;
 use crate::context::Context;
 use crate::failure::Result;
+
+#[derive(Debug, clap::Args)]
+pub struct Compact {
+    table: String,
+    /// How long files should be [default: the table's target-bytes property, or 128 MiB].
+    #[arg(long, value_name = "N")]
+    target_bytes: Option<u64>,
+    /// Rewrite every partition in the order of these columns.
+    #[arg(long, value_delimiter = ',', value_name = "A,B")]
+    sort_by: Vec<String>,
+    /// Merge all small files and drop every deleted row, however little that gains.
+    #[arg(long)]
+    full: bool,
+}
+
+impl Compact {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let Self { table, target_bytes, sort_by, full } = self;
+        let effort = if full { Effort::Full } else { Effort::Normal };
+        let options = CompactOptions { target_bytes, sort_by, effort, ..CompactOptions::default() };
+        let mut compactor = context.table(&table).await?.compactor(options);
+        let report = compactor.run(Progress::new("compacting").callback()).await?;
+        let CompactReport { files_removed, files_added, rows_dropped, .. } = report;
+        let text = match report.version {
+            None => format!("nothing was worth rewriting in {table}"),
+            Some(version) => format!(
+                "rewrote {files_removed} files as {files_added} ({}), without {rows_dropped} \
+                 deleted rows: version {version}",
+                HumanBytes(report.bytes_written - report.bytes_wasted),
+            ),
+        };
+        context.print(report, text)
+    }
+}
 
 #[derive(Debug, clap::Args)]
 pub struct Vacuum {

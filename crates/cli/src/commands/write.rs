@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ledgerline::{CommitId, TableOptions, Token};
+use ledgerline::{CommitId, ImportOptions, ImportReport, TableOptions, Token};
 use serde_json::json;
 
 use super::read::When;
 use crate::context::{Context, pair};
 use crate::failure::Result;
 use crate::output::commit_json;
-use crate::{files, time};
+use crate::{Progress, files, time};
 
 #[derive(Debug, clap::Args)]
 pub struct Create {
@@ -87,6 +87,30 @@ impl Append {
         }
         let commit = table.append(files::rows(self.files, table.schema().await?)).await?;
         context.print_commit(format!("added {} rows to {}", commit.rows_added, self.table), commit)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Import {
+    table: String,
+    /// A folder, a prefix such as s3://bucket/old/, or one file. The files must stay there unchanged.
+    folder: String,
+    /// Pass over the files that were imported before.
+    #[arg(long)]
+    only_new: bool,
+    /// If the table is created: the columns that identify a row to an upsert.
+    #[arg(long, value_delimiter = ',', value_name = "A,B")]
+    key: Vec<String>,
+}
+
+impl Import {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let Self { table: name, folder, only_new, key } = self;
+        let options = ImportOptions { only_new, table: TableOptions { key, ..Default::default() } };
+        let progress = Progress::new("importing").callback();
+        let report = context.lake()?.import(&name, &folder, &options, progress).await?;
+        let ImportReport { files, rows, version, .. } = report;
+        context.print(report, format!("imported {rows} rows in {files} files: version {version}"))
     }
 }
 

@@ -7,6 +7,8 @@ mod job;
 mod plan;
 mod sort;
 mod survey;
+#[cfg(test)]
+mod tests;
 
 use std::ops::AddAssign;
 use std::time::Duration;
@@ -14,10 +16,11 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_data::Shape;
 use ledgerline_format::IdSet;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use self::job::Job;
+pub use self::plan::RIPE_AGE;
 use self::plan::{Group, Rules};
 use self::survey::{Horizon, Surveyor};
 use crate::{Error, Result, Table, TableView, Target, Time, Version, invalid};
@@ -32,7 +35,8 @@ const MOST_SETBACKS: u32 = 16;
 const POLL: Duration = Duration::from_millis(500);
 
 /// How much rewriting a tidier table is worth.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Effort {
     /// For calling again and again beside streams: lets files gather, and merges many at a time.
     Background,

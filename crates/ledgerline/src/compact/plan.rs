@@ -19,7 +19,7 @@ const LEAST_WEIGHT: u64 = 256 << 10;
 const MOST_FILES: usize = 512;
 /// In the background, a group waits until it weighs this much or has a file this old.
 const RIPE_WEIGHT: u64 = 128 * LEAST_WEIGHT;
-const RIPE_AGE: Duration = Duration::from_secs(30);
+pub const RIPE_AGE: Duration = Duration::from_secs(30);
 /// One sort takes in at most this many times a job's files and bytes.
 const SORT_SPAN: usize = 64;
 
@@ -55,7 +55,12 @@ impl Rules {
 
     /// The small files of a partition that are worth merging.
     pub fn merges(self, partition: &[LiveFile], reserved: &IdSet) -> Vec<Group> {
-        let is_small = |live: &&LiveFile| live.file.bytes < self.enough_bytes();
+        let is_small = |live: &&LiveFile| {
+            // They were meant to stay where they are, so only a person's call copies them.
+            let is_imported = matches!(live.file.location, Location::Imported(_));
+            live.file.bytes < self.enough_bytes()
+                && !(is_imported && self.effort == Effort::Background)
+        };
         let small: Vec<_> = partition.iter().filter(is_small).cloned().collect();
         let mut groups = Vec::new();
         // What others are writing will come back between its neighbours, so no group spans it.
@@ -79,7 +84,9 @@ impl Rules {
     }
 
     fn is_gain(self, bin: &[LiveFile], largest: &LiveFile) -> bool {
-        let total: u64 = bin.iter().map(weight).sum();
+        // Were it always by weight, a crowd of tiny files would take a far larger one along.
+        let is_tiny = largest.file.bytes < LEAST_WEIGHT;
+        let total = if is_tiny { bin.iter().map(weight).sum() } else { bytes(bin) };
         bytes(bin) >= self.target_bytes
             || match self.effort {
                 Effort::Background => total >= 6 * weight(largest),

@@ -60,6 +60,7 @@ pub fn sorted(
         let runtime = RuntimeEnvBuilder::new().with_memory_limit(memory_bytes, 1.0).build_arc()?;
         let context = TaskContext::default().with_runtime(runtime);
         let config = context.session_config().clone().with_batch_size(BATCH_ROWS);
+        let config = config.with_sort_spill_reservation_bytes(memory_bytes / 8);
         SortExec::new(order, Arc::new(input)).execute(0, context.with_session_config(config).into())
     };
     let explain = |error| from_datafusion(&error);

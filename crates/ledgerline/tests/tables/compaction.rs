@@ -1,6 +1,11 @@
 //! Compaction: what it rewrites, and what it leaves.
 
-use ledgerline::{CompactOptions, Effort};
+use std::time::Duration;
+
+use ledgerline::{CompactOptions, CompactReport, Effort, Error, Isolation};
+use ledgerline_bucket::testing::{Fault, Verb};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
 
 use super::*;
 
@@ -48,4 +53,134 @@ async fn forty_compactors_that_start_together_write_nothing_twice() {
     assert!(reports.iter().any(|report| report.yielded > 0), "they did race");
     assert!(file_rows(&table).await.len() < 10);
     assert_eq!(latest(&table).await, Vec::from_iter((0..600).map(|id| (id, id))));
+}
+
+/// Starts a compaction in a process of its own, and returns once it is stalled at its first upload.
+async fn stalled(world: &World, table: &Table, span: Duration) -> JoinHandle<CompactReport> {
+    let bucket = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
+    let mut stall = Some(Fault::Stall(span));
+    bucket.script(move |verb, key| stall.take_if(|_| verb == Verb::Put && key.contains("/data/")));
+    let options = Options { hedge: false, ..Options::default() };
+    let table = Lake::new(bucket, world.env.clone(), options).table_by_id(table.id(), "t");
+    let run = tokio::spawn(async move { table.compact(CompactOptions::default()).await.unwrap() });
+    sleep(Duration::from_millis(500)).await;
+    run
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_die_during_a_compaction_stay_dead() {
+    let world = World::new(3);
+    let table = world.table("t", &[&[(1, 1), (2, 2)], &[(3, 3), (4, 4)], &[(5, 5)]]).await;
+    table.delete("id = 1").await.unwrap();
+    let run = stalled(&world, &table, Duration::from_secs(2)).await;
+    table.delete("id = 3").await.unwrap();
+    table.upsert(rows(&[(4, 40)])).await.unwrap();
+    let late = table.lake().transaction(Isolation::default());
+    late.table("t").await.unwrap().delete("id = 5").await.unwrap();
+    assert_eq!(run.await.unwrap().conflicts, 0);
+    late.commit().await.unwrap();
+    assert_eq!(latest(&table).await, [(2, 2), (4, 40)]);
+    table.compact(effort(Effort::Full)).await.unwrap();
+    assert_eq!((file_rows(&table).await, latest(&table).await), (vec![2], vec![(2, 2), (4, 40)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_that_loses_its_files_says_so_and_goes_on() {
+    for is_restore in [false, true] {
+        let world = World::new(4);
+        let table = world.table("t", &[&[(1, 1)], &[(2, 2)], &[(3, 3)]]).await;
+        let run = stalled(&world, &table, Duration::from_secs(2)).await;
+        match is_restore {
+            true => table.restore(2).await.unwrap(),
+            false => table.overwrite(rows(&[]), only("id = 3")).await.unwrap(),
+        };
+        let report = run.await.unwrap();
+        assert_eq!((report.attempts, report.conflicts, report.commits), (2, 1, 1));
+        assert!((1..report.bytes_written).contains(&report.bytes_wasted));
+        assert_eq!(
+            (file_rows(&table).await, latest(&table).await),
+            (vec![2], vec![(1, 1), (2, 2)])
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_compactor_keeps_its_files_and_a_dead_one_does_not() {
+    let world = World::new(5);
+    let table = world.table("t", &[&[(1, 1)], &[(2, 2)]]).await;
+    let slow = stalled(&world, &table, Duration::from_secs(25)).await;
+    while !slow.is_finished() {
+        assert_eq!(table.compact(CompactOptions::default()).await.unwrap().attempts, 0);
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(slow.await.unwrap().commits, 1);
+
+    table.append(rows(&[(3, 3)])).await.unwrap();
+    stalled(&world, &table, Duration::from_secs(25)).await.abort();
+    assert_eq!(table.compact(CompactOptions::default()).await.unwrap().commits, 1);
+    assert_eq!(file_rows(&table).await, [3]);
+}
+
+/// Rows with consecutive ids, whose `kg` neither compresses nor follows their order.
+fn noise(ids: std::ops::Range<i64>) -> RecordBatch {
+    rows(&Vec::from_iter(ids.map(|id| (id, id.wrapping_mul(0x5851_f42d_4c95_7f2d)))))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_file_is_not_rewritten_for_a_few_rows() {
+    let table = World::new(6).table("t", &[]).await;
+    table.append(noise(0..100_000)).await.unwrap();
+    table.append(noise(100_000..100_002)).await.unwrap();
+    table.append(noise(100_002..100_003)).await.unwrap();
+    table.delete("id < 100").await.unwrap();
+    table.compact(CompactOptions::default()).await.unwrap();
+    assert_eq!(file_rows(&table).await, [100_000, 3]);
+    table.delete("id < 30000").await.unwrap();
+    table
+        .compact(CompactOptions { target_bytes: Some(1 << 20), ..effort(Effort::Normal) })
+        .await
+        .unwrap();
+    assert_eq!(file_rows(&table).await, [70_000, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sort_larger_than_its_memory_gives_files_that_do_not_overlap() {
+    let table = World::new(7).table("t", &[]).await;
+    for part in 0..80 {
+        table.append(noise(part * 10_000..(part + 1) * 10_000)).await.unwrap();
+    }
+    let before = latest(&table).await;
+    // The rows take 19 MB.
+    let (target_bytes, sort_by) = (Some(2 << 20), vec!["kg".to_owned()]);
+    let options =
+        CompactOptions { target_bytes, sort_by, sort_memory_bytes: 8 << 20, ..Default::default() };
+    assert!(table.compact(options).await.unwrap().files_added > 1);
+    let batches = table.scan(ScanOptions::default()).await.unwrap().collect().await.unwrap();
+    let kgs = batches.iter().flat_map(|b| b.column(1).as_primitive::<Int64Type>().values());
+    assert!(kgs.is_sorted());
+    table.delete("id = 7").await.unwrap();
+    assert_eq!(latest(&table).await, [&before[..7], &before[8..]].concat());
+
+    let unknown = CompactOptions { sort_by: vec!["no".to_owned()], ..Default::default() };
+    assert!(matches!(table.compact(unknown).await, Err(Error::InvalidInput(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn partitions_stay_apart_and_only_the_worn_one_is_rewritten() {
+    let options = TableOptions { partition_by: vec!["kg".to_owned()], ..TableOptions::default() };
+    let table = World::new(8).lake().create_table("t", &schema(), &options).await.unwrap();
+    for id in 0..10 {
+        table.append(rows(&[(id, 0), (id, 1), (id, 2)])).await.unwrap();
+    }
+    let report = table.compact(CompactOptions::default()).await.unwrap();
+    assert_eq!((report.commits, file_rows(&table).await), (1, vec![10, 10, 10]));
+    // The ids of the three files are interleaved, so each one's range holds the dead ones.
+    table.delete("kg = 1").await.unwrap();
+    let report = table.compact(CompactOptions::default()).await.unwrap();
+    assert_eq!((report.files_removed, report.files_added, report.rows_dropped), (1, 0, 10));
+    assert_eq!(latest(&table).await.len(), 20);
+}
+
+fn effort(effort: Effort) -> CompactOptions {
+    CompactOptions { effort, ..CompactOptions::default() }
 }

@@ -6,6 +6,8 @@ mod bad_input;
 mod basics;
 mod compaction;
 mod conflicts;
+mod import;
+mod maintain;
 mod model;
 mod requests;
 mod upkeep;

@@ -1,0 +1,237 @@
+//! Keeping a whole lake checkpointed, compacted and cleaned.
+//!
+//! A maintainer holds nothing that matters, and does only what any process may do at any time. So
+//! any number may run, and any may be killed.
+
+mod schedule;
+mod ward;
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use ledgerline_cleanup::vacuum_lake_log;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::ward::{Ward, tend_log};
+use crate::{CompactReport, Error, Lake, Result, TableId, VacuumOptions, VacuumReport};
+
+const VISITS_AT_ONCE: usize = 64;
+/// Each may hold some hundreds of megabytes.
+const COMPACTIONS_AT_ONCE: usize = 8;
+const NEW_TABLES_EVERY: Duration = Duration::from_secs(10);
+const LAKE_VACUUM_EVERY: Duration = Duration::from_secs(120);
+const AFTER_FAILURE: Duration = Duration::from_secs(5);
+const AFTER_MANY_FAILURES: Duration = Duration::from_secs(300);
+/// How long chores under way may take once it has been told to stop. Cutting them short is safe.
+const DRAIN: Duration = Duration::from_secs(8);
+
+/// What a maintainer has done.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct MaintainReport {
+    /// The tables in its care.
+    pub tables: u64,
+    /// Times that it looked whether a table had changed.
+    pub looks: u64,
+    /// Those of them that led it to read the table's log.
+    pub visits: u64,
+    /// Visits that ended in an error.
+    pub failures: u64,
+    /// Checkpoints that no committer had written.
+    pub checkpoints: u64,
+    /// All its compactions.
+    pub compaction: CompactReport,
+    /// All its cleanup.
+    pub vacuum: VacuumReport,
+}
+
+impl AddAssign for MaintainReport {
+    fn add_assign(&mut self, other: Self) {
+        self.looks += other.looks;
+        self.visits += other.visits;
+        self.failures += other.failures;
+        self.checkpoints += other.checkpoints;
+        self.compaction += other.compaction;
+        self.vacuum += other.vacuum;
+    }
+}
+
+/// Looks after a lake. Clones share one report.
+#[derive(Clone, Debug)]
+pub struct Maintainer(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    lake: Lake,
+    report: Mutex<MaintainReport>,
+    last_contact: Mutex<Option<Instant>>,
+    visits: Semaphore,
+    compactions: Semaphore,
+}
+
+impl Lake {
+    /// Makes no request.
+    pub fn maintainer(&self) -> Maintainer {
+        Maintainer(Arc::new(Shared {
+            lake: self.clone(),
+            report: Mutex::default(),
+            last_contact: Mutex::default(),
+            visits: Semaphore::new(VISITS_AT_ONCE),
+            compactions: Semaphore::new(COMPACTIONS_AT_ONCE),
+        }))
+    }
+}
+
+impl Maintainer {
+    /// What it has done so far.
+    pub fn report(&self) -> MaintainReport {
+        *self.0.report.lock()
+    }
+
+    /// Whether it is running, and has lately heard from the bucket.
+    pub fn is_healthy(&self) -> bool {
+        self.0.last_contact.lock().is_some_and(|last| last.elapsed() < 6 * NEW_TABLES_EVERY)
+    }
+
+    /// Does every chore of every table, once. `progress` hears how many are done, of how many.
+    ///
+    /// A table that fails does not hold up the others. The first error comes back at the end.
+    pub async fn once(&self, progress: impl Fn(u64, u64)) -> Result<MaintainReport> {
+        let tables = self.0.lake.tables().await?;
+        let (total, mut done, mut outcome) = (tables.len() as u64, 0, Ok(()));
+        self.0.report.lock().tables = total;
+        let visit = async |table| self.visit(&mut Ward::new(table, true)).await;
+        let mut visits = stream::iter(Vec::from_iter(tables.into_iter().map(visit)))
+            .buffer_unordered(VISITS_AT_ONCE);
+        while let Some(result) = visits.next().await {
+            (done, outcome) = (done + 1, outcome.and(result));
+            progress(done, total);
+        }
+        outcome.and(self.tend_lake().await).map(|()| self.report())
+    }
+
+    /// Looks after every table, new ones too, until `stop` is done.
+    ///
+    /// Fails only if it cannot read the lake to begin with. Later errors are logged and retried.
+    pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<MaintainReport> {
+        let (stopping, stopped) = watch::channel(false);
+        let (mut tasks, mut wards) = (JoinSet::new(), BTreeMap::new());
+        let watching = async {
+            self.adopt(&mut tasks, &mut wards, &stopped).await?;
+            tasks.spawn(self.clone().keep_lake(stopped.clone()));
+            loop {
+                sleep(NEW_TABLES_EVERY).await;
+                if let Err(error) = self.adopt(&mut tasks, &mut wards, &stopped).await {
+                    tracing::warn!(%error, "the lake's tables could not be read");
+                }
+            }
+        };
+        let watched: Result<()> = tokio::select! {
+            failed = watching => failed,
+            () = pin!(stop) => Ok(()),
+        };
+        stopping.send_replace(true);
+        *self.0.last_contact.lock() = None;
+        let _ = timeout(DRAIN, async { while tasks.join_next().await.is_some() {} }).await;
+        watched.map(|()| self.report())
+    }
+
+    /// Starts a task for each new table, and ends those of dropped ones.
+    async fn adopt(
+        &self,
+        tasks: &mut JoinSet<()>,
+        wards: &mut BTreeMap<TableId, AbortHandle>,
+        stopped: &watch::Receiver<bool>,
+    ) -> Result<()> {
+        let mut tables = self.0.lake.tables().await?;
+        *self.0.last_contact.lock() = Some(Instant::now());
+        self.0.report.lock().tables = tables.len() as u64;
+        // Maintainers that start together begin with different tables.
+        tables.sort_by_cached_key(|_| self.0.lake.logs().objects().env().random());
+        let mut dropped = std::mem::take(wards);
+        for table in tables {
+            let running = dropped.remove(&table.id).filter(|task| !task.is_finished());
+            let id = table.id;
+            let start = || tasks.spawn(self.clone().keep(Ward::new(table, false), stopped.clone()));
+            wards.insert(id, running.unwrap_or_else(start));
+        }
+        dropped.values().for_each(AbortHandle::abort);
+        while tasks.try_join_next().is_some() {}
+        Ok(())
+    }
+
+    async fn keep(self, mut ward: Ward, mut stopped: watch::Receiver<bool>) {
+        let mut backoff = AFTER_FAILURE;
+        loop {
+            let place = self.0.visits.acquire().await;
+            if *stopped.borrow() {
+                return;
+            }
+            // Boxed, so that the task of an idle table is small.
+            let _ = Box::pin(self.visit(&mut ward)).await;
+            drop(place);
+            let pause = ward.pause();
+            backoff = pause.map_or(AFTER_MANY_FAILURES.min(backoff * 2), |_| AFTER_FAILURE / 2);
+            if self.rest(pause.unwrap_or(backoff), &mut stopped).await {
+                return;
+            }
+        }
+    }
+
+    async fn keep_lake(self, mut stopped: watch::Receiver<bool>) {
+        loop {
+            if let Err(error) = self.tend_lake().await {
+                self.0.report.lock().failures += 1;
+                tracing::warn!(%error, "the lake's own log could not be looked after");
+            }
+            if self.rest(LAKE_VACUUM_EVERY, &mut stopped).await {
+                return;
+            }
+        }
+    }
+
+    /// Says whether it was told to stop.
+    async fn rest(&self, about: Duration, stopped: &mut watch::Receiver<bool>) -> bool {
+        let span = self.0.lake.logs().objects().env().jitter(about);
+        timeout(span, stopped.wait_for(|is_stopped| *is_stopped)).await.is_ok()
+    }
+
+    async fn visit(&self, ward: &mut Ward) -> Result<()> {
+        let mut done = MaintainReport::default();
+        let result = match ward.visit(&self.0.compactions, &mut done).await {
+            // It was dropped, which makes it the lake's to clean.
+            Err(Error::NotFound(_)) => Ok(()),
+            result => result,
+        };
+        let (table, files) = (ward.table.name(), done.compaction.files_removed);
+        if let Err(error) = &result {
+            done.failures += 1;
+            tracing::warn!(table, %error, "a table could not be looked after");
+        } else if files > 0 || done.vacuum.bytes > 0 {
+            tracing::info!(
+                table,
+                files_compacted = files,
+                bytes_deleted = done.vacuum.bytes,
+                "tidied"
+            );
+        }
+        *self.0.report.lock() += done;
+        result
+    }
+
+    async fn tend_lake(&self) -> Result<()> {
+        let (logs, mut done) = (self.0.lake.logs(), MaintainReport::default());
+        let log = logs.lake();
+        tend_log(logs, &log, &*log.refresh().await?, &mut done).await?;
+        done.vacuum = vacuum_lake_log(logs, VacuumOptions::default()).await?;
+        *self.0.report.lock() += done;
+        Ok(())
+    }
+}

@@ -1,0 +1,113 @@
+//! One table in a maintainer's care.
+
+use std::time::Duration;
+
+use ledgerline_bucket::Haste;
+use ledgerline_format::{Action, LogId, Position};
+use ledgerline_log::{Floors, Head, Log, Logs};
+use tokio::sync::Semaphore;
+
+use super::{MaintainReport, schedule};
+use crate::{CompactOptions, Compactor, Error, Result, Table, Time, VacuumOptions};
+
+/// What the last visit saw. It is small, so that an idle table takes next to no memory.
+#[derive(Clone, Copy, Debug)]
+struct Seen {
+    position: Position,
+    floors: Floors,
+    last_commit: Time,
+    /// Until then, there is nothing to do unless the log grows.
+    chores_at: Time,
+}
+
+#[derive(Debug)]
+pub struct Ward {
+    pub table: Table,
+    compactor: Compactor,
+    /// Does every chore, due or not.
+    is_thorough: bool,
+    seen: Option<Seen>,
+}
+
+impl Ward {
+    pub fn new(table: Table, is_thorough: bool) -> Self {
+        let options =
+            if is_thorough { CompactOptions::default() } else { CompactOptions::background() };
+        Self { compactor: table.compactor(options), table, is_thorough, seen: None }
+    }
+
+    /// How long until the next visit. None after one that failed.
+    pub fn pause(&self) -> Option<Duration> {
+        let (seen, now) = (self.seen?, self.table.lake.logs().objects().now());
+        let usual = schedule::pause(seen.last_commit, now);
+        Some(usual.min(seen.chores_at.since(now).max(schedule::SHORTEST_PAUSE)))
+    }
+
+    /// Does what is due. A table to which nothing has happened costs two requests.
+    pub async fn visit(&mut self, room: &Semaphore, report: &mut MaintainReport) -> Result<()> {
+        let logs = self.table.lake.logs().clone();
+        let (log, now) = (logs.log(self.table.id), logs.objects().now());
+        report.looks += 1;
+        if let Some(seen) = self.seen.take().filter(|seen| now < seen.chores_at) {
+            let next = log.segment(seen.position + 1, Haste::Idle);
+            let (next, floors) = futures::try_join!(next, log.floors(seen.floors, Haste::Idle))?;
+            if next.is_none() && !floors.cover(seen.position + 1) {
+                self.seen = Some(seen);
+                return Ok(());
+            }
+        }
+        report.visits += 1;
+        let head = log.refresh().await?;
+        tend_log(&logs, &log, &head, report).await?;
+        let Some(definition) = head.state.table.definition.clone() else { return Ok(()) };
+        if head.state.table.dropped {
+            return Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name)));
+        }
+
+        // One that fails must not keep the other from being done.
+        let mut compacted = Ok(());
+        if definition.properties.get("auto-compact").is_none_or(|setting| setting != "false") {
+            let _place = room.acquire().await;
+            compacted = self.compactor.run(|_, _| ()).await.map(|done| report.compaction += done);
+        }
+        let latest = log.recent(Duration::MAX).await?;
+        if self.is_thorough || now >= schedule::vacuum_at(&latest, &definition) {
+            report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
+        }
+        compacted?;
+
+        // If anything was written meanwhile, even by this visit, the next look finds it.
+        self.seen = Some(Seen {
+            position: head.state.position,
+            floors: head.floors,
+            last_commit: latest.state.table.mark.time,
+            chores_at: schedule::chores_at(&head, &definition, now),
+        });
+        Ok(())
+    }
+}
+
+/// Finishes what a log's committers would have done, had they stayed.
+pub async fn tend_log(
+    logs: &Logs,
+    log: &Log,
+    head: &Head,
+    report: &mut MaintainReport,
+) -> Result<()> {
+    let now = logs.objects().now();
+    if log.id() != LogId::Lake && schedule::is_stuck(&head.state, now) {
+        // Its committer gets the verdicts that this record waits behind.
+        let _ = logs.record(log.id(), Action::Nothing).await?;
+    }
+    if schedule::needs_checkpoint(&head.state, now) {
+        match logs.checkpoint(log, head).await {
+            Ok(checkpoint) => report.checkpoints += u64::from(checkpoint.is_some()),
+            // Cleanup may have retired the parent since `head` was read.
+            Err(_)
+                if log.refresh().await?.state.checkpoints.newest()
+                    != head.state.checkpoints.newest() => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! Importing files in place.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use ledgerline::arrow::array::record_batch;
+use ledgerline::{CompactOptions, Error, ImportOptions, ImportReport, VacuumOptions};
+
+use super::*;
+
+fn write(folder: &Path, name: &str, batch: &RecordBatch) {
+    fs::create_dir_all(folder.join(name).parent().unwrap()).unwrap();
+    let file = fs::File::create(folder.join(name)).unwrap();
+    let mut writer = parquet::arrow::ArrowWriter::try_new(file, batch.schema(), None).unwrap();
+    writer.write(batch).unwrap();
+    writer.close().unwrap();
+}
+
+async fn import(lake: &Lake, place: &Path, only_new: bool) -> Result<ImportReport> {
+    let table = TableOptions { retention: Duration::from_secs(600), ..TableOptions::default() };
+    lake.import("t", place.to_str().unwrap(), &ImportOptions { only_new, table }, |_, _| ()).await
+}
+
+fn three_files() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    write(folder.path(), "a.parquet", &rows(&[(1, 1), (2, 2)]));
+    write(folder.path(), "kg=3/b c%20.parquet", &rows(&[(3, 3)]));
+    write(folder.path(), "empty.parquet", &rows(&[]));
+    write(folder.path(), "_temporary/unfinished.parquet", &rows(&[(9, 9)]));
+    fs::write(folder.path().join("notes.txt"), "no rows").unwrap();
+    folder
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_are_added_once_and_never_deleted() {
+    let (folder, lake) = (three_files(), World::new(1).lake());
+    let report = import(&lake, folder.path(), false).await.unwrap();
+    assert_eq!((report.created, report.files, report.rows, report.skipped), (true, 2, 3, 1));
+    let table = lake.table("t").await.unwrap();
+    assert_eq!(latest(&table).await, [(1, 1), (2, 2), (3, 3)]);
+    assert_eq!(table.compact(CompactOptions::background()).await.unwrap().attempts, 0);
+
+    table.delete("id = 2").await.unwrap();
+    for _ in ["live", "rewritten"] {
+        for place in ["", "kg=3/..", "a.parquet"] {
+            let again = import(&lake, &folder.path().join(place), false).await;
+            assert!(matches!(again, Err(Error::AlreadyExists(_))), "{again:?}");
+        }
+        table.compact(CompactOptions::default()).await.unwrap();
+    }
+    write(folder.path(), "d.parquet", &rows(&[(4, 4)]));
+    assert_eq!(import(&lake, folder.path(), true).await.unwrap().files, 1);
+
+    table.compact(CompactOptions::default()).await.unwrap();
+    tokio::time::sleep(Duration::from_hours(24)).await;
+    let full = VacuumOptions { full: true, dry_run: false };
+    assert!(table.vacuum(full).await.unwrap().versions_expired > 0);
+    assert!(folder.path().join("a.parquet").exists());
+    assert_eq!(latest(&table).await, [(1, 1), (3, 3), (4, 4)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_racing_imports_one_is_saved_and_a_restore_undoes_it() {
+    let (folder, world) = (three_files(), World::new(2));
+    let lakes = Vec::from_iter((0..8).map(|_| world.lake()));
+    let imports = lakes.iter().map(|lake| import(lake, folder.path(), false));
+    let results = futures::future::join_all(imports).await;
+    assert_eq!(results.iter().filter(|r| matches!(r, Err(Error::AlreadyExists(_)))).count(), 7);
+    let table = lakes[0].table("t").await.unwrap();
+    assert_eq!(latest(&table).await.len(), 3);
+    table.restore(0).await.unwrap();
+    assert_eq!(import(&lakes[0], folder.path(), false).await.unwrap().rows, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_sorts_imported_rows_into_their_partitions() {
+    let (folder, lake) = (three_files(), World::new(3).lake());
+    let options = TableOptions { partition_by: vec!["kg".to_owned()], ..TableOptions::default() };
+    let table = lake.create_table("t", &schema(), &options).await.unwrap();
+    import(&lake, folder.path(), false).await.unwrap();
+    for id in 10..20 {
+        table.append(rows(&[(id, 2)])).await.unwrap();
+    }
+    let twos = ScanOptions { filter: only("kg = 2"), ..ScanOptions::default() };
+    assert_eq!(pairs(&table.scan(twos.clone()).await.unwrap()).await.len(), 11);
+    table.compact(CompactOptions::default()).await.unwrap();
+    let scan = table.scan(twos).await.unwrap();
+    assert_eq!((scan.files().await.unwrap().len(), pairs(&scan).await.len()), (1, 11));
+}
+
+#[tokio::test]
+async fn folders_that_would_give_wrong_rows_are_refused_and_make_no_table() {
+    let home = tempfile::tempdir().unwrap();
+    let lake = Lake::open(home.path().to_str().unwrap(), Options::default()).unwrap();
+    let text = record_batch!(("id", Utf8, ["x"]), ("kg", Int64, [1])).unwrap();
+    for (name, batch, word) in [
+        ("day=1/z.parquet", rows(&[(1, 1)]), "Hive"),
+        ("_delta_log/0.checkpoint.parquet", rows(&[]), "Delta"),
+        ("z.parquet", text, "does not fit"),
+    ] {
+        let folder = three_files();
+        write(folder.path(), name, &batch);
+        let error = import(&lake, folder.path(), false).await.unwrap_err();
+        assert!(matches!(&error, Error::InvalidInput(why) if why.contains(word)), "{error}");
+    }
+    let other = lake.create_table("other", &schema(), &TableOptions::default()).await.unwrap();
+    other.append(rows(&[(1, 1)])).await.unwrap();
+    for place in ["", "tables"] {
+        let own = import(&lake, &home.path().join(place), false).await.unwrap_err();
+        assert!(own.to_string().contains("cleanup may delete"), "{own}");
+    }
+    assert!(matches!(import(&lake, &home.path().join("no"), false).await, Err(Error::NotFound(_))));
+    assert_eq!(lake.tables().await.unwrap().len(), 1);
+}

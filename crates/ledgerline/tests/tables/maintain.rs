@@ -1,0 +1,110 @@
+//! A lake that is left to its maintainers.
+
+use std::time::Duration;
+
+use ledgerline::{Error, Isolation, MaintainReport};
+use ledgerline_bucket::testing::{Fault, Verb};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use super::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn maintain(world: &World, span: Duration) -> JoinHandle<MaintainReport> {
+    let maintainer = world.lake().maintainer();
+    tokio::spawn(async move { maintainer.run(sleep(span)).await.unwrap() })
+}
+
+async fn objects(table: &Table, folder: &str) -> usize {
+    let prefix = format!("tables/{}/{folder}/", table.id());
+    table.lake().logs().objects().list(&prefix, None).await.unwrap().len()
+}
+
+async fn short_lived(world: &World, name: &str) -> Table {
+    let (key, retention, grace) = (vec!["id".to_owned()], 2 * MINUTE, MINUTE);
+    let options = TableOptions { key, retention, grace, ..TableOptions::default() };
+    world.lake().create_table(name, &schema(), &options).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_maintainers_leave_a_new_table_compact_and_clean() {
+    let world = World::new(1);
+    let running = [0; 3].map(|_| maintain(&world, 20 * MINUTE));
+    sleep(MINUTE).await;
+    let table = short_lived(&world, "t").await;
+    for n in 0..300 {
+        table.upsert(rows(&[(n % 100, n)])).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    for report in futures::future::try_join_all(running).await.unwrap() {
+        assert_eq!((report.failures, report.compaction.bytes_wasted), (0, 0), "{report:?}");
+    }
+    assert_eq!(latest(&table).await, Vec::from_iter((0..100).map(|id| (id, id + 200))));
+    assert!(objects(&table, "data").await < 6);
+    assert!(objects(&table, "log").await < 30);
+    assert!(objects(&table, "checkpoints").await < 12, "traces go with their checkpoints");
+    table.verify().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_tables_cost_two_reads_in_five_minutes_until_they_wake() {
+    let world = World::new(2);
+    let mut tables = Vec::new();
+    for number in 0..50 {
+        tables.push(world.table(&format!("t{number}"), &[&[(1, 1)]]).await);
+    }
+    sleep(Duration::from_hours(24)).await;
+    let maintainer = world.lake().maintainer();
+    maintainer.once(|_, _| ()).await.unwrap();
+    let running = maintain(&world, 100 * MINUTE);
+    sleep(20 * MINUTE).await;
+    let counted = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let verbs = counted.clone();
+    world.bucket.script(move |verb, key| {
+        verbs.lock().unwrap().extend(key.starts_with("tables/").then_some(verb));
+        None
+    });
+    sleep(50 * MINUTE).await;
+    let verbs = counted.lock().unwrap().clone();
+    assert!(verbs.iter().all(|verb| *verb == Verb::Get));
+    assert!((50 * 16..50 * 24).contains(&verbs.len()), "{}", verbs.len());
+
+    for id in 2..20 {
+        tables[7].append(rows(&[(id, id)])).await.unwrap();
+    }
+    assert_eq!(running.await.unwrap().compaction.files_removed, 19);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_broken_table_holds_up_no_other() {
+    let world = World::new(3);
+    let broken = world.table("broken", &[&[(1, 1)], &[(2, 2)]]).await;
+    world.table("sound", &[&[(1, 1)], &[(2, 2)]]).await;
+    let kept = world.table("kept", &[&[(1, 1)], &[(2, 2)]]).await;
+    let opt_out = [("auto-compact".to_owned(), Some("false".to_owned()))];
+    kept.configure(None, None, None, opt_out.into()).await.unwrap();
+    let folder = format!("tables/{}/data/", broken.id());
+    world.bucket.script(move |_, key| key.starts_with(&folder).then_some(Fault::Rejected));
+    let maintainer = world.lake().maintainer();
+    assert!(maintainer.once(|_, _| ()).await.is_err());
+    let report = maintainer.report();
+    assert_eq!((report.tables, report.failures, report.compaction.commits), (3, 1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_began_before_the_oldest_trace_has_expired() {
+    let world = World::new(4);
+    let table = short_lived(&world, "t").await;
+    table.append(rows(&[(1, 1), (2, 2)])).await.unwrap();
+    let late = world.lake().transaction(Isolation::default());
+    late.table("t").await.unwrap().delete("id = 1").await.unwrap();
+    let running = maintain(&world, 10 * MINUTE);
+    for n in 0..500 {
+        table.upsert(rows(&[(1 + n.min(1), n)])).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    running.await.unwrap();
+    let result = late.commit().await;
+    assert!(matches!(result, Err(Error::Expired(_))), "{result:?}");
+}

@@ -1,0 +1,121 @@
+"""Compaction, import and the maintainer, from Python and from the command."""
+
+import json
+import signal
+import socket
+import subprocess
+import sys
+import time
+import urllib.request
+
+import ledgerline as ll
+import pyarrow.parquet as pq
+import pytest
+from conftest import command, ids, rows, run_json
+
+COMPACTOR = """
+import dataclasses, json, sys
+import ledgerline as ll
+table = ll.open(sys.argv[1]).table("shipments")
+print(flush=True)
+sys.stdin.readline()
+print(json.dumps(dataclasses.asdict(table.compact(target_bytes=20_000))))
+"""
+
+
+def test_compaction_keeps_the_rows_and_can_sort_them(table, folder):
+    for id in (3, 1, 2, 4):
+        table.append(rows(id))
+    table.delete("id = 2")
+    report = table.compact()
+    assert (report.files_removed, report.files_added, report.rows_dropped) == (4, 1, 1)
+    assert table.scan().to_arrow()["id"].to_pylist() == [3, 1, 4]
+    assert table.compact().version is None
+
+    sorted_at = run_json("--lake", folder, "compact", "shipments", "--sort-by", "depot,kg")
+    assert sorted_at["version"] == table.version()
+    assert table.scan().to_arrow()["id"].to_pylist() == [1, 3, 4]
+    for bad in ({"target_bytes": 0}, {"target_bytes": -1}, {"sort_by": "no"}, {"effort": "no"}):
+        with pytest.raises(ll.InvalidInputError):
+            table.compact(**bad)
+
+
+def test_forty_processes_share_one_table_while_rows_are_deleted(table, folder):
+    table.commit([table.stage(rows(id)) for id in range(800)])
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    crowd = [
+        subprocess.Popen([sys.executable, "-c", COMPACTOR, folder], **pipes) for _ in range(40)
+    ]
+    for process in crowd:
+        process.stdout.readline()
+    for process in crowd:
+        print(file=process.stdin, flush=True)
+    for id in range(0, 800, 80):
+        table.delete(f"id = {id}")
+    reports = [json.loads(process.communicate()[0]) for process in crowd]
+
+    wasted, written = (sum(r[what] for r in reports) for what in ("bytes_wasted", "bytes_written"))
+    assert wasted < written / 10
+    assert len(table.scan().files()) < 20
+    assert ids(table.scan()) == [id for id in range(800) if id % 80]
+    table.verify()
+
+
+def test_import_in_place(lake, folder, tmp_path):
+    (old := tmp_path / "old").mkdir()
+    pq.write_table(rows(1, 2), old / "a.parquet")
+    assert run_json("--lake", folder, "import", "t", old, "--key", "id")["created"]
+    pq.write_table(rows(3), old / "b.parquet")
+    with pytest.raises(ll.AlreadyExistsError, match=r"a\.parquet"):
+        lake.import_files("t", old)
+    report = lake.import_files("t", old, only_new=True)
+    assert (report.files, report.skipped, report.version) == (1, 1, 2)
+    lake.table("t").upsert(rows(3, 4))
+    assert ids(lake.table("t").scan()) == [1, 2, 3, 4]
+
+
+def test_import_from_another_prefix_of_a_bucket(cluster):
+    bucket = cluster("status")["bucket"]
+    first = ll.open(f"s3://{bucket}/first").create_table("t", rows(1).schema)
+    first.append(rows(1, 2))
+    second = ll.open(f"s3://{bucket}/second")
+    deadline = time.monotonic() + 60
+    while not second.tables():
+        try:
+            second.import_files("t", f"s3://{bucket}/first/tables")
+        except ll.NotFoundError:
+            assert time.monotonic() < deadline, "listings lag, but not for this long"
+            time.sleep(0.2)
+    assert ids(second.table("t").scan()) == [1, 2]
+
+
+def test_maintain_once(table, folder):
+    table.append(rows(1))
+    table.append(rows(2))
+    report = run_json("--lake", folder, "maintain", "--once")
+    assert (report["tables"], report["compaction"]["commits"]) == (1, 1)
+
+
+def test_maintain_reports_its_work_and_stops_when_told(table, folder):
+    table.commit([table.stage(rows(id)) for id in range(130)])
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    words = [command(), "--lake", folder, "--json", "maintain", "--listen", address]
+
+    def get(path):
+        try:
+            return urllib.request.urlopen(f"http://{address}/{path}").read().decode()
+        except OSError:
+            return ""
+
+    with subprocess.Popen(words, stdout=subprocess.PIPE) as process:
+        try:
+            deadline = time.monotonic() + 60
+            while "ledgerline_maintain_compacted_files_total 130" not in get("metrics"):
+                assert time.monotonic() < deadline
+                time.sleep(0.1)
+            assert get("health") == "ok\n"
+        finally:
+            process.send_signal(signal.SIGTERM)
+        assert json.loads(process.communicate()[0])["compaction"]["files_added"] == 1
+    assert process.returncode == 0
