@@ -21,7 +21,7 @@ pub struct Commit {
     pub version: Version,
     /// Its time, by which `as_of` finds it.
     pub timestamp: Time,
-    /// Its id, which all the tables of a transaction share.
+    /// Its id, as in its table's history. The tables of a transaction share its `request`.
     pub id: CommitId,
     /// Whether its named writer had saved it before, so that this call added nothing.
     pub replayed: bool,

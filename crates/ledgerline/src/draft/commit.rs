@@ -12,7 +12,7 @@ use ledgerline_manifest::{attach_ids, attach_keys};
 use super::Draft;
 use crate::alter::is_out_of_date;
 use crate::view::Overlay;
-use crate::{Commit, Error, LiveFile, Plan, Reason, Result, Table, invalid, writers};
+use crate::{Commit, CommitId, Error, LiveFile, Plan, Reason, Result, Table, invalid, writers};
 
 /// Commits a write that stands alone.
 pub async fn commit_one(draft: Draft) -> Result<Commit> {
@@ -45,7 +45,8 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
     };
     let written = drafts.into_iter().zip(saved.marks).filter(|(d, _)| d.operation.is_some());
     let commits = written.map(|(draft, mark)| {
-        let mut commit = Commit { replayed: saved.replayed, ..Commit::at(saved.id, mark) };
+        let id = CommitId::new(draft.table.id, saved.id.request);
+        let mut commit = Commit { replayed: saved.replayed, ..Commit::at(id, mark) };
         if !saved.replayed {
             commit.rows_added = draft.overlay.added.iter().map(|live| live.file.rows).sum();
             commit.rows_removed = draft.overlay.killed.len() + draft.removed_live.len();
