@@ -8,6 +8,7 @@ WORKLOAD ?= storm
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
 .PHONY: build demo bench bench-peers $(BENCH) test lint test-rust test-python develop format clean
+.PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .NOTPARALLEL:
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -37,7 +38,7 @@ bench/peers/.venv/ready: bench/peers/requirements.txt
 	$(@D)/bin/pip install --quiet --requirement $<
 	touch $@
 
-test: lint test-rust test-python
+test: lint test-rust test-python test-checks
 
 lint: .tools/ready
 	cargo fmt --all --check
@@ -54,6 +55,24 @@ test-rust: develop
 test-python: develop
 	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native
 	.tools/bin/pytest --numprocesses auto --maxprocesses 8
+
+test-checks: develop
+	cd checks/go && go vet ./... && test -z "$$(gofmt -l .)"
+	.tools/bin/pytest checks/tests
+
+## The black-box fault checks in full: see checks/README.md.
+check-store check-lake check-sequences: check-%: build
+	.venv/bin/python -m checks $* $(ARGS)
+
+check-zombies: build
+	.venv/bin/python -m checks lake --faults '' --zombies 88 $(ARGS)
+
+check-unsafe: build
+	checks/unsafe
+
+check-bundle:
+	rm -rf dist/checks
+	$(PYTHON) -m pip install --constraint python/requirements-dev.txt --target dist/checks . numpy
 
 ## A debug build in .tools, apart from .venv. Building the tests too gives every crate the features
 ## that `cargo test` asks for, so that DataFusion is compiled once.

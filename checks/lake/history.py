@@ -1,0 +1,123 @@
+"""The record, sorted into what the checkers ask about."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import accumulate
+
+# Clients correct their clocks by the store's, which tells the time to the second.
+CLOCK_SLACK = 2.0
+
+
+@dataclass
+class Write:
+    """One logical write. A named writer may have sent it several times."""
+
+    tag: int
+    steps: dict
+    attempts: list = field(default_factory=list)
+    versions: dict = field(default_factory=lambda: defaultdict(set))
+
+    def outcomes(self):
+        return {attempt["reply"]["outcome"] for attempt in self.attempts}
+
+    def __str__(self):
+        replies = [(a["via"], a["began"], a["reply"]) for a in self.attempts]
+        return f"write {self.tag} {self.steps} at {dict(self.versions)}, sent as {replies}"
+
+
+class Highest:
+    """The highest of some values that was known before a given time."""
+
+    def __init__(self, pairs):
+        pairs = sorted(pairs)
+        self._times = [time for time, _ in pairs]
+        self._highest = [-1, *accumulate((value for _, value in pairs), max)]
+
+    def before(self, time):
+        return self._highest[bisect_left(self._times, time)]
+
+
+class History:
+    def __init__(self, events, clock_error):
+        self.events = defaultdict(list)
+        for event in events:
+            self.events[event["event"]].append(event)
+        self.clock_error = clock_error
+        skew = max((abs(event["seconds"]) for event in self.events["store skew"]), default=0)
+        self.slack = CLOCK_SLACK + 2 * skew + clock_error
+        self.tables = {event["table"]: event for event in self.events["table"]}
+        lasts = [event for event in self.events["snapshot"] if event["how"] == "last"]
+        self.last = lasts[-1]["versions"] if lasts else {}
+        self.entries = defaultdict(dict)
+        for event in self.events["version"]:
+            self.entries[event["table"]].setdefault(event["version"], event)
+        self.reads = defaultdict(lambda: defaultdict(list))
+        for event in self.events["read"]:
+            self.reads[event["table"]][event["version"]].append(event)
+        self.pinned = {event["pin"]: event["at"] for event in self.events["pinned"]}
+        self.pin_ends = {event["pin"]: event["until"] for event in self.events["pinning"]}
+        for event in self.events["unpinning"]:
+            self.pin_ends[event["pin"]] = min(event["at"], self.pin_ends[event["pin"]])
+        self._pair_attempts()
+        self._place_writes()
+
+    def _pair_attempts(self):
+        # A reply from `resolve` comes later, and replaces the unknown.
+        replies = {event["attempt"]: event for event in self.events["reply"]}
+        self.writes = {}
+        for send in self.events["send"]:
+            write = self.writes.setdefault(send["tag"], Write(send["tag"], send["steps"]))
+            reply = replies.get(send["attempt"], {"outcome": "unknown", "at": float("inf")})
+            write.attempts.append(send | {"reply": reply})
+        self.attempts = [attempt for write in self.writes.values() for attempt in write.attempts]
+        self.acks = [
+            (attempt, table, commit)
+            for attempt in self.attempts
+            for table, commit in attempt["reply"].get("commits", {}).items()
+        ]
+        times = defaultdict(list)
+        for attempt, table, commit in self.acks:
+            times[table].append((attempt["reply"]["at"] + self.clock_error, commit["version"]))
+        self.acknowledged = {table: Highest(times[table]) for table in self.tables}
+
+    def _place_writes(self):
+        """Finds the writes at each version: by what writers were told, and by the rows' tags."""
+        self.placed = defaultdict(lambda: defaultdict(set))
+        untagged = defaultdict(list)
+        for write in self.writes.values():
+            for table, [(verb, *details), *_] in write.steps.items():
+                if verb in ("drop", "restore"):
+                    untagged[table, verb, details[-1]].append(write)
+        for attempt, table, commit in self.acks:
+            self._place(attempt["tag"], table, commit["version"])
+        for table, entries in self.entries.items():
+            for version, entry in sorted(entries.items()):
+                for tag in self._authors(table, entry, untagged):
+                    self._place(tag, table, version)
+
+    def _authors(self, table, entry, untagged):
+        if entry["operation"] != "restore":
+            gone = [] if entry["added"] else entry["removed"]
+            return entry["added"] + [w.tag for tag in gone for w in untagged[table, "drop", tag]]
+        if self.placed[table][entry["version"]]:
+            return []
+        # Restores of one version are alike, so any that may have been saved will do.
+        alike = untagged[table, "restore", entry["restored"]]
+        return [w.tag for w in alike if not w.versions and "unknown" in w.outcomes()][:1]
+
+    def _place(self, tag, table, version):
+        self.placed[table][version].add(tag)
+        if tag in self.writes:
+            self.writes[tag].versions[table].add(version)
+
+    def time_of(self, table, version):
+        return self.entries[table].get(version, {}).get("time")
+
+    def sightings(self):
+        """(event, table, version) for each version that a reader was given."""
+        for event in self.events["read"]:
+            yield event, event["table"], event["version"]
+        for event in self.events["snapshot"]:
+            for table, version in event["versions"].items():
+                yield event, table, version

@@ -1,0 +1,313 @@
+"""The checkers. Each takes the history, and yields evidence against one promise."""
+
+from collections import Counter, defaultdict
+
+import numpy as np
+
+from ..record import Report
+from . import rows
+from .history import Highest, History
+from .model import Model
+
+PASSING_ERRORS = {"UnavailableError", "CommitUnknownError"}
+
+
+def saved(history):
+    """Each acknowledged commit is in its table for good, and each version holds one commit."""
+    if history.last and (lost := history.tables.keys() - history.last.keys()):
+        yield f"the tables {sorted(lost)} are gone"
+    for attempt, table, commit in history.acks:
+        if commit["version"] > history.last.get(table, commit["version"]):
+            yield f"{table} ends at {history.last[table]}, before {history.writes[attempt['tag']]}"
+    for write in history.writes.values():
+        if "saved" in write.outcomes() and not write.versions:
+            yield f"no version holds {write}"
+    for table, versions in history.placed.items():
+        for version, tags in versions.items():
+            if len(tags) > 1:
+                yield f"{table} {version} holds {[str(history.writes.get(t, t)) for t in tags]}"
+    for event in history.events["version"]:
+        first = history.entries[event["table"]][event["version"]]
+        if any(event[fact] != first[fact] for fact in ("id", "time", "change")):
+            yield f"a version changed from {first} to {event}"
+    for event, table, version in history.sightings():
+        if version > history.last.get(table, version):
+            yield f"{table} ends at {history.last[table]}, before {event}"
+
+
+def receipts(history):
+    """The history shows a commit with the id and the time that its writer was given."""
+    for attempt, table, commit in history.acks:
+        entry = history.entries[table].get(commit["version"], commit)
+        facts = ["time"] if attempt["reply"]["replayed"] else ["time", "id"]
+        if any(entry[fact] != commit[fact] for fact in facts):
+            yield f"a writer was given {commit}, for {entry}"
+
+
+def once(history):
+    """No write is applied twice, and none is applied that was refused or never sent."""
+    for write in history.writes.values():
+        firsts = [a for a in write.attempts if a["reply"].get("replayed") is False]
+        if any(len(versions) > 1 for versions in write.versions.values()) or len(firsts) > 1:
+            yield f"applied twice: {write}"
+        if write.versions and write.outcomes() == {"refused"}:
+            yield f"refused, yet applied: {write}"
+    for table, entries in history.entries.items():
+        for version, entry in entries.items():
+            authors = [history.writes.get(tag) for tag in history.placed[table][version]]
+            unsent = any(write is None or table not in write.steps for write in authors)
+            if unsent or not (authors or entry["operation"] == "compact"):
+                yield f"nobody sent {entry}"
+
+
+def named_writers(history):
+    """A claim tells where to resume, and shuts out the older epoch."""
+    sequences = defaultdict(list)
+    for attempt in history.attempts:
+        if attempt.get("stale") and history.writes[attempt["tag"]].versions:
+            yield f"an old epoch got in: {history.writes[attempt['tag']]}"
+        elif attempt["token"] and attempt["reply"]["outcome"] == "saved":
+            token = attempt["token"]
+            sequences[token["writer"]].append((attempt["reply"]["at"], token["sequence"]))
+    highest = {writer: Highest(pairs) for writer, pairs in sequences.items()}
+    for claim in history.events["claim"]:
+        told = -1 if claim["sequence"] is None else claim["sequence"]
+        if claim["writer"] in highest and told < highest[claim["writer"]].before(claim["began"]):
+            yield f"a claim forgot a saved batch: {claim}"
+
+
+def _replay(history, table):
+    """Yields ("exact" or "conflicts", evidence). It stops where the model loses track."""
+    model, reads = Model(), history.reads[table]
+    for version in range(history.last.get(table, -1) + 1):
+        entry, tags = history.entries[table].get(version), history.placed[table][version]
+        if version and not entry and not tags:
+            return
+        before = model.digest()
+        for write in filter(None, map(history.writes.get, tags)):
+            saw = write.attempts[0].get("saw", {}).get(table, version - 1)
+            steps = write.steps.get(table, [])
+            if any(model.conflicts(step, saw) for step in steps):
+                yield "conflicts", f"{table} {version} saw only {saw}, and was overtaken: {write}"
+            for step in steps:
+                model.apply(version, write.tag, step, saw)
+        if entry and tuple(entry["change"]) != (change := rows.minus(model.digest(), before)):
+            yield "exact", f"the changes should be {change}: {entry}"
+        for read in reads[version]:
+            expected = model.digest(read["part"])
+            if tuple(read["digest"]) != expected or read["count"] != expected[0]:
+                yield "exact", f"the rows should be {expected}: {read}"
+
+
+def exact(history):
+    """Version N holds the rows that a plain model has after N's commits."""
+    yield from (evidence for kind, evidence in history.replayed if kind == "exact")
+    for read in history.events["read"]:
+        if read.get("asked", read["version"]) != read["version"]:
+            yield f"another version was read: {read}"
+    for event in history.events["own write"]:
+        if event["wrote"] != event["digest"]:
+            yield f"a transaction did not see its own write: {event}"
+
+
+def conflicts(history):
+    """Of two commits that conflict, one loses. Plain appends conflict with nothing."""
+    yield from (evidence for kind, evidence in history.replayed if kind == "conflicts")
+    for table, count in Counter(event["table"] for event in history.events["created"]).items():
+        if count > 1:
+            yield f"{table} was created {count} times"
+    for attempt in history.attempts:
+        verbs = {step[0] for steps in attempt["steps"].values() for step in steps}
+        lost = attempt["reply"].get("error") == "ConflictError"
+        if lost and verbs == {"append"} and not attempt["token"]:
+            yield f"an append lost a conflict: {history.writes[attempt['tag']]}"
+
+
+def all_or_none(history):
+    """A transaction is in all its tables or none: in the end, and in every snapshot."""
+    pairs = defaultdict(list)
+    for write in history.writes.values():
+        if write.versions and set(write.versions) != set(write.steps):
+            yield f"only part was saved of {write}"
+        for one in write.versions:
+            for other in write.versions.keys() - {one}:
+                pairs[one, other].append((min(write.versions[one]), min(write.versions[other])))
+    needs = defaultdict(dict)
+    for (one, other), versions in pairs.items():
+        needs[one][other] = Highest(versions)
+    for snapshot in history.events["snapshot"]:
+        cut = snapshot["versions"]
+        for one in cut:
+            for other in needs[one].keys() & cut.keys():
+                if cut[other] < (needed := needs[one][other].before(cut[one] + 1)):
+                    yield f"{one} holds a transaction that is at {other} {needed}: {snapshot}"
+
+
+def bank(history):
+    """Transfers keep the total."""
+    opening = {name: table["total"] for name, table in history.tables.items() if table["total"]}
+    for event in history.events["totals"]:
+        opened = all(event["versions"][name] > 0 for name in opening)
+        if opened and sum(event["n"][name] for name in opening) != sum(opening.values()):
+            yield f"the total is not {sum(opening.values())}: {event}"
+
+
+def fresh(history):
+    """A read or a commit comes after all that was acknowledged, or seen, before it began."""
+    seen = defaultdict(list)
+    for event, table, version in history.sightings():
+        seen[table].append((event["at"] + history.clock_error, version))
+    seen = {table: Highest(pairs) for table, pairs in seen.items()}
+    for event, table, version in history.sightings():
+        if event["how"] in ("latest", "last"):
+            if version < (due := history.acknowledged[table].before(event["began"])):
+                yield f"{table} {due} had been acknowledged before {event}"
+            elif version < (due := seen[table].before(event["began"])):
+                yield f"{table} {due} had been read before {event}"
+    for attempt, table, commit in history.acks:
+        due = history.acknowledged[table].before(
+            history.writes[attempt["tag"]].attempts[0]["began"]
+        )
+        if commit["version"] <= due:
+            yield f"{table} {due} had been acknowledged before {history.writes[attempt['tag']]}"
+
+
+def times(history):
+    """Commit times rise, are shared within a transaction, and decide what `as_of` reads."""
+    for table, entries in history.entries.items():
+        for version, entry in entries.items():
+            if entry["time"] < (history.time_of(table, version - 1) or 0):
+                yield f"time ran backwards at {entry}"
+    for write in history.writes.values():
+        found = {history.time_of(t, min(versions)) for t, versions in write.versions.items()}
+        found -= {None}
+        began, ended = write.attempts[0]["began"], max(a["reply"]["at"] for a in write.attempts)
+        if len(found) > 1:
+            yield f"the parts have the times {found}: {write}"
+        elif found and "unknown" not in write.outcomes() and min(found) > ended + history.slack:
+            yield f"a clock dragged the table ahead, to {found}: {write}"
+        elif found and min(found) < began - history.slack and "restore" not in str(write.steps):
+            yield f"a commit is dated {found}, before it began: {write}"
+    for event, table, version in history.sightings():
+        if event["how"] == "time":
+            this, following = (history.time_of(table, version + step) for step in (0, 1))
+            known = version < history.acknowledged[table].before(event["began"])
+            if (this or 0) > event["as_of"] or (known and (following or np.inf) <= event["as_of"]):
+                yield f"{table} {version} lasted from {this} to {following}: {event}"
+
+
+def _may_expire(history, table, version, at):
+    """Whether the version had been replaced for a whole retention."""
+    replaced = history.time_of(table, version + 1)
+    if replaced is None:
+        return version < history.last.get(table, np.inf)
+    return replaced + history.tables[table]["retention"] <= at + history.slack
+
+
+def _pin_in_force(history, pin, event):
+    made, ended = history.pinned.get(pin, np.inf), history.pin_ends.get(pin, 0)
+    return made + history.clock_error < event["began"] and event["at"] + history.slack < ended
+
+
+def _may_fail(history, event):
+    """Whether an ExpiredError or a NotFoundError was a fair answer to a read."""
+    if "pin" in event:
+        return not _pin_in_force(history, event["pin"], event)
+    names = [event["table"]] if "table" in event else history.tables
+    if "as_of" in event and any(
+        event["as_of"] < history.tables[n]["at"] + history.slack for n in names
+    ):
+        return True
+    if event["error"] != "ExpiredError":
+        return False
+    if "asked" in event:
+        return _may_expire(history, event["table"], event["asked"], event["at"])
+    age = event["at"] - min(event["began"], event.get("as_of", np.inf)) + history.slack
+    return any(age >= history.tables[name]["retention"] for name in names)
+
+
+def kept(history):
+    """Nothing expires before its retention, its grace or its pin is over."""
+    for event in history.events["failed"]:
+        gone = event["what"] == "read" and event["error"] in ("ExpiredError", "NotFoundError")
+        if gone and not _may_fail(history, event):
+            yield f"gone too soon: {event}"
+    for attempt in history.attempts:
+        reply = attempt["reply"]
+        if reply.get("error") == "ExpiredError":
+            took = reply["at"] - attempt["began"] + history.slack
+            for table, [step, *_] in attempt["steps"].items():
+                spans = history.tables[table]
+                too_old = step[0] == "restore" and _may_expire(history, table, step[1], reply["at"])
+                if too_old or took >= min(spans["grace"], spans["retention"]):
+                    break
+            else:
+                yield f"expired within its grace: {history.writes[attempt['tag']]}"
+    pinned = {event["pin"]: event["versions"] for event in history.events["pinning"]}
+    for snapshot in history.events["snapshot"]:
+        if "pin" in snapshot and snapshot["versions"] != pinned.get(snapshot["pin"]):
+            yield f"the pin was of {pinned.get(snapshot['pin'])}: {snapshot}"
+
+
+def sound(history):
+    """No call meets corruption, a missing file, or an error that its documents do not name."""
+    for event in history.events["failed"]:
+        allowed = PASSING_ERRORS | {"ExpiredError"}
+        allowed |= {"NotFoundError"} if event["what"] in ("read", "unpin") else set()
+        allowed |= {"ConflictError"} if event["what"] in ("namedstream", "zombie") else set()
+        if event["what"] == "finish" or event["error"] not in allowed:
+            yield str(event)
+    for attempt in history.attempts:
+        error = attempt["reply"].get("error")
+        if error and error not in PASSING_ERRORS | {"ConflictError", "ExpiredError"}:
+            yield str(history.writes[attempt["tag"]])
+
+
+CHECKERS = [
+    saved, receipts, once, named_writers, exact, conflicts, all_or_none, bank, fresh, times, kept,
+    sound,
+]  # fmt: skip
+
+
+def _doubts(history):
+    if not history.last or not history.acks:
+        yield "the record has no commits, or lacks `lake-setup` or `lake-finish`"
+    for table, last in history.last.items():
+        if gaps := [v for v in range(1, last + 1) if v not in history.entries[table]]:
+            yield f"{len(gaps)} versions of {table}, from {gaps[0]}, expired before they were noted"
+
+
+def _figures(history):
+    figures = Counter(versions=sum(history.last.values()), tables=len(history.tables))
+    for attempt in history.attempts:
+        reply = attempt["reply"]
+        how = "resolved" if reply.get("resolved") else "replayed" if reply.get("replayed") else None
+        figures[
+            " ".join(filter(None, ["writes", reply["outcome"], how or reply.get("error")]))
+        ] += 1
+        figures[f"saved via {attempt['via']}"] += reply["outcome"] == "saved"
+    for write in history.writes.values():
+        figures["transactions over several tables"] += len(write.versions) > 1
+        figures["saved unbeknown"] += bool(write.versions) and "saved" not in write.outcomes()
+    figures.update(
+        f"version by {e['operation']}" for t in history.entries.values() for e in t.values()
+    )
+    figures.update(f"snapshots: {event['how']}" for event in history.events["snapshot"])
+    figures.update(f"{e['error']} in {e['what']}" for e in history.events["failed"])
+    for event in history.events["vacuumed"]:
+        figures.update({f"vacuumed {what}": count for what, count in event["counts"].items()})
+    figures["reads"] = len(history.events["read"])
+    figures["rows read"] = sum(read["count"] for read in history.events["read"])
+    figures["verified"] = len(history.events["verified"])
+    return figures
+
+
+def verify(events, clock_error=0.0):
+    history = History(events, clock_error)
+    history.replayed = [found for table in history.tables for found in _replay(history, table)]
+    report = Report(_figures(history), doubts=list(_doubts(history)))
+    report.count_faults(events)
+    for checker in CHECKERS:
+        for evidence in checker(history):
+            report.violated(checker.__name__.replace("_", " "), evidence)
+    return report

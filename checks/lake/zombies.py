@@ -1,0 +1,146 @@
+"""Clients that freeze at a chosen step of one call, while the rest of the load goes on.
+
+A zombie reaches the store through a proxy in its own process. At the chosen moment the proxy stops
+the whole process, with a request not yet delivered or a reply not yet read.
+"""
+
+import http.client
+import itertools
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+from dataclasses import replace
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import urlsplit
+
+from . import actors
+
+# Every way to commit has fewer moments than this. Upkeep is frozen at its first ones only.
+MOMENTS = 24
+CALLS = [
+    "direct", "inbox", "relay", "steady", "merge", "transaction", "transfer", "restore",
+    "pin", "compact", "vacuum",
+]  # fmt: skip
+
+
+class Gate(ThreadingHTTPServer):
+    """The moments are before and after each write, and after the first read that follows one."""
+
+    request_queue_size = 256
+
+    def __init__(self, endpoints, recorder, pause):
+        super().__init__(("127.0.0.1", 0), _Forward)
+        self.upstream = [urlsplit(endpoint).netloc for endpoint in endpoints.split(",")]
+        self._recorder, self._pause, self._lock = recorder, pause, threading.Lock()
+        self.disarm()
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def arm(self, moment, case):
+        self._left, self._case, self._seen, self._wrote = moment, case, set(), True
+
+    def disarm(self):
+        self.arm(-1, None)
+
+    def passing(self, when, method, path):
+        with self._lock:
+            reading = method in ("GET", "HEAD")
+            if reading and (when == "before" or not self._wrote):
+                return
+            if not reading and (when, path) in self._seen:  # a hedged copy
+                return
+            self._seen.add((when, path))
+            self._wrote, self._left = not reading, self._left - 1
+            if self._left == -1:
+                self._freeze(f"{when} {method} {path}")
+
+    def _freeze(self, where):
+        self._recorder.note("fault", name=f"zombie {self._case}", where=where)
+        alarm = subprocess.Popen(["sh", "-c", f"sleep {self._pause}; kill -CONT {os.getpid()}"])
+        signal.pthread_kill(threading.get_ident(), signal.SIGSTOP)
+        alarm.wait()
+
+    def handle_error(self, *_):
+        """The store, or a client that had given up, closed the connection."""
+
+
+class _Forward(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def forward(self):
+        body = self.rfile.read(int(self.headers.get("content-length", 0)))
+        self.server.passing("before", self.command, self.path)
+        store = http.client.HTTPConnection(random.choice(self.server.upstream))
+        store.request(self.command, self.path, body, dict(self.headers))
+        reply = store.getresponse()
+        body = reply.read()
+        store.close()
+        self.server.passing("after", self.command, self.path)
+        self.send_response_only(reply.status)
+        for name, value in reply.getheaders():
+            if name.lower() not in ("transfer-encoding", "content-length", "connection"):
+                self.send_header(name, value)
+        length = reply.getheader("content-length", 0) if self.command == "HEAD" else len(body)
+        self.send_header("content-length", length)
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
+
+    def log_message(self, *_):
+        pass
+
+
+def cases(options):
+    """Each call, at each moment, on tables with a short (0) and a long (1) retention and grace."""
+    grid = list(itertools.product(range(options.moments), CALLS, (0, 1)))
+    return random.Random(0).sample(grid, min(options.zombie_cases, len(grid)))
+
+
+def _call(call, long, make, arm):
+    """Warms a handle, so that the moments are those of the call, and then makes the call."""
+    hot = f"stream{long}"
+    if call in ("direct", "inbox", "relay", "steady"):
+        writer = make(actors.Stream, via={"steady": "direct", "relay": "auto"}.get(call, call))
+        # A run of commits on a calm table earns a hold, which skips the floor read.
+        name, warm_ups = (f"stream{4 + long}", 8) if call == "steady" else (hot, 1)
+        for _ in range(warm_ups):
+            writer.client.write(name, writer.append())
+        arm()
+        writer.client.write(name, writer.append())
+        writer.client.write(name, writer.append())
+        return
+    kinds = {"pin": actors.Pinner, "compact": actors.Compactor, "vacuum": actors.Cleaner}
+    actor = make(kinds.get(call, actors.Teller if call == "transfer" else actors.Tinkerer))
+    actor.client.write(hot, actor.append())
+    if call == "vacuum":
+        return actor.vacuum(random.choice([hot, f"yard{long}"]), starting=arm)
+    arm()
+    {
+        "merge": lambda: actor.change(hot, actor.options.merge_keys, 0),
+        "transaction": lambda: actor.client.transact(
+            {name: [actor.append()] for name in (hot, f"stream{2 + long}")}
+        ),
+        "transfer": lambda: actor.turn(),
+        "restore": lambda: actor.restore(f"yard{long}"),
+        "pin": lambda: actor.pin(ttl=actor.options.freeze + 60),
+        "compact": lambda: actor.compact(f"stream{2 + long}"),
+    }[call]()
+
+
+def run(place, recorder, options, share):
+    gate = Gate(place.endpoints, recorder, options.freeze)
+    gated = replace(place, endpoints=f"http://127.0.0.1:{gate.server_port}")
+    witness = actors.Actor(place, recorder, options).client
+
+    def make(kind, via="direct"):
+        return kind(gated, recorder, options, via=via)
+
+    time.sleep(random.uniform(0, options.freeze / 4))
+    for moment, call, long in share:
+        with witness.doing("zombie"):
+            _call(call, long, make, lambda moment=moment, call=call: gate.arm(moment, call))
+        gate.disarm()

@@ -1,0 +1,1 @@
+"""Processes, disks and links on one machine, and the faults that hit them."""

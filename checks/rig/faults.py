@@ -1,0 +1,258 @@
+"""The faults. Each is a method that does its harm, waits, and undoes it."""
+
+import random
+import time
+
+from ..record import now
+from .cluster import DISK_BYTES
+from .process import FAKETIME
+
+STORE = [
+    "kill_node", "freeze_node", "kill_all_nodes", "partition", "one_way_partition", "cut_one_link",
+    "empty_disk", "old_disk", "old_disk_without_witness", "corrupt_disk", "full_disk",
+    "skew_node", "lost_replies", "late_puts", "refusals", "outage",
+]  # fmt: skip
+SLOW = ["replace_dead_node", "add_node"]
+LAKE = [
+    "kill_client", "freeze_client", "kill_relay", "freeze_relay", "kill_all_but_the_store",
+    "cut_off_relay", "cut_off_clients", "skew_client", "lagging_listing", "frozen_listing",
+]  # fmt: skip
+
+
+class Faults:
+    def __init__(self, cluster, recorder, options, relays=(), clients=(), sites=()):
+        self.cluster, self.network, self.nodes = cluster, cluster.network, cluster.nodes
+        self.relays, self.clients, self.sites = list(relays), list(clients), list(sites)
+        self.recorder, self.options = recorder, options
+        self.random = random.Random(options.seed)
+        self._frozen = {}
+
+    def run(self, names, until):
+        """Deals the faults in shuffled rounds: the first round whole, and more until the time."""
+        names = [name for name in names if self._possible(name)]
+        deck = self.random.sample(names, len(names))
+        while deck or now() < until:
+            self._wait(self.options.calm)
+            if names:
+                name = deck.pop() if deck else self.random.choice(names)
+                print(f"fault: {name}", flush=True)
+                self.recorder.note("fault", name=name)
+                getattr(self, name)()
+            if not self._recover():
+                break
+        while self._frozen:
+            self._wait(0.1)
+
+    def _possible(self, name):
+        lacking = {"skew_node": not FAKETIME, "skew_client": not FAKETIME}
+        lacking["full_disk"] = not all(disk.can_fill for disk in self.cluster.disks.values())
+        if lacking.get(name):
+            print(f"left out, for want of libfaketime or the right to mount: {name}")
+        return not lacking.get(name)
+
+    def _recover(self):
+        for process in self.nodes + self.relays + self.clients:
+            if process.exit_code():
+                self.recorder.note("trouble", checker="no crash", evidence=process.last_words())
+                process.start()
+        if self.cluster.recovered():
+            return True
+        sick = [node.name for node in self.nodes if not node.healthy()]
+        self.recorder.note("trouble", checker="recovers", evidence=f"{sick} stayed unhealthy")
+        return False
+
+    def _wait(self, seconds=None):
+        end = now() + (seconds or self.random.uniform(0.5, 1.5) * self.options.spell)
+        while now() < end:
+            time.sleep(0.05)
+            for process in [process for process, due in self._frozen.items() if due < now()]:
+                del self._frozen[process]
+                process.thaw()
+
+    def _restart(self, processes, meanwhile=lambda: None):
+        for process in processes:
+            if process.exit_code():
+                self.recorder.note("trouble", checker="no crash", evidence=process.last_words())
+            process.kill()
+        meanwhile()
+        for process in processes:
+            process.start()
+
+    def _pick(self):
+        node = self.random.choice(self.nodes)
+        return node, self.cluster.disks[node.name]
+
+    def _split(self, ones, others, both_ways):
+        self.network.cut(ones, others)
+        if both_ways:
+            self.network.cut(others, ones)
+        self._wait()
+        self.network.heal()
+
+    def _sides(self):
+        names = self.random.sample([node.name for node in self.nodes], len(self.nodes))
+        middle = self.random.randrange(1, len(names))
+        return names[:middle], names[middle:]
+
+    def _cloud(self, **settings):
+        self.cluster.set_cloud(**settings)
+        self._wait()
+        self.cluster.set_cloud(heal=True)
+
+    def kill_node(self):
+        self._restart([self._pick()[0]], self._wait)
+
+    def kill_all_nodes(self):
+        self._restart(self.nodes)
+
+    def freeze_node(self):
+        node, _ = self._pick()
+        node.freeze()
+        self._wait(self.options.freeze)
+        node.thaw()
+
+    def partition(self):
+        self._split(*self._sides(), both_ways=True)
+
+    def one_way_partition(self):
+        self._split(*self._sides(), both_ways=False)
+
+    def cut_one_link(self):
+        ones, others = self._sides()
+        self._split(ones[:1], others[:1], both_ways=True)
+
+    def empty_disk(self):
+        node, disk = self._pick()
+        self._restart([node], disk.wipe)
+
+    def _back_up(self, node):
+        node.freeze()
+        time.sleep(0.2)
+        self.cluster.disks[node.name].back_up()
+        node.thaw()
+
+    def old_disk(self):
+        node, disk = self._pick()
+        self._back_up(node)
+        self._wait()
+        self._restart([node], disk.roll_back)
+
+    def old_disk_without_witness(self):
+        """Two replicas take writes. One forgets them, and the other is out of reach."""
+        forgetful, witness, behind = self.random.sample(self.nodes, 3)
+        self._back_up(forgetful)
+        self._isolate(behind)
+        self._wait(3 + self.options.spell)
+        witness.freeze()
+        self._restart([forgetful], self.cluster.disks[forgetful.name].roll_back)
+        self.network.heal()
+        self._wait(3 + self.options.spell)
+        witness.thaw()
+
+    def _isolate(self, node):
+        others = [other.name for other in self.nodes if other is not node]
+        self.network.cut([node.name], others)
+        self.network.cut(others, [node.name])
+
+    def corrupt_disk(self):
+        node, disk = self._pick()
+
+        def flip_bytes():
+            files = [path for path in disk.data.rglob("*") if path.is_file()]
+            sizes = [path.stat().st_blocks for path in files]
+            for path in self.random.choices(files, sizes, k=8):
+                written = path.read_bytes().rstrip(b"\0")
+                if written:
+                    at = self.random.randrange(len(written))
+                    with path.open("r+b") as file:
+                        file.seek(at)
+                        file.write(bytes([written[at] ^ 0x55]))
+
+        self._restart([node], flip_bytes)
+        self._wait(7)  # two scrubs, so that the next fault does not hit a second replica
+
+    def full_disk(self):
+        disks = list(self.cluster.disks.values())
+        full = self.random.sample(disks, self.random.choice([1, len(disks)]))
+        for disk in full:
+            disk.fill()
+        self._wait()
+        for disk in full:
+            disk.resize(DISK_BYTES)
+
+    def skew_node(self):
+        seconds = self.random.choice([-1, 1]) * self.options.store_skew
+        self.recorder.note("store skew", seconds=seconds)
+        self.random.choice([node for node in self.nodes if node.clock]).skew(seconds)
+        self._wait()
+
+    def replace_dead_node(self):
+        node, disk = self._pick()
+        self._restart([node], lambda: (disk.wipe(), self._wait(45)))
+
+    def add_node(self):
+        self.cluster.add_node()
+        self._wait()
+
+    def lost_replies(self):
+        self._cloud(lost_replies=0.3)
+
+    def late_puts(self):
+        self._cloud(late_puts=0.2, late_put_ms=int(self.random.uniform(0.1, 8) * 1000))
+
+    def refusals(self):
+        self._cloud(conflicts=0.3, throttles=0.2)
+
+    def outage(self):
+        self._cloud(outage=True)
+
+    def lagging_listing(self):
+        self.cluster.set_cloud(listing_lag_ms=self.random.choice([5_000, 30_000]))
+
+    def frozen_listing(self):
+        self.cluster.set_cloud(freeze_listing=True)
+        self._wait(3 * self.options.spell)
+        self.cluster.set_cloud(heal=True)
+
+    def _some_clients(self):
+        return self.random.sample(self.clients, max(1, len(self.clients) // 4))
+
+    def _freeze_through_other_faults(self, processes):
+        for process in processes:
+            process.freeze()
+            self._frozen[process] = now() + self.options.freeze
+
+    def kill_client(self):
+        self._restart(self._some_clients())
+
+    def freeze_client(self):
+        self._freeze_through_other_faults(self._some_clients())
+
+    def kill_relay(self):
+        self._restart([self.random.choice(self.relays)], self._wait)
+
+    def freeze_relay(self):
+        self._freeze_through_other_faults([self.random.choice(self.relays)])
+
+    def kill_all_but_the_store(self):
+        self._restart(self.relays + self.clients)
+
+    def _cut_off(self, party, others):
+        sides = self.random.sample([[party], others], 2)
+        self._split(*sides, both_ways=self.random.random() < 0.5)
+
+    def cut_off_relay(self):
+        relay = self.random.choice(self.relays)
+        self._cut_off(relay.name, self.random.choice([["anyone"], self._node_names()]))
+
+    def cut_off_clients(self):
+        self._cut_off(self.random.choice(self.sites), self._node_names())
+
+    def _node_names(self):
+        return [node.name for node in self.nodes]
+
+    def skew_client(self):
+        for process in self.clients + self.relays:
+            if process.clock:
+                process.skew(self.random.choice([-600, -90, -20, 20, 90, 600]))
+        self._wait()

@@ -1,0 +1,62 @@
+"""The store check, whole on one machine or in parts on several."""
+
+from .. import options as shared
+from .. import record
+from ..rig import faults
+from ..rig.cluster import Cluster
+from ..rig.process import Process
+from . import hostile, load
+from .verify import verify
+
+FOR_EVER = 10**7
+
+
+def add_commands(command):
+    whole = command("store", run_whole)
+    shared.add_rig(whole, faults.STORE + faults.SLOW, store_skew=300)
+    whole.add_argument("--processes", type=int, default=4)
+    clients = command("store-load", run_load)
+    shared.add_target(clients)
+    for parser in (whole, clients):
+        parser.add_argument("--seconds", type=float, default=60)
+        parser.add_argument("--clients", type=int, default=8, help="in each process")
+    clients.add_argument("--read-back", action="store_true", help="end by reading every key")
+    shared.add_records(command("store-verify", run_verify))
+
+
+def run_whole(options):
+    """Starts a store, loads it, deals it faults, and checks the record."""
+
+    def check(folder):
+        recorder = record.Recorder(folder, "rig")
+        with Cluster(options.binary, folder, options.nodes, options.profile) as cluster:
+            cluster.start()
+            endpoints = ",".join(f"http://{node.address}" for node in cluster.nodes)
+            hostile.probe(endpoints.split(",")[0], cluster.keys, recorder)
+            flags = ["--endpoints", endpoints, "--out", folder, "--clients", options.clients]
+            command, env = shared.child(cluster.keys, "store-load", *flags, "--seconds", FOR_EVER)
+            clients = [
+                Process(f"client{n}", command, folder, env).start()
+                for n in range(options.processes)
+            ]
+            dealer = faults.Faults(cluster, recorder, options, clients=clients)
+            dealer.run(options.faults.replace(",", " ").split(), record.now() + options.seconds)
+            for client in clients:
+                client.kill()
+            load.read_back(endpoints, cluster.keys, folder, record.load([folder]))
+        return verify(record.load([folder]))
+
+    return shared.in_folder(options, check)
+
+
+def run_load(options):
+    """Loads any S3 with a bucket named corvid, and records the calls."""
+    keys, until = shared.keys(options), record.now() + options.seconds
+    load.run(options.endpoints, keys, options.out, options.clients, until)
+    if options.read_back:
+        load.read_back(options.endpoints, keys, options.out, record.load([options.out]))
+
+
+def run_verify(options):
+    """Checks the records of `store-load`."""
+    return verify(record.load(options.records), options.clock_error).show()

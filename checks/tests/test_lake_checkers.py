@@ -1,0 +1,191 @@
+"""Each checker must pass an honest record, and catch a doctored one."""
+
+import numpy as np
+import pytest
+
+from checks.lake import rows
+from checks.lake.verify import CHECKERS, verify
+
+SEED_A, SEED_B, TRANSFER, APPEND, NAMED, UNHEARD, LOSER = range(1, 8)
+
+
+def digest(*keyed):
+    ids, tags, values = (np.array(column) for column in zip(*keyed, strict=True))
+    return rows.digest({"id": ids, "tag": tags, "n": values, "lane": ids * 0})
+
+
+class Record:
+    """Two banks with an account each, a transfer between them, some appends, and reads."""
+
+    def __init__(self):
+        self.events = []
+        for table in "ab":
+            self.note("table", 0, table=table, total=10, retention=100, grace=50)
+        self.commit(10, SEED_A, a=(1, ["put", 0, 1, 10], digest((0, SEED_A, 10))))
+        self.commit(10, SEED_B, b=(1, ["put", 0, 1, 10], digest((0, SEED_B, 10))))
+        after = {"a": digest((0, TRANSFER, 7)), "b": digest((0, TRANSFER, 13))}
+        self.commit(
+            20,
+            TRANSFER,
+            a=(2, ["put", 0, 1, 7], rows.minus(after["a"], digest((0, SEED_A, 10)))),
+            b=(2, ["put", 0, 1, 13], rows.minus(after["b"], digest((0, SEED_B, 10)))),
+        )
+        self.find("send", tag=TRANSFER)["saw"] = {"a": 1, "b": 1}
+        for version, tag in enumerate([APPEND, NAMED, UNHEARD], 3):
+            self.commit(10 * version, tag, a=(version, ["append", 1, 2], self.batch(tag)))
+        self.find("send", tag=NAMED)["token"] = {"writer": "w", "sequence": 4}
+        self.events.remove(self.find("reply", attempt=UNHEARD))
+        self.send(21, LOSER, {"a": [["put", 0, 1, 99]]})
+        self.note("reply", 22, attempt=LOSER, outcome="refused", error="ConflictError")
+        self.note("claim", 46, began=45, writer="w", sequence=4)
+        read = {"table": "a", "version": 2, "part": None, "digest": after["a"], "count": 1}
+        self.note("read", 26, began=25, how="latest", **read)
+        self.note("read", 61, began=60, how="time", as_of=25, **read)
+        self.note("snapshot", 26, began=25, how="latest", versions={"a": 2, "b": 2})
+        self.note("totals", 27, versions={"a": 2, "b": 2}, n={"a": 7, "b": 13})
+        self.note("pinning", 28, pin="p", versions={"a": 2, "b": 2}, until=500)
+        self.note("pinned", 29, pin="p")
+        self.note("snapshot", 301, began=300, how="pin", pin="p", versions={"a": 2, "b": 2})
+        self.fail(200, "ExpiredError", table="a", asked=2)
+        self.note("snapshot", 901, began=900, how="last", versions={"a": 5, "b": 2})
+
+    @staticmethod
+    def batch(tag):
+        return rows.digest(rows.appended(tag, 1, 2))
+
+    def note(self, event, at, **facts):
+        self.events.append({"event": event, "at": at, **facts})
+
+    def fail(self, at, error, **facts):
+        self.note("failed", at, began=at - 1, what="read", error=error, **facts)
+
+    def send(self, at, tag, steps):
+        self.note("send", at, began=at, attempt=tag, tag=tag, steps=steps, token={}, via="direct")
+
+    def commit(self, at, tag, **parts):
+        self.send(at, tag, {table: [step] for table, (_, step, _) in parts.items()})
+        stamp = {"id": tag, "time": at + 0.5}
+        commits = {table: {"version": part[0]} | stamp for table, part in parts.items()}
+        self.note("reply", at + 1, attempt=tag, outcome="saved", commits=commits, replayed=False)
+        for table, (version, _, change) in parts.items():
+            facts = stamp | {"operation": "append", "change": change}
+            self.note("version", 800, table=table, version=version, added=[tag], **facts)
+
+    def find(self, event, **facts):
+        wanted = ({"event": event} | facts).items()
+        return next(found for found in self.events if wanted <= found.items())
+
+
+def change(event, where, **facts):
+    return lambda record: record.find(event, **where).update(facts)
+
+
+def overtake(record):
+    """A second upsert of the account is saved, though it never saw the transfer."""
+    change = rows.minus(digest((0, 9, 1)), digest((0, TRANSFER, 13)))
+    record.commit(70, 9, b=(3, ["put", 0, 1, 1], change))
+    record.find("send", tag=9)["saw"] = {"b": 1}
+    record.find("snapshot", how="last")["versions"]["b"] = 3
+
+
+def refuse_append(error):
+    def doctor(record):
+        record.send(70, 9, {"a": [["append", 1, 1]]})
+        record.note("reply", 71, attempt=9, outcome="refused", error=error)
+
+    return doctor
+
+
+LAST, LATEST = {"how": "last"}, {"how": "latest"}
+DOCTORED = {
+    "saved": {
+        "a table is lost": change("snapshot", LAST, versions={"a": 5}),
+        "the tail is lost": change("snapshot", LAST, versions={"a": 3, "b": 2}),
+        "another commit has the version": change("version", {"version": 3}, added=[UNHEARD]),
+        "two writers get one version": change(
+            "reply", {"attempt": NAMED}, commits={"a": {"version": 3, "id": APPEND, "time": 30.5}}
+        ),
+        "resolved as saved, and absent": change(
+            "reply", {"attempt": LOSER}, outcome="saved", commits={}, replayed=False
+        ),
+    },
+    "receipts": {"another id": change("version", {"version": 3}, id="other")},
+    "once": {
+        "applied twice": change("version", {"version": 5}, added=[NAMED]),
+        "refused, yet applied": change("reply", {"attempt": APPEND}, outcome="refused"),
+        "rows from nowhere": change("version", {"version": 5}, added=[99]),
+    },
+    "named writers": {
+        "a claim forgets": change("claim", {}, sequence=3),
+        "an old epoch gets in": change("send", {"tag": NAMED}, stale=True),
+    },
+    "exact": {
+        "one value is wrong": change("read", LATEST, digest=digest((0, TRANSFER, 8))),
+        "an old row": change("read", LATEST, digest=digest((0, SEED_A, 7))),
+        "the count is wrong": change("read", LATEST, count=2),
+        "another version": change("read", LATEST, asked=1),
+        "half a commit": change(
+            "version", {"version": 3}, change=rows.digest(rows.appended(APPEND, 1, 1))
+        ),
+        "own write unseen": lambda r: r.note("own write", 5, wrote=[1, 1, 1], digest=[0, 0, 0]),
+    },
+    "conflicts": {
+        "a lost update": overtake,
+        "an append loses": refuse_append("ConflictError"),
+        "created twice": lambda record: [record.note("created", 5, table="t") for _ in range(2)],
+    },
+    "all or none": {
+        "a torn snapshot": change("snapshot", LATEST, versions={"a": 2, "b": 1}),
+        "a part is missing": change(
+            "send", {"tag": UNHEARD}, steps={name: [["append", 1, 2]] for name in "ab"}
+        ),
+    },
+    "bank": {"money is lost": change("totals", {}, n={"a": 7, "b": 10})},
+    "fresh": {
+        "a stale read": change("read", LATEST, began=32, at=33),
+        "a stale snapshot": change("snapshot", LATEST, versions={"a": 1, "b": 1}),
+        "a commit slips in below": change("send", {"tag": APPEND}, began=42),
+    },
+    "times": {
+        "time runs backwards": change("version", {"version": 5}, time=40),
+        "parts differ": change("version", {"table": "b", "version": 2}, time=20.6),
+        "a fast clock": change("version", {"version": 4}, time=49),
+        "as of, too new": change("read", {"how": "time"}, as_of=15),
+        "as of, too old": change("read", {"how": "time"}, as_of=35),
+    },
+    "kept": {
+        "within retention": change("failed", {}, at=100),
+        "the latest expires": lambda record: record.fail(850, "ExpiredError", table="b", asked=2),
+        "a pin expires": lambda record: record.fail(400, "ExpiredError", pin="p"),
+        "a pin moves": change("snapshot", {"how": "pin"}, versions={"a": 3, "b": 2}),
+        "within grace": refuse_append("ExpiredError"),
+    },
+    "sound": {
+        "a missing file": lambda record: record.fail(70, "CorruptError", table="a"),
+        "a panic": refuse_append("PanicException"),
+    },
+}
+
+
+def test_an_honest_record_passes():
+    report = verify(Record().events)
+    assert (report.violations, report.doubts) == ([], [])
+
+
+def test_every_checker_has_a_doctored_record():
+    assert {checker.__name__.replace("_", " ") for checker in CHECKERS} == set(DOCTORED)
+
+
+@pytest.mark.parametrize(
+    ("checker", "case"), [(checker, case) for checker in DOCTORED for case in DOCTORED[checker]]
+)
+def test_a_doctored_record_is_caught(checker, case):
+    record = Record()
+    DOCTORED[checker][case](record)
+    assert checker in dict(verify(record.events).violations)
+
+
+def test_a_gap_in_the_record_does_not_pass():
+    record = Record()
+    record.events.remove(record.find("version", version=5))
+    assert verify(record.events).show() == 2
