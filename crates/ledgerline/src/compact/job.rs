@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{ROW_ID_COLUMN, Reader, WriteOptions, Writer};
-use ledgerline_format::{Basis, Change, DataFile, IdSet, LEASE, Reservation};
+use ledgerline_format::{Action, Basis, Change, DataFile, IdSet, LEASE, Refusal, Reservation};
+use ledgerline_log::explain;
 use ledgerline_manifest::attach_ids;
 
 use super::plan::{self, Group};
@@ -64,11 +65,12 @@ impl<'a> Job<'a> {
     }
 
     async fn reserve(&self, reservation: Reservation) -> Result<bool> {
-        // Nothing is written: it only looks whether a commit has removed the files.
-        let logs = self.view.table().lake().logs();
-        let head = logs.log(self.view.table().id()).refresh().await?;
-        let unseen = head.tail.between(reservation.seen, u64::MAX);
-        Ok(unseen.iter().all(|commit| commit.change.remove.is_disjoint(&reservation.files)))
+        let table = self.view.table();
+        match table.lake().logs().record(table.id().into(), Action::Reserve(reservation)).await? {
+            Ok(_) => Ok(true),
+            Err(Refusal::Taken) => Ok(false),
+            Err(refusal) => Err(explain(table.name(), refusal)),
+        }
     }
 
     /// Keeps the reservation in force. Returns if the files have gone to someone else.
@@ -116,9 +118,6 @@ impl<'a> Job<'a> {
         let mut writer = Writer::new(folder, shape.clone(), options)?;
         while let Some(batch) = batches.try_next().await? {
             writer.write_shaped(&batch).await?;
-        }
-        if !self.reserve(self.reservation.clone()).await? {
-            return Err(Error::Expired("another compactor came first".to_owned()));
         }
         let files = writer.finish().await?;
         self.written.fetch_add(files.iter().map(|file| file.bytes).sum(), Relaxed);

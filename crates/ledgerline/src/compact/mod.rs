@@ -27,9 +27,9 @@ use crate::{Error, Result, Table, TableView, Target, Time, Version, invalid};
 
 const TARGET_BYTES: u64 = 128 << 20;
 /// While one job waits for the log or an upload, the other reads.
-const JOBS_AT_ONCE: usize = 1;
+const JOBS_AT_ONCE: usize = 2;
 /// A survey older than this is made again before more of its jobs begin.
-const SURVEY_LASTS: Duration = Duration::ZERO;
+const SURVEY_LASTS: Duration = Duration::from_secs(5);
 /// A run gives up after this many surveys in a row that led to no commit.
 const MOST_SETBACKS: u32 = 16;
 const POLL: Duration = Duration::from_millis(500);

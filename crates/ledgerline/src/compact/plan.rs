@@ -65,15 +65,7 @@ impl Rules {
         let mut groups = Vec::new();
         // What others are writing will come back between its neighbours, so no group spans it.
         for stretch in small.split(|live| reserved.contains(live.id)) {
-            // Every compactor cuts new files at the same ids, and waits until a window is full.
-            let window = |live: &LiveFile| live.file.stored_ids.is_none().then_some(live.id / 128);
-            let open = stretch.iter().filter(|live| !self.is_ripe(live)).filter_map(window).max();
-            let windows = stretch.chunk_by(|a, b| window(a) == window(b));
-            let mut bins = Vec::from_iter(
-                windows
-                    .filter(|files| open.is_none() || window(&files[0]) != open)
-                    .flat_map(|files| fill(files, MOST_FILES, self.target_bytes)),
-            );
+            let mut bins = fill(stretch, MOST_FILES, self.target_bytes);
             while let Some(bin) = bins.pop() {
                 match (0..bin.len()).max_by_key(|index| bin[*index].file.bytes) {
                     _ if bin.len() < 2 => {}
@@ -85,7 +77,7 @@ impl Rules {
             }
         }
         groups.retain(|group| {
-            group.iter().map(weight).sum::<u64>() >= RIPE_WEIGHT.min(self.target_bytes) / 2
+            group.iter().map(weight).sum::<u64>() >= RIPE_WEIGHT.min(self.target_bytes)
                 || group.iter().any(|live| self.is_ripe(live))
         });
         groups
@@ -115,7 +107,7 @@ impl Rules {
         for group in groups {
             (files, size) = (files + group.len(), size + bytes(&group));
             match jobs.last_mut() {
-                Some(job) if files <= 128 && size <= self.target_bytes => job.push(group),
+                Some(job) if files <= MOST_FILES && size <= self.target_bytes => job.push(group),
                 _ => {
                     (files, size) = (group.len(), bytes(&group));
                     jobs.push(vec![group]);
