@@ -15,7 +15,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 from matplotlib.ticker import ScalarFormatter
 
-LOAD_SETTINGS = ("streams.rate=", "streams.writers=", "duration_s=")
+LOAD_SETTINGS = ("streams.rate=", "streams.writers=", "duration_s=", "drain_s=")
 
 
 def against_load(axes, runs: list[Path]) -> None:
@@ -62,11 +62,12 @@ def over_time(axes, runs: list[Path]) -> None:
     top = axes.get_xaxis_transform()
     if never:
         axes.plot(never, [0.99] * len(never), "rx", markersize=3, transform=top, label="never")
-    for fault in {json.dumps(s["fault"]): s["fault"] for s in records["struck"]}.values():
+    for struck in {json.dumps(s["fault"]): s for s in records["struck"]}.values():
+        at, fault = struck["at"], struck["fault"]
         verb = "kill" if "kill" in fault else "freeze"
-        axes.axvspan(fault["at_s"], fault["at_s"] + fault["for_s"], color="grey", alpha=0.3)
-        axes.text(fault["at_s"], 0.97, f" {verb}\n {fault[verb]}", transform=top, va="top", size=8)
-    axes.set(xlabel="when the commit was due, in seconds", title="The wait of every commit")
+        axes.axvspan(at, at + fault["for_s"], color="grey", alpha=0.3, zorder=0)
+        axes.text(at, 1.01, f"{verb}\n{fault[verb]}", transform=top, size=8)
+    axes.set(xlabel="when each commit was due, in seconds")
 
 
 def main() -> None:
@@ -83,7 +84,7 @@ def main() -> None:
     {"load": against_load, "time": over_time}[options.plot](axes, options.runs)
     axes.yaxis.set_major_formatter(ScalarFormatter())
     axes.grid(alpha=0.3)
-    figure.legend(loc="outside lower center", ncols=2, frameon=False)
+    figure.legend(loc="outside lower center", frameon=False, fontsize="small")
     figure.savefig(options.out, dpi=150)
 
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use ledgerline::{Error, Lake, TableView};
+use ledgerline::{Lake, TableView};
 use ledgerline_format::Filter;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -81,13 +81,7 @@ async fn read(
         });
         Ok(seen.collect())
     };
-    let seen = tokio::select! {
-        seen = planned => seen,
-        () = plan.sleep_until(plan.deadline() - 0.5) => {
-            Err(Error::Unavailable("a read was unfinished at the end of the run".to_owned()))
-        }
-    };
-    let (at, seen) = (plan.now(), seen.map_err(Into::into));
+    let (seen, at) = (process.in_time(planned).await, plan.now());
     process.recorder.write(&Record::Read(Read { sought, warmth, due, began, at, seen }));
 }
 

@@ -76,6 +76,17 @@ impl Process {
         self.plan.open(self.bucket()?)
     }
 
+    /// Gives up just before the process ends, so that what never finished is still written down.
+    async fn in_time<T>(&self, work: impl Future<Output = ledgerline::Result<T>>) -> Result<T, Failure> {
+        let result = tokio::select! {
+            result = work => result,
+            () = self.plan.sleep_until(self.plan.deadline() - 0.5) => {
+                Err(Error::Unavailable("unfinished at the end of the run".to_owned()))
+            }
+        };
+        result.map_err(Failure::from)
+    }
+
     fn gauge<const N: usize>(&self, values: [(&str, f64); N]) {
         let values = values.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
         self.recorder.write(&Record::Gauge(Gauge { at: self.plan.now(), values }));

@@ -31,13 +31,13 @@ async fn compact(process: Arc<Process>, number: usize) -> Result<()> {
         lake.table(&table_name(rank)).await?.compactor(CompactOptions::background());
     for time in periodic(workload.upkeep.compact_every_s, workload.duration_s, &mut chance) {
         let Some(chore) = begin(&process, time, rank).await else { break };
-        let chore = match compactor.run(|_, _| ()).await {
+        let chore = match process.in_time(compactor.run(|_, _| ())).await {
             Ok(done) => {
                 let (files, commits, conflicts) =
                     (done.files_removed, done.commits, done.conflicts);
                 Chore { files, commits, conflicts, ..chore }
             }
-            Err(error) => Chore { failure: Some(error.into()), ..chore },
+            Err(failure) => Chore { failure: Some(failure), ..chore },
         };
         let chore = Chore { is_compaction: true, at: plan.now(), ..chore };
         process.recorder.write(&Record::Chore(chore));
@@ -88,11 +88,11 @@ async fn clean(
     vacuum: impl Future<Output = ledgerline::Result<VacuumReport>>,
 ) {
     let Some(chore) = begin(process, time, rank).await else { return };
-    let chore = match vacuum.await {
+    let chore = match process.in_time(vacuum).await {
         Ok(done) => {
             Chore { files: done.data_files + done.orphan_files + done.metadata_files, ..chore }
         }
-        Err(error) => Chore { failure: Some(error.into()), ..chore },
+        Err(failure) => Chore { failure: Some(failure), ..chore },
     };
     process.recorder.write(&Record::Chore(Chore { at: process.plan.now(), ..chore }));
 }
