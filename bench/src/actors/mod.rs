@@ -77,7 +77,10 @@ impl Process {
     }
 
     /// Gives up just before the process ends, so that what never finished is still written down.
-    async fn in_time<T>(&self, work: impl Future<Output = ledgerline::Result<T>>) -> Result<T, Failure> {
+    async fn in_time<T>(
+        &self,
+        work: impl Future<Output = ledgerline::Result<T>>,
+    ) -> Result<T, Failure> {
         let result = tokio::select! {
             result = work => result,
             () = self.plan.sleep_until(self.plan.deadline() - 0.5) => {

@@ -1,6 +1,7 @@
 //! Holds what the lake says against what writers and readers wrote down. No I/O.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeInclusive;
 
 use crate::past::{PINNED_TICK, Past, TICKS};
 use crate::record::{Attempt, Outcome, Read, Records, Seen, Sought};
@@ -9,7 +10,9 @@ use crate::rows::{Digest, Lot, Tag, Tally};
 /// What a new process found in one table.
 #[derive(Clone, Debug, Default)]
 pub struct Found {
-    /// Each commit after the last tick of history, with the tag of its rows. A compaction has none.
+    /// The log no longer has the commits up to this version.
+    pub expired: u64,
+    /// Each later commit of the run, with the tag of its rows. A compaction has none.
     pub commits: Vec<(u64, Option<Tag>)>,
     /// The real rows of the last of them.
     pub tally: Tally,
@@ -73,7 +76,8 @@ impl<'a> Audit<'a> {
         let mut rows = self.past.rows(base);
         let mut model = Model { base, rows: vec![rows], ..Model::default() };
         let mut blocks = HashMap::new();
-        for (&(version, tag), due) in found.commits.iter().zip(base + 1..) {
+        let commits = self.as_acknowledged(table, base + 1..=found.expired);
+        for (&(version, tag), due) in commits.iter().chain(&found.commits).zip(base + 1..) {
             if version != due {
                 self.wrong(format!("t{table} has version {version} where {due} belongs"));
             }
@@ -100,6 +104,25 @@ impl<'a> Audit<'a> {
         }
         self.compare_rows(table, &blocks, &found.tally);
         self.tables.push(model);
+    }
+
+    /// Expired versions, which only the rows that they left behind can confirm.
+    fn as_acknowledged(
+        &self,
+        table: usize,
+        versions: RangeInclusive<u64>,
+    ) -> Vec<(u64, Option<Tag>)> {
+        if versions.is_empty() {
+            return Vec::new();
+        }
+        let mut tags =
+            HashMap::<_, _>::from_iter(self.past.loaded(table).map(|_| (*versions.start(), 0)));
+        for attempt in self.records.attempts.values() {
+            let told = attempt.saved().map_or(&[][..], |(_, told)| told);
+            let here = attempt.began.lots.iter().zip(told).filter(|(lot, _)| lot.table == table);
+            tags.extend(here.map(|(_, version)| (*version, attempt.began.tag)));
+        }
+        versions.map(|version| (version, tags.get(&version).copied())).collect()
     }
 
     fn compare_rows(&mut self, table: usize, blocks: &HashMap<u64, (Tag, u64)>, tally: &Tally) {

@@ -37,7 +37,7 @@ impl Run {
 
     fn commit(&mut self, tag: Tag, lots: Vec<Lot>, basis: Option<u64>) {
         let mut land = |lot: &Lot| {
-            let Found { commits, tally } = &mut self.found[lot.table];
+            let Found { commits, tally, .. } = &mut self.found[lot.table];
             commits.push((commits.len() as u64 + 1, Some(tag)));
             tally.add(&lot.on_day(tag, 0).unwrap()).unwrap();
             commits.len() as u64
@@ -67,6 +67,16 @@ impl Run {
 fn a_right_run_passes() {
     let Verdict { wrongs, commits, rows, reads, .. } = Run::new().verdict();
     assert_eq!((wrongs, commits, rows, reads), (vec![], 4, 30 + BLOCK, 1));
+}
+
+#[test]
+fn expired_versions_are_still_held_to_their_rows() {
+    let mut run = Run::new();
+    run.found[0].expired = 3;
+    run.found[0].commits.drain(..3);
+    assert_eq!(run.verdict().wrongs, [""; 0]);
+    run.found[0].tally.blocks.retain(|(_, tag), _| *tag != 1);
+    assert_eq!(run.verdict().wrongs, ["t0 has 0 rows, not the 10 that 1 wrote"]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline::{Lake, Operation, TableView, Target};
+use ledgerline::{Operation, TableView, Target};
 use ledgerline_format::{Change, Value};
 
 pub use self::audit::Verdict;
@@ -26,8 +26,7 @@ pub async fn check(plan: &Plan, records: &Records, skew: f64) -> Result<Verdict>
         let inspection = tokio::spawn(async move {
             let table = lake.table_in(&cut, &table_name(rank))?;
             let view = TableView::new(table.clone(), cut.view(table.id(), Target::Latest).await?);
-            let (commits, tally) = tokio::try_join!(commits(&lake, &view, base), tally(&view))?;
-            anyhow::Ok(Found { commits, tally })
+            inspect(&view, base).await
         });
         async move { inspection.await?.with_context(|| format!("cannot read table t{rank}")) }
     });
@@ -35,17 +34,18 @@ pub async fn check(plan: &Plan, records: &Records, skew: f64) -> Result<Verdict>
     Ok(audit(&past, records, &found, skew))
 }
 
-async fn commits(lake: &Lake, view: &TableView, base: u64) -> Result<Vec<(u64, Option<Tag>)>> {
-    let log = lake.logs().log(view.table().id());
-    let head = lake.logs().settled(&log).await?;
-    let (mut batches, mut found) =
-        (pin!(log.commits(&head, base + 1..=view.version())), Vec::new());
-    while let Some(commits) = batches.try_next().await? {
-        for commit in commits {
-            found.push((commit.mark.version, tag_of(view, &commit.change)?));
+async fn inspect(view: &TableView, base: u64) -> Result<Found> {
+    let logs = view.table().lake().logs();
+    let log = logs.log(view.table().id());
+    let head = logs.settled(&log).await?;
+    let (expired, mut commits) = (head.state.fence.oldest, Vec::new());
+    let mut batches = pin!(log.commits(&head, base.max(expired) + 1..=view.version()));
+    while let Some(batch) = batches.try_next().await? {
+        for commit in batch {
+            commits.push((commit.mark.version, tag_of(view, &commit.change)?));
         }
     }
-    Ok(found)
+    Ok(Found { expired, commits, tally: tally(view).await? })
 }
 
 /// The tag that all the rows of a commit have, which the bounds of its files give away.

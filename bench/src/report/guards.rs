@@ -140,7 +140,9 @@ impl Figures {
             }
             let megabytes = usage.iter().map(|usage| (usage.at, usage.megabytes));
             self.set(format!("memory.{group}_mb"), megabytes.clone().map(|m| m.1).reduce(f64::max));
-            memory.extend(growth(workload, megabytes).filter(|_| group != "store"));
+            let growth = growth(workload, megabytes);
+            self.set(format!("growth.memory_of_{group}"), growth);
+            memory.extend(growth.filter(|_| !matches!(group, "store" | "newcomers" | "observer")));
         }
         self.set("growth.memory", memory.into_iter().reduce(f64::max));
     }
