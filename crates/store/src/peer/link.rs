@@ -57,6 +57,7 @@ impl Link {
                 match ended.await {
                     Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                         tracing::warn!(node, address, %error, "refused");
+                        tokio::time::sleep(Duration::from_secs(1)).await;
                     }
                     ended => tracing::debug!(node, address, ?ended, "disconnected"),
                 }
