@@ -55,6 +55,9 @@ pub struct Plan {
     pub readers: u64,
     pub relays: u64,
     pub cleaners: u64,
+    /// Whether each burst ends with every process killed, and only the lake log is cleaned.
+    /// Tables then lie untouched, with parts that nobody has noted, while the lake log moves on.
+    pub neglects_tables: bool,
     /// A kind of work appears as often as it should be chosen.
     pub work: Vec<Work>,
     /// The lengths of each burst of work, and of the lull after it.
@@ -125,6 +128,7 @@ impl Plan {
             writers: (0..dice.one_of([1, 2, 2, 3, 3, 4, 6])).map(writer).collect(),
             readers: dice.within(1..3),
             relays,
+            neglects_tables: age.is_some() && dice.chance(0.35),
             cleaners: dice.one_of([0, 1, 1, 2, 2]),
             work: work.chain([Work::Append]).collect(),
             rounds: (0..dice.within(2..6)).map(round).collect(),

@@ -21,9 +21,10 @@ impl Client {
             let options = cleanup::Options { dry_run: dice.chance(0.05), full: dice.chance(0.25) };
             let Some(&table) = self.some_tables(1).first() else { return };
             let result = match dice.within(0..10) {
+                _ if self.world.plan.neglects_tables => self.clean_lake_log(options).await,
                 0..4 => cleanup::vacuum_table(&self.logs, table, options).await.map(drop),
                 4..7 => self.clean_lake(options).await,
-                7..9 => cleanup::vacuum_lake_log(&self.logs, options).await.map(drop),
+                7..9 => self.clean_lake_log(options).await,
                 _ => self.verify(table).await,
             };
             self.excuse(result);
@@ -44,6 +45,10 @@ impl Client {
             self.world.add(what, if options.dry_run { 0 } else { count });
         }
         Ok(())
+    }
+
+    async fn clean_lake_log(&self, options: cleanup::Options) -> Result<()> {
+        cleanup::vacuum_lake_log(&self.logs, options).await.map(drop)
     }
 
     /// The system's own check, which must never find fault.

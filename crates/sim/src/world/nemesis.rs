@@ -27,6 +27,9 @@ pub async fn rage(world: &World) {
             strike(world);
         }
         sleep_until(end).await;
+        if world.plan.neglects_tables {
+            world.living().iter().for_each(|process| process.crash());
+        }
         world.trace(format_args!("a lull of {lull:?} begins"));
         *world.lull_until.lock() = end + lull;
         sleep(lull).await;

@@ -1,0 +1,54 @@
+# Simulating the shipped code
+
+## The problem
+
+The model searches the rules exhaustively, but it does not run the committer, its timers, the head search, relays or
+cleanup's I/O. Scripted tests run those, but only through the orders of events that their authors thought of.
+
+## Choices
+
+**Stop processes at their gate.** A runtime for each process, stepped together, would freeze timers too, but pays for
+every process at every tick, and some runs last hours. With one runtime on a paused clock, idle time is free. A crash
+closes the gate for good and a freeze holds it shut. This was reasoned, not measured. A seed takes about 80 ms and 5,000
+requests, and its profile is flat: nothing is over 7%.
+
+**Judge afterwards, from the first object under each key.** Asking the code under test what the log says would repeat
+its mistakes, and cleanup destroys the evidence. So the store remembers, and `check/truth.rs` reads the format a second
+time. Each change carries the number of its write, and a version's rows come from what those writes meant.
+
+**Leave things out.** Each seed drops about half the kinds of work and of fault, so that the rest meet more often.
+
+**Patches, not switches.** Rules are removed by patching a scratch copy. That costs a build for each, and a patch can
+go stale, but the shipped code has nothing in it that could be turned off.
+
+## What it found
+
+Each has a scripted test. Those of 3, 4, 5, 7, 8 and 9 were also seen to fail with the fix taken out.
+
+| | Found by | What happened | Fix |
+|---|---|---|---|
+| 1 | progress, 2 seeds in 2,000 | The wall clock was set while a process read the store's. Its time was then wrong by the whole jump for an hour. Writers were refused, and a cleaner would have expired versions that much too soon. A freeze at that moment did the same. | The look is timed by the steady clock, errs only towards the past, and is repeated if slow. |
+| 2 | once, P2, P6; 40 in 3,000 | A file of another engine could be committed twice. Removing one copy let cleanup delete the other's data. Review had suspected it. | The table remembers such files as it does its own. |
+| 3 | not saved, 1 in 8,000 | A commit was saved, its table was dropped and purged, and its writer was told `NotFound`, which means that nothing was saved. | It is unknown. A committer that knows its table is gone no longer writes first. |
+| 4 | not saved, 1 in 30,000 | A create that outlasted the grace period was called not saved. A checkpoint from before its verdict also says version 0, so the search began at version 1. | Such a checkpoint covers nothing. |
+| 5 | progress, 1 in 8,000 | A relay met a paused writer's stray segment, and the hint named a deleted checkpoint. It opened the log at position 0, went back to its cached head, met the stray again, and never read a floor. Its table took no commit again. | Read the floors whenever a segment does not follow. |
+| 6 | progress, 1 in 600 | An abort that the lake answered with *forgotten* was sent again at once, in a loop that took a whole core. Cleanup's own tests met it at the same time. | Send it again after a wait. |
+| 7 | progress, 12 in 6,000 | A post to the inbox that the bucket refused was sent again with no wait. | Wait. |
+| 8 | progress, 1 in 8,000 | A committer that held a position of a purged table took up its cached head and dropped it again, for ever. | Never take up a head that a known floor covers. |
+| 9 | no false alarm, 3 in 2,000 | A slow commit whose set cleanup had deleted was told that the lake is corrupt. | It has expired. |
+
+No seed found a hole in R1 to R8 themselves. Every bug lay beside them: in what a caller is told afterwards, in a
+retry, or in the reading of the clock.
+
+## What went wrong with the simulation
+
+- **A task that spins stops the paused clock**, so the first run simply hung, and no simulated timeout could fire. A
+  watchdog on the real clock now reports the seed. Three of the nine bugs were of this kind.
+- **The second reading of the format was incomplete.** It knew that a part had lapsed only once a table noted it, but a
+  part lapses as soon as the horizon passes it. Two seeds in 30,000 were blamed wrongly. It now works out the horizon
+  itself, which is stricter: a note of a lapse that the horizon does not bear out is a violation.
+- **An actor restored to a version newer than the one it had read**, which the table layer cannot do, as it reads the
+  past first. One seed in 30,000 was blamed wrongly.
+- **Two removed rules went unnoticed at first.** The patch for R6 was unreachable code. Trimming the lake log without
+  notes passed 2,500 seeds, because some cleaner or writer always touched the table within the ten minutes. Some of
+  the long seeds now kill every process and clean only the lake log, and 5 in 1,614 catch it.
