@@ -6,11 +6,11 @@ mod common;
 use std::time::Duration;
 
 use common::{FULL, HOUR, MINUTE, Process, World};
-use ledgerline_bucket::Bucket;
-use ledgerline_bucket::testing::{Fault, Verb};
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_bucket::{Bucket, Haste};
 use ledgerline_cleanup::vacuum_lake;
 use ledgerline_format::{Error, Result, TableId, Version, layout};
-use ledgerline_log::Target;
+use ledgerline_log::{Floors, Target};
 use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -85,7 +85,31 @@ async fn a_writer_gets_past_a_stray_segment_with_no_hint_to_help() {
     assert!(world.bucket.get(&layout::segment(table.into(), next), None).await.unwrap().is_none());
     world.bucket.put(&layout::segment(table.into(), next), first.bytes).await.unwrap();
     world.bucket.delete(&[layout::hint(table.into())]).await.unwrap();
-    writer.faulty.set(|faults| faults.profile = ledgerline_bucket::testing::Profile::S3);
+    writer.faulty.set(|faults| faults.profile = Profile::S3);
 
     assert_eq!(writer.append(table).await, Ok(last + 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_gets_past_an_old_floor_whose_checkpoint_is_still_there() {
+    let world = World::new(1);
+    let (writer, other) = (world.process(), world.process());
+    let table = other.create("t", SECOND, SECOND).await;
+    writer.append(table).await.unwrap();
+    let append_and_trim = async || {
+        other.append(table).await.unwrap();
+        sleep(SECOND * 10).await;
+        other.vacuum(table).await;
+    };
+    append_and_trim().await;
+    let log = writer.logs.log(table);
+    let floors = log.floors(Floors::default(), Haste::Idle).await.unwrap();
+    let key = log.root_key(floors.checkpoint().unwrap());
+    let root = world.bucket.get(&key, None).await.unwrap().unwrap();
+    append_and_trim().await;
+    world.bucket.put(&key, root.bytes).await.unwrap();
+    world.bucket.delete(&[layout::hint(table.into())]).await.unwrap();
+    writer.faulty.set(|faults| faults.profile = Profile::S3);
+
+    assert_eq!(writer.append(table).await, Ok(4));
 }

@@ -154,6 +154,10 @@ impl Log {
             }
         };
         let (head, ended) = self.extend(head, probed)?;
+        // A checkpoint's own record comes after it, so here a later floor has trimmed the log.
+        if floors.cover(head.state.position) {
+            return Err(self.missing_segment(head.state.position.saturating_add(1)));
+        }
         if ended { Ok(head) } else { self.walk(head, 20, Gaps::Detect).await }
     }
 
