@@ -113,3 +113,18 @@ async fn a_writer_gets_past_an_old_floor_whose_checkpoint_is_still_there() {
 
     assert_eq!(writer.append(table).await, Ok(4));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_whose_sets_are_gone_has_only_been_outrun() {
+    let world = World::new(1);
+    let (slow, other) = (world.process(), world.process());
+    let table = other.create("t", SECOND, SECOND).await;
+    other.append(table).await.unwrap();
+    other.kill_many(table).await.unwrap();
+    let log = slow.logs.log(table);
+    let head = log.refresh().await.unwrap();
+    sleep(MINUTE).await;
+    other.vacuum(table).await;
+
+    assert_eq!(slow.logs.checkpoint(&log, &head).await, Ok(None));
+}

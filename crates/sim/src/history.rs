@@ -20,6 +20,7 @@ pub struct History {
     pub writes: Vec<Write>,
     pub namings: Vec<Naming>,
     pub reads: Vec<Read>,
+    pub lookups: Vec<Lookup>,
     pub pins: Vec<Pin>,
     /// The key of each data file, and when it truly began.
     pub uploads: Vec<(TableId, String, Time)>,
@@ -29,6 +30,8 @@ pub struct History {
     pub unknown: Vec<(usize, CommitId)>,
     /// The batch from which each named writer resumes. It lags, as a stream's own checkpoint does.
     pub offsets: BTreeMap<String, u64>,
+    /// The highest lake position that any client has been told of.
+    pub lake_known: Position,
     pub violations: Vec<Violation>,
 }
 
@@ -78,6 +81,15 @@ pub struct Naming {
     pub to: Option<String>,
     /// None while unknown.
     pub is_saved: Option<bool>,
+}
+
+/// The table that a name was found to stand for.
+#[derive(Debug)]
+pub struct Lookup {
+    pub name: &'static str,
+    /// A lake position that someone had been told of when it began.
+    pub known: Position,
+    pub table: Option<TableId>,
 }
 
 /// A pin that was acknowledged.

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use ledgerline_bucket::Haste;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Checkpoint, Commit, FileName, Hint, LogId, Manifest, Result, Root, Stretch, TableId,
-    codec,
+    Action, Checkpoint, Commit, Error, FileName, Hint, LogId, Manifest, Result, Root, Stretch,
+    TableId, codec,
 };
 
 use crate::{Base, Head, Log, Logs};
@@ -17,6 +17,19 @@ impl Logs {
     ///
     /// Returns None if another checkpoint came first, or there was nothing new to cover.
     pub async fn checkpoint(&self, log: &Log, head: &Head) -> Result<Option<Checkpoint>> {
+        let number = head.state.checkpoints.next_number();
+        match self.write_checkpoint(log, head).await {
+            // Once another has come first, cleanup may delete what this one was to be made of.
+            Err(Error::Corrupt { .. })
+                if log.refresh().await?.state.checkpoints.next_number() > number =>
+            {
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
+    async fn write_checkpoint(&self, log: &Log, head: &Head) -> Result<Option<Checkpoint>> {
         let (objects, state) = (self.objects(), &head.state);
         let parent = state.checkpoints.newest();
         if state.position <= parent.map_or(0, |parent| parent.position) {

@@ -1,9 +1,9 @@
 //! Creating, renaming and dropping tables, all over the same few names.
 
-use ledgerline_format::{Definition, Error, Isolation, Result, TableId};
+use ledgerline_format::{Definition, Error, Isolation, Position, Result, TableId};
 
 use super::Client;
-use crate::history::Naming;
+use crate::history::{Lookup, Naming};
 
 impl Client {
     /// Makes the lasting tables, with their accounts.
@@ -31,6 +31,23 @@ impl Client {
         }
     }
 
+    pub(super) async fn look_up(&self, name: &'static str) -> Result<()> {
+        let known = self.world.history().lake_known;
+        let table = match self.logs.table_id(name).await {
+            Ok(table) => Some(table),
+            Err(Error::NotFound(_)) => None,
+            Err(error) => return Err(error),
+        };
+        self.process.trace(format_args!("finds {name} to be {table:x?}, lake {known} being known"));
+        self.world.history().lookups.push(Lookup { name, known, table });
+        Ok(())
+    }
+
+    pub(super) fn know_of(&self, lake: Position) {
+        let known = &mut self.world.history().lake_known;
+        *known = lake.max(*known);
+    }
+
     async fn naming<T>(
         &self,
         from: Option<&str>,
@@ -42,6 +59,7 @@ impl Client {
         let number = self.world.history().namings.len();
         self.world.history().namings.push(naming);
         let result = call.await;
+        self.know_of(self.logs.lake().cached().map_or(0, |lake| lake.state.position));
         if !matches!(result, Err(Error::CommitUnknown(_))) {
             self.world.history().namings[number].is_saved = Some(result.is_ok());
         }

@@ -28,7 +28,8 @@ impl Client {
                 self.excuse(self.read_table(table, Target::Version(version), EVERY_KEY).await);
             }
             let result = match dice.within(0..10) {
-                0..3 => self.read_table(table, Target::Latest, keys).await,
+                0..2 => self.read_table(table, Target::Latest, keys).await,
+                2 => self.look_up(dice.one_of(["a", "b"])).await,
                 3 => self.read_table(table, Target::Version(version), keys).await,
                 4 => self.read_table(table, as_of, keys).await,
                 5 => self.list_history(table, version..=version + 10).await,
@@ -52,6 +53,7 @@ impl Client {
         let cut = self.logs.cut().await?;
         let names = cut.lake.state.catalog.names.clone().into_iter().collect();
         read.lake = Some((cut.lake.state.position, names));
+        self.know_of(cut.lake.state.position);
         for table in tables {
             if self.world.strikes(0.3) {
                 sleep(self.world.dice.span(seconds(2))).await;

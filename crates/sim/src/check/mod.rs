@@ -106,6 +106,7 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::AllOrNone, writes::all_or_none(&evidence)),
         (Checker::AllOrNone, reads::all_or_none(&evidence)),
         (Checker::Fresh, reads::fresh(&evidence)),
+        (Checker::Fresh, reads::fresh_names(&evidence)),
         (Checker::Kept, kept::files(&evidence, &past)),
         (Checker::Kept, kept::versions(&evidence)),
         (Checker::Once, writes::once(&evidence)),

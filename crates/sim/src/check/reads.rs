@@ -98,6 +98,21 @@ pub fn fresh(evidence: &Evidence) -> Finding {
     Ok(())
 }
 
+pub fn fresh_names(Evidence { truth, history, .. }: &Evidence) -> Finding {
+    for lookup in &history.lookups {
+        let mut meanings = vec![None];
+        for (position, naming) in &truth.namings {
+            let is_it = |name: &Option<String>| name.as_deref() == Some(lookup.name);
+            if is_it(&naming.from) || is_it(&naming.to) {
+                meanings.retain(|_| *position > lookup.known);
+                meanings.push(is_it(&naming.to).then_some(naming.table));
+            }
+        }
+        require!(meanings.contains(&lookup.table), "{lookup:x?} is none of {meanings:x?}");
+    }
+    Ok(())
+}
+
 pub fn all_or_none(Evidence { truth, history, plan }: &Evidence) -> Finding {
     for read @ Read { began, .. } in &history.reads {
         let mut included = BTreeMap::new();
