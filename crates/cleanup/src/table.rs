@@ -13,8 +13,8 @@ use crate::sweep::{Sweep, outrun};
 use crate::trim::Retained;
 use crate::{Options, Report};
 
-/// How far apart two processes' readings of the store's clock may be.
-pub const SKEW: Duration = Duration::from_secs(2);
+/// How far apart two processes' readings of the store's clock may be: two seconds each way.
+pub const SKEW: Duration = Duration::from_secs(4);
 /// A longer backlog is taken in several rounds, so that memory is bounded and progress lasts.
 const VERSIONS_PER_ROUND: u64 = 1 << 18;
 const PINS_AT_ONCE: usize = 32;

@@ -128,3 +128,16 @@ async fn a_checkpoint_whose_sets_are_gone_has_only_been_outrun() {
 
     assert_eq!(slow.logs.checkpoint(&log, &head).await, Ok(None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_keeps_its_grace_when_one_clock_is_slow_and_the_other_fast() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", HOUR, MINUTE).await;
+    process.upload(table).await.unwrap();
+    // As it looks to a cleaner that is 1.5 s fast, when the writer was 1.5 s slow.
+    sleep(MINUTE + SECOND * 3).await;
+    assert_eq!(process.vacuum(table).await.orphan_files, 0);
+    sleep(SECOND * 2).await;
+    assert_eq!(process.vacuum(table).await.orphan_files, 1);
+}
