@@ -1,4 +1,4 @@
-//! Writers that meet what cleanup has left of the log that they knew. Each was found by simulation.
+//! Processes that meet what cleanup has left of the log that they knew. Each was found by simulation.
 #![allow(clippy::unwrap_used)]
 
 mod common;
@@ -140,4 +140,26 @@ async fn a_file_keeps_its_grace_when_one_clock_is_slow_and_the_other_fast() {
     assert_eq!(process.vacuum(table).await.orphan_files, 0);
     sleep(SECOND * 2).await;
     assert_eq!(process.vacuum(table).await.orphan_files, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pinned_version_is_read_when_the_floor_is_newer_than_the_head() {
+    let world = World::new(1);
+    let (reader, other) = (world.process(), world.process());
+    let table = other.create("t", HOUR, MINUTE).await;
+    let pinned = other.append(table).await.unwrap();
+    other.pin("p", table, pinned, HOUR * 9).await.unwrap();
+    other.append(table).await.unwrap();
+    let log = other.logs.log(table);
+    other.logs.checkpoint(&log, &log.refresh().await.unwrap()).await.unwrap();
+    sleep(HOUR * 2).await;
+    other.append(table).await.unwrap();
+
+    reader.faulty.script(|_, key| key.contains("/floor/").then_some(Fault::Stall(SECOND * 5)));
+    let vacuum = async {
+        sleep(SECOND).await;
+        other.vacuum(table).await
+    };
+    let (files, _) = tokio::join!(reader.files(table, Target::Version(pinned)), vacuum);
+    assert_eq!(files.map(|files| files.len()), Ok(1));
 }

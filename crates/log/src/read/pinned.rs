@@ -12,7 +12,9 @@ use crate::{Base, Log, Logs};
 pub(super) fn only_pin(head: &Head, target: Target) -> Option<&Pin> {
     let Target::Version(version) = target else { return None };
     let table = &head.state.table;
-    table.pin_on(version).filter(|_| version < head.state.fence.oldest || table.dropped)
+    // The floor was read after the state, so it may follow from a fence that the state lacks.
+    let floor = head.floors.checkpoint().map_or(0, |floor| floor.mark.version);
+    table.pin_on(version).filter(|_| version < head.state.fence.oldest.max(floor) || table.dropped)
 }
 
 impl Logs {
