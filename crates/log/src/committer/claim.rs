@@ -73,7 +73,7 @@ impl Committer {
             parent: head.state.segment,
             time: objects.now().max(head.state.time),
             by: self.logs.0.id,
-            holds: self.tactics.is_relay && self.tactics.wants_to_hold(&head.state),
+            holds: self.tactics.wants_to_hold(&head.state),
             checkpoint: head.state.checkpoints.newest(),
             floors: head.floors.count,
             sweeping: self.sweeper.width(),
