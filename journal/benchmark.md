@@ -58,6 +58,8 @@ machines with no channel between them.
   descriptors back from clients (`idle_clients_cannot_take_all_of_a_nodes_descriptors`).
 - The wrong guess was that the history's length caused it, since 20,000 commits ran and a million
   did not. The CPU figures of the next such run showed it had got about 4 cores. Every run prints them.
-- Streams first looked up each new table by name, and so caught up on the lake log each time. Half
-  of a short run's commits are a writer's first to their table, which no real stream would do. They
-  now read the names once. This makes `corvid` easier; `commit.new_process` still pays in full.
+- Half of a short run's commits are a writer's first to their table, and each lookup by name caught
+  up on the lake log. For a while streams read the names only once (098ba08), which made `corvid`
+  easier. Lookups have since become cheap, and streams again open each table as a user would.
+- The first cleanup of the lake's log visits every table. With 20,000 it was unfinished after 20 s,
+  which a lake in daily use would never see. The history now ends with that cleanup.

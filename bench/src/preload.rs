@@ -79,6 +79,7 @@ pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time
         tables[..workload.lake.hot_tables].iter().map(|it| it.vacuum(VacuumOptions::default())),
     )
     .await?;
+    ledgerline_cleanup::vacuum_lake_log(lake.logs(), VacuumOptions::default()).await?;
     lake.close().await;
     let written = began.elapsed();
 

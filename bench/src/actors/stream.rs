@@ -4,13 +4,12 @@
 //! of its commits. They start a little early, so that a burst reaches the log as a burst. The first
 //! to each table does not: nothing gets to warm up unseen.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use futures::future::try_join_all;
 use ledgerline::{Isolation, Lake, Staged, Table};
-use ledgerline_log::Cut;
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::sync::{OnceCell, mpsc};
@@ -35,9 +34,7 @@ struct Writer {
     lake: Lake,
     chance: StdRng,
     days: Zipf,
-    /// The tables' names, which it looks up once.
-    names: Arc<OnceCell<Cut>>,
-    known: BTreeSet<usize>,
+    tables: BTreeMap<usize, Arc<OnceCell<Table>>>,
 }
 
 pub async fn streams(process: &Arc<Process>) -> Result<()> {
@@ -79,8 +76,7 @@ impl Writer {
             lake: process.lake()?,
             chance: chance(process.plan.seed, "writer", number as u64),
             days: Zipf::new(process.plan.workload.lake.days, 1.0),
-            names: Arc::default(),
-            known: BTreeSet::new(),
+            tables: BTreeMap::new(),
         })
     }
 
@@ -119,7 +115,7 @@ impl Writer {
     fn intend(&self, tag: Tag, kind: Kind, tables: &[usize], scheduled: f64) -> Began {
         let rows = self.process.plan.workload.streams.rows;
         let lots = tables.iter().map(|table| Lot::appended(*table, tag, rows)).collect();
-        let is_first = !tables.iter().all(|table| self.known.contains(table));
+        let is_first = !tables.iter().all(|table| self.tables.contains_key(table));
         Began { tag, kind, process: self.process.part.name(), scheduled, is_first, lots }
     }
 
@@ -128,12 +124,10 @@ impl Writer {
         let mut stages = Vec::new();
         for lot in &began.lots {
             let rows = lot.on_day(began.tag, self.days.pick(&mut self.chance))?;
-            self.known.insert(lot.table);
-            let names = self.names.clone();
+            let handle = self.tables.entry(lot.table).or_default().clone();
             let (lake, name) = (self.lake.clone(), table_name(lot.table));
             stages.push(async move {
-                let table =
-                    lake.table_in(names.get_or_try_init(|| lake.logs().cut()).await?, &name)?;
+                let table = handle.get_or_try_init(|| lake.table(&name)).await?;
                 Ok((table.clone(), table.stage(rows).await?))
             });
         }
