@@ -30,7 +30,7 @@ pub use define::{TableOptions, define};
 pub use expr::{Assignments, Predicate};
 pub use footer::{Source, check_file, describe, file_schema};
 pub use keys::{KeyCollector, Keys, key_hashes};
-pub use parse::parse;
+pub use parse::{parse, tidy};
 pub use partition::partition_text;
 pub use prune::filter_for;
 pub use read::{Batches, FileBatches, Reader, row_ids};

@@ -34,20 +34,26 @@ pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
     if let Some(stray) = &parsed.alias {
         return Err(bad(format!("{stray} is unexpected")));
     }
-    let mut tidy = Tidy::default();
-    let _ = parsed.expr.visit(&mut tidy);
-    if !tidy.cut_off.is_empty() {
-        // Even dropping it whole could overflow the stack.
-        while let Some(mut rest) = tidy.cut_off.pop() {
-            let _ = rest.visit(&mut tidy);
-        }
-        return Err(bad(format!("it nests more than {DEEPEST} deep")));
-    }
+    tidy(&mut parsed.expr).map_err(|error| bad(error.to_string()))?;
     let schema = DFSchema::try_from(shape.schema().clone()).map_err(invalid)?;
     let planned = SESSION.create_logical_expr_from_sql_expr(parsed, &schema);
     let settled =
         planned.and_then(|expr| expr.transform_up(|expr| settle_fractions(expr, &schema)));
     settled.map(|expr| expr.data).map_err(|error| bad(error.strip_backtrace()))
+}
+
+/// Readies freshly parsed SQL for planning, or refuses it as too deep.
+pub fn tidy(sql: &mut impl VisitMut) -> Result<()> {
+    let mut tidy = Tidy::default();
+    let _ = sql.visit(&mut tidy);
+    if tidy.cut_off.is_empty() {
+        return Ok(());
+    }
+    // Even dropping it whole could overflow the stack.
+    while let Some(mut rest) = tidy.cut_off.pop() {
+        let _ = rest.visit(&mut tidy);
+    }
+    Err(invalid(format!("it nests more than {DEEPEST} deep")))
 }
 
 /// A number such as 0.1 stays an exact decimal beside a decimal, and is a float anywhere else.

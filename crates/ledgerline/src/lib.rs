@@ -28,6 +28,7 @@ mod alter;
 mod changes;
 mod compact;
 mod draft;
+mod edit;
 mod history;
 mod import;
 mod input;
@@ -48,6 +49,7 @@ mod writers;
 
 pub use changes::Changes;
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
+pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;
 pub use import::{ImportOptions, ImportReport};
 pub use input::{Expression, Rows};

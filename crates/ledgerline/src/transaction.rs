@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 
 use crate::draft::{self, Draft, SharedCut};
 use crate::{
-    Commit, Error, Expression, Isolation, Lake, Result, Rows, Scan, Staged, Table, TableId,
+    Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Staged, Table, TableId,
     TableView, Token, invalid,
 };
 
@@ -159,6 +160,12 @@ impl TransactionTable {
     pub async fn overwrite(&self, rows: impl Into<Rows>, filter: Option<Expression>) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
         draft.overwrite(rows.into(), filter).await.map(|()| draft.sign(self.token.as_ref()))
+    }
+
+    /// Takes away rows by their ids and writes others, all or none. Counts the rows affected.
+    pub async fn edit(&self, how: Editing, edits: BoxStream<'_, Result<Edit>>) -> Result<u64> {
+        let mut draft = self.draft_to_write().await?;
+        draft.edit_rows(how, edits).await.inspect(|_| draft.sign(self.token.as_ref()))
     }
 
     async fn draft(&self) -> Result<MappedMutexGuard<'_, Draft>> {

@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use ledgerline_data::{
-    Assignments, KeyCollector, Predicate, ROW_ID_COLUMN, Reader, batch_bounds, key_hashes, row_ids,
+    Assignments, KeyCollector, Predicate, ROW_ID_COLUMN, Reader, batch_bounds, key_hashes, row_ids, slices,
 };
-use ledgerline_format::{Bounds, FileId, IdSet};
+use ledgerline_format::{Bounds, FileId, Filter, IdSet};
 
 use super::Draft;
 use crate::view::{Overlay, filter_of};
-use crate::{Expression, LiveFile, Operation, Plan, Result, Rows, TableView, invalid};
+use crate::{Edit, Editing, Expression, LiveFile, Operation, Plan, Result, Rows, TableView, invalid};
 
 /// A commit describes the rows that it takes away by at most this many bounds.
 const MOST_BOUNDS: usize = 4;
@@ -172,6 +173,45 @@ impl Draft {
         self.replaces.push(filter_of(predicate.as_ref()));
         self.record(Operation::Overwrite, staged.files);
         Ok(())
+    }
+
+    pub async fn edit_rows(
+        &mut self,
+        how: Editing,
+        mut edits: BoxStream<'_, Result<Edit>>,
+    ) -> Result<u64> {
+        let view = self.view().await?;
+        let (shape, mut writer) = (view.shape(), self.stager().await?.writer()?);
+        let mut victims = Victims::among(&view, &Plan::default());
+        let (mut keys, mut named, mut inserted) = (Vec::new(), 0, 0);
+        while let Some(edit) = edits.try_next().await? {
+            if edit.removed.num_rows() > 0 {
+                // Their files are unknown, so each batch stands for one.
+                victims.ids.extend(row_ids(&edit.removed));
+                victims.bounds.insert(named, batch_bounds(shape, &edit.removed));
+                named += edit.removed.num_rows() as u64;
+            }
+            if named > victims.ids.len() && how.operation != Operation::Delete {
+                return Err(invalid("a row would be changed twice: it matches several rows"));
+            }
+            for added in edit.added.iter().flat_map(slices) {
+                let added = shape.conform(&added)?;
+                if how.claims_keys {
+                    keys.extend(key_hashes(shape, &added)?.iter().map(half));
+                }
+                writer.write_shaped(&added).await?;
+            }
+            inserted += edit.inserted;
+        }
+        if [&self.overlay.killed, &self.removed_live].iter().any(|s| !s.is_disjoint(&victims.ids)) {
+            return Err(invalid("another write of this transaction changed these rows meanwhile"));
+        }
+        let (files, affected) = (writer.finish().await?, victims.ids.len() + inserted);
+        self.kill(victims);
+        self.keys.extend(keys);
+        self.reads.lock().extend(how.reads_all.then_some(Filter::ALL));
+        self.record(how.operation, files);
+        Ok(affected)
     }
 
     fn kill(&mut self, victims: Victims) {

@@ -1,0 +1,65 @@
+//! What a statement gives back.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::prelude::DataFrame;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline::{Batches, Result};
+
+use crate::{failed, invalid};
+
+/// The rows of a query, or a report of a write that has been made.
+///
+/// A query runs each time that it is read, always on the same versions of its tables.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    schema: SchemaRef,
+    query: Option<Arc<DataFrame>>,
+    report: Option<RecordBatch>,
+}
+
+impl Answer {
+    pub(crate) fn query(frame: DataFrame) -> Self {
+        // DataFusion's plans do not always agree with their batches on what may be null.
+        let fields = frame.schema().fields().iter();
+        let fields: Vec<_> = fields.map(|field| (**field).clone().with_nullable(true)).collect();
+        Self { schema: Schema::new(fields).into(), query: Some(frame.into()), report: None }
+    }
+
+    pub(crate) fn report<const N: usize>(columns: [(&str, ArrayRef); N]) -> Result<Self> {
+        let batch = RecordBatch::try_from_iter(columns).map_err(invalid)?;
+        Ok(Self { schema: batch.schema(), query: None, report: Some(batch) })
+    }
+
+    pub(crate) fn nothing() -> Self {
+        Self { schema: Schema::empty().into(), query: None, report: None }
+    }
+
+    /// Its columns. A statement with nothing to tell has none.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// Its rows.
+    pub fn stream(&self) -> Batches {
+        let Some(frame) = self.query.as_deref().cloned() else {
+            return stream::iter(self.report.clone().map(Ok)).boxed();
+        };
+        let schema = self.schema.clone();
+        let batches = stream::once(frame.execute_stream()).try_flatten().map_err(failed);
+        batches.map(move |batch| conform(&batch?, &schema)).boxed()
+    }
+}
+
+/// A reader across Arrow's C interface trusts the schema, so every batch must have it.
+fn conform(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let strictly = arrow::compute::CastOptions { safe: false, ..Default::default() };
+    let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
+        arrow::compute::cast_with_options(column, field.data_type(), &strictly)
+    });
+    let columns = columns.collect::<Result<_, _>>().map_err(invalid)?;
+    let rows = arrow::array::RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    RecordBatch::try_new_with_options(schema.clone(), columns, &rows).map_err(invalid)
+}

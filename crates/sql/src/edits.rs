@@ -1,0 +1,237 @@
+//! Runs a [`Change`] as one query, for the rows that go and those that come in their place.
+//!
+//! Each row of the query has whether it writes a row, then the row that goes (its id, which is
+//! null for an insert, and some of its columns), and then the row to write.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::{filter_record_batch, is_not_null};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use async_trait::async_trait;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::{Column, DFSchema, DataFusionError};
+use datafusion::logical_expr::{
+    Case, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, TableProviderFilterPushDown,
+    TableType, ident, lit,
+};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::sql::sqlparser::ast;
+use futures::StreamExt;
+use ledgerline::{Edit, Operation, Result, TableView, TransactionTable};
+use ledgerline_data::ROW_ID_COLUMN;
+
+use crate::change::{Action, Branch, Change, IN_SOURCE, Side, TARGET};
+use crate::engine::{Engine, select};
+use crate::tables::quoted;
+use crate::{failed, invalid, unsupported};
+
+const BRANCH: &str = "_branch";
+
+/// Gives the number of rows that were inserted, updated or deleted.
+pub async fn apply(change: Change, table: &TransactionTable, engine: &Engine) -> Result<u64> {
+    let view = table.view().await?;
+    engine.add(TARGET, WithIds::new(&view))?;
+    let (old, new) = (old_columns(&change, &view), new_columns(&change, &view));
+    let plan = plan(&change, &view, &old, &new, engine).await?;
+    let edits = engine.answer(plan)?.stream().map(move |batch| split(&batch?, &old, &new));
+    // Two merges that insert the same thing meet at its key. Without one, nothing else tells.
+    let key: Vec<_> = view.shape().key().collect();
+    let is_keyed = !key.is_empty() && key.iter().all(|field| change.joins_on(&field.name));
+    let reads_all = change.has(Side::SourceOnly) && !is_keyed;
+    let sets = |name: &str| change.branches.iter().any(|branch| branch.may_set(name));
+    let is_merge = change.operation == Operation::Merge;
+    let claims_keys = key.iter().any(|field| is_merge || sets(&field.name));
+    let how = ledgerline::Editing { operation: change.operation, claims_keys, reads_all };
+    table.edit(how, edits.boxed()).await
+}
+
+/// The more is known of the rows that go, the fewer needless conflicts. But a delete should read
+/// little more than its condition needs.
+fn old_columns(change: &Change, view: &TableView) -> Vec<String> {
+    let condition = change.filter.as_ref().map(ToString::to_string).unwrap_or_default();
+    let is_read = |name: &str| change.operation != Operation::Delete || condition.contains(name);
+    let fields = view.schema().fields().iter();
+    let fields = fields.filter(|field| !field.data_type().is_nested() && is_read(field.name()));
+    std::iter::once(ROW_ID_COLUMN.to_owned()).chain(fields.map(|f| f.name().clone())).collect()
+}
+
+fn new_columns(change: &Change, view: &TableView) -> Vec<String> {
+    if change.branches.iter().any(Branch::writes) { view.shape().names() } else { Vec::new() }
+}
+
+async fn plan(
+    change: &Change,
+    view: &TableView,
+    old: &[String],
+    new: &[String],
+    engine: &Engine,
+) -> Result<LogicalPlan> {
+    // DataFusion resolves the user's expressions as the items of a SELECT, which is then replaced.
+    let mut items = vec![ast::Expr::value(ast::Value::Null)];
+    for branch in &change.branches {
+        items.push(branch.condition.clone().unwrap_or(ast::Expr::value(ast::Value::Boolean(true))));
+        items.extend(branch.values(change, new)?);
+    }
+    let query = select(items, change.from.clone(), change.filter.clone())?;
+    let LogicalPlan::Projection(select) = engine.plan(query).await? else {
+        return Err(unsupported("this change"));
+    };
+    if matches!(*select.input, LogicalPlan::Aggregate(_) | LogicalPlan::Unnest(_)) {
+        return Err(invalid("a change cannot aggregate or unnest its rows: use a subquery"));
+    }
+    let mut items = select.expr.into_iter().skip(1).map(Expr::unalias);
+    let (mut conditions, mut values, mut writers) = (Vec::new(), Vec::new(), Vec::new());
+    for (number, branch) in (0_i64..).zip(&change.branches) {
+        let condition = items.next().into_iter().fold(change.is_on(branch.side), Expr::and);
+        let is_idle = matches!(branch.action, Action::Nothing);
+        conditions.push((condition, lit(if is_idle { -1 } else { number })));
+        if branch.writes() {
+            writers.push(ident(BRANCH).eq(lit(number)));
+            values.push(items.by_ref().take(new.len()).collect::<Vec<_>>());
+        }
+    }
+
+    let joined = select.input.schema().clone();
+    let writes = writers.iter().cloned().fold(lit(false), Expr::or);
+    let mut output = vec![writes];
+    output.extend(old.iter().map(|name| column(&change.alias, name)));
+    for (at, field) in view.schema().fields().iter().enumerate().take(new.len()) {
+        let values = values.iter().map(|row| assigned(row[at].clone(), field, &joined));
+        output.push(case(writers.iter().cloned().zip(values.collect::<Result<Vec<_>>>()?)));
+    }
+    let output = output.into_iter().enumerate().map(|(at, expr)| expr.alias(format!("_{at}")));
+    let columns = joined.columns().into_iter().map(Expr::Column);
+    LogicalPlanBuilder::new_from_arc(select.input)
+        .project(columns.chain([case(conditions).alias(BRANCH)]))
+        .and_then(|plan| plan.filter(ident(BRANCH).gt_eq(lit(0_i64)))?.project(output)?.build())
+        .map_err(failed)
+}
+
+/// Each branch's value is cast alone. Their common type might be a float, and lose digits.
+fn assigned(value: Expr, field: &Field, schema: &DFSchema) -> Result<Expr> {
+    let cast = value.cast_to(field.data_type(), schema);
+    cast.map_err(|error| invalid(format!("cannot set {:?}: {}", field.name(), failed(error))))
+}
+
+fn case(branches: impl IntoIterator<Item = (Expr, Expr)>) -> Expr {
+    let branches = branches.into_iter().map(|(when, then)| (when.into(), then.into()));
+    Expr::Case(Case::new(None, branches.collect(), None))
+}
+
+fn column(table: &str, name: &str) -> Expr {
+    Expr::Column(Column::new(Some(datafusion::common::TableReference::bare(table)), name))
+}
+
+fn split(batch: &RecordBatch, old: &[String], new: &[String]) -> Result<Edit> {
+    let named = |names: &[String], from: usize| {
+        RecordBatch::try_from_iter(names.iter().zip(batch.columns()[from..].iter().cloned()))
+    };
+    let edit = || {
+        let removed = filter_record_batch(&named(old, 1)?, &is_not_null(batch.column(1))?)?;
+        let writes = batch.column(0).as_boolean();
+        let added = (!new.is_empty())
+            .then(|| filter_record_batch(&named(new, 1 + old.len())?, writes))
+            .transpose()?;
+        let inserted = batch.column(1).null_count() as u64;
+        Ok::<_, arrow::error::ArrowError>(Edit { removed, added, inserted })
+    };
+    edit().map_err(invalid)
+}
+
+impl Change {
+    fn is_on(&self, side: Side) -> Expr {
+        let Some((source, _)) = &self.source else { return lit(true) };
+        let (target, source) = (column(&self.alias, ROW_ID_COLUMN), column(source, IN_SOURCE));
+        match side {
+            Side::Both => target.is_not_null().and(source.is_not_null()),
+            Side::SourceOnly => target.is_null(),
+            Side::TargetOnly => source.is_null(),
+        }
+    }
+}
+
+impl Branch {
+    fn writes(&self) -> bool {
+        !matches!(self.action, Action::Nothing | Action::Delete)
+    }
+
+    fn may_set(&self, column: &str) -> bool {
+        match &self.action {
+            Action::Set(pairs) => pairs.iter().any(|(name, _)| name == column),
+            _ => self.writes(),
+        }
+    }
+
+    /// The row that it writes, if any.
+    fn values(&self, change: &Change, columns: &[String]) -> Result<Vec<ast::Expr>> {
+        let all_of = |table: &str| -> Vec<_> {
+            let column = |name| ast::Expr::CompoundIdentifier(vec![quoted(table), quoted(name)]);
+            columns.iter().map(|name| column(name)).collect()
+        };
+        match (&self.action, &change.source) {
+            (Action::Copy, Some((source, _))) => Ok(all_of(source)),
+            (Action::SetAll(values), _) if values.len() == columns.len() => Ok(values.clone()),
+            (Action::SetAll(_), _) => Err(invalid("INSERT needs one value for each column")),
+            (Action::Set(pairs), _) => {
+                let mut values = all_of(&change.alias);
+                for (index, (name, value)) in pairs.iter().enumerate() {
+                    let at = columns.iter().position(|column| column == name);
+                    let at = at.ok_or_else(|| invalid(format!("there is no column {name:?}")))?;
+                    if pairs[..index].iter().any(|(earlier, _)| earlier == name) {
+                        return Err(invalid(format!("the column {name:?} is set twice")));
+                    }
+                    values[at] = value.clone();
+                }
+                Ok(values)
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+}
+
+/// A table with its row ids as a last column.
+#[derive(Debug)]
+struct WithIds {
+    view: TableView,
+    schema: SchemaRef,
+}
+
+impl WithIds {
+    fn new(view: &TableView) -> Self {
+        let ids = Field::new(ROW_ID_COLUMN, DataType::Int64, false);
+        let fields: Vec<_> = view.schema().fields().iter().cloned().chain([ids.into()]).collect();
+        Self { view: view.clone(), schema: Schema::new(fields).into() }
+    }
+}
+
+#[async_trait]
+impl TableProvider for WithIds {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> Result<Vec<TableProviderFilterPushDown>, DataFusionError> {
+        self.view.supports_filters_pushdown(filters)
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&[usize]>,
+        filters: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
+        let schema = projection.map(|columns| self.schema.project(columns)).transpose()?;
+        let fields = schema.as_ref().unwrap_or(&self.schema).fields();
+        let columns: Vec<_> = fields.iter().map(|field| field.name().clone()).collect();
+        self.view.execution_plan(session, &columns, filters, limit).await
+    }
+}

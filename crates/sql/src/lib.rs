@@ -1,0 +1,41 @@
+//! SQL over a lake. DataFusion runs the queries, and writes become ordinary commits.
+//!
+//! Text is parsed into [`Statement`]s, which refuses most of what is unsupported before anything
+//! runs. A [`Session`] runs each against one snapshot, and gives an [`Answer`]. `UPDATE`, `DELETE`
+//! and `MERGE` become a query for the rows that go and come. `docs/sql.md` has the language.
+
+mod answer;
+mod arithmetic;
+mod change;
+mod create;
+mod dialect;
+mod edits;
+mod engine;
+mod session;
+mod statement;
+mod tables;
+
+pub use answer::Answer;
+pub use session::Session;
+pub use statement::{Statement, is_complete, parse};
+
+use datafusion::error::DataFusionError;
+use ledgerline::{Error, Result};
+
+fn invalid(problem: impl std::fmt::Display) -> Error {
+    Error::InvalidInput(problem.to_string())
+}
+
+fn unsupported(what: impl std::fmt::Display) -> Error {
+    invalid(format!("{:.200} is not supported", what.to_string()))
+}
+
+/// Refuses the first of these clauses that is present.
+fn refuse(clauses: &[(&str, bool)]) -> Result<()> {
+    let present = clauses.iter().find(|(_, is_present)| *is_present);
+    present.map_or(Ok(()), |(clause, _)| Err(unsupported(clause)))
+}
+
+fn failed(error: DataFusionError) -> Error {
+    ledgerline::from_datafusion(&error)
+}

@@ -1,0 +1,185 @@
+//! Runs statements, and remembers the transaction that is open between them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arrow::array::{ArrayRef, StringArray, UInt64Array};
+use datafusion::logical_expr::dml::InsertOp;
+use datafusion::logical_expr::{DmlStatement, LogicalPlan, WriteOp};
+use datafusion::sql::sqlparser::ast;
+use futures::TryStreamExt;
+use ledgerline::{Error, Isolation, Lake, Result, Rows, Snapshot, Transaction, TransactionTable};
+
+use crate::engine::Engine;
+use crate::statement::{Kind, check_transactions};
+use crate::tables::{Scope, Wanted};
+use crate::{Answer, Statement, edits, invalid, parse, unsupported};
+
+/// One user's statements, in turn. Dropping it rolls back any transaction that it began.
+#[derive(Debug)]
+pub struct Session {
+    lake: Lake,
+    scope: Scope,
+    /// Whether the scope is a transaction that `BEGIN` began, and how it stands.
+    begun: Option<Standing>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    Sound,
+    /// One of its statements failed or was interrupted, so the others must not be saved.
+    Spoilt,
+}
+
+impl Session {
+    /// Each statement sees the lake as it is then, and commits alone unless it follows `BEGIN`.
+    pub fn new(lake: Lake) -> Self {
+        Self { lake, scope: Scope::Latest, begun: None }
+    }
+
+    /// Only queries, which all see this snapshot.
+    pub fn over(snapshot: Snapshot) -> Self {
+        Self { lake: snapshot.lake().clone(), scope: Scope::Snapshot(snapshot), begun: None }
+    }
+
+    /// Statements that are part of a transaction, which its owner commits.
+    pub fn within(transaction: Transaction) -> Self {
+        let lake = transaction.lake().clone();
+        Self { lake, scope: Scope::Transaction(transaction), begun: None }
+    }
+
+    /// Whether a `BEGIN` awaits its `COMMIT` or `ROLLBACK`.
+    pub fn has_begun(&self) -> bool {
+        self.begun.is_some()
+    }
+
+    /// Parses statements that stand by themselves: each `BEGIN` among them must be ended too.
+    pub fn script(text: &str) -> Result<Vec<Statement>> {
+        let statements = parse(text)?;
+        check_transactions(&statements).map(|()| statements)
+    }
+
+    /// Runs a script up to its first error, and gives the answer to its last statement.
+    pub async fn run_script(mut self, text: &str) -> Result<Answer> {
+        let mut answer = Err(invalid("there is no statement to run"));
+        for statement in Self::script(text)? {
+            answer = Ok(self.run(statement).await?);
+        }
+        answer
+    }
+
+    /// Runs one statement. A write is made, or in a transaction staged, before this returns.
+    pub async fn run(&mut self, Statement { kind, wanted }: Statement) -> Result<Answer> {
+        let before = self.begun;
+        self.spoil();
+        kind.check_place(matches!(self.scope, Scope::Transaction(_)))?;
+        match (kind, before) {
+            (kind @ (Kind::Commit | Kind::Rollback), Some(standing)) => {
+                self.end(matches!(kind, Kind::Commit), standing).await
+            }
+            (_, Some(Standing::Spoilt)) => {
+                Err(invalid("a statement of this transaction failed: ROLLBACK and begin again"))
+            }
+            (Kind::Begin(isolation), _) if matches!(self.scope, Scope::Latest) => {
+                self.scope = Scope::Transaction(self.lake.transaction(isolation));
+                self.begun = Some(Standing::Sound);
+                Ok(Answer::nothing())
+            }
+            (kind, _) => self.execute(kind, wanted).await.inspect(|_| self.begun = before),
+        }
+    }
+
+    /// Says that a statement failed outside [`Self::run`], as in parsing. No `COMMIT` may follow.
+    pub fn spoil(&mut self) {
+        self.begun = self.begun.and(Some(Standing::Spoilt));
+    }
+
+    async fn end(&mut self, commit: bool, standing: Standing) -> Result<Answer> {
+        self.begun = None;
+        match std::mem::replace(&mut self.scope, Scope::Latest) {
+            Scope::Transaction(_) if commit && standing == Standing::Spoilt => {
+                Err(invalid("a statement of this transaction failed, so nothing was saved"))
+            }
+            Scope::Transaction(transaction) if commit => {
+                let commits = transaction.commit().await?;
+                let versions = numbers(commits.values().map(|commit| commit.version));
+                Answer::report([("table", names(commits.keys())), ("version", versions)])
+            }
+            _ => Ok(Answer::nothing()),
+        }
+    }
+
+    async fn execute(&self, kind: Kind, wanted: Wanted) -> Result<Answer> {
+        let (lake, engine) = (&self.lake, Engine::new()?);
+        match (kind, &self.scope) {
+            (Kind::Query(query), scope) => {
+                wanted.load(lake, scope, &engine).await?;
+                engine.answer(engine.plan(*query).await?)
+            }
+            (Kind::ShowTables, Scope::Snapshot(snapshot)) => {
+                Answer::report([("table", names(snapshot.tables().keys()))])
+            }
+            (Kind::ShowTables, _) => {
+                Answer::report([("table", names(lake.tables().await?.iter().map(|t| t.name())))])
+            }
+            (_, Scope::Snapshot(_)) => Err(invalid("a snapshot can only be read")),
+            (Kind::Create(create), _) => create.run(lake, &engine).await.map(|()| Answer::nothing()),
+            (Kind::Drop { table, if_exists }, _) => match lake.drop_table(&table).await {
+                Err(Error::NotFound(_)) if if_exists => Ok(Answer::nothing()),
+                dropped => dropped.map(|()| Answer::nothing()),
+            },
+            (write, Scope::Transaction(transaction)) => {
+                let rows = stage(write, wanted, transaction, &engine).await?;
+                Answer::report([("rows", numbers([rows]))])
+            }
+            (write, Scope::Latest) => {
+                let transaction = lake.transaction(Isolation::default());
+                let rows = stage(write, wanted, &transaction, &engine).await?;
+                let versions = transaction.commit().await?.into_values().map(|c| c.version);
+                Answer::report([("rows", numbers([rows])), ("version", numbers(versions))])
+            }
+        }
+    }
+}
+
+/// Makes a write within a transaction, and counts its rows.
+async fn stage(write: Kind, wanted: Wanted, within: &Transaction, engine: &Engine) -> Result<u64> {
+    wanted.load(within.lake(), &Scope::Transaction(within.clone()), engine).await?;
+    match write {
+        Kind::Insert { table, statement } => {
+            insert(*statement, &within.table(&table).await?, engine).await
+        }
+        Kind::Change(change) => {
+            let table = within.table(&change.table).await?;
+            edits::apply(*change, &table, engine).await
+        }
+        _ => Err(invalid("this transaction is ended by whoever began it, not by SQL")),
+    }
+}
+
+async fn insert(sql: ast::Statement, table: &TransactionTable, engine: &Engine) -> Result<u64> {
+    let LogicalPlan::Dml(DmlStatement { op: WriteOp::Insert(how), input, .. }) =
+        engine.plan(sql).await?
+    else {
+        return Err(unsupported("this INSERT"));
+    };
+    let count = Arc::new(AtomicU64::new(0));
+    let (counter, batches) = (count.clone(), engine.answer(Arc::unwrap_or_clone(input))?.stream());
+    let rows = Rows::stream(batches.inspect_ok(move |batch| {
+        counter.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
+    }));
+    match how {
+        InsertOp::Append => table.append(rows).await?,
+        InsertOp::Overwrite => table.overwrite(rows, None).await?,
+        InsertOp::Replace => table.upsert(rows).await?,
+    }
+    Ok(count.load(Ordering::Relaxed))
+}
+
+fn numbers(values: impl IntoIterator<Item = u64>) -> ArrayRef {
+    Arc::new(UInt64Array::from_iter_values(values))
+}
+
+fn names(values: impl IntoIterator<Item = impl AsRef<str>>) -> ArrayRef {
+    Arc::new(StringArray::from_iter_values(values))
+}

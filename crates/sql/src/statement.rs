@@ -1,0 +1,134 @@
+//! From text to statements that we know how to run.
+
+use datafusion::sql::sqlparser::ast::{
+    self, ObjectName, ObjectNamePart, ObjectType, TransactionIsolationLevel, TransactionMode,
+};
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use ledgerline::{Isolation, Result};
+
+use crate::change::Change;
+use crate::create::Create;
+use crate::dialect::Ledgerline;
+use crate::tables::Wanted;
+use crate::{invalid, refuse, unsupported};
+
+/// One parsed statement.
+#[derive(Debug)]
+pub struct Statement {
+    pub(crate) kind: Kind,
+    pub(crate) wanted: Wanted,
+}
+
+#[derive(Debug)]
+pub(crate) enum Kind {
+    Query(Box<ast::Statement>),
+    Insert { table: String, statement: Box<ast::Statement> },
+    Change(Box<Change>),
+    Create(Box<Create>),
+    Drop { table: String, if_exists: bool },
+    ShowTables,
+    Begin(Isolation),
+    Commit,
+    Rollback,
+}
+
+/// Parses statements that are separated by semicolons.
+pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    let mut parser = Parser::new(&Ledgerline).try_with_sql(text).map_err(invalid)?;
+    let mut statements = Vec::new();
+    loop {
+        while parser.consume_token(&Token::SemiColon) {}
+        if parser.peek_token() == Token::EOF {
+            return Ok(statements);
+        }
+        let mut statement = parser.parse_statement().map_err(invalid)?;
+        ledgerline_data::tidy(&mut statement)?;
+        if parser.peek_token() != Token::EOF {
+            parser.expect_token(&Token::SemiColon).map_err(invalid)?;
+        }
+        let wanted = Wanted::by(&mut statement)?;
+        statements.push(Statement { kind: classify(statement)?, wanted });
+    }
+}
+
+/// Whether `text` ends in a semicolon that is outside any string or comment.
+pub fn is_complete(text: &str) -> bool {
+    let tokens = Tokenizer::new(&Ledgerline, text).tokenize().unwrap_or_default();
+    tokens.iter().rfind(|token| !matches!(token, Token::Whitespace(_))) == Some(&Token::SemiColon)
+}
+
+fn classify(statement: ast::Statement) -> Result<Kind> {
+    use ast::Statement as Sql;
+    Ok(match statement {
+        Sql::Query(_) | Sql::ExplainTable { .. } => Kind::Query(statement.into()),
+        Sql::Explain { statement: ref inner, .. } if matches!(**inner, Sql::Query(_)) => {
+            Kind::Query(statement.into())
+        }
+        Sql::Insert(ast::Insert { table: ast::TableObject::TableName(ref name), .. }) => {
+            Kind::Insert { table: plain_name(name)?, statement: statement.into() }
+        }
+        Sql::Update(update) => Kind::Change(Change::update(update)?.into()),
+        Sql::Delete(delete) => Kind::Change(Change::delete(delete)?.into()),
+        Sql::Merge(merge) => Kind::Change(Change::merge(merge)?.into()),
+        Sql::CreateTable(create) => Kind::Create(Create::new(create)?.into()),
+        Sql::Drop {
+            object_type: ObjectType::Table, if_exists, names, purge, temporary, ..
+        } => {
+            refuse(&[("PURGE", purge), ("TEMPORARY", temporary)])?;
+            let [name] = &names[..] else { return Err(unsupported("dropping several tables")) };
+            Kind::Drop { table: plain_name(name)?, if_exists }
+        }
+        Sql::ShowTables { .. } if statement.to_string() == "SHOW TABLES" => Kind::ShowTables,
+        Sql::StartTransaction { modes, statements, modifier: None, .. }
+            if statements.is_empty() =>
+        {
+            Kind::Begin(isolation(&modes)?)
+        }
+        Sql::Commit { chain: false, modifier: None, .. } => Kind::Commit,
+        Sql::Rollback { chain: false, savepoint: None } => Kind::Rollback,
+        other => return Err(unsupported(format!("`{other}`"))),
+    })
+}
+
+fn isolation(modes: &[TransactionMode]) -> Result<Isolation> {
+    match modes {
+        [TransactionMode::IsolationLevel(TransactionIsolationLevel::Serializable)] => {
+            Ok(Isolation::Serializable)
+        }
+        // Every other level is met by ours.
+        [] | [TransactionMode::IsolationLevel(_)] => Ok(Isolation::default()),
+        _ => Err(unsupported("a transaction mode other than ISOLATION LEVEL")),
+    }
+}
+
+/// The name of a table or a column, which has one part.
+pub(crate) fn plain_name(name: &ObjectName) -> Result<String> {
+    match &name.0[..] {
+        [ObjectNamePart::Identifier(name)] => Ok(name.value.clone()),
+        _ => Err(invalid(format!("{name} has several parts: quote a name with a dot in it"))),
+    }
+}
+
+/// Whether every `BEGIN` is ended, with nothing inside that a transaction cannot hold.
+pub(crate) fn check_transactions(statements: &[Statement]) -> Result<()> {
+    let mut is_open = false;
+    for Statement { kind, .. } in statements {
+        kind.check_place(is_open)?;
+        is_open ^= matches!(kind, Kind::Begin(_) | Kind::Commit | Kind::Rollback);
+    }
+    if is_open { Err(invalid("BEGIN needs its COMMIT in the same script")) } else { Ok(()) }
+}
+
+impl Kind {
+    pub(crate) fn check_place(&self, in_transaction: bool) -> Result<()> {
+        match (self, in_transaction) {
+            (Self::Begin(_), true) => Err(invalid("a transaction has begun already")),
+            (Self::Commit | Self::Rollback, false) => Err(invalid("no transaction has begun")),
+            (Self::Create(_) | Self::Drop { .. }, true) => {
+                Err(unsupported("creating or dropping a table within a transaction"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
