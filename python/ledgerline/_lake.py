@@ -11,7 +11,7 @@ from datetime import datetime, timedelta
 from typing import Any, Literal
 
 from . import _convert, _native
-from ._read import Snapshot
+from ._read import Result, Snapshot
 from ._records import Commit, Isolation, Pin
 from ._reports import ImportReport, VacuumReport, VerifyReport
 from ._table import Table
@@ -109,6 +109,14 @@ class Lake:
     def drop_table(self, name: str) -> None:
         """Drops a table. Cleanup removes its files once its retention is over."""
         self._handle.drop_table(name)
+
+    def sql(self, statements: str) -> Result:
+        """Runs SQL statements in turn, up to the first error, and gives the last one's result.
+
+        Writes are made at once. A query's tables are fixed now, and it runs when it is read.
+        A `BEGIN` needs its `COMMIT` in the same call: `Transaction.sql` spans several.
+        """
+        return Result(self, self._handle.sql(statements))
 
     def transaction(self, isolation: Isolation = "write-serializable") -> Transaction:
         """Begins writes to several tables that are saved together or not at all.

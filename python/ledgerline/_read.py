@@ -11,6 +11,7 @@ from . import _convert, _native
 from ._records import Pin, Settings
 
 if TYPE_CHECKING:
+    import duckdb
     import pandas
     import polars
     import pyarrow
@@ -78,6 +79,22 @@ class Scan(Result):
     def files(self) -> list[str]:
         """The paths or URIs of the files that may hold its rows. They hold deleted rows too."""
         return self._source.files()
+
+    def to_lazy_polars(self) -> polars.LazyFrame:
+        """A lazy Polars frame, which reads only the columns and files that each query needs."""
+        from . import _frames
+
+        return _frames.lazy_frame(self)
+
+    def to_duckdb(
+        self, connection: duckdb.DuckDBPyConnection | None = None
+    ) -> duckdb.DuckDBPyRelation:
+        """A DuckDB relation, which reads only the columns and files that each query needs."""
+        import duckdb
+
+        from . import _frames
+
+        return (connection or duckdb.default_connection()).from_arrow(_frames.Dataset(self))
 
     def __repr__(self) -> str:
         return f"<Scan of version {self.version}>"
@@ -150,6 +167,10 @@ class Snapshot:
     def table(self, name: str) -> TableView:
         """One of its tables."""
         return TableView(self._lake, name, self._snapshot.table(name))
+
+    def sql(self, query: str) -> Result:
+        """Runs a SQL query on these versions."""
+        return Result(self._lake, self._snapshot.sql(query))
 
     def pin(self, name: str, ttl: timedelta | float = timedelta(days=90)) -> Pin:
         """Keeps these versions readable for `ttl`, past their retention and even after a drop."""

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from . import _convert, _native
 from ._convert import Assignments, Rows
-from ._read import Scan, TableView
+from ._read import Result, Scan, TableView
 from ._records import Commit, Staged, encode_staged
 from ._table import Table
 from .errors import InvalidInputError
@@ -43,6 +43,10 @@ class Transaction:
         elif table._lake.uri != self._lake.uri:
             raise InvalidInputError("a transaction cannot span two lakes")
         return TransactionTable(self._handle, Table(self._lake, table._id, table.name))
+
+    def sql(self, statements: str) -> Result:
+        """Runs SQL as part of the transaction. A statement that fails has no effect."""
+        return Result(self._lake, self._handle.sql(statements))
 
     def commit(self) -> dict[str, int]:
         """Saves every write or none, and gives `versions`. It ends the transaction either way."""

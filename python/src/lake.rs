@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use ledgerline::{ImportOptions, Options, TableId, TableOptions, Time, VacuumOptions};
 use ledgerline_cli::Progress;
+use ledgerline_sql::Session;
 use pyo3::prelude::*;
 
 use crate::capsule::{Capsule, import_schema};
 use crate::errors::raise;
-use crate::read::View;
+use crate::read::{Source, View};
 use crate::runtime::{Local, Threads, run, wait};
+use crate::sql::sql;
 use crate::table::Table;
 use crate::values::{self, Commit, Token, json, variant};
 use crate::write::Writer;
@@ -67,6 +69,10 @@ impl Lake {
         };
         let (py, schema) = (schema.py(), import_schema(schema)?);
         Ok(run(py, self.lake.get()?.create_table(name, &schema, &options))?.id().0)
+    }
+
+    fn sql(&self, py: Python<'_>, text: &str) -> PyResult<Source> {
+        sql(py, Session::new(self.lake.get()?.clone()), text)
     }
 
     fn table_id(&self, py: Python<'_>, name: &str) -> PyResult<u64> {
@@ -185,6 +191,10 @@ impl Transaction {
         Ok(commits.into_iter().map(|(name, commit)| (name, values::commit(commit))).collect())
     }
 
+    fn sql(&self, py: Python<'_>, text: &str) -> PyResult<Source> {
+        sql(py, Session::within(self.0.get()?.clone()), text)
+    }
+
     fn abort(&self, py: Python<'_>) -> PyResult<()> {
         wait(py, self.0.get()?.abort())
     }
@@ -201,6 +211,10 @@ pub struct Snapshot(Local<ledgerline::Snapshot>);
 
 #[pymethods]
 impl Snapshot {
+    fn sql(&self, py: Python<'_>, text: &str) -> PyResult<Source> {
+        sql(py, Session::over(self.0.get()?.clone()), text)
+    }
+
     fn versions(&self) -> PyResult<BTreeMap<String, u64>> {
         Ok(self.0.get()?.versions())
     }

@@ -5,6 +5,7 @@ mod errors;
 mod lake;
 mod read;
 mod runtime;
+mod sql;
 mod table;
 mod values;
 mod write;

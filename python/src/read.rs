@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use crate::capsule::{Capsule, export_schema, export_stream};
 use crate::errors::{invalid, raise};
 use crate::runtime::{Local, Threads, run};
+use crate::sql::Answer;
 use crate::values::json;
 
 #[pyclass(frozen, module = "ledgerline._native")]
@@ -47,6 +48,7 @@ impl View {
 enum Origin {
     Scan(Box<Scan>),
     Changes(Box<Changes>),
+    Sql(Answer),
 }
 
 /// Rows that may be read any number of times.
@@ -69,11 +71,18 @@ impl From<Changes> for Source {
     }
 }
 
+impl From<Answer> for Source {
+    fn from(answer: Answer) -> Self {
+        Self { schema: answer.answer.schema().clone(), origin: Local::new(Origin::Sql(answer)) }
+    }
+}
+
 impl Source {
     pub fn batches(&self) -> PyResult<Batches> {
         Ok(match self.origin.get()? {
             Origin::Scan(scan) => scan.stream(),
             Origin::Changes(changes) => changes.stream(),
+            Origin::Sql(answer) => answer.stream(),
         })
     }
 }
@@ -84,6 +93,7 @@ impl Source {
         Ok(match self.origin.get()? {
             Origin::Scan(scan) => scan.version(),
             Origin::Changes(changes) => changes.through(),
+            Origin::Sql(_) => return Err(invalid("a query has no one version")),
         })
     }
 
@@ -92,6 +102,12 @@ impl Source {
             return run(py, scan.count());
         }
         run(py, self.batches()?.try_fold(0, async |count, rows| Ok(count + rows.num_rows() as u64)))
+    }
+
+    /// The same scan, of fewer columns and with a further condition.
+    fn narrow(&self, columns: Vec<String>, filter: Option<String>) -> PyResult<Self> {
+        let Origin::Scan(scan) = self.origin.get()? else { return Err(invalid("this is no scan")) };
+        scan.narrow(columns, filter.map(Into::into)).map(Self::from).map_err(raise)
     }
 
     fn files(&self, py: Python<'_>) -> PyResult<Vec<String>> {

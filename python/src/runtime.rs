@@ -3,12 +3,12 @@
 use std::mem::ManuallyDrop;
 use std::pin::pin;
 use std::process;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use ledgerline::Error;
 use pyo3::prelude::*;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::TaskTracker;
 
 use crate::errors::raise;
@@ -21,6 +21,7 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Threads {
     owner: u32,
     pub runtime: Runtime,
+    queries: OnceLock<Runtime>,
     /// Lakes that are finishing their background work.
     pub closing: TaskTracker,
 }
@@ -39,9 +40,20 @@ impl Threads {
             .thread_name("ledgerline")
             .enable_all()
             .build()?;
-        let threads = Self { owner: process::id(), runtime, closing: TaskTracker::new() };
+        let (queries, closing) = (OnceLock::new(), TaskTracker::new());
+        let threads = Self { owner: process::id(), runtime, queries, closing };
         threads.closing.close();
         Ok(current.insert(Box::leak(Box::new(threads))))
+    }
+
+    /// A thread for each core, started by the first SQL statement.
+    pub fn for_queries(&self, _attached: Python<'_>) -> PyResult<Handle> {
+        if let Some(runtime) = self.queries.get() {
+            return Ok(runtime.handle().clone());
+        }
+        let runtime =
+            Builder::new_multi_thread().thread_name("ledgerline-sql").enable_all().build()?;
+        Ok(self.queries.get_or_init(|| runtime).handle().clone())
     }
 }
 

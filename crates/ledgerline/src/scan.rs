@@ -69,6 +69,13 @@ impl Scan {
         self.reader.schema()
     }
 
+    /// The given columns of those of its rows that also meet `filter`. Makes no request.
+    pub fn narrow(&self, columns: Vec<String>, filter: Option<Expression>) -> Result<Self> {
+        let both = [self.predicate.clone(), self.view.predicate(filter)?].into_iter().flatten();
+        let both = both.map(|predicate| predicate.expr().clone()).reduce(|a, b| a.and(b));
+        self.view.scan(Some(columns), both.map(Into::into))
+    }
+
     /// The files that may hold its rows. They may hold deleted rows too: see [`Self::plan`].
     pub async fn files(&self) -> Result<Vec<LiveFile>> {
         self.view.files(&self.filter).await

@@ -32,7 +32,7 @@ impl Engine {
         parser.enable_ident_normalization = false;
         parser.parse_float_as_decimal = true;
         parser.map_string_types_to_utf8view = false;
-        config.options_mut().execution.time_zone = Some("+00:00".into());
+        config.options_mut().execution.time_zone = Some("+00:00".parse().map_err(failed)?);
         let mut state = SessionStateBuilder::new_from_existing(DEFAULTS.clone())
             .with_config(config)
             .with_catalog_list(Arc::new(MemoryCatalogProviderList::new()))

@@ -4,6 +4,7 @@ mod demo;
 mod maintain;
 mod pins;
 mod read;
+mod sql;
 mod upkeep;
 mod write;
 
@@ -20,6 +21,8 @@ pub enum Command {
     History(read::History),
     /// Print a table's rows, as they are or as they were.
     Scan(read::Scan),
+    /// Run SQL, or prompt for it.
+    Sql(sql::Sql),
     /// Create a table from a file.
     Create(write::Create),
     /// Add the rows of some files, as one commit.
@@ -75,6 +78,7 @@ impl Command {
             Self::Describe(command) => command.run(context).await,
             Self::History(command) => command.run(context).await,
             Self::Scan(command) => command.run(context).await,
+            Self::Sql(command) => command.run(context).await,
             Self::Create(command) => command.run(context).await,
             Self::Append(command) => command.run(context).await,
             Self::Restore(command) => command.run(context).await,

@@ -1,0 +1,73 @@
+"""A scan as a lazy source for Polars and for DuckDB.
+
+Every read makes a narrower scan of its own. Nothing is kept between reads, so one frame may be
+filtered in several ways, at once or in turn.
+"""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+import pyarrow
+import pyarrow.dataset
+
+from . import _pushdown
+from .errors import InvalidInputError
+
+if TYPE_CHECKING:
+    import polars
+
+    from ._read import Scan
+
+
+def lazy_frame(scan: Scan) -> polars.LazyFrame:
+    import polars
+    from polars.io.plugins import register_io_source
+
+    schema = scan.schema
+
+    def read(
+        columns: list[str] | None, predicate: polars.Expr | None, limit: int | None, _: int | None
+    ) -> Iterator[polars.DataFrame]:
+        wanted = schema.names if columns is None else columns
+        tested = [] if predicate is None else predicate.meta.root_names()
+        where = None
+        if predicate is not None and limit is None:  # A limit comes before the filter.
+            where = _pushdown.of_polars(predicate, schema)
+        for batch in _narrow(scan, [*wanted, *tested], where).to_batches():
+            frame = polars.DataFrame(batch[:limit])
+            yield (frame if predicate is None else frame.filter(predicate)).select(wanted)
+            if limit is not None and (limit := limit - batch.num_rows) <= 0:
+                return
+
+    return register_io_source(read, schema=polars.DataFrame(schema.empty_table()).schema)
+
+
+class Dataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
+    """As much of a pyarrow dataset as DuckDB uses. Only such a class is given filters."""
+
+    def __init__(self, scan: Scan) -> None:
+        self._scan = scan
+
+    @property
+    def schema(self) -> pyarrow.Schema:
+        return self._scan.schema
+
+    def scanner(self, columns: list[str] | None = None, filter: object = None, **_: Any) -> Any:
+        schema = self.schema
+        wanted = schema.names if columns is None else columns
+        tested = [] if filter is None else [name for name in schema.names if name in str(filter)]
+        where = None if filter is None else _pushdown.of_arrow(filter, schema)
+        source = pyarrow.RecordBatchReader.from_stream(
+            _narrow(self._scan, [*wanted, *tested], where)
+        )
+        return pyarrow.dataset.Scanner.from_batches(source, columns=wanted, filter=filter)
+
+
+def _narrow(scan: Scan, columns: list[str], where: str | None) -> Scan:
+    columns = list(dict.fromkeys(columns))
+    with contextlib.suppress(InvalidInputError):  # The condition only saves work.
+        return type(scan)(scan._lake, scan._source.narrow(columns, where))
+    return type(scan)(scan._lake, scan._source.narrow(columns, None))

@@ -1,0 +1,153 @@
+"""Other engines' filters, as SQL conditions that let a scan skip files and rows.
+
+A condition may keep rows that its filter does not, as the engine's own filter is applied after it.
+None stands for "every row", and is the answer to whatever is not understood for certain.
+"""
+
+from __future__ import annotations
+
+import io
+import json
+import re
+from collections.abc import Iterable
+from decimal import Decimal
+from typing import TYPE_CHECKING, Any
+
+import pyarrow
+
+if TYPE_CHECKING:
+    import polars
+
+_POLARS_OPERATORS = {"Eq": "=", "NotEq": "<>", "Lt": "<", "LtEq": "<=", "Gt": ">", "GtEq": ">="}
+_ARROW_OPERATORS = {"==": "=", "!=": "<>", "<": "<", "<=": "<=", ">": ">", ">=": ">="}
+_UNITS = {"s": "Second", "ms": "Millisecond", "us": "Microsecond", "ns": "Nanosecond"}
+_STRING = r'"(?:[^"\\]|\\.)*"'
+_UNKNOWN_FORM = (ArithmeticError, LookupError, RecursionError, TypeError, ValueError)
+
+
+def of_polars(predicate: polars.Expr, schema: pyarrow.Schema) -> str | None:
+    """Polars shows an expression only as JSON, whose form it may change in any release."""
+    import polars
+
+    try:
+        return _of_polars(json.loads(predicate.meta.serialize(format="json")), schema)
+    except (*_UNKNOWN_FORM, polars.exceptions.PolarsError):
+        return None
+
+
+def _of_polars(node: Any, schema: pyarrow.Schema) -> str | None:
+    match node:
+        case {"BinaryExpr": {"left": left, "op": "And" | "Or" as op, "right": right}}:
+            sides = _of_polars(left, schema), _of_polars(right, schema)
+            return _all(sides) if op == "And" else _any(sides)
+        case {"BinaryExpr": {"left": {"Column": name}, "op": op, "right": value}}:
+            return _compare(schema.field(name), _POLARS_OPERATORS.get(op), _polars_value(value))
+        case {"Function": {"input": [{"Column": name}, *rest], "function": {"Boolean": test}}}:
+            return _polars_test(schema.field(name), test, rest)
+    return None
+
+
+def _polars_test(field: pyarrow.Field, test: Any, arguments: list[Any]) -> str | None:
+    import polars
+
+    match test, arguments:
+        case "IsNull", []:
+            return f"{_quote(field.name)} IS NULL"
+        case {"IsBetween": _}, [low, high]:
+            ends = (">=", low), ("<=", high)
+            return _all(_compare(field, op, _polars_value(end)) for op, end in ends)
+        case {"IsIn": _}, [{"Literal": {"Scalar": {"List": list(stream)}}}]:
+            values = polars.read_ipc_stream(io.BytesIO(bytes(stream))).to_series().to_arrow()
+            return _any(_compare(field, "=", value) for value in values)
+    return None
+
+
+def _polars_value(node: Any) -> pyarrow.Scalar | None:
+    match node.get("Literal", {}).get("Scalar") if isinstance(node, dict) else None:
+        case {"String": str(value)} | {"Boolean": bool(value)}:
+            return pyarrow.scalar(value)
+        case {"Int8": int(n)} | {"Int16": int(n)} | {"Int32": int(n)} | {"Int64": int(n)}:
+            return pyarrow.scalar(n)
+        case {"Date": int(days)}:
+            return pyarrow.scalar(days, pyarrow.date32())
+        case {"Datetime": [int(ticks), str(unit), zone]}:
+            unit = {f"{long}s": short for short, long in _UNITS.items()}[unit]
+            return pyarrow.scalar(ticks, pyarrow.timestamp(unit, zone and "UTC"))
+        case {"Decimal": [int(digits), _, int(scale)]}:
+            return pyarrow.scalar(Decimal(f"{digits}e{-scale}"))
+    return None
+
+
+def of_arrow(expression: object, schema: pyarrow.Schema) -> str | None:
+    """pyarrow shows an expression only as text, in which an odd column name could be misread."""
+    if any(re.search(r'["()\\]| (and|or|[=!<>]=?) ', name) for name in schema.names):
+        return None
+    try:
+        return _of_arrow(str(expression), schema)
+    except _UNKNOWN_FORM:
+        return None
+
+
+def _of_arrow(text: str, schema: pyarrow.Schema) -> str | None:
+    depth = 0
+    for token in re.finditer(rf"{_STRING}|[()]| (and|or) ", text):
+        depth += {"(": 1, ")": -1}.get(token[0], 0)
+        if token[1] and depth == 1 and text[0] == "(":
+            halves = text[1 : token.start()], text[token.end() : -1]
+            sides = [_of_arrow(half, schema) for half in halves]
+            return _all(sides) if token[1] == "and" else _any(sides)
+    if found := re.fullmatch(rf'\((\w+) ([=!<>]=?) ({_STRING}|[^"()]+)\)', text):
+        field = schema.field(found[1])
+        return _compare(field, _ARROW_OPERATORS.get(found[2]), _arrow_value(found[3], field))
+    # A long list is shown with a gap, which is no value and so gives None.
+    if found := re.fullmatch(r"is_in\((\w+), \{value_set=\w+:\[\n(.*)\n\], [^\n]*", text, re.S):
+        field, lines = schema.field(found[1]), found[2].split(",\n")
+        return _any(_compare(field, "=", _arrow_value(line.strip(), field)) for line in lines)
+    return None
+
+
+def _arrow_value(text: str, field: pyarrow.Field) -> pyarrow.Scalar | None:
+    if pyarrow.types.is_string(field.type):
+        plain = re.fullmatch(r'"([^"\\]*)"', text)
+        return pyarrow.scalar(plain[1]) if plain else None
+    try:
+        return pyarrow.scalar(text).cast(field.type)
+    except pyarrow.ArrowException:
+        return None
+
+
+def _compare(field: pyarrow.Field, op: str | None, value: pyarrow.Scalar | None) -> str | None:
+    literal = _literal(value, field.type) if value is not None and value.is_valid else None
+    return f"{_quote(field.name)} {op} {literal}" if op and literal else None
+
+
+def _literal(value: pyarrow.Scalar, kind: pyarrow.DataType) -> str | None:
+    """Never a float, as engines disagree on NaN, nor anything that would be rounded."""
+    types = pyarrow.types
+    if types.is_string(kind) and isinstance(value.as_py(), str):
+        return "'{}'".format(value.as_py().replace("'", "''"))
+    if types.is_timestamp(kind) and types.is_timestamp(value.type):
+        if kind.unit != value.type.unit or bool(kind.tz) != bool(value.type.tz):
+            return None
+        zone = f'Some("{kind.tz}")' if kind.tz else "None"
+        return f"arrow_cast({value.value}, 'Timestamp({_UNITS[kind.unit]}, {zone})')"
+    if types.is_date32(kind) and types.is_date32(value.type):
+        return f"arrow_cast({value.value}, 'Date32')"
+    if types.is_decimal(kind) and types.is_decimal(value.type):
+        return f"{value.as_py():f}"
+    if any(test(kind) and test(value.type) for test in (types.is_integer, types.is_boolean)):
+        return str(value.as_py())
+    return None
+
+
+def _quote(name: str) -> str:
+    return '"{}"'.format(name.replace('"', '""'))
+
+
+def _all(conditions: Iterable[str | None]) -> str | None:
+    return " AND ".join(f"({condition})" for condition in conditions if condition) or None
+
+
+def _any(conditions: Iterable[str | None]) -> str | None:
+    conditions = list(conditions)
+    return " OR ".join(f"({c})" for c in conditions) if conditions and all(conditions) else None

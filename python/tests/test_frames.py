@@ -1,0 +1,98 @@
+"""Lazy Polars frames and DuckDB relations, against the same engines on the rows in memory."""
+
+import os
+from datetime import UTC, date, datetime
+from decimal import Decimal
+
+import duckdb
+import polars as pl
+import pyarrow as pa
+import pytest
+from polars import col
+
+TEXTS = ["a", "it's", 'q") or (n == 1', "x,\n  y", "back\\slash", None, "", "é", "z"]
+
+
+def days(first, last):
+    numbers = range(first, last + 1)
+    return pa.table(
+        {
+            "n": numbers,
+            "text": pa.array([TEXTS[n - 1] for n in numbers], pa.string()),
+            "day": [date(2027, 1, n) for n in numbers],
+            "seen": pa.array([datetime(2027, 1, n) for n in numbers], pa.timestamp("us", "UTC")),
+            "price": pa.array([Decimal(n) / 4 for n in numbers], pa.decimal128(9, 2)),
+            "kg": [n / 2 for n in numbers],
+        }
+    )
+
+
+@pytest.fixture
+def table(lake):
+    table = lake.create_table("days", days(1, 1).schema)
+    table.append(days(1, 4))
+    table.append(days(5, 9))
+    table.delete("n = 1")
+    return table
+
+
+# Each of these needs only the first file.
+EARLY = [
+    (col("n") < 4, "n < 4"),
+    (col("n").is_in([1, 2, 4]), "n IN (1, 2, 4)"),
+    (col("n").is_between(2, 3) & (col("kg") * 2 > 2), "n BETWEEN 2 AND 3 AND kg * 2 > 2"),
+    ((col("n") == 2) | (col("n") == 4), "n = 2 OR n = 4"),
+    (col("day") <= date(2027, 1, 3), "day <= '2027-01-03'"),
+    (col("seen") < datetime(2027, 1, 3, tzinfo=UTC), "seen < '2027-01-03 00:00:00+00'"),
+    (col("price") <= Decimal("0.75"), "price <= 0.75"),
+]
+OTHERS = [
+    ((col("n") == 2) | (col("kg") > 4), "n = 2 OR kg > 4"),
+    (~(col("n") < 4), "NOT n < 4"),
+    (col("n") < 2.5, "n < 2.5"),
+    (col("n").is_in(list(range(-40, 80, 2))), f"n IN {tuple(range(-40, 80, 2))}"),
+    (col("text").is_null(), "text IS NULL"),
+    (col("text") != "a", "text <> 'a'"),
+    (col("text").is_in([TEXTS[3], "z"]), f"text IN ('{TEXTS[3]}', 'z')"),
+    *((col("text") == t, "text = '{}'".format(t.replace("'", "''"))) for t in TEXTS[1:5]),
+]
+
+
+def test_one_frame_serves_many_filters(table):
+    scan = table.scan(where="n <> 8")
+    lazy, relation, expected = scan.to_lazy_polars(), scan.to_duckdb(), scan.to_polars()
+    table.delete("true")
+    for predicate, condition in EARLY + OTHERS:
+        wanted = expected.filter(predicate).select("kg").rows()
+        assert wanted
+        assert lazy.filter(predicate).select("kg").collect().rows() == wanted
+        assert relation.filter(condition).project("kg").order("kg").fetchall() == wanted
+    assert lazy.collect().equals(expected)
+    assert lazy.select(pl.len()).collect().item() == relation.count("*").fetchone()[0] == 7
+
+
+def test_one_frame_twice_in_a_query(table):
+    lazy = table.scan().to_lazy_polars()
+    both = pl.concat([lazy.filter(col("n") < 3), lazy.filter(col("n") > 8)])
+    assert both.collect()["n"].to_list() == [2, 9]
+    sql = "SELECT a.n, b.kg FROM days a, days b WHERE a.n < 3 AND b.n > 8"
+    assert table.scan().to_duckdb(duckdb.connect()).query("days", sql).fetchall() == [(2, 4.5)]
+
+
+def test_a_limit_and_a_filter_keep_their_order(table):
+    lazy = table.scan().to_lazy_polars()
+    assert lazy.head(4).filter(col("n") > 3).collect()["n"].to_list() == [4, 5]
+    assert lazy.filter(col("n") > 3).head(4).collect()["n"].to_list() == [4, 5, 6, 7]
+
+
+def test_filters_skip_files(table):
+    os.remove(*table.scan(where="n > 4").files())
+    lazy, relation = table.scan().to_lazy_polars(), table.scan().to_duckdb()
+    for predicate, condition in EARLY:
+        assert lazy.filter(predicate).collect().height, predicate
+        if "price" not in condition:  # DuckDB keeps filters on decimals to itself.
+            assert relation.filter(condition).project("n").fetchall(), condition
+    with pytest.raises(Exception, match="missing"):
+        lazy.collect()
+    with pytest.raises(duckdb.Error, match="missing"):
+        relation.project("n").fetchall()
