@@ -7,7 +7,7 @@ PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/b
 WORKLOAD ?= storm
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: build demo bench bench-peers $(BENCH) test lint test-rust test-python develop format clean
+.PHONY: build demo bench bench-peers tpch $(BENCH) test lint test-rust test-python develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .NOTPARALLEL:
 
@@ -29,6 +29,12 @@ bench-peers: $(BENCH) bench/peers/.venv/ready
 	$(BENCH) cold-plan
 	$(PEERS) plan $(ARGS)
 	$(PEERS) commits $(ARGS)
+
+## The TPC-H queries through `lake.sql`, beside DataFusion: make tpch ARGS="--scale 0.1"
+tpch: build
+	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt \
+		datafusion==55.0.0 duckdb duckdb-extensions duckdb-extension-tpch
+	.venv/bin/python bench/tpch.py $(ARGS)
 
 $(BENCH):
 	cargo build --locked --release -p ledgerline-bench

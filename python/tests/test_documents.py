@@ -18,7 +18,7 @@ ROOT = Path(__file__).parents[2]
 BLOCK = re.compile(r"(?<!<!-- not run -->\n)^```(python|console)\n(.*?)^```", re.M | re.S)
 
 
-@pytest.mark.parametrize("name", ["README.md", "docs/guide.md", "docs/api.md"])
+@pytest.mark.parametrize("name", ["README.md", "docs/guide.md", "docs/api.md", "docs/sql.md"])
 def test_its_examples_run(name, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("PATH", str(Path(command()).parent), prepend=os.pathsep)

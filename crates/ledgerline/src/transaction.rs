@@ -9,8 +9,8 @@ use tokio::sync::{MappedMutexGuard, MutexGuard};
 
 use crate::draft::{self, Draft, SharedCut};
 use crate::{
-    Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Staged, Table, TableId,
-    TableView, Token, invalid,
+    Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Staged, Table,
+    TableId, TableView, Token, invalid,
 };
 
 /// Empty once the transaction has ended.

@@ -60,7 +60,9 @@ impl FunctionRewrite for Arithmetic {
                 } else if matches!(op, Operator::Plus | Operator::Minus | Operator::Multiply)
                     && let Ok(kind) = expr.get_type(schema)
                     && kind.is_integer()
-                    && [left, right].iter().all(|s| s.get_type(schema).is_ok_and(|t| t.is_integer()))
+                    && [left, right]
+                        .iter()
+                        .all(|s| s.get_type(schema).is_ok_and(|t| t.is_integer()))
                 {
                     let sides = [left, right].map(|side| cast((**side).clone(), kind.clone()));
                     Some(ScalarUDF::from(Checked::new(*op)).call(sides.into()))

@@ -81,7 +81,8 @@ pub fn select(
 ) -> Result<ast::Statement> {
     let mut query = template("SELECT 1")?;
     if let SetExpr::Select(select) = &mut *query.body {
-        let name = |(at, expr)| SelectItem::ExprWithAlias { expr, alias: quoted(&format!("_{at}")) };
+        let name =
+            |(at, expr)| SelectItem::ExprWithAlias { expr, alias: quoted(&format!("_{at}")) };
         select.projection = items.into_iter().enumerate().map(name).collect();
         (select.from, select.selection) = (from, filter);
     }

@@ -7,13 +7,16 @@ use arrow::array::RecordBatch;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use ledgerline_data::{
-    Assignments, KeyCollector, Predicate, ROW_ID_COLUMN, Reader, batch_bounds, key_hashes, row_ids, slices,
+    Assignments, KeyCollector, Predicate, ROW_ID_COLUMN, Reader, batch_bounds, key_hashes, row_ids,
+    slices,
 };
 use ledgerline_format::{Bounds, FileId, Filter, IdSet};
 
 use super::Draft;
 use crate::view::{Overlay, filter_of};
-use crate::{Edit, Editing, Expression, LiveFile, Operation, Plan, Result, Rows, TableView, invalid};
+use crate::{
+    Edit, Editing, Expression, LiveFile, Operation, Plan, Result, Rows, TableView, invalid,
+};
 
 /// A commit describes the rows that it takes away by at most this many bounds.
 const MOST_BOUNDS: usize = 4;
