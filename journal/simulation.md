@@ -23,7 +23,7 @@ go stale, but the shipped code has nothing in it that could be turned off.
 
 ## What it found
 
-Each has a scripted test. Those of 3, 4, 5, 7, 8 and 9 were also seen to fail with the fix taken out.
+Each has a scripted test. Those of 3, 4, 5, 7, 8, 9, 10 and 13 were also seen to fail with the fix taken out.
 
 | | Found by | What happened | Fix |
 |---|---|---|---|
@@ -36,6 +36,10 @@ Each has a scripted test. Those of 3, 4, 5, 7, 8 and 9 were also seen to fail wi
 | 7 | progress, 12 in 6,000 | A post to the inbox that the bucket refused was sent again with no wait. | Wait. |
 | 8 | progress, 1 in 8,000 | A committer that held a position of a purged table took up its cached head and dropped it again, for ever. | Never take up a head that a known floor covers. |
 | 9 | no false alarm, 3 in 2,000 | A slow commit whose set cleanup had deleted was told that the lake is corrupt. | It has expired. |
+| 10 | progress, 1 in 100,000 | A committer opened the log at a floor whose checkpoint a lagging listing had spared, though a later floor had trimmed what follows. It saw that its head was covered, and opened there again, for ever. | A log that ends at a floor is missing a segment, which sends it to read the floors. |
+| 11 | no false alarm, 1 in 300 | A cleaner's checkpoint needed a set that a rival had just deleted, before raising the floor. It reported corruption. | If another checkpoint has come since, this one was only outrun. |
+| 12 | P6, 1 in 2,000 | An upload was deleted a third of a second inside its grace. Its writer's clock was 1 s slow and the cleaner's 1.3 s fast, and the allowance was for one error, not two. | The allowance is 4 s. |
+| 13 | P6, 1 in 100,000 | A pinned version was called expired. The reader froze between reading the head and the floor, so its state lacked the fence that would have sent it to the pin. | The floor sends it there too. |
 
 No seed found a hole in R1 to R8 themselves. Every bug lay beside them: in what a caller is told afterwards, in a
 retry, or in the reading of the clock.
@@ -43,7 +47,7 @@ retry, or in the reading of the clock.
 ## What went wrong with the simulation
 
 - **A task that spins stops the paused clock**, so the first run simply hung, and no simulated timeout could fire. A
-  watchdog on the real clock now reports the seed. Three of the nine bugs were of this kind.
+  watchdog on the real clock now reports the seed. Three of the bugs were of this kind.
 - **The second reading of the format was incomplete.** It knew that a part had lapsed only once a table noted it, but a
   part lapses as soon as the horizon passes it. Two seeds in 30,000 were blamed wrongly. It now works out the horizon
   itself, which is stricter: a note of a lapse that the horizon does not bear out is a violation.
