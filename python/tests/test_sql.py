@@ -116,3 +116,10 @@ def test_tpch_gives_duckdbs_answers():
     script = Path(__file__).parents[2] / "bench/tpch.py"
     options = ["--scale", "0.02", "--repeats", "1", "--no-baseline"]
     subprocess.run([sys.executable, script, *options], check=True)
+
+
+def test_a_join_holds_its_smaller_side(lake):
+    lake.sql("CREATE TABLE big (n BIGINT); CREATE TABLE small (n BIGINT)")
+    lake.sql("INSERT INTO big SELECT * FROM range(1000); INSERT INTO small VALUES (1)")
+    plan = dict(values(lake.sql("EXPLAIN SELECT * FROM big JOIN small USING (n)")))["physical_plan"]
+    assert plan.index("table=small") < plan.index("table=big")

@@ -1,21 +1,32 @@
 //! A table view as a source for DataFusion.
 
+use std::fmt;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::error::DataFusionError;
+use datafusion::common::Statistics;
+use datafusion::common::stats::Precision;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::datasource::source::{DataSource, DataSourceExec};
+use datafusion::error::{DataFusionError, Result as Outcome};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
-use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_expr::projection::ProjectionExprs;
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_plan::limit::LimitStream;
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
+use datafusion::physical_plan::{DisplayFormatType, ExecutionPlan, Partitioning};
 use futures::TryStreamExt;
 use ledgerline_data::{Reader, filter_for};
 use ledgerline_format::Filter;
 
 use crate::{Error, Plan, TableView, invalid};
+
+/// A guess at the size of a value whose type does not fix it.
+const TEXT_BYTES: usize = 24;
 
 /// Wraps one of our errors so that [`from_datafusion`] can find it again.
 pub fn to_datafusion(error: Error) -> DataFusionError {
@@ -77,11 +88,7 @@ impl TableView {
         let plans = deal(plan, session.config().target_partitions());
         let reader = Reader::new(self.shape(), columns, None).map_err(to_datafusion)?;
         let reader = reader.skipping(filter).one_of(plans.len());
-        let share = |plan| -> Arc<dyn PartitionStream> {
-            Arc::new(Share { view: self.clone(), reader: reader.clone(), plan })
-        };
-        let (schema, shares) = (reader.schema().clone(), plans.into_iter().map(share).collect());
-        Ok(Arc::new(StreamingTableExec::try_new(schema, shares, None, [], false, limit)?))
+        Ok(DataSourceExec::from_data_source(Shares { view: self.clone(), reader, plans, limit }))
     }
 }
 
@@ -99,21 +106,72 @@ fn deal(Plan { files, dead }: Plan, hands: usize) -> Vec<Plan> {
     hands.into_iter().map(|(_, files)| Plan { files, dead: dead.clone() }).collect()
 }
 
-/// The files that one of DataFusion's partitions reads.
-#[derive(Debug)]
-struct Share {
+/// The files that each of DataFusion's partitions reads.
+#[derive(Clone, Debug)]
+struct Shares {
     view: TableView,
     reader: Reader,
-    plan: Plan,
+    plans: Vec<Plan>,
+    limit: Option<usize>,
 }
 
-impl PartitionStream for Share {
-    fn schema(&self) -> &SchemaRef {
-        self.reader.schema()
+impl DataSource for Shares {
+    fn open(&self, share: usize, _: Arc<TaskContext>) -> Outcome<SendableRecordBatchStream> {
+        let plan = self.plans.get(share).cloned().unwrap_or_default();
+        let batches = self.view.read(self.reader.clone(), plan).map_err(to_datafusion);
+        let batches =
+            Box::pin(RecordBatchStreamAdapter::new(self.reader.schema().clone(), batches));
+        let metrics = BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), share);
+        Ok(Box::pin(LimitStream::new(batches, 0, self.limit, metrics)))
     }
 
-    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let batches = self.view.read(self.reader.clone(), self.plan.clone()).map_err(to_datafusion);
-        Box::pin(RecordBatchStreamAdapter::new(self.schema().clone(), batches))
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (table, version) = (self.view.table().name(), self.view.version());
+        let files: usize = self.plans.iter().map(|plan| plan.files.len()).sum();
+        write!(f, "table={table}, version={version}, files={files}")
+    }
+
+    fn output_partitioning(&self) -> Partitioning {
+        Partitioning::UnknownPartitioning(self.plans.len())
+    }
+
+    fn eq_properties(&self) -> EquivalenceProperties {
+        EquivalenceProperties::new(self.reader.schema().clone())
+    }
+
+    /// Sizes let a join hold its smaller side. They count dead rows, so they are never exact.
+    fn partition_statistics(&self, share: Option<usize>) -> Outcome<Arc<Statistics>> {
+        let plans = self.plans.iter().enumerate().filter(|(at, _)| share.is_none_or(|s| s == *at));
+        let files = plans.flat_map(|(_, plan)| &plan.files);
+        let rows = files.map(|live| live.file.rows).sum::<u64>() as usize;
+        let fields = self.reader.schema().fields().iter();
+        let width: usize =
+            fields.map(|field| field.data_type().primitive_width().unwrap_or(TEXT_BYTES)).sum();
+        let statistics = Statistics::new_unknown(self.reader.schema())
+            .with_num_rows(Precision::Inexact(rows))
+            .with_total_byte_size(Precision::Inexact(rows.saturating_mul(width)));
+        Ok(Arc::new(statistics))
+    }
+
+    fn with_fetch(&self, limit: Option<usize>) -> Option<Arc<dyn DataSource>> {
+        Some(Arc::new(Self { limit, ..self.clone() }))
+    }
+
+    fn fetch(&self) -> Option<usize> {
+        self.limit
+    }
+
+    fn try_swapping_with_projection(
+        &self,
+        _: &ProjectionExprs,
+    ) -> Outcome<Option<Arc<dyn DataSource>>> {
+        Ok(None)
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Outcome<TreeNodeRecursion>,
+    ) -> Outcome<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
     }
 }

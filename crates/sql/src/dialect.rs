@@ -31,7 +31,6 @@ impl Dialect for Ledgerline {
         supports_array_typedef_with_brackets,
         supports_dictionary_syntax,
         supports_filter_during_aggregation,
-        supports_from_first_select,
         supports_group_by_expr,
         supports_nested_comments,
         supports_parens_around_table_factor,

@@ -8,7 +8,8 @@ use std::ops::ControlFlow;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
-    self, Ident, Query, TableAlias, TableFactor, TableVersion, VisitMut, VisitorMut,
+    self, Ident, Query, SelectItem, SetExpr, TableAlias, TableFactor, TableVersion, VisitMut,
+    VisitorMut,
 };
 use futures::future::try_join_all;
 use ledgerline::{Error, Lake, Result, Snapshot, TableView, Target, Transaction, Version};
@@ -111,12 +112,27 @@ impl VisitorMut for Wanted {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        name_repeats(&mut query.body);
         let checked = refuse(&[("locking rows", !query.locks.is_empty())]);
         checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
         self.note(factor).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+}
+
+/// DataFusion refuses two columns of one name, as in `INSERT INTO t SELECT id, 0, 0`.
+fn name_repeats(body: &mut SetExpr) {
+    let SetExpr::Select(select) = body else { return };
+    let mut seen = BTreeSet::new();
+    for (at, item) in select.projection.iter_mut().enumerate() {
+        if let SelectItem::UnnamedExpr(expr) = item
+            && !seen.insert(expr.to_string())
+        {
+            let alias = quoted(&format!("{expr}:{at}"));
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+        }
     }
 }
 
