@@ -41,7 +41,11 @@ def test_statements_skip_the_files_that_they_do_not_need(lake, table):
     table.append(rows(8, 9))
     os.remove(*table.scan(where="id > 5").files())
     lake.sql("UPDATE shipments SET kg = 0 WHERE id = 1; DELETE FROM shipments WHERE id = 2")
-    assert values(lake.sql("SELECT id, kg FROM shipments WHERE id < 5")) == [(1, 0)]
+    lake.sql("""
+        MERGE INTO shipments t USING (SELECT 1 AS id) s ON t.id = s.id AND t.id < 5
+        WHEN MATCHED THEN UPDATE SET kg = kg + 1 WHEN NOT MATCHED THEN INSERT (id) VALUES (s.id)
+    """)
+    assert values(lake.sql("SELECT id, kg FROM shipments WHERE id < 5")) == [(1, 1)]
     with pytest.raises(ll.CorruptError):
         lake.sql("SELECT kg FROM shipments").to_arrow()
 
