@@ -95,7 +95,7 @@ impl Table {
 
     /// Adds rows. This reads nothing, and conflicts with no change of rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<Commit> {
-        self.commit([self.stage(rows).await?]).await
+        rows.into().write(|rows| async { self.commit([self.stage(rows).await?]).await }).await
     }
 
     /// Uploads rows without adding them. Commit them, from any process, within the grace period.
@@ -112,9 +112,12 @@ impl Table {
 
     /// Writes rows in place of those with the same keys. No key may be given twice.
     pub async fn upsert(&self, rows: impl Into<Rows>) -> Result<Commit> {
-        let mut draft = Draft::alone(self);
-        draft.upsert(rows.into()).await?;
-        draft::commit_one(draft).await
+        let upsert = |rows| async {
+            let mut draft = Draft::alone(self);
+            draft.upsert(rows).await?;
+            draft::commit_one(draft).await
+        };
+        rows.into().write(upsert).await
     }
 
     /// Deletes the rows for which a condition is true.

@@ -13,15 +13,14 @@ const PENALTY: Duration = Duration::from_secs(1);
 /// An endpoint that owes answers and has given none for this long is avoided until it does.
 const SILENCE: Duration = Duration::from_millis(400);
 
+/// How many requests at once go to one endpoint before the next is used.
+const SHARE: usize = 4;
+
 /// Interchangeable ways to reach one store.
 pub struct Endpoints<T> {
     clients: Vec<T>,
-    state: Mutex<State>,
-}
-
-struct State {
-    turn: usize,
-    health: Vec<Health>,
+    home: usize,
+    health: Mutex<Vec<Health>>,
 }
 
 #[derive(Clone, Default)]
@@ -37,29 +36,30 @@ impl<T> Endpoints<T> {
     /// `clients` must not be empty. `start` keeps many processes from all beginning with the first.
     pub fn new(clients: Vec<T>, start: u64) -> Self {
         let health = vec![Health::default(); clients.len()];
-        Self { state: Mutex::new(State { turn: start as usize % clients.len(), health }), clients }
+        Self { home: start as usize % clients.len(), health: Mutex::new(health), clients }
     }
 
-    /// The next endpoint in turn among the best. A copy of a request goes where its twin is not.
+    /// The first of the best endpoints, so that a quiet process keeps one connection and not one to
+    /// each. A busy one spreads out, and a copy of a request goes where its twin is not.
     pub fn choose(&self, key: &str) -> Visit<'_, T> {
         let count = self.clients.len();
         if count == 1 {
             return Visit { endpoints: self, index: 0, key: String::new() };
         }
-        let (now, mut state) = (Instant::now(), self.state.lock());
+        let (now, mut all) = (Instant::now(), self.health.lock());
         let trouble = |index: &usize| {
-            let health = &state.health[*index];
+            let health = &all[*index];
             (
                 health.quiet_since.is_some_and(|since| now - since > SILENCE),
                 health.failed.is_some_and(|failed| now - failed < PENALTY),
                 health.owed.iter().any(|owed| owed == key),
+                health.owed.len() / SHARE,
             )
         };
-        let in_turn = (0..count).map(|step| (state.turn + step) % count);
+        let in_turn = (0..count).map(|step| (self.home + step) % count);
         let index = in_turn.min_by_key(trouble).unwrap_or_default();
-        state.turn = index + 1;
-        state.health[index].owed.push(key.to_owned());
-        state.health[index].quiet_since.get_or_insert(now);
+        all[index].owed.push(key.to_owned());
+        all[index].quiet_since.get_or_insert(now);
         Visit { endpoints: self, index, key: key.to_owned() }
     }
 }
@@ -74,7 +74,7 @@ pub struct Visit<'a, T> {
 impl<T> Visit<'_, T> {
     /// Notes how the request ended.
     pub fn finish<R>(&self, result: Result<R, Failure>) -> Result<R, Failure> {
-        let health = &mut self.endpoints.state.lock().health[self.index];
+        let health = &mut self.endpoints.health.lock()[self.index];
         health.quiet_since = Some(Instant::now());
         if matches!(result, Err(Failure::Transient(_))) {
             health.failed = health.quiet_since;
@@ -93,7 +93,7 @@ impl<T> Deref for Visit<'_, T> {
 
 impl<T> Drop for Visit<'_, T> {
     fn drop(&mut self) {
-        let health = &mut self.endpoints.state.lock().health[self.index];
+        let health = &mut self.endpoints.health.lock()[self.index];
         if let Some(place) = health.owed.iter().position(|owed| *owed == self.key) {
             health.owed.swap_remove(place);
         }
@@ -114,23 +114,31 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn requests_spread_out_only_when_many_are_under_way() {
+        let endpoints = Endpoints::new(vec!['a', 'b', 'c'], 1);
+        assert_eq!(next_four(&endpoints, "y"), "bbbb");
+        let visits: Vec<_> = (0..14).map(|key| endpoints.choose(&key.to_string())).collect();
+        assert_eq!(visits.iter().map(|visit| **visit).collect::<String>(), "bbbbccccaaaabb");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_failing_endpoint_is_skipped_for_a_while() {
         let endpoints = Endpoints::new(vec!['a', 'b', 'c'], 0);
         let _ = endpoints.choose("x").finish::<()>(Err(Failure::Transient(String::new())));
-        assert_eq!(next_four(&endpoints, "y"), "bcbc");
+        assert_eq!(next_four(&endpoints, "y"), "bbbb");
         advance(PENALTY).await;
-        assert_eq!(next_four(&endpoints, "y"), "abca");
+        assert_eq!(next_four(&endpoints, "y"), "aaaa");
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_silent_endpoint_gets_no_copy_and_then_nothing_until_it_answers() {
         let endpoints = Endpoints::new(vec!['a', 'b', 'c'], 0);
         let stuck = endpoints.choose("x");
-        assert_eq!(next_four(&endpoints, "x"), "bcbc");
-        assert_eq!(next_four(&endpoints, "y"), "abca");
+        assert_eq!(next_four(&endpoints, "x"), "bbbb");
+        assert_eq!(next_four(&endpoints, "y"), "aaaa");
         advance(SILENCE * 2).await;
-        assert_eq!(next_four(&endpoints, "y"), "bcbc");
+        assert_eq!(next_four(&endpoints, "y"), "bbbb");
         stuck.finish(Ok(())).unwrap();
-        assert_eq!(next_four(&endpoints, "y"), "abca");
+        assert_eq!(next_four(&endpoints, "y"), "aaaa");
     }
 }

@@ -244,15 +244,17 @@ async fn large_upserts_conflict_exactly_when_they_share_a_key() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writer_that_missed_the_reuse_of_a_name_is_refused_once() {
+async fn a_writer_that_missed_the_reuse_of_a_name_is_refused_once_and_an_append_never() {
     let world = World::new(1);
     let stale = world.table("t", &[&[(1, 10)]]).await;
     let table = world.lake().table("t").await.unwrap();
     table.drop_column("kg").await.unwrap();
     table.add_column(&Field::new("kg", DataType::Int64, true)).await.unwrap();
     table.delete("true").await.unwrap();
-    let refused = stale.append(rows(&[(2, 20)])).await;
+    let refused = stale.commit([stale.stage(rows(&[(2, 20)])).await.unwrap()]).await;
     assert!(matches!(refused, Err(Error::Conflict { reason: Reason::Definition, .. })));
+    table.drop_column("kg").await.unwrap();
+    table.add_column(&Field::new("kg", DataType::Int64, true)).await.unwrap();
     stale.append(rows(&[(2, 20)])).await.unwrap();
     assert_eq!(pairs(&table.scan(ScanOptions::matching("kg > 0")).await.unwrap()).await, [(2, 20)]);
 }
