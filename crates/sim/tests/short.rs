@@ -5,7 +5,7 @@ use std::thread;
 
 use ledgerline_sim::{Report, run};
 
-const SEEDS: u64 = 160;
+const SEEDS: u64 = 240;
 const THREADS: u64 = 4;
 
 /// Each of these is reached by about one seed in twenty or more, so that no change of timing loses it.
