@@ -8,7 +8,7 @@ use ledgerline_sim::{Report, run};
 const SEEDS: u64 = 240;
 const THREADS: u64 = 4;
 
-/// Each of these is reached by about one seed in twenty or more, so that no change of timing loses it.
+/// Nearly all are reached by one seed in twenty or more, so that no change of timing loses them.
 const BRANCHES: &str = include_str!("branches.txt");
 
 fn run_all() -> Vec<(u64, Report)> {
