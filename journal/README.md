@@ -1,0 +1,42 @@
+# The journal
+
+One file for each design decision: the problem, the options and their figures, and what went wrong.
+[docs/](../docs/) says what the system does. This says why.
+
+## The log
+
+- [one-committer.md](one-committer.md): three ways for a request to travel, and one pure function that answers it.
+- [inbox.md](inbox.md): 400 writers share one log with nothing but the bucket, in lanes that follow the load.
+- [relays.md](relays.md): how writers find, trust and leave relays, and what hedging buys.
+- [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.
+- [verdict-horizon.md](verdict-horizon.md): why the lake forgets verdicts after half a minute, and why that is safe.
+- [opening.md](opening.md): five steps that cut the requests it takes to open a table.
+- [late-merges.md](late-merges.md): checking a write against a million commits that it missed, without reading them.
+
+## Tables
+
+- [manifest.md](manifest.md): listing ten million files, with checkpoints that write only what changed.
+- [data-path.md](data-path.md): rows to Parquet and back, and the damage that Parquet's decoder does not notice.
+- [row-changes.md](row-changes.md): deletes, upserts and overwrites by row id.
+- [compaction.md](compaction.md): forty compactors share a table with no coordinator.
+- [cleanup.md](cleanup.md): cleanup that costs what expired, and not what the table holds.
+
+## Ways in
+
+- [python.md](python.md): a package for many small processes, and for code that forks, threads and presses Ctrl-C.
+- [sql.md](sql.md): one way to change rows from SQL, and numbers that are safe to store.
+
+## Storage
+
+- [buckets.md](buckets.md): a folder that survives a power cut with no locks, S3's errors, and several endpoints.
+- [store-replication.md](store-replication.md): how the store keeps put-if-absent and 404 linearizable.
+- [store-disks.md](store-disks.md): the store's two engines, corruption, and full disks.
+- [store-old-disk.md](store-old-disk.md): a node that returns with an old copy of its disk, which Raft does not allow for.
+
+## Evidence
+
+- [model.md](model.md): the rules that an exhaustive search showed to be wrong, or needless.
+- [simulation.md](simulation.md): the shipped code under seeded faults, and what that found.
+- [fuzzing.md](fuzzing.md): damaging objects behind their checksums.
+- [black-box-check.md](black-box-check.md): checking the promises from outside, while cleanup destroys the evidence.
+- [benchmark.md](benchmark.md): a runner that neither measures itself nor flatters the system.
