@@ -1,0 +1,80 @@
+//! Errors as the protocol names them.
+//!
+//! After any answer but a 5xx, an engine may delete the files that it tried to commit. So whatever
+//! might have been saved must be [`Failure::Unknown`].
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use ledgerline::Error;
+use serde_json::json;
+
+pub type Result<T, E = Failure> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("send this catalog's token as a bearer token")]
+    NoToken,
+    #[error("this token may only read")]
+    ReadOnly,
+    #[error("there is no namespace {0}")]
+    NoNamespace(String),
+    #[error("the namespace {0} still holds tables")]
+    NotEmpty(String),
+    /// The table is no longer as the engine requires. It may load it again and retry.
+    #[error("{0}")]
+    Outdated(String),
+    #[error("the commit may have been saved: {0}")]
+    Unknown(String),
+    #[error(transparent)]
+    Lake(#[from] Error),
+}
+
+pub fn invalid(problem: impl std::fmt::Display) -> Failure {
+    Error::InvalidInput(problem.to_string()).into()
+}
+
+pub fn unsupported(problem: impl std::fmt::Display) -> Failure {
+    Error::Unsupported(problem.to_string()).into()
+}
+
+impl Failure {
+    fn status_and_type(&self) -> (StatusCode, &'static str) {
+        use StatusCode as Is;
+        match self {
+            Self::NoToken => (Is::UNAUTHORIZED, "NotAuthorizedException"),
+            Self::ReadOnly => (Is::FORBIDDEN, "ForbiddenException"),
+            Self::NoNamespace(_) => (Is::NOT_FOUND, "NoSuchNamespaceException"),
+            Self::NotEmpty(_) => (Is::CONFLICT, "NamespaceNotEmptyException"),
+            Self::Outdated(_) | Self::Lake(Error::Conflict { .. }) => {
+                (Is::CONFLICT, "CommitFailedException")
+            }
+            Self::Unknown(_) | Self::Lake(Error::CommitUnknown(_)) => {
+                (Is::INTERNAL_SERVER_ERROR, "CommitStateUnknownException")
+            }
+            Self::Lake(Error::NotFound(_)) => (Is::NOT_FOUND, "NoSuchTableException"),
+            Self::Lake(Error::AlreadyExists(_)) => (Is::CONFLICT, "AlreadyExistsException"),
+            Self::Lake(Error::InvalidInput(_) | Error::Expired(_)) => {
+                (Is::BAD_REQUEST, "BadRequestException")
+            }
+            Self::Lake(Error::Unsupported(_)) => {
+                (Is::NOT_ACCEPTABLE, "UnsupportedOperationException")
+            }
+            Self::Lake(Error::Unavailable(_)) => {
+                (Is::SERVICE_UNAVAILABLE, "ServiceUnavailableException")
+            }
+            Self::Lake(Error::Corrupt { .. }) => (Is::INTERNAL_SERVER_ERROR, "InternalServerError"),
+        }
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let (status, kind) = self.status_and_type();
+        if status.is_server_error() {
+            tracing::warn!(error = %self, "a request failed");
+        }
+        let error = json!({"message": self.to_string(), "type": kind, "code": status.as_u16()});
+        (status, Json(json!({ "error": error }))).into_response()
+    }
+}

@@ -1,0 +1,57 @@
+//! A lake as an Iceberg REST catalog, so that engines need no plug-in. See `docs/engines.md`.
+//!
+//! ```text
+//! routes ─ mirror/   a version of a table as Iceberg's metadata, cached in the bucket
+//!        └ write/    an engine's commit as one of ours
+//! ```
+//!
+//! The log is the only truth. Whatever this crate stores may be lost at any moment, at the cost of
+//! some time and of the engines' rewrites that are under way. No data file is copied.
+
+mod access;
+mod failure;
+mod mirror;
+mod names;
+mod properties;
+mod routes;
+mod schema;
+mod write;
+
+use ledgerline::{Lake, Result};
+use ledgerline_serve::Listen;
+
+use crate::access::Tokens;
+use crate::mirror::Mirrors;
+
+/// How to run the catalog.
+#[derive(Clone, clap::Args)]
+pub struct Args {
+    /// Where to listen.
+    #[command(flatten)]
+    pub listen: Listen,
+    /// The bearer token that may read and write. Off loopback, one of the two tokens is required.
+    #[arg(long, env = "LEDGERLINE_ICEBERG_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// The bearer token that may only read.
+    #[arg(long, env = "LEDGERLINE_ICEBERG_READ_TOKEN", hide_env_values = true)]
+    pub read_token: Option<String>,
+}
+
+/// What the handlers share.
+struct Catalog {
+    lake: Lake,
+    mirrors: Mirrors,
+}
+
+/// Serves the catalog until `stop` is done. `ready` is told its URL.
+pub async fn serve(
+    lake: Lake,
+    args: Args,
+    ready: impl FnOnce(&str),
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
+    let tokens = Tokens::new(args.token.as_deref(), args.read_token.as_deref())?;
+    let server = args.listen.bind(tokens.are_required()).await?;
+    ready(&server.url());
+    server.run(routes::router(Catalog { lake, mirrors: Mirrors::new() }, tokens), stop).await
+}

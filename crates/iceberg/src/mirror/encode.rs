@@ -1,0 +1,212 @@
+//! Iceberg's manifests, manifest lists and position delete files. No I/O.
+
+use std::sync::Arc;
+
+use arrow::array::{Int64Array, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Schema as ArrowSchema};
+use ledgerline::{Definition, Version};
+use ledgerline_format::{ColumnId, DataFile};
+use parquet::arrow::{ArrowWriter, PARQUET_FIELD_ID_META_KEY};
+use parquet::basic::Compression;
+use parquet::errors::ParquetError;
+use parquet::file::properties::WriterProperties;
+use serde::{Deserialize, Serialize};
+
+use super::avro::{Encoder, container};
+use crate::schema::{self, Schema};
+
+const DELETED_PATH: ColumnId = 2_147_483_546;
+const DELETED_POSITION: ColumnId = 2_147_483_545;
+/// Every data file's sequence number. A delete file names its data file, so order decides nothing.
+const DATA_SEQUENCE: u64 = 1;
+const POSITIONS_PER_BATCH: usize = 8192;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    Existing = 0,
+    Added = 1,
+    Deleted = 2,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Data = 0,
+    Deletes = 1,
+}
+
+/// One file in a manifest.
+pub struct Entry {
+    status: Status,
+    snapshot: Version,
+    sequence: u64,
+    path: String,
+    rows: u64,
+    bytes: u64,
+    nulls: Vec<(ColumnId, u64)>,
+    lower: Vec<(ColumnId, Vec<u8>)>,
+    upper: Vec<(ColumnId, Vec<u8>)>,
+    deletes_from: Option<String>,
+}
+
+impl Entry {
+    pub fn data(
+        (status, snapshot): (Status, Version),
+        path: String,
+        file: &DataFile,
+        definition: &Definition,
+    ) -> Self {
+        let (mut nulls, mut lower, mut upper) = (Vec::new(), Vec::new(), Vec::new());
+        // Bounds do not count nulls, and engines take bounds without a count to mean that there are
+        // none: a DELETE would then drop the whole file. So a column with both says nothing.
+        for bounds in file.bounds.0.iter().filter(|bounds| bounds.nulls != bounds.values) {
+            let Some(field) = definition.fields.iter().find(|field| field.id == bounds.column)
+            else {
+                continue;
+            };
+            nulls.push((field.id, if bounds.nulls { file.rows } else { 0 }));
+            let end = |end: &Option<_>| Some((field.id, schema::bound(&field.kind, end.as_ref()?)?));
+            if let Some((min, max)) = end(&bounds.min).zip(end(&bounds.max)) {
+                lower.push(min);
+                upper.push(max);
+            }
+        }
+        let (rows, bytes, sequence) = (file.rows, file.bytes, DATA_SEQUENCE);
+        Self { status, snapshot, sequence, path, rows, bytes, nulls, lower, upper, deletes_from: None }
+    }
+
+    /// Its sequence number tells an engine whether these rows died after it began a rewrite.
+    pub fn deletes(status: Status, path: String, file: &DeleteFile, data_path: String) -> Self {
+        let only_path = vec![(DELETED_PATH, data_path.clone().into_bytes())];
+        Self {
+            status,
+            snapshot: file.version,
+            sequence: file.version,
+            path,
+            rows: file.rows,
+            bytes: file.bytes,
+            nulls: Vec::new(),
+            lower: only_path.clone(),
+            upper: only_path,
+            deletes_from: Some(data_path),
+        }
+    }
+
+    fn write(&self, out: &mut Encoder, content: Content) {
+        out.long(self.status as u64).some().long(self.snapshot);
+        out.some().long(self.sequence).some().long(self.sequence);
+        out.long(content as u64).bytes(&self.path).bytes("PARQUET");
+        out.long(self.rows).long(self.bytes);
+        out.some().items(&self.nulls, |out, (id, _)| _ = out.long((*id).into()).long(self.rows));
+        out.some().items(&self.nulls, |out, (id, nulls)| _ = out.long((*id).into()).long(*nulls));
+        for ends in [&self.lower, &self.upper] {
+            out.some().items(ends, |out, (id, end)| _ = out.long((*id).into()).bytes(end));
+        }
+        match &self.deletes_from {
+            Some(path) => out.some().bytes(path),
+            None => out.null(),
+        };
+    }
+}
+
+/// All the dead rows of one data file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteFile {
+    pub key: String,
+    pub bytes: u64,
+    pub rows: u64,
+    /// The snapshot in which they last changed.
+    pub version: Version,
+}
+
+/// What a manifest list says of a manifest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    key: String,
+    bytes: u64,
+    content: Content,
+    version: Version,
+    /// By [`Status`], as are `rows`.
+    files: [u64; 3],
+    rows: [u64; 3],
+}
+
+impl Manifest {
+    pub fn encode(
+        key: String,
+        version: Version,
+        schema: &Schema,
+        content: Content,
+        entries: &[Entry],
+    ) -> (Self, Vec<u8>) {
+        let header = [
+            ("avro.schema", include_str!("manifest.avsc")),
+            ("schema", &serde_json::json!(schema).to_string()),
+            ("schema-id", &schema.schema_id.to_string()),
+            ("partition-spec", "[]"),
+            ("partition-spec-id", "0"),
+            ("format-version", "2"),
+            ("content", if content == Content::Data { "data" } else { "deletes" }),
+        ];
+        let encoded = container(&header, entries, |out, entry| entry.write(out, content));
+        let (mut files, mut rows) = ([0; 3], [0; 3]);
+        for entry in entries {
+            files[entry.status as usize] += 1;
+            rows[entry.status as usize] += entry.rows;
+        }
+        (Self { key, bytes: encoded.len() as u64, content, version, files, rows }, encoded)
+    }
+
+    /// How many live files it lists, and their rows.
+    pub fn live(&self) -> (u64, u64) {
+        let live = |[existing, added, _]: [u64; 3]| existing + added;
+        (live(self.files), live(self.rows))
+    }
+
+    pub fn content(&self) -> Content {
+        self.content
+    }
+}
+
+pub fn manifest_list(lake_uri: &str, version: Version, manifests: &[&Manifest]) -> Vec<u8> {
+    let header = [
+        ("avro.schema", include_str!("manifest-list.avsc")),
+        ("snapshot-id", &version.to_string()),
+        ("sequence-number", &version.to_string()),
+        ("format-version", "2"),
+    ];
+    container(&header, manifests, |out, manifest| {
+        out.bytes(format!("{lake_uri}{}", manifest.key)).long(manifest.bytes);
+        let partition_spec = 0;
+        out.long(partition_spec).long(manifest.content as u64);
+        out.long(manifest.version).long(DATA_SEQUENCE).long(manifest.version);
+        for counts in [manifest.files, manifest.rows] {
+            for status in [Status::Added, Status::Existing, Status::Deleted] {
+                out.long(counts[status as usize]);
+            }
+        }
+        out.some().items::<()>(&[], |_, ()| ());
+    })
+}
+
+/// A position delete file. The positions ascend.
+pub fn delete_file(data_path: &str, positions: &[u64]) -> Result<Vec<u8>, ParquetError> {
+    let field = |name, kind, id: ColumnId| {
+        Field::new(name, kind, false)
+            .with_metadata([(PARQUET_FIELD_ID_META_KEY.to_owned(), id.to_string())])
+    };
+    let schema = Arc::new(ArrowSchema::new(vec![
+        field("file_path", DataType::Utf8, DELETED_PATH),
+        field("pos", DataType::Int64, DELETED_POSITION),
+    ]));
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::SNAPPY)
+        .set_statistics_truncate_length(None);
+    let mut writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties.build()))?;
+    for positions in positions.chunks(POSITIONS_PER_BATCH) {
+        let paths = StringArray::from_iter_values(positions.iter().map(|_| data_path));
+        let positions = Int64Array::from_iter_values(positions.iter().map(|at| at.cast_signed()));
+        let columns = vec![Arc::new(paths) as _, Arc::new(positions) as _];
+        writer.write(&RecordBatch::try_new(schema.clone(), columns)?)?;
+    }
+    writer.into_inner()
+}

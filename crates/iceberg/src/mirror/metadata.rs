@@ -1,0 +1,118 @@
+//! Iceberg's table metadata, and where a table's things lie. No I/O.
+
+use ledgerline::{Definition, Lake, TableId, Time, Version};
+use ledgerline_format::layout;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::properties::{self, Properties};
+use crate::schema::Schema;
+
+/// A version that the catalog has served. Its id and its sequence number are both that version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub version: Version,
+    /// The version served before it, which its manifests give the difference from.
+    pub parent: Option<Version>,
+    pub time: Time,
+    pub day: u64,
+    pub revision: u32,
+    pub only_appends: bool,
+    pub list_key: String,
+    pub data_files: u64,
+    pub rows: u64,
+    pub delete_files: u64,
+    pub dead_rows: u64,
+}
+
+impl Snapshot {
+    fn render(&self, lake: &Lake) -> Value {
+        let mut snapshot = json!({
+            "snapshot-id": self.version,
+            "sequence-number": self.version,
+            "timestamp-ms": self.time.0 / 1000,
+            "schema-id": self.revision,
+            "manifest-list": format!("{}{}", lake.uri(), self.list_key),
+            "summary": {
+                "operation": if self.only_appends { "append" } else { "overwrite" },
+                "total-data-files": self.data_files.to_string(),
+                "total-records": self.rows.to_string(),
+                "total-delete-files": self.delete_files.to_string(),
+                "total-position-deletes": self.dead_rows.to_string(),
+                "total-equality-deletes": "0",
+            },
+        });
+        if let Some(parent) = self.parent {
+            snapshot["parent-snapshot-id"] = parent.into();
+        }
+        snapshot
+    }
+}
+
+const UUID_PREFIX: &str = "4c44474c-0000-8000-8000-";
+
+/// Its low 48 bits end the UUID, and the rest follow `LDGL` at its start.
+pub fn uuid(table: TableId) -> String {
+    let (high, low) = (table.0 >> 48, table.0 & ((1 << 48) - 1));
+    format!("{}{high:04x}{}{low:012x}", &UUID_PREFIX[..9], &UUID_PREFIX[13..])
+}
+
+pub fn table_of_uuid(text: &str) -> Option<TableId> {
+    let digits = format!("{}{}", text.get(9..13)?, text.get(24..)?);
+    Some(TableId(u64::from_str_radix(&digits, 16).ok()?)).filter(|table| uuid(*table) == text)
+}
+
+/// The table's location, and the only folder from which engines may add files.
+pub fn location(lake: &Lake, table: TableId) -> String {
+    format!("{}{}/foreign", lake.uri(), layout::home(table.into()))
+}
+
+/// The version that an engine had loaded when it wrote the file at this path in [`location`].
+pub fn loaded_version(path: &str) -> Option<Version> {
+    path.strip_prefix('v')?.split_once('/')?.0.parse().ok()
+}
+
+/// One version of a table, as a load presents it.
+pub struct Metadata<'a> {
+    pub lake: &'a Lake,
+    pub table: TableId,
+    pub definition: &'a Definition,
+    pub version: Version,
+    pub time: Time,
+    pub day: u64,
+}
+
+impl Metadata<'_> {
+    pub fn properties(&self) -> Properties {
+        let data = format!("{}/v{}", location(self.lake, self.table), self.version);
+        let metadata = format!("{}{}engines", self.lake.uri(), layout::cache(self.table, self.day));
+        properties::shown(self.definition, &data, &metadata)
+    }
+
+    pub fn render(&self, schemas: &[Schema], history: &[Snapshot]) -> Value {
+        let mut metadata = json!({
+            "format-version": 2,
+            "table-uuid": uuid(self.table),
+            "location": location(self.lake, self.table),
+            "last-sequence-number": self.version,
+            "last-updated-ms": self.time.0 / 1000,
+            "last-column-id": self.definition.next_column - 1,
+            "schemas": schemas,
+            "current-schema-id": self.definition.revision,
+            "partition-specs": [{"spec-id": 0, "fields": []}],
+            "default-spec-id": 0,
+            "last-partition-id": 999,
+            "sort-orders": [{"order-id": 0, "fields": []}],
+            "default-sort-order-id": 0,
+            "properties": self.properties(),
+            "snapshots": Vec::from_iter(history.iter().map(|snapshot| snapshot.render(self.lake))),
+        });
+        if let Some(Snapshot { version, time, .. }) = history.last() {
+            metadata["current-snapshot-id"] = json!(version);
+            metadata["refs"] = json!({"main": {"snapshot-id": version, "type": "branch"}});
+            // Engines search this log by time, and the history has gaps that would mislead them.
+            metadata["snapshot-log"] = json!([{"snapshot-id": version, "timestamp-ms": time.0 / 1000}]);
+        }
+        metadata
+    }
+}

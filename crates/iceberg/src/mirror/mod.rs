@@ -1,0 +1,202 @@
+//! Versions of tables as Iceberg's metadata, made on demand and cached in the bucket.
+//!
+//! Only versions that somebody loads become snapshots. Each is built from the one served before
+//! it, and has that as its parent: an engine checks a rewrite by walking from the newest snapshot
+//! back to the one that it read, and gives up if it cannot get there.
+
+mod avro;
+mod build;
+mod chunks;
+mod encode;
+pub mod metadata;
+mod rows;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use ledgerline::{Error, Table, TableId, TableView, Target, Version};
+use ledgerline_bucket::{Haste, Objects};
+use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::{FileId, layout};
+use lru::LruCache;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use self::chunks::Chunk;
+use self::encode::DeleteFile;
+use self::metadata::{Metadata, Snapshot};
+use self::rows::StoredIds;
+use crate::failure::Result;
+use crate::schema::Schema;
+
+const TABLES_REMEMBERED: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+
+/// What became of a file's dead rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Dead {
+    /// Engines are not shown the file.
+    All,
+    Some(DeleteFile),
+}
+
+/// All that is needed to serve one version, and to build the next from it.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Mirror {
+    /// Its files spell out the lake's URI, so they are of no use under another.
+    lake_uri: String,
+    version: Version,
+    /// It names only cached files of this day, which cleanup leaves for all of the next.
+    day: u64,
+    metadata_key: String,
+    chunks: Vec<Chunk>,
+    dead: BTreeMap<FileId, Dead>,
+    /// Oldest first. Empty at version 0.
+    history: Vec<Snapshot>,
+    schemas: Vec<Schema>,
+}
+
+impl Framed for Mirror {
+    const KIND: u8 = b'E';
+}
+
+/// A mirror, and the version that it shows.
+#[derive(Clone)]
+pub struct Served {
+    mirror: Arc<Mirror>,
+    view: TableView,
+}
+
+impl Served {
+    /// The answer to a load or a commit.
+    pub fn response(&self) -> Value {
+        let Mirror { lake_uri, metadata_key, schemas, history, day, .. } = &*self.mirror;
+        json!({
+            "metadata-location": format!("{lake_uri}{metadata_key}"),
+            "metadata": metadata_of(&self.view, *day).render(schemas, history),
+        })
+    }
+}
+
+pub fn metadata_of(view: &TableView, day: u64) -> Metadata<'_> {
+    let (lake, table, definition) = (view.table().lake(), view.table().id(), view.definition());
+    Metadata { lake, table, definition, version: view.version(), time: view.timestamp(), day }
+}
+
+type Slot = Arc<tokio::sync::Mutex<Option<Served>>>;
+
+/// The mirrors of a lake's tables.
+pub struct Mirrors {
+    latest: Mutex<LruCache<TableId, Slot>>,
+    stored_ids: StoredIds,
+}
+
+impl Mirrors {
+    pub fn new() -> Self {
+        Self { latest: Mutex::new(LruCache::new(TABLES_REMEMBERED)), stored_ids: StoredIds::new() }
+    }
+
+    /// A version with every commit acknowledged before this call (P5).
+    pub async fn latest(&self, table: &Table) -> Result<Served> {
+        let (objects, needed) = (table.lake().logs().objects(), table.view(Target::Latest).await?);
+        let slot = self.latest.lock().get_or_insert(table.id(), Slot::default).clone();
+        let (mut slot, view) = match slot.try_lock() {
+            Ok(slot) => (slot, Some(needed.clone())),
+            Err(_) => (slot.lock().await, None),
+        };
+        let day = layout::cache_day(objects.now());
+        let suffices = |s: &Served| s.mirror.version >= needed.version() && s.mirror.day >= day;
+        if let Some(served) = slot.clone().filter(suffices) {
+            return Ok(served);
+        }
+        // Another server may have moved on, and its snapshots belong in the history too.
+        let served = match newer(table, slot.clone(), day).await? {
+            Some(served) if suffices(&served) => served,
+            previous => {
+                // After a wait, the newest version also serves all who are waiting behind.
+                let last = previous.as_ref().map(|previous| previous.mirror.version);
+                let view = match view.filter(|view| Some(view.version()) >= last) {
+                    Some(view) => view,
+                    None => table.view(Target::Latest).await?,
+                };
+                self.build(previous, view, day, "latest").await?
+            }
+        };
+        Ok(slot.insert(served).clone())
+    }
+
+    /// Any version, with no history.
+    pub async fn fixed(&self, view: TableView) -> Result<Served> {
+        let day = layout::cache_day(view.table().lake().logs().objects().now());
+        let name = format!("v{}", view.version());
+        match stored(view.table(), day, &name).await? {
+            Some(mirror) => Ok(Served { mirror: Arc::new(mirror), view }),
+            None => self.build(None, view, day, &name).await,
+        }
+    }
+
+    /// How many data files engines were shown at a version, if that is in the history.
+    pub async fn files_shown(&self, table: &Table, version: Version) -> Result<Option<u64>> {
+        let slot = self.latest.lock().get(&table.id()).cloned().unwrap_or_default();
+        let find = |served: &Option<Served>| {
+            let mut history = served.iter().flat_map(|served| &served.mirror.history);
+            history.find(|snapshot| snapshot.version == version).map(|found| found.data_files)
+        };
+        if let Some(files) = find(&*slot.lock().await) {
+            return Ok(Some(files));
+        }
+        let day = layout::cache_day(table.lake().logs().objects().now());
+        Ok(find(&newer(table, None, day).await?))
+    }
+
+    async fn build(
+        &self,
+        previous: Option<Served>,
+        view: TableView,
+        day: u64,
+        name: &str,
+    ) -> Result<Served> {
+        let objects = view.table().lake().logs().objects();
+        objects.prepare_to_write().await?;
+        let previous = previous.filter(|previous| previous.mirror.version < view.version());
+        let build = |previous| build::mirror(previous, &view, day, &self.stored_ids);
+        let mirror = match build(previous.as_ref()).await {
+            // Cleanup has taken the previous version.
+            Err(crate::failure::Failure::Lake(Error::Expired(_))) if previous.is_some() => {
+                build(None).await?
+            }
+            result => result?,
+        };
+        let key = layout::cache(view.table().id(), day) + name;
+        objects.put(&key, codec::encode(&mirror), Haste::Normal).await?;
+        Ok(Served { mirror: Arc::new(mirror), view })
+    }
+}
+
+/// The later of `known` and what the bucket holds.
+async fn newer(table: &Table, known: Option<Served>, day: u64) -> Result<Option<Served>> {
+    let mirror = match stored(table, day, "latest").await? {
+        None => stored(table, day.saturating_sub(1), "latest").await?,
+        today => today,
+    };
+    let age = |mirror: &Mirror| (mirror.version, mirror.day);
+    let known_age = known.as_ref().map(|known| age(&known.mirror));
+    let Some(mirror) = mirror.filter(|mirror| Some(age(mirror)) > known_age) else {
+        return Ok(known);
+    };
+    match table.view(Target::Version(mirror.version)).await {
+        Ok(view) => Ok(Some(Served { mirror: Arc::new(mirror), view })),
+        Err(Error::Expired(_) | Error::NotFound(_)) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+async fn stored(table: &Table, day: u64, name: &str) -> Result<Option<Mirror>> {
+    let objects: &Objects = table.lake().logs().objects();
+    match objects.read::<Mirror>(&(layout::cache(table.id(), day) + name), Haste::Normal).await {
+        Ok(mirror) => Ok(mirror.filter(|mirror| mirror.lake_uri == table.lake().uri())),
+        Err(Error::Corrupt { .. } | Error::Unsupported(_)) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}

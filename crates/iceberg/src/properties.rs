@@ -1,0 +1,65 @@
+//! A table's properties as engines see them: its own, and those that steer an engine. No I/O.
+
+use std::collections::BTreeMap;
+
+use ledgerline::{Definition, Isolation, Settings};
+
+use crate::failure::{Result, unsupported};
+use crate::schema::name_mapping;
+
+pub type Properties = BTreeMap<String, String>;
+
+/// Engines see every table as unpartitioned, and prune by bounds. This tells people the truth.
+pub const PARTITION_BY: &str = "ledgerline.partition-by";
+/// Between the partitions in [`PARTITION_BY`]. A comma would split `bucket(8, id)`.
+pub const PARTITION_SEPARATOR: &str = "; ";
+const DATA_PATH: &str = "write.data.path";
+const METADATA_PATH: &str = "write.metadata.path";
+const NAME_MAPPING: &str = "schema.name-mapping.default";
+
+/// No engine may set these to anything else.
+const FIXED: [(&str, &str); 7] = [
+    // Or else an engine's purge or expiry would delete files that the log still lists.
+    ("gc.enabled", "false"),
+    ("commit.manifest-merge.enabled", "false"),
+    ("write.format.default", "parquet"),
+    ("write.object-storage.enabled", "false"),
+    ("write.delete.mode", "copy-on-write"),
+    ("write.update.mode", "copy-on-write"),
+    ("write.merge.mode", "copy-on-write"),
+];
+
+const ISOLATIONS: [&str; 3] =
+    ["write.delete.isolation-level", "write.update.isolation-level", "write.merge.isolation-level"];
+
+/// What a load shows, given where the engine should write.
+pub fn shown(definition: &Definition, data: &str, metadata: &str) -> Properties {
+    let isolation = match definition.isolation {
+        Isolation::WriteSerializable => "snapshot",
+        Isolation::Serializable => "serializable",
+    };
+    let mapping = name_mapping(definition).to_string();
+    let partitions = Settings::of(definition).partition_by.join(PARTITION_SEPARATOR);
+    let derived = [(DATA_PATH, data), (METADATA_PATH, metadata), (NAME_MAPPING, &mapping)];
+    let ours = (FIXED.into_iter().chain(derived))
+        .chain(ISOLATIONS.map(|key| (key, isolation)))
+        .chain((!partitions.is_empty()).then_some((PARTITION_BY, partitions.as_str())));
+    let mut all = definition.properties.clone();
+    all.extend(ours.map(|(key, value)| (key.to_owned(), value.to_owned())));
+    all
+}
+
+/// Whether the catalog derives a property, so that it is never stored.
+pub fn is_derived(key: &str) -> bool {
+    [PARTITION_BY, DATA_PATH, METADATA_PATH, NAME_MAPPING].contains(&key)
+        || ISOLATIONS.contains(&key)
+        || FIXED.iter().any(|(fixed, _)| *fixed == key)
+}
+
+/// Refuses to set a derived property to anything but what is `shown`.
+pub fn check(wanted: &Properties, shown: &Properties) -> Result<()> {
+    match wanted.iter().find(|(key, value)| is_derived(key) && shown.get(*key) != Some(value)) {
+        Some((key, _)) => Err(unsupported(format!("the catalog decides the property {key}"))),
+        None => Ok(()),
+    }
+}

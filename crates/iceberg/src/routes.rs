@@ -1,0 +1,240 @@
+//! The REST catalog's endpoints.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{DefaultBodyLimit, MatchedPath, Path, Query, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use ledgerline::{Error, Target};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::Catalog;
+use crate::access::Tokens;
+use crate::failure::{Failure, Result, invalid, unsupported};
+use crate::names::{self, Namespace, SEPARATOR, TableName, When};
+use crate::properties::Properties;
+use crate::write::protocol::{CommitTable, CreateTable, Identifier};
+
+/// Requests name manifests and hold no lists of files, so only a wide schema is long.
+const LONGEST_BODY_BYTES: usize = 4 << 20;
+
+const ENDPOINTS: [&str; 13] = [
+    "GET /v1/{prefix}/namespaces",
+    "POST /v1/{prefix}/namespaces",
+    "GET /v1/{prefix}/namespaces/{namespace}",
+    "HEAD /v1/{prefix}/namespaces/{namespace}",
+    "DELETE /v1/{prefix}/namespaces/{namespace}",
+    "GET /v1/{prefix}/namespaces/{namespace}/tables",
+    "POST /v1/{prefix}/namespaces/{namespace}/tables",
+    "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+    "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+    "POST /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+    "DELETE /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+    "POST /v1/{prefix}/tables/rename",
+    "POST /v1/{prefix}/transactions/commit",
+];
+
+type Shared = State<Arc<Catalog>>;
+type TablePath = Path<(String, String)>;
+type Body<T> = Result<Json<T>, JsonRejection>;
+type Timings = Family<[(&'static str, String); 3], Histogram, fn() -> Histogram>;
+
+pub fn router(catalog: Catalog, tokens: Tokens) -> Router {
+    let timings =
+        Timings::new_with_constructor(|| Histogram::new(exponential_buckets(0.004, 2.0, 14)));
+    let mut registry = Registry::with_prefix("ledgerline_iceberg");
+    registry.register("request_seconds", "How long requests took", timings.clone());
+    let table = get(load_table).head(table_exists).post(commit_table).delete(drop_table);
+    let namespace = get(load_namespace).head(namespace_exists).delete(drop_namespace);
+    Router::new()
+        .route("/v1/config", get(config))
+        .route("/v1/namespaces", get(list_namespaces).post(create_namespace))
+        .route("/v1/namespaces/{namespace}", namespace)
+        .route("/v1/namespaces/{namespace}/tables", get(list_tables).post(create_table))
+        .route("/v1/namespaces/{namespace}/tables/{table}", table)
+        .route("/v1/tables/rename", post(rename_table))
+        .route("/v1/transactions/commit", post(commit_tables))
+        .fallback(async || unsupported("this catalog has no such endpoint"))
+        .layer(middleware::from_fn_with_state((tokens, timings), admit))
+        .layer(DefaultBodyLimit::max(LONGEST_BODY_BYTES))
+        .route("/metrics", ledgerline_serve::metrics(registry))
+        .route("/health", get(async || "ok"))
+        .with_state(Arc::new(catalog))
+}
+
+async fn admit(
+    State((tokens, timings)): State<(Tokens, Timings)>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let given = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let (started, writes) = (Instant::now(), !request.method().is_safe());
+    let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
+    let response = match tokens.admit(given, writes) {
+        Ok(()) => next.run(request).await,
+        Err(failure) => failure.into_response(),
+    };
+    let status = response.status().as_str().to_owned();
+    let labels = [("route", route), ("writes", writes.to_string()), ("status", status)];
+    timings.get_or_create(&labels).observe(started.elapsed().as_secs_f64());
+    response
+}
+
+fn read<T>(body: Body<T>) -> Result<T> {
+    body.map(|Json(body)| body).map_err(|rejection| invalid(rejection.body_text()))
+}
+
+async fn config() -> Json<Value> {
+    Json(json!({"defaults": {}, "overrides": {}, "endpoints": ENDPOINTS}))
+}
+
+impl Catalog {
+    async fn names(&self, when: &When) -> Result<Vec<String>> {
+        let When::Pinned(name) = when else {
+            return Ok(self.lake.tables().await?.iter().map(|t| t.name().to_owned()).collect());
+        };
+        let pin = self.lake.pins().await?.into_iter().find(|pin| pin.name == *name);
+        let pin = pin.ok_or_else(|| Failure::NoNamespace(format!("for the pin {name:?}")))?;
+        Ok(pin.versions.into_keys().collect())
+    }
+}
+
+#[derive(Deserialize)]
+struct Within {
+    parent: Option<String>,
+}
+
+/// Every namespace exists, but only those that hold tables are listed.
+async fn list_namespaces(State(catalog): Shared, Query(within): Query<Within>) -> Result<Json<Value>> {
+    let parent = within.parent.filter(|parent| !parent.is_empty());
+    let parent = parent.as_deref().map(Namespace::parse).transpose()?;
+    let parent = parent.map(|parent| parent.levels).unwrap_or_default();
+    let tables = catalog.names(&When::At(Target::Latest)).await?;
+    let all = tables.iter().map(|table| names::split(table).0).chain([vec![names::DEFAULT]]);
+    let children = all.filter_map(|levels| Some(levels.get(..=parent.len())?.to_vec()));
+    let children = BTreeSet::from_iter(children.filter(|child| child[..parent.len()] == parent));
+    Ok(Json(json!({ "namespaces": children })))
+}
+
+#[derive(Deserialize)]
+struct NewNamespace {
+    namespace: Vec<String>,
+    #[serde(default)]
+    properties: Properties,
+}
+
+async fn create_namespace(body: Body<NewNamespace>) -> Result<Json<Value>> {
+    let NewNamespace { namespace, mut properties } = read(body)?;
+    // Spark always sends this one, and nothing depends on it.
+    properties.remove("owner");
+    if !properties.is_empty() {
+        return Err(unsupported("a namespace is only a prefix of names, and has no properties"));
+    }
+    Namespace::parse(&namespace.join(SEPARATOR)).map_err(|_| invalid("that name is not valid"))?;
+    Ok(Json(json!({"namespace": namespace, "properties": {}})))
+}
+
+async fn load_namespace(Path(namespace): Path<String>) -> Result<Json<Value>> {
+    Namespace::parse(&namespace)?;
+    Ok(Json(json!({"namespace": Vec::from_iter(namespace.split(SEPARATOR)), "properties": {}})))
+}
+
+async fn namespace_exists(Path(namespace): Path<String>) -> Result<StatusCode> {
+    Namespace::parse(&namespace).map(|_| StatusCode::NO_CONTENT)
+}
+
+async fn drop_namespace(State(catalog): Shared, Path(name): Path<String>) -> Result<StatusCode> {
+    let namespace = Namespace::parse(&name)?;
+    if catalog.names(&namespace.when).await?.iter().any(|table| namespace.member(table).is_some()) {
+        return Err(Failure::NotEmpty(namespace.levels.join(".")));
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn list_tables(State(catalog): Shared, Path(name): Path<String>) -> Result<Json<Value>> {
+    let (namespace, levels) = (Namespace::parse(&name)?, Vec::from_iter(name.split(SEPARATOR)));
+    let tables = catalog.names(&namespace.when).await?;
+    let members = tables.iter().filter_map(|table| namespace.member(table));
+    let identifiers = members.map(|name| json!({"namespace": levels, "name": name}));
+    Ok(Json(json!({"identifiers": Vec::from_iter(identifiers)})))
+}
+
+async fn load_table(State(catalog): Shared, Path(path): TablePath) -> Result<Json<Value>> {
+    let (TableName { name, when }, lake) = (TableName::parse(&path.0, &path.1)?, &catalog.lake);
+    let view = match when {
+        When::At(Target::Latest) => {
+            return Ok(Json(catalog.mirrors.latest(&lake.table(&name).await?).await?.response()));
+        }
+        When::At(target) => lake.table(&name).await?.view(target).await?,
+        When::Pinned(pin) => {
+            lake.pinned(&pin, Some(std::slice::from_ref(&name))).await?.table(&name)?.clone()
+        }
+    };
+    Ok(Json(catalog.mirrors.fixed(view).await?.response()))
+}
+
+async fn table_exists(State(catalog): Shared, Path(path): TablePath) -> Result<StatusCode> {
+    let TableName { name, when } = TableName::parse(&path.0, &path.1)?;
+    match catalog.names(&when).await?.contains(&name) {
+        true => Ok(StatusCode::NO_CONTENT),
+        false => Err(Error::NotFound(format!("there is no table named {name:?}")).into()),
+    }
+}
+
+async fn create_table(
+    State(catalog): Shared,
+    Path(namespace): Path<String>,
+    body: Body<CreateTable>,
+) -> Result<Json<Value>> {
+    let request = read(body)?;
+    let name = TableName::parse(&namespace, &request.name).map_err(invalid)?.writable()?;
+    catalog.create(&name, request).await.map(Json)
+}
+
+async fn commit_table(
+    State(catalog): Shared,
+    Path(path): TablePath,
+    body: Body<CommitTable>,
+) -> Result<Json<Value>> {
+    let name = TableName::parse(&path.0, &path.1)?.writable()?;
+    catalog.commit_table(&name, read(body)?).await.map(Json)
+}
+
+/// A purge is a drop too: the files go when the table's retention is over.
+async fn drop_table(State(catalog): Shared, Path(path): TablePath) -> Result<StatusCode> {
+    catalog.lake.drop_table(&TableName::parse(&path.0, &path.1)?.writable()?).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize)]
+struct Rename {
+    source: Identifier,
+    destination: Identifier,
+}
+
+async fn rename_table(State(catalog): Shared, body: Body<Rename>) -> Result<StatusCode> {
+    let Rename { source, destination } = read(body)?;
+    catalog.lake.rename_table(&source.writable()?, &destination.writable()?).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Transaction {
+    table_changes: Vec<CommitTable>,
+}
+
+async fn commit_tables(State(catalog): Shared, body: Body<Transaction>) -> Result<StatusCode> {
+    catalog.commit_tables(read(body)?.table_changes).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,233 @@
+//! Schemas and values, both ways. Field ids are the same on both sides. No I/O.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field as ArrowField, TimeUnit as ArrowUnit};
+use ledgerline_format::{ColumnId, Definition, Field, TimeUnit, Type, Value};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::failure::{Result, unsupported};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename = "struct", rename_all = "kebab-case")]
+pub struct Schema {
+    #[serde(default)]
+    pub schema_id: u32,
+    pub fields: Vec<Column>,
+    #[serde(default)]
+    pub identifier_field_ids: Vec<ColumnId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub id: ColumnId,
+    pub name: String,
+    pub required: bool,
+    #[serde(rename = "type")]
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase", rename_all_fields = "kebab-case")]
+pub enum Kind {
+    Struct {
+        fields: Vec<Column>,
+    },
+    List {
+        element_id: ColumnId,
+        element: Box<Kind>,
+        element_required: bool,
+    },
+    Map {
+        key_id: ColumnId,
+        key: Box<Kind>,
+        value_id: ColumnId,
+        value: Box<Kind>,
+        value_required: bool,
+    },
+    #[serde(untagged)]
+    Primitive(String),
+}
+
+impl Schema {
+    /// Fails for a table with a column that engines would misread. Hiding the column instead would
+    /// let a rewrite lose it.
+    pub fn of(definition: &Definition) -> Result<Self> {
+        let fields = columns(&definition.fields)?;
+        let is_required = |id| fields.iter().any(|column| column.id == id && column.required);
+        let key = Some(definition.key.clone()).filter(|key| key.iter().copied().all(is_required));
+        let identifier_field_ids = key.unwrap_or_default();
+        Ok(Self { schema_id: definition.revision, fields, identifier_field_ids })
+    }
+
+    /// The name of a top-level column.
+    pub fn name_of(&self, id: ColumnId) -> Result<&str> {
+        let column = self.fields.iter().find(|column| column.id == id);
+        Ok(&column.ok_or_else(|| unsupported("keys and partitions must be top-level columns"))?.name)
+    }
+}
+
+fn columns(fields: &[Field]) -> Result<Vec<Column>> {
+    let column = |field: &Field| {
+        let (id, name, required) = (field.id, field.name.clone(), !field.nullable);
+        Ok(Column { id, name, required, kind: Kind::of(field)? })
+    };
+    fields.iter().map(column).collect()
+}
+
+impl Column {
+    pub fn to_arrow(&self) -> Result<ArrowField> {
+        Ok(ArrowField::new(&self.name, self.kind.to_arrow()?, !self.required))
+    }
+}
+
+impl Kind {
+    fn of(field: &Field) -> Result<Self> {
+        let name = match &field.kind {
+            Type::Struct(fields) => return Ok(Self::Struct { fields: columns(fields)? }),
+            Type::List(item) | Type::FixedList(item, _) => {
+                let (element, element_required) = (Self::of(item)?.into(), !item.nullable);
+                return Ok(Self::List { element_id: item.id, element, element_required });
+            }
+            Type::Map { key, value } => {
+                return Ok(Self::Map {
+                    key_id: key.id,
+                    key: Self::of(key)?.into(),
+                    value_id: value.id,
+                    value: Self::of(value)?.into(),
+                    value_required: !value.nullable,
+                });
+            }
+            Type::Boolean => "boolean",
+            Type::Int8 | Type::Int16 | Type::Int32 | Type::Uint8 | Type::Uint16 => "int",
+            Type::Int64 => "long",
+            Type::Float32 => "float",
+            Type::Float64 => "double",
+            Type::Decimal { precision, scale } => &format!("decimal({precision}, {scale})"),
+            Type::String => "string",
+            Type::Binary => "binary",
+            Type::FixedBinary(length) => &format!("fixed[{length}]"),
+            Type::Date => "date",
+            Type::Time(TimeUnit::Microsecond) => "time",
+            Type::Timestamp { unit, zone } if *unit != TimeUnit::Nanosecond => {
+                zone.as_ref().map_or("timestamp", |_| "timestamptz")
+            }
+            kind => {
+                let (name, kind) = (&field.name, ledgerline_data::arrow_type(kind));
+                return Err(unsupported(format!("{name:?} is {kind}, which Iceberg v2 lacks")));
+            }
+        };
+        Ok(Self::Primitive(name.to_owned()))
+    }
+
+    pub fn to_arrow(&self) -> Result<DataType> {
+        let part = |name, kind: &Self, required: bool| -> Result<_> {
+            Ok(ArrowField::new(name, kind.to_arrow()?, !required))
+        };
+        Ok(match self {
+            Self::Struct { fields } => {
+                DataType::Struct(fields.iter().map(Column::to_arrow).collect::<Result<_>>()?)
+            }
+            Self::List { element, element_required, .. } => {
+                DataType::List(Arc::new(part("element", element, *element_required)?))
+            }
+            Self::Map { key, value, value_required, .. } => {
+                let pair = vec![part("key", key, true)?, part("value", value, *value_required)?];
+                DataType::Map(Arc::new(ArrowField::new_struct("key_value", pair, false)), false)
+            }
+            Self::Primitive(name) => primitive(name)
+                .ok_or_else(|| unsupported(format!("a table cannot hold the type {name}")))?,
+        })
+    }
+}
+
+fn primitive(name: &str) -> Option<DataType> {
+    let between = |start, end| name.strip_prefix(start)?.strip_suffix(end);
+    Some(match name {
+        "boolean" => DataType::Boolean,
+        "int" => DataType::Int32,
+        "long" => DataType::Int64,
+        "float" => DataType::Float32,
+        "double" => DataType::Float64,
+        "string" => DataType::Utf8,
+        "binary" => DataType::Binary,
+        "date" => DataType::Date32,
+        "time" => DataType::Time64(ArrowUnit::Microsecond),
+        "timestamp" => DataType::Timestamp(ArrowUnit::Microsecond, None),
+        "timestamptz" => DataType::Timestamp(ArrowUnit::Microsecond, Some("UTC".into())),
+        _ if let Some(length) = between("fixed[", "]") => {
+            DataType::FixedSizeBinary(length.parse().ok()?)
+        }
+        _ => {
+            let (precision, scale) = between("decimal(", ")")?.split_once(',')?;
+            DataType::Decimal128(precision.trim().parse().ok()?, scale.trim().parse().ok()?)
+        }
+    })
+}
+
+/// A bound in Iceberg's binary form for single values.
+pub fn bound(kind: &Type, value: &Value) -> Option<Vec<u8>> {
+    let micros_in = |unit| match unit {
+        TimeUnit::Second => 1_000_000,
+        TimeUnit::Millisecond => 1_000,
+        _ => 1,
+    };
+    Some(match (kind, value) {
+        (_, Value::Bytes(bytes)) => bytes.to_vec(),
+        (Type::Float32, Value::Float(float)) => (*float as f32).to_le_bytes().into(),
+        (_, Value::Float(float)) => float.to_le_bytes().into(),
+        (Type::Decimal { .. }, Value::Int(unscaled)) => shortest((*unscaled).into()),
+        (Type::Decimal { .. }, Value::Wide(unscaled)) => shortest(*unscaled),
+        (Type::Boolean, Value::Int(flag)) => vec![u8::from(*flag != 0)],
+        (Type::Timestamp { unit, .. }, Value::Int(count)) => {
+            count.checked_mul(micros_in(*unit))?.to_le_bytes().into()
+        }
+        (Type::Int64 | Type::Time(_), Value::Int(long)) => long.to_le_bytes().into(),
+        (_, Value::Int(int)) => i32::try_from(*int).ok()?.to_le_bytes().into(),
+        (_, Value::Wide(_)) => return None,
+    })
+}
+
+fn shortest(number: i128) -> Vec<u8> {
+    let sign_bits = if number < 0 { number.leading_ones() } else { number.leading_zeros() };
+    number.to_be_bytes()[(sign_bits as usize - 1) / 8..].to_vec()
+}
+
+/// How engines find the columns of imported files, which have names and no ids.
+///
+/// It is right for files from `reads_from_revision` on. Since then no name has changed hands.
+pub fn name_mapping(definition: &Definition) -> serde_json::Value {
+    mapping(definition, definition.fields.iter().map(|field| (field.name.as_str(), field)))
+}
+
+fn mapping<'a>(
+    definition: &Definition,
+    fields: impl IntoIterator<Item = (&'a str, &'a Field)>,
+) -> serde_json::Value {
+    let entry = |(name, field): (&str, &Field)| {
+        let former = definition.former_names.iter();
+        let former = former.filter(|f| f.id == field.id && f.until > definition.reads_from_revision);
+        let names = Vec::from_iter(former.map(|former| former.name.as_str()).chain([name]));
+        let parts: Vec<(&str, &Field)> = match &field.kind {
+            Type::Struct(fields) => fields.iter().map(|f| (f.name.as_str(), f)).collect(),
+            Type::List(item) | Type::FixedList(item, _) => vec![("element", item)],
+            Type::Map { key, value } => vec![("key", key), ("value", value)],
+            _ => return json!({"field-id": field.id, "names": names}),
+        };
+        json!({"field-id": field.id, "names": names, "fields": mapping(definition, parts)})
+    };
+    fields.into_iter().map(entry).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_decimal_takes_the_fewest_bytes_that_keep_its_sign() {
+        let cases: [(i128, &[u8]); 5] =
+            [(0, &[0]), (127, &[127]), (128, &[0, 128]), (-128, &[128]), (-129, &[255, 127])];
+        for (number, bytes) in cases {
+            assert_eq!(super::shortest(number), bytes);
+        }
+    }
+}

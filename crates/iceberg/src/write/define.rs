@@ -1,0 +1,106 @@
+//! Definitions from Iceberg's schemas. No I/O.
+
+use arrow::datatypes::Schema as ArrowSchema;
+use ledgerline::{Definition, TableOptions};
+use ledgerline_data::{define, evolve};
+
+use super::protocol::{PartitionField, Spec};
+use super::wish::Wish;
+use crate::failure::{Result, unsupported};
+use crate::properties::{self, PARTITION_BY, PARTITION_SEPARATOR, Properties};
+use crate::schema::{Column, Kind, Schema};
+
+/// A new table's definition. Its field ids are our own, and the engine adopts them.
+pub fn create(schema: &Schema, spec: Option<&Spec>, given: &Properties) -> Result<Definition> {
+    let mut properties = given.clone();
+    if properties.remove("format-version").is_some_and(|version| version != "2") {
+        return Err(unsupported("the format version is always 2"));
+    }
+    let named = given.get(PARTITION_BY).into_iter().flat_map(|by| by.split(PARTITION_SEPARATOR));
+    let specified = spec.iter().flat_map(|spec| &spec.fields).map(|by| partition(schema, by));
+    let partition_by = named.map(|by| Ok(by.to_owned())).chain(specified).collect::<Result<_>>()?;
+    let key = schema.identifier_field_ids.iter().map(|id| Ok(schema.name_of(*id)?.to_owned()));
+    properties.retain(|key, _| !properties::is_derived(key));
+    let key = key.collect::<Result<_>>()?;
+    let options = TableOptions { partition_by, key, properties, ..TableOptions::default() };
+    let fields = schema.fields.iter().map(Column::to_arrow).collect::<Result<Vec<_>>>()?;
+    Ok(define(&ArrowSchema::new(fields), &options)?)
+}
+
+fn partition(schema: &Schema, field: &PartitionField) -> Result<String> {
+    let column = schema.name_of(field.source_id)?;
+    match field.transform.as_str() {
+        "identity" => Ok(column.to_owned()),
+        unit @ ("year" | "month" | "day" | "hour") => Ok(format!("{unit}({column})")),
+        other => match other.strip_prefix("bucket[").and_then(|rest| rest.strip_suffix(']')) {
+            Some(buckets) => Ok(format!("bucket({buckets}, {column})")),
+            None => Err(unsupported(format!("tables cannot be partitioned by {other}"))),
+        },
+    }
+}
+
+/// The next revision, if the wish changes the schema or the properties.
+pub fn revise(now: &Definition, wish: &Wish, shown: &Properties) -> Result<Option<Definition>> {
+    properties::check(&wish.set, shown)?;
+    let mut next = Definition { revision: now.revision + 1, ..now.clone() };
+    let stored = wish.set.iter().filter(|(key, _)| !properties::is_derived(key));
+    next.properties.extend(stored.map(|(key, value)| (key.clone(), value.clone())));
+    next.properties.retain(|key, _| !wish.unset.contains(key));
+    if let Some(wanted) = &wish.schema {
+        evolve_struct(&mut next, None, &Schema::of(now)?.fields, &wanted.fields)?;
+        let place = |id| wanted.fields.iter().position(|column| column.id == id);
+        next.fields.sort_by_key(|field| place(field.id));
+        check_same(&next, wanted)?;
+    }
+    if (&next.fields, &next.properties) == (&now.fields, &now.properties) {
+        return Ok(None);
+    }
+    let adopt = |revised: &mut Definition| {
+        *revised = next;
+        Ok(())
+    };
+    Ok(Some(evolve::revise(now, adopt)?))
+}
+
+/// The engine may have written files already, so even the ids must be the ones that it asked for.
+pub fn check_same(definition: &Definition, wanted: &Schema) -> Result<()> {
+    let mut ours = Schema::of(definition)?;
+    let mut key = wanted.identifier_field_ids.clone();
+    key.sort_unstable();
+    ours.identifier_field_ids.sort_unstable();
+    if (&ours.fields, ours.identifier_field_ids) != (&wanted.fields, key) {
+        return Err(unsupported("columns can only be added, renamed, widened, moved and dropped"));
+    }
+    Ok(())
+}
+
+fn evolve_struct(
+    next: &mut Definition,
+    within: Option<&str>,
+    old: &[Column],
+    new: &[Column],
+) -> Result<()> {
+    let path = |name: &str| within.map_or(name.to_owned(), |within| format!("{within}.{name}"));
+    for was in old.iter().filter(|was| new.iter().all(|column| column.id != was.id)) {
+        evolve::remove(next, &path(&was.name))?;
+    }
+    let mut new = Vec::from_iter(new);
+    new.sort_by_key(|column| column.id);
+    for column in new {
+        let Some(was) = old.iter().find(|was| was.id == column.id) else {
+            evolve::add(next, within, &column.to_arrow()?)?;
+            continue;
+        };
+        if was.name != column.name {
+            evolve::rename(next, &path(&was.name), &column.name)?;
+        }
+        match (&was.kind, &column.kind) {
+            (Kind::Struct { fields: old }, Kind::Struct { fields: new }) => {
+                evolve_struct(next, Some(&path(&column.name)), old, new)?;
+            }
+            (old, new) if old != new => evolve::widen(next, &path(&column.name), &new.to_arrow()?)?,
+            _ => {}
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,165 @@
+//! Which files an engine's snapshots add and remove.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline::{Lake, TableId};
+use ledgerline_bucket::Haste;
+use ledgerline_data::{Shape, describe};
+use ledgerline_format::{DataFile, Location, layout};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use super::protocol::NewSnapshot;
+use crate::failure::{Result, invalid, unsupported};
+use crate::mirror::metadata;
+
+const READS_AT_ONCE: usize = 32;
+const LONGEST_MANIFEST_BYTES: u64 = 64 << 20;
+const DATA: i32 = 0;
+const ADDED: i32 = 1;
+const DELETED: i32 = 2;
+
+#[derive(Deserialize)]
+#[serde(rename = "manifest_file")]
+struct Manifest {
+    manifest_path: String,
+    content: i32,
+    added_snapshot_id: i64,
+    #[serde(alias = "added_data_files_count")]
+    added_files_count: u32,
+    #[serde(alias = "existing_data_files_count")]
+    existing_files_count: u32,
+}
+
+#[derive(Deserialize)]
+#[serde(rename = "manifest_entry")]
+struct Entry {
+    status: i32,
+    snapshot_id: Option<i64>,
+    data_file: File,
+}
+
+#[derive(Deserialize)]
+#[serde(rename = "r2")]
+struct File {
+    content: i32,
+    file_path: String,
+    file_size_in_bytes: u64,
+    record_count: u64,
+}
+
+/// The net effect of some snapshots. Files go by their URIs.
+#[derive(Debug, Default)]
+pub struct FileEdit {
+    /// With their lengths.
+    pub added: BTreeMap<String, u64>,
+    pub removed: BTreeSet<String>,
+    /// How many data files the last snapshot lists, plus those removed, less those added.
+    pub listed_before: i64,
+}
+
+/// A table's folder, outside which nothing that an engine names is ever read.
+#[derive(Clone, Copy)]
+pub struct Folder<'a> {
+    pub lake: &'a Lake,
+    pub table: TableId,
+}
+
+impl Folder<'_> {
+    pub async fn edit(self, snapshots: &[NewSnapshot]) -> Result<FileEdit> {
+        let (mut edit, mut listed, mut empty) = (FileEdit::default(), 0, 0);
+        for snapshot in snapshots {
+            let list: Vec<Manifest> = self.records(&snapshot.manifest_list).await?;
+            let live = |m: &Manifest| i64::from(m.added_files_count) + i64::from(m.existing_files_count);
+            listed = list.iter().filter(|manifest| manifest.content == DATA).map(live).sum();
+            let new = list.iter().filter(|new| new.added_snapshot_id == snapshot.snapshot_id);
+            let reads = Vec::from_iter(new.map(|new| self.records::<Entry>(&new.manifest_path)));
+            let entries = stream::iter(reads).buffered(READS_AT_ONCE).try_concat().await?;
+            let is_new = |entry: &Entry| entry.snapshot_id.is_none_or(|id| id == snapshot.snapshot_id);
+            for Entry { status, data_file: file, .. } in entries.into_iter().filter(is_new) {
+                match (status, file.content) {
+                    (ADDED, DATA) if file.record_count == 0 => empty += 1,
+                    (ADDED, DATA) => drop(edit.added.insert(file.file_path, file.file_size_in_bytes)),
+                    (ADDED, _) => {
+                        return Err(unsupported("delete files cannot be added: use copy-on-write"));
+                    }
+                    (DELETED, DATA) if edit.added.remove(&file.file_path).is_none() => {
+                        edit.removed.insert(file.file_path);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        edit.listed_before = listed - empty + edit.removed.len() as i64 - edit.added.len() as i64;
+        Ok(edit)
+    }
+
+    /// Reads the files' footers. Only their lengths are taken from the engine, and a wrong one fails.
+    pub async fn describe(self, shape: &Shape, edit: &FileEdit) -> Result<Vec<DataFile>> {
+        let files = edit.added.iter().map(|(uri, bytes)| self.describe_one(shape, uri, *bytes));
+        stream::iter(Vec::from_iter(files)).buffered(READS_AT_ONCE).try_collect().await
+    }
+
+    async fn describe_one(self, shape: &Shape, uri: &str, bytes: u64) -> Result<DataFile> {
+        let folder = metadata::location(self.lake, self.table) + "/";
+        let path = within(uri, &folder)?;
+        let key = format!("{}/foreign/{path}", layout::home(self.table.into()));
+        let first_byte = self.lake.logs().objects().get(&key, Some(0..1), Haste::Normal).await?;
+        let modified = first_byte.ok_or_else(|| invalid(format!("{uri} is missing")))?.modified;
+        let location = Location::Foreign { path: path.to_owned(), modified };
+        let source = self.lake.source(self.table, &location)?;
+        if !ledgerline_data::has_field_ids(source.clone(), &location, bytes).await.map_err(refuse)? {
+            return Err(invalid(format!("{uri} has no field ids")));
+        }
+        describe(shape, source, location, bytes).await.map_err(refuse)
+    }
+
+    async fn records<T: DeserializeOwned>(self, uri: &str) -> Result<Vec<T>> {
+        let home = format!("{}/", layout::home(self.table.into()));
+        let path = within(uri, &format!("{}{home}", self.lake.uri()))?;
+        let objects = self.lake.logs().objects();
+        let object = objects.get(&(home + path), None, Haste::Normal).await?;
+        let bytes = object.ok_or_else(|| invalid(format!("{uri} is missing")))?.bytes;
+        if bytes.len() as u64 > LONGEST_MANIFEST_BYTES {
+            return Err(invalid(format!("{uri} is too long")));
+        }
+        let decode = || -> apache_avro::AvroResult<_> {
+            let records = apache_avro::Reader::new(&bytes[..])?;
+            records.map(|record| apache_avro::from_value(&record?)).collect()
+        };
+        decode().map_err(|error| invalid(format!("{uri} is not Iceberg v2's Avro: {error}")))
+    }
+}
+
+/// A file that is not committed yet can be bad without the lake being corrupt.
+fn refuse(error: ledgerline::Error) -> crate::failure::Failure {
+    match error {
+        ledgerline::Error::Corrupt { .. } => invalid(error),
+        error => error.into(),
+    }
+}
+
+/// The rest of a URI, if it stays inside a folder however a store reads it.
+pub fn within<'a>(uri: &'a str, folder: &str) -> Result<&'a str> {
+    let is_plain = |part: &str| {
+        !part.is_empty()
+            && !part.starts_with('.')
+            && part.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.=".contains(&byte))
+    };
+    let path = uri.strip_prefix(folder).filter(|path| path.split('/').all(is_plain));
+    path.ok_or_else(|| invalid(format!("{uri} is not a plain path within {folder}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::within;
+
+    #[test]
+    fn no_path_leaves_the_folder() {
+        assert_eq!(within("s3://b/t/v1/0-a.parquet", "s3://b/t/").unwrap(), "v1/0-a.parquet");
+        for path in ["u/x", "t/../u/x", "t/%2e%2e/u/x", "t//x", "t/a\\..\\x", "t/", "t/./x"] {
+            assert!(within(&format!("s3://b/{path}"), "s3://b/t/").is_err(), "{path}");
+        }
+    }
+}

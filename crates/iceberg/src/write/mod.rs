@@ -1,0 +1,161 @@
+//! An engine's creates and commits, as ordinary commits to the log.
+
+mod define;
+mod files;
+pub mod protocol;
+mod rewrite;
+mod wish;
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target};
+use ledgerline_data::Shape;
+use ledgerline_format::{Basis, Change, layout};
+use ledgerline_log::Edit;
+use serde_json::{Value, json};
+
+use self::files::{FileEdit, Folder};
+use self::protocol::{CommitTable, CreateTable, Requirement};
+use self::wish::Wish;
+use crate::Catalog;
+use crate::failure::{Failure, Result, invalid, unsupported};
+use crate::mirror::metadata::{self, Metadata};
+use crate::mirror::metadata_of;
+use crate::properties;
+use crate::schema::Schema;
+
+impl Catalog {
+    /// Creates a table, or only says what it would be like and where its files would go.
+    pub async fn create(&self, name: &str, request: CreateTable) -> Result<Value> {
+        if request.location.is_some() || request.write_order.is_some_and(|o| !o.fields.is_empty()) {
+            return Err(unsupported("a table can be given neither a location nor a sort order"));
+        }
+        let (lake, objects) = (&self.lake, self.lake.logs().objects());
+        let spec = request.partition_spec.as_ref();
+        let definition = define::create(&request.schema, spec, &request.properties)?;
+        let (table, time) = (TableId(objects.env().random()), objects.now());
+        let day = layout::cache_day(time);
+        let metadata = Metadata { lake, table, definition: &definition, version: 0, time, day };
+        properties::check(&request.properties, &metadata.properties())?;
+        if request.stage_create {
+            self.check_free(name).await?;
+            return Ok(json!({"metadata": metadata.render(&[Schema::of(&definition)?], &[])}));
+        }
+        lake.logs().create_table_at(table, name, definition).await?;
+        self.after_commit(&lake.table_by_id(table, name)).await
+    }
+
+    /// Commits to one table, and gives its new metadata.
+    pub async fn commit_table(&self, name: &str, request: CommitTable) -> Result<Value> {
+        if request.requirements.iter().any(|r| matches!(r, Requirement::AssertCreate)) {
+            let table = self.finish_creating(name, Wish::new(request.updates)?).await?;
+            return self.after_commit(&table).await;
+        }
+        let table = self.lake.table(name).await?;
+        self.save(Vec::from_iter(self.edit(&table, request).await?)).await?;
+        self.after_commit(&table).await
+    }
+
+    /// Commits to all of several tables, or to none.
+    pub async fn commit_tables(&self, requests: Vec<CommitTable>) -> Result<()> {
+        let edits = requests.into_iter().map(|request| async move {
+            let name = request.identifier.as_ref().ok_or_else(|| invalid("a table is unnamed"))?;
+            self.edit(&self.lake.table(&name.writable()?).await?, request).await
+        });
+        self.save(try_join_all(edits).await?.into_iter().flatten().collect()).await
+    }
+
+    async fn check_free(&self, name: &str) -> Result<()> {
+        match self.lake.table(name).await {
+            Ok(_) => Err(Error::AlreadyExists(format!("Table already exists: {name}")).into()),
+            Err(Error::NotFound(_)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// CREATE TABLE AS. Version 0 is always empty, so the rows are a second commit.
+    async fn finish_creating(&self, name: &str, wish: Wish) -> Result<Table> {
+        let id = wish.uuid.as_deref().and_then(metadata::table_of_uuid);
+        let (id, schema) = id.zip(wish.schema.as_ref()).ok_or_else(|| invalid("stage it first"))?;
+        let definition = define::create(schema, None, &wish.set)?;
+        define::check_same(&definition, schema)?;
+        wish.check_fits(&self.lake, id, &definition)?;
+        let folder = Folder { lake: &self.lake, table: id };
+        let shape = Shape::new(Arc::new(definition.clone()));
+        let add = folder.describe(&shape, &folder.edit(&wish.snapshots).await?).await?;
+        self.lake.logs().create_table_at(id, name, definition).await?;
+
+        let table = self.lake.table_by_id(id, name);
+        if !add.is_empty() {
+            let saved = table.commit_change(Change { add, ..Change::default() }, None).await;
+            saved.map_err(|error| Failure::Unknown(format!("{name:?} exists, but: {error}")))?;
+        }
+        Ok(table)
+    }
+
+    /// What a request does to a table, if anything.
+    async fn edit(&self, table: &Table, request: CommitTable) -> Result<Option<Edit>> {
+        let (wish, now) = (Wish::new(request.updates)?, table.view(Target::Latest).await?);
+        wish::check(&request.requirements, table.id(), now.definition())?;
+        wish.check_fits(&self.lake, table.id(), now.definition())?;
+        let day = layout::cache_day(self.lake.logs().objects().now());
+        let shown = metadata_of(&now, day).properties();
+        let definition = define::revise(now.definition(), &wish, &shown)?.map(Arc::new);
+        let (change, basis) = if !wish.snapshots.is_empty() {
+            let shape = Shape::new(definition.as_ref().unwrap_or(now.definition()).clone());
+            let folder = Folder { lake: &self.lake, table: table.id() };
+            let files = folder.edit(&wish.snapshots).await?;
+            let add = folder.describe(&shape, &files).await?;
+            let change = Change { add, definition, token: wish.token(), ..Change::default() };
+            self.place(&now, &wish, &files, change).await?
+        } else if definition.is_some() {
+            (Change { operation: Operation::Alter, definition, ..Change::default() }, None)
+        } else {
+            return Ok(None);
+        };
+        let (name, change) = (table.name().to_owned(), Some(Arc::new(change)));
+        Ok(Some(Edit { table: table.id(), name, change, basis }))
+    }
+
+    /// An append depends on nothing. Anything else depends on what its engine saw.
+    async fn place(
+        &self,
+        now: &TableView,
+        wish: &Wish,
+        files: &FileEdit,
+        change: Change,
+    ) -> Result<(Change, Option<Basis>)> {
+        if files.removed.is_empty() && wish.summaries("operation").all(|name| name == "append") {
+            return Ok((change, None));
+        }
+        let parent = wish.parent()?;
+        let shown = if parent == 0 { Some(0) } else { self.mirrors.files_shown(now.table(), parent).await? };
+        let forgotten = || Failure::Outdated(format!("the snapshot {parent} is no longer cached"));
+        if shown.ok_or_else(forgotten)?.cast_signed() != files.listed_before {
+            return Err(invalid("the snapshot leaves out files that it does not list as deleted"));
+        }
+        let (change, basis) = rewrite::rewrite(now, parent, files, change).await?;
+        Ok((change, Some(basis)))
+    }
+
+    async fn save(&self, edits: Vec<Edit>) -> Result<()> {
+        let tables = edits.len();
+        if tables == 0 {
+            return Ok(());
+        }
+        match self.lake.logs().commit(edits).await {
+            Ok(_) => Ok(()),
+            // A stream repeats a batch from before its last, which Iceberg's own sink would skip.
+            Err(Error::Conflict { reason: Reason::Sequence, .. }) if tables == 1 => Ok(()),
+            // A repeat of a saved commit. Told that it failed, the engine would delete live files.
+            Err(Error::AlreadyExists(problem)) => Err(Failure::Unknown(problem)),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn after_commit(&self, table: &Table) -> Result<Value> {
+        let served = self.mirrors.latest(table).await;
+        Ok(served.map_err(|error| Failure::Unknown(error.to_string()))?.response())
+    }
+}

@@ -1,0 +1,120 @@
+//! The bodies of the requests that write.
+
+use ledgerline::Version;
+use ledgerline_format::ColumnId;
+use serde::Deserialize;
+
+use crate::failure::Result;
+use crate::names::{SEPARATOR, TableName};
+use crate::properties::Properties;
+use crate::schema::Schema;
+
+#[derive(Debug, Deserialize)]
+pub struct Identifier {
+    namespace: Vec<String>,
+    name: String,
+}
+
+impl Identifier {
+    pub fn writable(&self) -> Result<String> {
+        TableName::parse(&self.namespace.join(SEPARATOR), &self.name)?.writable()
+    }
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct CreateTable {
+    pub name: String,
+    pub schema: Schema,
+    pub location: Option<String>,
+    pub partition_spec: Option<Spec>,
+    pub write_order: Option<SortOrder>,
+    /// Create nothing yet. A commit with `assert-create` will follow.
+    #[serde(default)]
+    pub stage_create: bool,
+    #[serde(default)]
+    pub properties: Properties,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Spec {
+    pub fields: Vec<PartitionField>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct PartitionField {
+    pub source_id: ColumnId,
+    pub transform: String,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct SortOrder {
+    pub fields: Vec<serde::de::IgnoredAny>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct CommitTable {
+    pub identifier: Option<Identifier>,
+    #[serde(default)]
+    pub requirements: Vec<Requirement>,
+    pub updates: Vec<Update>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(tag = "type", rename_all = "kebab-case", rename_all_fields = "kebab-case")]
+#[allow(clippy::enum_variant_names)]
+pub enum Requirement {
+    AssertCreate,
+    AssertTableUuid {
+        uuid: String,
+    },
+    AssertRefSnapshotId {
+        #[serde(rename = "ref")]
+        branch: String,
+        snapshot_id: Option<Version>,
+    },
+    AssertCurrentSchemaId {
+        current_schema_id: u32,
+    },
+    AssertLastAssignedFieldId {
+        last_assigned_field_id: ColumnId,
+    },
+    // What these three are about never changes.
+    AssertLastAssignedPartitionId,
+    AssertDefaultSpecId,
+    AssertDefaultSortOrderId,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(tag = "action", rename_all = "kebab-case", rename_all_fields = "kebab-case")]
+pub enum Update {
+    AssignUuid { uuid: String },
+    UpgradeFormatVersion { format_version: u32 },
+    SetLocation { location: String },
+    AddSchema { schema: Schema },
+    SetCurrentSchema { schema_id: i64 },
+    AddSpec { spec: Spec },
+    SetDefaultSpec,
+    AddSortOrder { sort_order: SortOrder },
+    SetDefaultSortOrder,
+    AddSnapshot { snapshot: NewSnapshot },
+    SetSnapshotRef { ref_name: String, snapshot_id: i64 },
+    RemoveSnapshotRef { ref_name: String },
+    SetProperties { updates: Properties },
+    RemoveProperties { removals: Vec<String> },
+    SetStatistics,
+    RemoveStatistics,
+    #[serde(other)]
+    Other,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct NewSnapshot {
+    pub snapshot_id: i64,
+    pub parent_snapshot_id: Option<i64>,
+    pub manifest_list: String,
+    #[serde(default)]
+    pub summary: Properties,
+}

@@ -1,0 +1,149 @@
+//! What a list of updates comes to, and whether a table can do it. No I/O.
+
+use std::collections::BTreeSet;
+
+use ledgerline::{Definition, Lake, TableId, Token, Version};
+
+use super::protocol::{NewSnapshot, Requirement, Update};
+use crate::failure::{Failure, Result, invalid, unsupported};
+use crate::mirror::metadata;
+use crate::properties::Properties;
+use crate::schema::Schema;
+
+const MAIN: &str = "main";
+
+#[derive(Debug, Default)]
+pub struct Wish {
+    pub uuid: Option<String>,
+    location: Option<String>,
+    pub schema: Option<Schema>,
+    pub set: Properties,
+    pub unset: BTreeSet<String>,
+    /// Each is the parent of the next.
+    pub snapshots: Vec<NewSnapshot>,
+}
+
+impl Wish {
+    pub fn new(updates: Vec<Update>) -> Result<Self> {
+        let (mut wish, mut head, mut added_schema) = (Self::default(), None, None);
+        for update in updates {
+            match update {
+                Update::AssignUuid { uuid } => wish.uuid = Some(uuid),
+                Update::SetLocation { location } => wish.location = Some(location),
+                Update::AddSchema { schema } => added_schema = Some(schema),
+                Update::SetCurrentSchema { schema_id } => {
+                    let is_meant = |s: &Schema| [-1, s.schema_id.into()].contains(&schema_id);
+                    let schema = added_schema.take().filter(is_meant);
+                    wish.schema = Some(schema.ok_or_else(|| unsupported("use RESTORE to go back"))?);
+                }
+                Update::SetProperties { updates } => {
+                    wish.unset.retain(|key| !updates.contains_key(key));
+                    wish.set.extend(updates);
+                }
+                Update::RemoveProperties { removals } => {
+                    wish.set.retain(|key, _| !removals.contains(key));
+                    wish.unset.extend(removals);
+                }
+                Update::AddSnapshot { snapshot } => wish.snapshots.push(snapshot),
+                Update::SetSnapshotRef { ref_name, snapshot_id } if ref_name == MAIN => {
+                    head = Some(snapshot_id);
+                }
+                Update::RemoveSnapshotRef { ref_name } if ref_name == MAIN => {
+                    return Err(unsupported("a table cannot be replaced: overwrite it, or drop it"));
+                }
+                update => check_harmless(&update)?,
+            }
+        }
+        let follows = |a: &NewSnapshot, b: &NewSnapshot| b.parent_snapshot_id == Some(a.snapshot_id);
+        if head != wish.snapshots.last().map(|last| last.snapshot_id)
+            || !wish.snapshots.is_sorted_by(follows)
+        {
+            return Err(unsupported("history is one line: nothing can be staged or rolled back"));
+        }
+        if wish.summaries("operation").any(|operation| operation == "replace") {
+            return Err(unsupported("files are rewritten by `ledgerline compact`, which keeps row ids"));
+        }
+        Ok(wish)
+    }
+
+    pub fn summaries(&self, key: &str) -> impl Iterator<Item = &String> {
+        self.snapshots.iter().filter_map(move |snapshot| snapshot.summary.get(key))
+    }
+
+    /// The version that its snapshots were built on.
+    pub fn parent(&self) -> Result<Version> {
+        let parent = self.snapshots.first().and_then(|first| first.parent_snapshot_id);
+        parent.unwrap_or(0).try_into().map_err(|_| invalid("the parent snapshot is unknown"))
+    }
+
+    /// Spark looks for its last batch in the history, which does not keep summaries. So it sends a
+    /// batch again after a crash, and this makes the log save it only once.
+    pub fn token(&self) -> Option<Token> {
+        let query = self.summaries("spark.sql.streaming.queryId").last()?;
+        let sequence = self.summaries("spark.sql.streaming.epochId").last()?.parse().ok()?;
+        (query.len() <= 128).then(|| Token { name: format!("spark/{query}"), epoch: 0, sequence })
+    }
+
+    pub fn check_fits(&self, lake: &Lake, table: TableId, definition: &Definition) -> Result<()> {
+        if self.uuid.as_ref().is_some_and(|uuid| *uuid != metadata::uuid(table))
+            || self.location.as_ref().is_some_and(|at| *at != metadata::location(lake, table))
+        {
+            return Err(unsupported("the catalog decides a table's UUID and location"));
+        }
+        // The engine sees one partition, so it would replace them all.
+        if !definition.partition_by.is_empty()
+            && self.summaries("replace-partitions").any(|flag| flag == "true")
+        {
+            return Err(unsupported("partitions cannot be overwritten dynamically: give a filter"));
+        }
+        Ok(())
+    }
+}
+
+fn check_harmless(update: &Update) -> Result<()> {
+    match update {
+        Update::UpgradeFormatVersion { format_version: 2 }
+        | Update::SetDefaultSpec
+        | Update::SetDefaultSortOrder
+        // Hints, which Trino sends after every insert.
+        | Update::SetStatistics
+        | Update::RemoveStatistics => Ok(()),
+        Update::AddSpec { spec } if spec.fields.is_empty() => Ok(()),
+        Update::AddSortOrder { sort_order } if sort_order.fields.is_empty() => Ok(()),
+        Update::UpgradeFormatVersion { .. } => Err(unsupported("the format version is always 2")),
+        Update::AddSpec { .. } => Err(unsupported("a table's partitions are fixed")),
+        Update::AddSortOrder { .. } => Err(unsupported("tables have no sort order")),
+        Update::SetSnapshotRef { .. } | Update::RemoveSnapshotRef { .. } => {
+            Err(unsupported("there are no branches or tags: pin a snapshot instead"))
+        }
+        _ => Err(unsupported("an update has no meaning here; `ledgerline vacuum` expires versions")),
+    }
+}
+
+/// That `main` has not moved is not required. The log judges conflicts by row instead.
+pub fn check(requirements: &[Requirement], table: TableId, definition: &Definition) -> Result<()> {
+    let failed = |requirement: &Requirement| match requirement {
+        Requirement::AssertCreate => Some("table already exists"),
+        Requirement::AssertTableUuid { uuid } if *uuid != metadata::uuid(table) => {
+            Some("UUID does not match")
+        }
+        Requirement::AssertRefSnapshotId { branch, snapshot_id: Some(_) } if branch != MAIN => {
+            Some("branch or tag is missing")
+        }
+        Requirement::AssertCurrentSchemaId { current_schema_id }
+            if *current_schema_id != definition.revision =>
+        {
+            Some("current schema changed")
+        }
+        Requirement::AssertLastAssignedFieldId { last_assigned_field_id }
+            if *last_assigned_field_id != definition.next_column - 1 =>
+        {
+            Some("last assigned field id changed")
+        }
+        _ => None,
+    };
+    match requirements.iter().find_map(failed) {
+        Some(problem) => Err(Failure::Outdated(format!("Requirement failed: {problem}"))),
+        None => Ok(()),
+    }
+}
