@@ -34,6 +34,7 @@ pub async fn vacuum_table(logs: &Logs, table: TableId, options: Options) -> Resu
         sweep.finish_dropped(table, &head, &lapsed).await?;
         return Ok(sweep.report);
     }
+    sweep.delete_old_cache(table).await?;
     let due = sweep.oldest_due(table, &definition).await?;
     if due >= head.state.table.mark.version {
         sweep.checkpoint_quiet_table(&head, &definition).await?;

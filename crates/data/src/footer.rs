@@ -273,3 +273,9 @@ pub async fn file_schema(source: Source, length: u64) -> Result<SchemaRef> {
     let location = Location::Imported(source.key.clone());
     Ok(Footer::read(source, &location, length).await?.metadata.schema().clone())
 }
+
+/// Whether any column of a file of this length has a field id.
+pub async fn has_field_ids(source: Source, location: &Location, length: u64) -> Result<bool> {
+    let footer = Footer::read(source, location, length).await?;
+    Ok(footer.fields().iter().any(|field| crate::types::stored_id(field).is_some()))
+}

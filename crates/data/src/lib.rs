@@ -28,7 +28,7 @@ mod write;
 
 pub use define::{TableOptions, define};
 pub use expr::{Assignments, Predicate};
-pub use footer::{Source, check_file, describe, file_schema};
+pub use footer::{Source, check_file, describe, file_schema, has_field_ids};
 pub use keys::{KeyCollector, Keys, key_hashes};
 pub use parse::{parse, tidy};
 pub use partition::partition_text;

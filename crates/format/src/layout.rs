@@ -2,7 +2,7 @@
 //!
 //! Stores limit the request rate of a prefix, so busy folders are split into [`SHARDS`].
 
-use crate::{FileName, Lane, LogId, Position};
+use crate::{FileName, Lane, LogId, Position, TableId, Time};
 
 /// How many ways a busy folder is split.
 pub const SHARDS: u64 = 16;
@@ -65,6 +65,19 @@ pub fn hint(log: LogId) -> String {
 /// A slot of an inbox lane. They count from 0.
 pub fn inbox_slot(log: LogId, lane: Lane, slot: u64) -> String {
     format!("{}/inbox/{lane}/{slot}", home(log))
+}
+
+/// The folder, within a table's home, of the Iceberg metadata that is derived from its log.
+pub const CACHE: &str = "iceberg/";
+
+/// The day whose cache is written at a time. Cleanup deletes it once the next day is over too.
+pub fn cache_day(now: Time) -> u64 {
+    now.0.max(0).cast_unsigned() / (24 * 3600 * 1_000_000)
+}
+
+/// One day's folder in [`CACHE`], with a trailing slash.
+pub fn cache(table: TableId, day: u64) -> String {
+    format!("{}/{CACHE}{day:06}/", home(table.into()))
 }
 
 /// One shard of an area, with a trailing slash.

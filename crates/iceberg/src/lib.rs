@@ -43,15 +43,13 @@ struct Catalog {
     mirrors: Mirrors,
 }
 
-/// Serves the catalog until `stop` is done. `ready` is told its URL.
+/// Serves the catalog until `stop` is done.
 pub async fn serve(
     lake: Lake,
     args: Args,
-    ready: impl FnOnce(&str),
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
     let tokens = Tokens::new(args.token.as_deref(), args.read_token.as_deref())?;
     let server = args.listen.bind(tokens.are_required()).await?;
-    ready(&server.url());
     server.run(routes::router(Catalog { lake, mirrors: Mirrors::new() }, tokens), stop).await
 }

@@ -56,6 +56,8 @@ pub enum Command {
     },
     /// Commit for many writers at once, which makes a busy lake faster.
     Relay(ledgerline_relay::Args),
+    /// Serve the lake to Spark, Trino, DuckDB and others, as an Iceberg REST catalog.
+    Iceberg(ledgerline_iceberg::Args),
     /// Run a node of the simulated object store.
     #[command(subcommand)]
     Store(ledgerline_store::StoreCommand),
@@ -69,7 +71,7 @@ pub enum Command {
 impl Command {
     /// Whether it runs until it is stopped, and so should log what it does.
     pub fn is_server(&self) -> bool {
-        matches!(self, Self::Maintain(maintain::Maintain { once: false, .. }) | Self::Relay(_))
+        matches!(self, Self::Maintain(maintain::Maintain { once: false, .. }) | Self::Relay(_) | Self::Iceberg(_))
     }
 
     pub async fn run(self, context: &Context) -> Result<()> {
@@ -96,6 +98,10 @@ impl Command {
             Self::Relay(args) => {
                 let objects = context.lake()?.logs().objects().clone();
                 Ok(ledgerline_relay::serve(objects, args, ledgerline_serve::terminated()).await?)
+            }
+            Self::Iceberg(args) => {
+                let (lake, stop) = (context.lake()?.clone(), ledgerline_serve::terminated());
+                Ok(ledgerline_iceberg::serve(lake, args, stop).await?)
             }
             Self::Store(command) => Ok(command.run().await?),
             Self::Cluster(command) => Ok(command.run(context.json).await?),

@@ -91,6 +91,16 @@ impl View {
         ask!(self.small_files(below_bytes))
     }
 
+    /// The ids of the live files.
+    pub async fn ids(&self) -> Result<IdSet> {
+        ask!(self.ids())
+    }
+
+    /// Those of the files with these ids that are live, by ascending id.
+    pub async fn files_by_id(&self, ids: &IdSet) -> Result<Vec<LiveFile>> {
+        ask!(self.files_by_id(ids))
+    }
+
     /// The dead rows within `ranges`, and perhaps other dead rows.
     pub async fn dead_rows(&self, ranges: &[RangeInclusive<RowId>]) -> Result<IdSet> {
         ask!(self.dead_rows(ranges))

@@ -60,12 +60,21 @@ impl Logs {
 
     /// Creates a table, whose version 0 this is.
     pub async fn create_table(&self, name: &str, definition: Definition) -> Result<Saved> {
+        self.create_table_at(TableId(self.objects().env().random()), name, definition).await
+    }
+
+    /// Like [`Self::create_table`], with a random id under which files may lie already.
+    pub async fn create_table_at(
+        &self,
+        table: TableId,
+        name: &str,
+        definition: Definition,
+    ) -> Result<Saved> {
         check_name(name)?;
         self.objects().prepare_to_write().await?;
         if self.lake().recent(Duration::from_secs(60)).await?.state.position == 0 {
             self.objects().test_racing_writes().await?;
         }
-        let table = TableId(self.objects().env().random());
         let definition = Some(Arc::new(definition));
         let change = Change { operation: Operation::Create, definition, ..Change::default() };
         let naming = Naming { table, from: None, to: Some(name.to_owned()) };
