@@ -60,3 +60,12 @@ def cluster(tmp_path, monkeypatch):
     monkeypatch.delenv("AWS_SESSION_TOKEN", raising=False)
     yield run
     run("down")
+
+
+@pytest.fixture
+def catalog(cluster):
+    """`ledgerline iceberg` over a lake in the store cluster."""
+    from engines import Catalog
+
+    with Catalog("s3://lake/corvid") as catalog:
+        yield catalog

@@ -12,6 +12,7 @@ pub struct Listing {
     /// For a folder split into shards: the names wanted in each.
     names: Option<Range<String>>,
     after: Option<String>,
+    end: Option<String>,
     is_done: bool,
 }
 
@@ -19,7 +20,12 @@ impl Listing {
     /// Everything under a folder of a log's home, or under the home itself.
     pub fn all(log: LogId, folder: &str) -> Self {
         let folder = format!("{}/{folder}", layout::home(log));
-        Self { folder, names: None, after: None, is_done: false }
+        Self { folder, names: None, after: None, end: None, is_done: false }
+    }
+
+    /// Only the keys that sort before `end`.
+    pub fn before(self, end: String) -> Self {
+        Self { end: Some(end), ..self }
     }
 
     /// The files of an area that began within `stamps`.
@@ -38,7 +44,7 @@ impl Listing {
 
     fn sharded(folder: String, names: Range<String>) -> Self {
         let after = Some(format!("{folder}0/{}", names.start));
-        Self { folder, is_done: names.is_empty(), names: Some(names), after }
+        Self { folder, is_done: names.is_empty(), names: Some(names), after, end: None }
     }
 
     /// The next page, which may be empty. None at the end.
@@ -60,6 +66,10 @@ impl Listing {
             }
             let is_wanted = |name: &str| (names.start.as_str()..names.end.as_str()).contains(&name);
             page.retain(|found| self.split(&found.key).is_some_and(|(_, name)| is_wanted(name)));
+        }
+        if let Some(end) = &self.end {
+            self.is_done |= after >= *end;
+            page.retain(|found| found.key < *end);
         }
         self.after = Some(after);
         Ok(Some(page))

@@ -44,11 +44,7 @@ struct Catalog {
 }
 
 /// Serves the catalog until `stop` is done.
-pub async fn serve(
-    lake: Lake,
-    args: Args,
-    stop: impl Future<Output = ()>,
-) -> Result<()> {
+pub async fn serve(lake: Lake, args: Args, stop: impl Future<Output = ()>) -> Result<()> {
     let tokens = Tokens::new(args.token.as_deref(), args.read_token.as_deref())?;
     let server = args.listen.bind(tokens.are_required()).await?;
     server.run(routes::router(Catalog { lake, mirrors: Mirrors::new() }, tokens), stop).await

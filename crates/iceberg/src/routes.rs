@@ -79,7 +79,8 @@ async fn admit(
 ) -> Response {
     let given = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     let (started, writes) = (Instant::now(), !request.method().is_safe());
-    let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
+    let route =
+        request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
     let response = match tokens.admit(given, writes) {
         Ok(()) => next.run(request).await,
         Err(failure) => failure.into_response(),
@@ -115,7 +116,10 @@ struct Within {
 }
 
 /// Every namespace exists, but only those that hold tables are listed.
-async fn list_namespaces(State(catalog): Shared, Query(within): Query<Within>) -> Result<Json<Value>> {
+async fn list_namespaces(
+    State(catalog): Shared,
+    Query(within): Query<Within>,
+) -> Result<Json<Value>> {
     let parent = within.parent.filter(|parent| !parent.is_empty());
     let parent = parent.as_deref().map(Namespace::parse).transpose()?;
     let parent = parent.map(|parent| parent.levels).unwrap_or_default();

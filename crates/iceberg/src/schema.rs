@@ -64,7 +64,9 @@ impl Schema {
     /// The name of a top-level column.
     pub fn name_of(&self, id: ColumnId) -> Result<&str> {
         let column = self.fields.iter().find(|column| column.id == id);
-        Ok(&column.ok_or_else(|| unsupported("keys and partitions must be top-level columns"))?.name)
+        Ok(&column
+            .ok_or_else(|| unsupported("keys and partitions must be top-level columns"))?
+            .name)
     }
 }
 
@@ -207,7 +209,8 @@ fn mapping<'a>(
 ) -> serde_json::Value {
     let entry = |(name, field): (&str, &Field)| {
         let former = definition.former_names.iter();
-        let former = former.filter(|f| f.id == field.id && f.until > definition.reads_from_revision);
+        let former =
+            former.filter(|f| f.id == field.id && f.until > definition.reads_from_revision);
         let names = Vec::from_iter(former.map(|former| former.name.as_str()).chain([name]));
         let parts: Vec<(&str, &Field)> = match &field.kind {
             Type::Struct(fields) => fields.iter().map(|f| (f.name.as_str(), f)).collect(),

@@ -20,6 +20,10 @@ impl Encoder {
         self
     }
 
+    pub fn id(&mut self, id: i32) -> &mut Self {
+        self.long(id.unsigned_abs().into())
+    }
+
     /// A `string` or `bytes`.
     pub fn bytes(&mut self, bytes: impl AsRef<[u8]>) -> &mut Self {
         self.long(bytes.as_ref().len() as u64).0.extend_from_slice(bytes.as_ref());

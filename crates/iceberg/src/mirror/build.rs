@@ -54,7 +54,8 @@ pub async fn mirror(
     let before = previous.map(|previous| &previous.view);
     let ((live, dead), (was_live, was_dead)) = try_join!(contents(Some(view)), contents(before))?;
     let old = previous.map_or(&nothing, |previous| &previous.mirror);
-    let (added, changed, turns) = (&live - &was_live, &dead ^ was_dead, Semaphore::new(FILES_AT_ONCE));
+    let (added, changed, turns) =
+        (&live - &was_live, &dead ^ was_dead, Semaphore::new(FILES_AT_ONCE));
     let builder = Builder { view, schema, day, old, added, dead, changed, stored_ids, turns };
 
     let mut removed = was_live - &live;
@@ -138,7 +139,8 @@ impl Builder<'_> {
 
         let lowest = files.iter().map(|live| live.first_row).min().unwrap_or_default();
         let highest = files.iter().map(|live| *live.row_range().end()).max().unwrap_or_default();
-        let imports = files.iter().filter(|live| matches!(live.file.location, Location::Imported(_)));
+        let imports =
+            files.iter().filter(|live| matches!(live.file.location, Location::Imported(_)));
         let chunk = Chunk {
             files: ids.min().unwrap_or_default()..=ids.max().unwrap_or_default(),
             rows: lowest..=highest,

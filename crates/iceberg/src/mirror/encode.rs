@@ -64,14 +64,26 @@ impl Entry {
                 continue;
             };
             nulls.push((field.id, if bounds.nulls { file.rows } else { 0 }));
-            let end = |end: &Option<_>| Some((field.id, schema::bound(&field.kind, end.as_ref()?)?));
+            let end =
+                |end: &Option<_>| Some((field.id, schema::bound(&field.kind, end.as_ref()?)?));
             if let Some((min, max)) = end(&bounds.min).zip(end(&bounds.max)) {
                 lower.push(min);
                 upper.push(max);
             }
         }
         let (rows, bytes, sequence) = (file.rows, file.bytes, DATA_SEQUENCE);
-        Self { status, snapshot, sequence, path, rows, bytes, nulls, lower, upper, deletes_from: None }
+        Self {
+            status,
+            snapshot,
+            sequence,
+            path,
+            rows,
+            bytes,
+            nulls,
+            lower,
+            upper,
+            deletes_from: None,
+        }
     }
 
     /// Its sequence number tells an engine whether these rows died after it began a rewrite.
@@ -96,10 +108,10 @@ impl Entry {
         out.some().long(self.sequence).some().long(self.sequence);
         out.long(content as u64).bytes(&self.path).bytes("PARQUET");
         out.long(self.rows).long(self.bytes);
-        out.some().items(&self.nulls, |out, (id, _)| _ = out.long((*id).into()).long(self.rows));
-        out.some().items(&self.nulls, |out, (id, nulls)| _ = out.long((*id).into()).long(*nulls));
+        out.some().items(&self.nulls, |out, (id, _)| _ = out.id(*id).long(self.rows));
+        out.some().items(&self.nulls, |out, (id, nulls)| _ = out.id(*id).long(*nulls));
         for ends in [&self.lower, &self.upper] {
-            out.some().items(ends, |out, (id, end)| _ = out.long((*id).into()).bytes(end));
+            out.some().items(ends, |out, (id, end)| _ = out.id(*id).bytes(end));
         }
         match &self.deletes_from {
             Some(path) => out.some().bytes(path),

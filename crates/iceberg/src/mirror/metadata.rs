@@ -111,7 +111,8 @@ impl Metadata<'_> {
             metadata["current-snapshot-id"] = json!(version);
             metadata["refs"] = json!({"main": {"snapshot-id": version, "type": "branch"}});
             // Engines search this log by time, and the history has gaps that would mislead them.
-            metadata["snapshot-log"] = json!([{"snapshot-id": version, "timestamp-ms": time.0 / 1000}]);
+            metadata["snapshot-log"] =
+                json!([{"snapshot-id": version, "timestamp-ms": time.0 / 1000}]);
         }
         metadata
     }

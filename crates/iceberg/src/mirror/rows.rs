@@ -41,7 +41,11 @@ impl StoredIds {
 }
 
 /// Where in a file these rows lie, ascending. None if they are all of its rows.
-pub async fn positions(view: &TableView, live: &LiveFile, rows: &IdSet) -> Result<Option<Vec<u64>>> {
+pub async fn positions(
+    view: &TableView,
+    live: &LiveFile,
+    rows: &IdSet,
+) -> Result<Option<Vec<u64>>> {
     let mut positions = Vec::new();
     if let RowIds::Counted(ids) = live.row_ids() {
         let count = rows.range_cardinality(ids);

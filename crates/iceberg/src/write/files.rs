@@ -71,16 +71,20 @@ impl Folder<'_> {
         let (mut edit, mut listed, mut empty) = (FileEdit::default(), 0, 0);
         for snapshot in snapshots {
             let list: Vec<Manifest> = self.records(&snapshot.manifest_list).await?;
-            let live = |m: &Manifest| i64::from(m.added_files_count) + i64::from(m.existing_files_count);
+            let live =
+                |m: &Manifest| i64::from(m.added_files_count) + i64::from(m.existing_files_count);
             listed = list.iter().filter(|manifest| manifest.content == DATA).map(live).sum();
             let new = list.iter().filter(|new| new.added_snapshot_id == snapshot.snapshot_id);
             let reads = Vec::from_iter(new.map(|new| self.records::<Entry>(&new.manifest_path)));
             let entries = stream::iter(reads).buffered(READS_AT_ONCE).try_concat().await?;
-            let is_new = |entry: &Entry| entry.snapshot_id.is_none_or(|id| id == snapshot.snapshot_id);
+            let is_new =
+                |entry: &Entry| entry.snapshot_id.is_none_or(|id| id == snapshot.snapshot_id);
             for Entry { status, data_file: file, .. } in entries.into_iter().filter(is_new) {
                 match (status, file.content) {
                     (ADDED, DATA) if file.record_count == 0 => empty += 1,
-                    (ADDED, DATA) => drop(edit.added.insert(file.file_path, file.file_size_in_bytes)),
+                    (ADDED, DATA) => {
+                        drop(edit.added.insert(file.file_path, file.file_size_in_bytes))
+                    }
                     (ADDED, _) => {
                         return Err(unsupported("delete files cannot be added: use copy-on-write"));
                     }
@@ -109,7 +113,10 @@ impl Folder<'_> {
         let modified = first_byte.ok_or_else(|| invalid(format!("{uri} is missing")))?.modified;
         let location = Location::Foreign { path: path.to_owned(), modified };
         let source = self.lake.source(self.table, &location)?;
-        if !ledgerline_data::has_field_ids(source.clone(), &location, bytes).await.map_err(refuse)? {
+        if !ledgerline_data::has_field_ids(source.clone(), &location, bytes)
+            .await
+            .map_err(refuse)?
+        {
             return Err(invalid(format!("{uri} has no field ids")));
         }
         describe(shape, source, location, bytes).await.map_err(refuse)

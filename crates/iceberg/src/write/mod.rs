@@ -130,7 +130,11 @@ impl Catalog {
             return Ok((change, None));
         }
         let parent = wish.parent()?;
-        let shown = if parent == 0 { Some(0) } else { self.mirrors.files_shown(now.table(), parent).await? };
+        let shown = if parent == 0 {
+            Some(0)
+        } else {
+            self.mirrors.files_shown(now.table(), parent).await?
+        };
         let forgotten = || Failure::Outdated(format!("the snapshot {parent} is no longer cached"));
         if shown.ok_or_else(forgotten)?.cast_signed() != files.listed_before {
             return Err(invalid("the snapshot leaves out files that it does not list as deleted"));

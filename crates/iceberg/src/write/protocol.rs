@@ -89,20 +89,45 @@ pub enum Requirement {
 #[derive(Debug, Deserialize)]
 #[serde(tag = "action", rename_all = "kebab-case", rename_all_fields = "kebab-case")]
 pub enum Update {
-    AssignUuid { uuid: String },
-    UpgradeFormatVersion { format_version: u32 },
-    SetLocation { location: String },
-    AddSchema { schema: Schema },
-    SetCurrentSchema { schema_id: i64 },
-    AddSpec { spec: Spec },
+    AssignUuid {
+        uuid: String,
+    },
+    UpgradeFormatVersion {
+        format_version: u32,
+    },
+    SetLocation {
+        location: String,
+    },
+    AddSchema {
+        schema: Schema,
+    },
+    SetCurrentSchema {
+        schema_id: i64,
+    },
+    AddSpec {
+        spec: Spec,
+    },
     SetDefaultSpec,
-    AddSortOrder { sort_order: SortOrder },
+    AddSortOrder {
+        sort_order: SortOrder,
+    },
     SetDefaultSortOrder,
-    AddSnapshot { snapshot: NewSnapshot },
-    SetSnapshotRef { ref_name: String, snapshot_id: i64 },
-    RemoveSnapshotRef { ref_name: String },
-    SetProperties { updates: Properties },
-    RemoveProperties { removals: Vec<String> },
+    AddSnapshot {
+        snapshot: NewSnapshot,
+    },
+    SetSnapshotRef {
+        ref_name: String,
+        snapshot_id: i64,
+    },
+    RemoveSnapshotRef {
+        ref_name: String,
+    },
+    SetProperties {
+        updates: Properties,
+    },
+    RemoveProperties {
+        removals: Vec<String>,
+    },
     SetStatistics,
     RemoveStatistics,
     #[serde(other)]

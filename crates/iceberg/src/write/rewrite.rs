@@ -45,8 +45,10 @@ pub async fn rewrite(
         _ => None,
     });
     let is_strict = now.definition().isolation == Isolation::Serializable;
-    let basis =
-        Basis { version: loaded.fold(parent, Version::min), read: is_strict.then_some(Filter::ALL) };
+    let basis = Basis {
+        version: loaded.fold(parent, Version::min),
+        read: is_strict.then_some(Filter::ALL),
+    };
     let operation = if change.add.is_empty() { Operation::Delete } else { Operation::Merge };
     let replaces = is_everything.then_some(Filter::ALL);
     Ok((Change { operation, kill, keys, taken, replaces, ..change }, basis))

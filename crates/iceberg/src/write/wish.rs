@@ -34,7 +34,8 @@ impl Wish {
                 Update::SetCurrentSchema { schema_id } => {
                     let is_meant = |s: &Schema| [-1, s.schema_id.into()].contains(&schema_id);
                     let schema = added_schema.take().filter(is_meant);
-                    wish.schema = Some(schema.ok_or_else(|| unsupported("use RESTORE to go back"))?);
+                    wish.schema =
+                        Some(schema.ok_or_else(|| unsupported("use RESTORE to go back"))?);
                 }
                 Update::SetProperties { updates } => {
                     wish.unset.retain(|key| !updates.contains_key(key));
@@ -49,19 +50,24 @@ impl Wish {
                     head = Some(snapshot_id);
                 }
                 Update::RemoveSnapshotRef { ref_name } if ref_name == MAIN => {
-                    return Err(unsupported("a table cannot be replaced: overwrite it, or drop it"));
+                    return Err(unsupported(
+                        "a table cannot be replaced: overwrite it, or drop it",
+                    ));
                 }
                 update => check_harmless(&update)?,
             }
         }
-        let follows = |a: &NewSnapshot, b: &NewSnapshot| b.parent_snapshot_id == Some(a.snapshot_id);
+        let follows =
+            |a: &NewSnapshot, b: &NewSnapshot| b.parent_snapshot_id == Some(a.snapshot_id);
         if head != wish.snapshots.last().map(|last| last.snapshot_id)
             || !wish.snapshots.is_sorted_by(follows)
         {
             return Err(unsupported("history is one line: nothing can be staged or rolled back"));
         }
         if wish.summaries("operation").any(|operation| operation == "replace") {
-            return Err(unsupported("files are rewritten by `ledgerline compact`, which keeps row ids"));
+            return Err(unsupported(
+                "files are rewritten by `ledgerline compact`, which keeps row ids",
+            ));
         }
         Ok(wish)
     }

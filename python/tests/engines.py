@@ -1,0 +1,107 @@
+"""The Iceberg catalog as a process, and the engines that reach a lake through it."""
+
+import contextlib
+import json
+import os
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import duckdb
+import duckdb_extensions
+import ledgerline as ll
+import polars as pl
+from conftest import command
+from pyiceberg.catalog.rest import RestCatalog
+
+TOKEN, READ_TOKEN = "may-write", "may-read"
+ROOT = Path(__file__).parents[2]
+
+
+class Catalog:
+    def __init__(self, uri):
+        self.uri, self.lake = uri, ll.open(uri)
+        self.endpoint = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
+        self.key, self.secret = os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
+        self.start("127.0.0.1:0")
+
+    def start(self, address):
+        flags = ["--listen", address, "--token", TOKEN, "--read-token", READ_TOKEN]
+        run = [command(), "--json", "--lake", self.uri, "iceberg", *flags]
+        self.process = subprocess.Popen(run, stderr=subprocess.PIPE, text=True)
+        events = map(json.loads, self.process.stderr)
+        self.url = next(event["url"] for event in events if "url" in event)
+        threading.Thread(target=lambda: [print(event) for event in events], daemon=True).start()
+
+    def restart(self):
+        self.__exit__()
+        self.start(self.url.removeprefix("http://"))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+
+    def pyiceberg(self, token=TOKEN):
+        store = {"endpoint": self.endpoint, "region": "us-east-1"}
+        store |= {"access-key-id": self.key, "secret-access-key": self.secret}
+        store = {f"s3.{name}": value for name, value in store.items()}
+        return RestCatalog("lake", uri=self.url, token=token, **store)
+
+    def load(self, name, namespace="default"):
+        return self.pyiceberg().load_table((namespace, name))
+
+    def duckdb(self, token=READ_TOKEN):
+        db = duckdb.connect()
+        for extension in ["httpfs", "avro", "iceberg"]:
+            duckdb_extensions.import_extension(extension, con=db)
+            db.load_extension(extension)
+        db.sql(f"""
+            CREATE SECRET (TYPE s3, KEY_ID '{self.key}', SECRET '{self.secret}', URL_STYLE 'path',
+                           ENDPOINT '{self.endpoint.removeprefix("http://")}', USE_SSL false);
+            ATTACH '' AS lake (TYPE iceberg, ENDPOINT '{self.url}', TOKEN '{token}',
+                               ACCESS_DELEGATION_MODE 'none');
+            SET TimeZone = 'UTC'""")
+        return db
+
+    def read(self, name, where="true", namespace="default"):
+        """What each engine finds in a table."""
+        table = self.load(name, namespace)
+        frame = pl.scan_iceberg(table).filter(pl.sql_expr(where))
+        relation = self.duckdb().sql(f'FROM lake."{namespace}"."{name}" WHERE {where}')
+        return {
+            "pyiceberg": by_id(table.scan(row_filter=where).to_arrow()),
+            "polars": by_id(frame.collect().to_arrow()),
+            "duckdb": by_id(relation.to_arrow_table()),
+        }
+
+    def check(self, name, scan, where="true", namespace="default"):
+        expected = by_id(scan.to_arrow())
+        for engine, found in self.read(name, where, namespace).items():
+            assert found == expected, f"{engine}, where {where}"
+
+
+def by_id(rows):
+    return sorted(rows.to_pylist(), key=lambda row: row["id"])
+
+
+@contextlib.contextmanager
+def racing(write):
+    """Calls `write(n)` for n = 0, 1, ... until the block ends. Gives the list of those done."""
+    done, stop = [], threading.Event()
+
+    def loop():
+        while not stop.wait(0.05):
+            write(len(done))
+            done.append(len(done))
+
+    with ThreadPoolExecutor(1) as pool:
+        writer = pool.submit(loop)
+        try:
+            yield done
+        finally:
+            stop.set()
+        writer.result()

@@ -1,0 +1,39 @@
+"""Runs inside Spark for test_spark.py: a JSON request a line on stdin, and a reply to each."""
+
+import json
+import runpy
+import sys
+
+from pyspark.sql import SparkSession
+
+spark = SparkSession.builder.getOrCreate()
+spark.sparkContext.setLogLevel("ERROR")
+
+
+def sql(text):
+    return [row.asDict() for row in spark.sql(text).collect()]
+
+
+def executors():
+    return spark.sparkContext._jsc.sc().getExecutorMemoryStatus().size() - 1
+
+
+def stream(source, checkpoint, table):
+    """Appends each file of a folder as a batch of its own."""
+    files = spark.readStream.schema("id long, depot string, kg double")
+    files = files.option("maxFilesPerTrigger", 1).parquet(source)
+    query = files.writeStream.format("iceberg").option("checkpointLocation", checkpoint)
+    query.trigger(availableNow=True).toTable(table).awaitTermination()
+
+
+def job(path):
+    runpy.run_path(path, run_name="__main__")
+
+
+for line in sys.stdin:
+    name, *arguments = json.loads(line)
+    try:
+        reply = {"result": globals()[name](*arguments)}
+    except Exception as error:
+        reply = {"error": str(error)}
+    print("reply", json.dumps(reply), flush=True)

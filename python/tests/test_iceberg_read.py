@@ -1,0 +1,144 @@
+"""PyIceberg, Polars and DuckDB return what a native scan does."""
+
+import datetime as dt
+import random
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import requests
+from conftest import SCHEMA, rows
+from engines import READ_TOKEN, Catalog, racing
+from pyiceberg.exceptions import ForbiddenError, NoSuchTableError, RESTError, UnauthorizedError
+
+
+def test_every_kind_of_change_shows(catalog):
+    table = catalog.lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
+    catalog.check("t", table.scan())
+    steps = [
+        lambda: table.append(rows(*range(10))),
+        lambda: table.append(rows(*range(10, 20), depot="bern")),
+        lambda: table.delete("id in (3, 14)"),
+        lambda: table.upsert(rows(5, 30, depot="riga")),
+        lambda: table.append(rows(40, 41)),
+        table.compact,
+        lambda: table.delete("id in (7, 41)"),
+        lambda: table.delete("depot = 'bern'"),
+        lambda: table.rename_column("kg", "weight"),
+        lambda: table.add_column(pa.field("kg", pa.string())),
+        lambda: table.update({"kg": "'heavy'"}, where="id < 2"),
+        lambda: table.restore(3),
+        lambda: table.restore(2),
+        catalog.restart,
+        lambda: table.overwrite(rows(50), where="depot = 'oslo'"),
+    ]
+    for step in steps:
+        step()
+        catalog.check("t", table.scan())
+
+
+def test_each_load_is_right_whatever_happened_since_the_last(catalog):
+    table, dice = catalog.lake.create_table("t", SCHEMA, key=["id"]), random.Random(7)
+    with Catalog(catalog.uri) as other:
+        for _ in range(80):
+            some = dice.sample(range(60), 5)
+            match dice.randrange(8):
+                case 0:
+                    table.compact()
+                case 1:
+                    table.restore(dice.randint(0, table.version()))
+                case 2 | 3:
+                    table.delete(f"id between {some[0]} and {some[0] + 9}")
+                case _:
+                    table.upsert(rows(*some))
+            if dice.random() < 0.4:
+                found = dice.choice([catalog, other]).load("t").scan().to_arrow()
+                assert found.sort_by("id").to_pylist() == table.scan().to_arrow().sort_by("id").to_pylist()
+
+
+def test_types_and_their_bounds(catalog):
+    def row(n):
+        when = dt.datetime(2027, 1, 1) + dt.timedelta(days=n)
+        return {
+            "id": n, "small": n, "ratio": n / 2, "price": Decimal(n) * 64 / 100, "ok": n > 0,
+            "text": f"a rather long name, number {n + 5}", "raw": bytes([n + 5]), "day": when.date(),
+            "local": when, "seen": when.replace(tzinfo=dt.UTC), "maybe": n if n % 2 else None,
+            "tags": [n, None], "place": {"x": n},
+        }  # fmt: skip
+
+    schema = pa.schema({
+        "id": pa.int64(), "small": pa.int8(), "ratio": pa.float32(), "price": pa.decimal128(20, 2),
+        "ok": pa.bool_(), "text": pa.string(), "raw": pa.binary(), "day": pa.date32(),
+        "local": pa.timestamp("ms"), "seen": pa.timestamp("us", "UTC"), "maybe": pa.int32(),
+        "tags": pa.list_(pa.int64()), "place": pa.struct({"x": pa.int32()}),
+    })  # fmt: skip
+    table = catalog.lake.create_table("t", schema)
+    for group in [[-3, -2], [0], [2, 3]]:
+        table.append(pa.Table.from_pylist([row(n) for n in group], schema))
+    catalog.check("t", table.scan())
+    for where in ["small < 0", "ratio > 1.0", "maybe is null", "maybe is not null", "maybe > 0"]:
+        catalog.check("t", table.scan(where=where), where)
+    filters = ["price > 1.28", "price < -1.28", "day = '2027-01-03'", "local > '2027-01-03T12:00:00'"]
+    for where in [*filters, "seen < '2026-12-30T00:00:00+00:00'"]:
+        scan = catalog.load("t").scan(row_filter=where)
+        assert (len(scan.plan_files()), len(scan.to_arrow())) == (1, 1), where
+
+
+def test_imported_files_are_read_by_name(catalog, tmp_path):
+    pq.write_table(rows(1, 2, 3), tmp_path / "old.parquet")
+    table = catalog.lake.create_table("t", SCHEMA)
+    table.import_files([tmp_path / "old.parquet"])
+    table.rename_column("kg", "weight")
+    table.delete("id = 2")
+    found = catalog.duckdb().sql("SELECT id, weight FROM lake.default.t ORDER BY id").fetchall()
+    assert found == [(1, 10.0), (3, 30.0)]
+    table.add_column(pa.field("kg", pa.float64()))
+    with pytest.raises(RESTError, match="would misread"):
+        catalog.load("t")
+
+
+def test_a_type_that_iceberg_lacks_is_refused(catalog):
+    catalog.lake.create_table("t", pa.schema({"id": pa.uint64()}))
+    with pytest.raises(RESTError, match="Iceberg v2 lacks"):
+        catalog.load("t")
+
+
+def test_the_past_and_pins(catalog):
+    lake = catalog.lake
+    a, b = lake.create_table("a", SCHEMA), lake.create_table("b", SCHEMA)
+    first = a.append(rows(1, 2))
+    b.append(rows(3))
+    lake.snapshot().pin("audit")
+    a.delete("id = 1")
+    a.rename_column("kg", "weight")
+    b.append(rows(4))
+    catalog.check("a", a.scan())
+    catalog.check("a@v2", a.scan(version=2))
+    catalog.check(f"a@{first.timestamp:%Y-%m-%dT%H:%M:%S.%fZ}", a.scan(version=1))
+    catalog.check("a@pin-audit", a.scan(version=1))
+    then = b.scan(version=1).to_arrow().to_pylist()
+    lake.drop_table("b")
+    assert catalog.load("b", "default@pin-audit").scan().to_arrow().to_pylist() == then
+    with pytest.raises(NoSuchTableError):
+        catalog.load("a@v99")
+
+
+def test_a_load_has_every_acknowledged_commit(catalog):
+    table = catalog.lake.create_table("t", SCHEMA)
+    with racing(lambda n: table.append(rows(n))) as done:
+        while len(done) < 20:
+            acknowledged = set(done)
+            assert acknowledged <= set(catalog.load("t").scan().to_arrow()["id"].to_pylist())
+
+
+def test_tokens(catalog):
+    catalog.lake.create_table("t", SCHEMA)
+    reader = catalog.pyiceberg(READ_TOKEN)
+    assert reader.list_tables("default") == [("default", "t")]
+    with pytest.raises(ForbiddenError):
+        reader.drop_table("default.t")
+    with pytest.raises(UnauthorizedError):
+        catalog.pyiceberg("guess")
+    assert requests.get(f"{catalog.url}/v1/namespaces/default/tables/t").status_code == 401
+    assert 'status="403"' in requests.get(f"{catalog.url}/metrics").text

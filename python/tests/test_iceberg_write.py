@@ -1,0 +1,171 @@
+"""Engines' commits become ordinary commits, and conflict as those do."""
+
+import ledgerline as ll
+import pyarrow as pa
+import pytest
+import requests
+from conftest import SCHEMA, ids, rows
+from engines import TOKEN, racing
+from pyiceberg.exceptions import BadRequestError, RESTError, TableAlreadyExistsError
+from pyiceberg.table import CommitTableRequest
+from pyiceberg.types import LongType, StringType
+
+
+def prepare(catalog, name, write):
+    """The request that `write(transaction)` would send, with its files written."""
+    transaction = catalog.load(name).transaction()
+    write(transaction)
+    request = CommitTableRequest(
+        identifier={"namespace": ["default"], "name": name},
+        requirements=transaction._requirements,
+        updates=transaction._updates,
+    )
+    return request.model_dump(mode="json")
+
+
+def send(catalog, *changes):
+    """Commits with no help from the engine's own retries and checks."""
+    url, headers = f"{catalog.url}/v1/transactions/commit", {"Authorization": f"Bearer {TOKEN}"}
+    return requests.post(url, json={"table-changes": changes}, headers=headers).status_code
+
+
+def test_create_write_rename_drop(catalog):
+    client, lake = catalog.pyiceberg(), catalog.lake
+    table = client.create_table("sales.t", SCHEMA, properties={"team": "north"})
+    with pytest.raises(TableAlreadyExistsError):
+        client.create_table("sales.t", SCHEMA)
+    native = lake.table("sales.t")
+    table.append(rows(1, 2, 3))
+    table.append(rows(4, 5, depot="bern"))
+    native.delete("id = 1")
+    table.refresh().delete("id = 2")
+    assert ids(native.scan()) == [3, 4, 5]
+    table.overwrite(rows(6, depot="bern"), "depot = 'bern'")
+    table.upsert(rows(3, 7, depot="riga"), join_cols=["id"])
+    assert ids(native.scan(where="depot = 'riga'")) == [3, 7]
+    catalog.check("t", native.scan(), namespace="sales")
+    native.compact()
+    table.refresh().overwrite(rows(9))
+    assert (ids(native.scan()), native.scan().count()) == ([9], 1)
+    native.vacuum(full=True)
+    native.verify()
+    assert native.settings().properties == {"team": "north"}
+
+    client.rename_table("sales.t", "default.u")
+    assert lake.tables() == ["u"]
+    client.purge_table("default.u")
+    assert lake.tables() == []
+
+
+def test_create_with_rows(catalog):
+    with catalog.pyiceberg().create_table_transaction("default.t", SCHEMA) as transaction:
+        transaction.append(rows(1, 2))
+        assert catalog.lake.tables() == []
+    assert ids(catalog.lake.table("t").scan()) == [1, 2]
+
+
+def test_schema_changes(catalog):
+    native = catalog.lake.create_table("t", pa.schema({"id": pa.int32(), "a": pa.string(), "b": pa.string()}))
+    native.append(pa.table({"id": [1], "a": ["x"], "b": ["y"]}))
+    with catalog.load("t").update_schema() as schema:
+        schema.rename_column("a", "c").delete_column("b").add_column("d", StringType())
+        schema.update_column("id", LongType())
+    assert native.scan().to_arrow().to_pylist() == [{"id": 1, "c": "x", "d": None}]
+    assert native.schema.field("id").type == pa.int64()
+
+
+def test_appends_are_never_refused(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    changes = [prepare(catalog, "t", lambda t, n=n: t.append(rows(-n))) for n in range(1, 6)]
+    with racing(lambda n: native.append(rows(n))) as done:
+        assert [send(catalog, change) for change in changes] == [204] * 5
+    assert ids(native.scan()) == [-5, -4, -3, -2, -1, *done]
+
+
+def test_a_repeated_commit_adds_nothing_and_is_not_called_a_failure(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    change = prepare(catalog, "t", lambda t: t.append(rows(1)))
+    assert [send(catalog, change), send(catalog, change)] == [204, 500]
+    assert ids(native.scan()) == [1]
+
+
+def rewrite(transaction):
+    """Replaces the file of rows 1 to 3, and brings in a new key."""
+    transaction.overwrite(rows(8), "id = 1")
+
+
+@pytest.mark.parametrize(
+    ("isolation", "rival", "status", "left"),
+    [
+        ("write-serializable", lambda t: t.delete("id = 2"), 409, [1, 3, 4, 5]),
+        ("write-serializable", lambda t: t.upsert(rows(8)), 409, [1, 2, 3, 4, 5, 8]),
+        ("write-serializable", lambda t: t.restore(1), 409, [1, 2, 3]),
+        ("write-serializable", lambda t: t.delete("id = 4"), 204, [2, 3, 5, 8]),
+        ("write-serializable", lambda t: t.append(rows(6)), 204, [2, 3, 4, 5, 6, 8]),
+        ("write-serializable", lambda t: t.compact(), 204, [2, 3, 4, 5, 8]),
+        ("serializable", lambda t: t.append(rows(6)), 409, [1, 2, 3, 4, 5, 6]),
+    ],
+    ids=["same file", "same key", "restore", "other file", "append", "compact", "serializable"],
+)
+def test_a_rewrite_after_a_rival(catalog, isolation, rival, status, left):
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"], isolation=isolation)
+    native.append(rows(1, 2, 3))
+    native.append(rows(4, 5))
+    change = prepare(catalog, "t", rewrite)
+    rival(native)
+    catalog.restart()
+    assert send(catalog, change) == status
+    assert (ids(native.scan()), native.scan().count()) == (left, len(left))
+    catalog.check("t", native.scan())
+
+
+def test_a_native_delete_after_a_rewrite_of_its_row(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1, 2, 3))
+    native.append(rows(4))
+    with pytest.raises(ll.ConflictError), catalog.lake.transaction() as transaction:
+        transaction.table("t").delete("id = 2")
+        catalog.load("t").delete("id = 1")
+    assert ids(native.scan()) == [2, 3, 4]
+
+
+def test_several_tables_commit_together_or_not_at_all(catalog):
+    a, b = (catalog.lake.create_table(name, SCHEMA) for name in "ab")
+    b.append(rows(1, 2, 3))
+
+    def both():
+        return prepare(catalog, "a", lambda t: t.append(rows(1))), prepare(catalog, "b", rewrite)
+
+    changes = both()
+    b.delete("id = 2")
+    assert (send(catalog, *changes), ids(a.scan())) == (409, [])
+    assert (send(catalog, *both()), ids(a.scan()), ids(b.scan())) == (204, [1], [3, 8])
+
+
+def test_files_of_another_table_cannot_be_added(catalog):
+    lake = catalog.lake
+    lake.create_table("t", SCHEMA)
+    lake.create_table("secret", SCHEMA)
+    catalog.load("secret").append(rows(1))
+    [task] = catalog.load("secret").scan().plan_files()
+
+    def steal(transaction):
+        with transaction.update_snapshot().fast_append() as append:
+            append.append_data_file(task.file)
+
+    assert send(catalog, prepare(catalog, "t", steal)) == 400
+    assert lake.table("t").version() == 0
+
+
+def test_what_cannot_be_mapped_is_refused(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    with pytest.raises(RESTError, match="no branches or tags"):
+        catalog.load("t").manage_snapshots().create_tag(1, "first").commit()
+    with pytest.raises(RESTError, match="partitions are fixed"):
+        catalog.load("t").update_spec().add_identity("depot").commit()
+    with pytest.raises(RESTError, match="decides the property"):
+        catalog.load("t").transaction().set_properties({"gc.enabled": "true"}).commit_transaction()
+    with pytest.raises(BadRequestError, match="read-only"):
+        catalog.load("t@v1").append(rows(2))
+    assert native.version() == 1

@@ -1,0 +1,150 @@
+"""Spark, with two executor processes, beside native writers. One test, as a JVM is slow to start."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+from conftest import SCHEMA, ids, rows
+from engines import ROOT, TOKEN, by_id, racing
+
+
+class SparkError(Exception):
+    pass
+
+
+class Spark:
+    def __init__(self, catalog, folder):
+        settings = {"CATALOG": catalog.url, "LEDGERLINE_ICEBERG_TOKEN": TOKEN}
+        settings |= {"SPARK_LOCAL_IP": "127.0.0.1", "SPARK_LOCAL_DIRS": str(folder)}
+        flags = ["--conf", "spark.ui.enabled=false", "--conf", "spark.sql.shuffle.partitions=2"]
+        self.process = subprocess.Popen(
+            [ROOT / "examples/spark-submit", *flags, Path(__file__).with_name("spark_driver.py")],
+            env=os.environ | settings,
+            cwd=folder,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+            start_new_session=True,
+        )
+
+    def call(self, *request):
+        print(json.dumps(request, default=str), file=self.process.stdin, flush=True)
+        for line in self.process.stdout:
+            if line.startswith("reply "):
+                reply = json.loads(line.removeprefix("reply "))
+                if "error" in reply:
+                    raise SparkError(reply["error"])
+                return reply["result"]
+            print(line, end="")
+        raise SparkError("Spark has ended")
+
+    def sql(self, text):
+        return self.call("sql", text)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        os.killpg(self.process.pid, signal.SIGKILL)
+        self.process.wait()
+
+
+def check_reads(spark, lake):
+    table = lake.create_table("history", SCHEMA, key=["id"], partition_by=["depot"])
+    table.append(rows(*range(10)))
+    table.upsert(rows(3, 20))
+    table.compact()
+    table.delete("id in (5, 20)")
+    table.rename_column("kg", "weight")
+    assert spark.sql("FROM lake.default.history ORDER BY id") == by_id(table.scan().to_arrow())
+    assert spark.sql("SELECT count(*) n FROM lake.default.history") == [{"n": 9}]
+    then = spark.sql("FROM lake.default.`history@v1` ORDER BY id")
+    assert then == by_id(table.scan(version=1).to_arrow())
+    assert spark.call("executors") == 2
+    with pytest.raises(SparkError, match="give a filter"):
+        spark.sql("SET spark.sql.sources.partitionOverwriteMode = dynamic")
+        spark.sql("INSERT OVERWRITE lake.default.history VALUES (1, 'bern', 1)")
+    spark.sql("RESET spark.sql.sources.partitionOverwriteMode")
+
+
+def check_statements(spark, lake):
+    spark.sql("""CREATE TABLE lake.default.made USING iceberg PARTITIONED BY (bucket(4, id))
+                 AS SELECT id, nullif(id, 2) AS n FROM range(0, 4, 1, 1)""")
+    table = lake.table("made")
+    assert table.settings().partition_by == ["bucket(4, id)"]
+    spark.sql("DELETE FROM lake.default.made WHERE n >= 0")
+    assert ids(table.scan()) == [2]
+    spark.sql("ALTER TABLE lake.default.made ADD COLUMN note string")
+    spark.sql("INSERT INTO lake.default.made VALUES (7, 7, 'new')")
+    spark.sql("UPDATE lake.default.made SET note = 'old' WHERE id = 2")
+    assert [row["note"] for row in by_id(table.scan().to_arrow())] == ["old", "new"]
+    spark.sql("INSERT OVERWRITE lake.default.made VALUES (8, 8, '')")
+    assert ids(table.scan()) == [8]
+    spark.sql("DROP TABLE lake.default.made")
+
+
+def check_merge(spark, lake):
+    """Rows of the very file that it rewrites are deleted meanwhile, and must stay deleted."""
+    shipments = lake.create_table("shipments", SCHEMA, key=["id"])
+    shipments.append(rows(*range(1000)))
+    corrections = rows(1, 1, 2, 2000, depot="bern").append_column("issued", [[1, 2, 1, 1]])
+    corrections = corrections.append_column("cancelled", [[True, False, True, False]])
+    lake.create_table("corrections", corrections.schema).append(corrections)
+
+    def delete(n):
+        shipments.delete(f"id = {999 - n}")
+
+    with racing(delete) as deleted, pytest.raises(SparkError, match="Validation|CommitFailed"):
+        spark.sql("UPDATE lake.default.shipments SET kg = 0 WHERE id = 1")
+
+    def append_or_delete(n):
+        shipments.delete(f"id = {3000 + n - 1}") if n % 2 else shipments.append(rows(3000 + n))
+
+    with racing(append_or_delete) as done:
+        spark.call("job", ROOT / "examples/nightly_merge.py")
+    last = [3000 + done[-1]] if done[-1] % 2 == 0 else []
+    assert ids(shipments.scan()) == [0, 1, *range(3, 1000 - len(deleted)), 2000, *last]
+    assert ids(shipments.scan(where="depot = 'bern'")) == [1, 2000]
+    shipments.verify()
+
+
+@pytest.mark.timeout(900)
+def test_spark(catalog, tmp_path):
+    lake, source, checkpoint = catalog.lake, tmp_path / "source", tmp_path / "checkpoint"
+    scans = lake.create_table("scans", SCHEMA)
+    source.mkdir()
+    for batch in range(8):
+        pq.write_table(rows(-2 * batch - 1, -2 * batch - 2), source / f"{batch}.parquet")
+    stream = ("stream", source, checkpoint, "lake.default.scans")
+
+    with ThreadPoolExecutor(1) as pool, Spark(catalog, tmp_path) as spark:
+        check_reads(spark, lake)
+        check_statements(spark, lake)
+        check_merge(spark, lake)
+        streaming = pool.submit(spark.call, *stream)
+        while not (checkpoint / "commits/2").exists():
+            assert not streaming.done(), streaming.result()
+            time.sleep(0.02)
+
+    # Make it the worst moment to have died: the table has a batch, and Spark's checkpoint does not.
+    last = max(int(path.name) for path in (checkpoint / "offsets").glob("[0-9]*"))
+    if (checkpoint / f"commits/{last}").exists() or scans.scan().count() == 2 * last:
+        last -= not (checkpoint / f"commits/{last}").exists()
+        for name in [f"commits/{last}", f"offsets/{last + 1}"]:
+            path = checkpoint / name
+            path.unlink(missing_ok=True)
+            path.with_name(f".{path.name}.crc").unlink(missing_ok=True)
+    assert scans.scan().count() == 2 * (last + 1) < 16
+
+    catalog.restart()
+    with Spark(catalog, tmp_path) as spark:
+        spark.sql("FROM lake.default.scans")
+        with racing(lambda n: scans.append(rows(n))) as done:
+            spark.call(*stream)
+    assert ids(scans.scan()) == [*range(-16, 0), *done]
