@@ -1,4 +1,5 @@
-# Needs Rust 1.95, a C compiler and Python 3.11 or later. Every target sets up the rest.
+# Needs Rust 1.95, a C compiler and Python 3.11 or later; for Spark in the tests, Java 17 and Maven.
+# Every target sets up the rest.
 PYTHON ?= python3
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 LIBRARY := lib_native.$(if $(filter Darwin,$(shell uname)),dylib,so)
@@ -7,7 +8,7 @@ PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/b
 WORKLOAD ?= storm
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: build demo bench bench-peers tpch $(BENCH) test lint test-rust test-python develop format clean
+.PHONY: build demo bench bench-peers tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .NOTPARALLEL:
 
@@ -58,9 +59,22 @@ test-rust: develop
 	scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored
 	scripts/with-cluster cargo test --locked --workspace --test contract -- --ignored
 
-test-python: develop
+test-python: develop engines
 	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native
 	.tools/bin/pytest --numprocesses auto --maxprocesses 8
+
+## Trino and Iceberg's compatibility kit. Trino needs Java 25.
+test-engines: export JAVA25_HOME ?= $(firstword $(wildcard /usr/lib/jvm/*-25-*))
+test-engines: develop .tools/jars/trino/ready .tools/jars/kit/ready
+	.tools/bin/pytest -m engines
+
+## Spark, for examples/spark-submit.
+engines: .tools/ready .tools/jars/spark/ready
+
+.tools/jars/%/ready: python/tests/jvm/pom.xml | .tools/ready
+	rm -rf $(@D)
+	mvn --quiet --batch-mode --file $< -P$* dependency:copy-dependencies -DoutputDirectory=$(abspath $(@D))
+	touch $@
 
 test-checks: develop
 	cd checks/go && go vet ./... && test -z "$$(gofmt -l .)"

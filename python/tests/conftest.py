@@ -67,5 +67,5 @@ def catalog(cluster):
     """`ledgerline iceberg` over a lake in the store cluster."""
     from engines import Catalog
 
-    with Catalog("s3://lake/corvid") as catalog:
+    with Catalog("s3://corvid/corvid") as catalog:
         yield catalog

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,7 @@ from pyiceberg.catalog.rest import RestCatalog
 
 TOKEN, READ_TOKEN = "may-write", "may-read"
 ROOT = Path(__file__).parents[2]
+JVM = Path(__file__).with_name("jvm")
 
 
 class Catalog:
@@ -82,6 +84,49 @@ class Catalog:
         expected = by_id(scan.to_arrow())
         for engine, found in self.read(name, where, namespace).items():
             assert found == expected, f"{engine}, where {where}"
+
+
+class EngineError(Exception):
+    pass
+
+
+class Engine:
+    """A program of jvm/, which answers each line of JSON in the pipe `requests`. It ends by SIGKILL."""
+
+    def __init__(self, arguments, folder, settings):
+        (folder / "requests").unlink(missing_ok=True)
+        os.mkfifo(folder / "requests")
+        self.requests = os.open(folder / "requests", os.O_RDWR)
+        self.process = subprocess.Popen(
+            arguments,
+            env=os.environ | settings,
+            cwd=folder,
+            stdout=subprocess.PIPE,
+            text=True,
+            start_new_session=True,
+        )
+
+    def call(self, *request):
+        os.write(self.requests, f"{json.dumps(request, default=str)}\n".encode())
+        for line in self.process.stdout:
+            if line.startswith("reply "):
+                reply = json.loads(line.removeprefix("reply "))
+                if "error" in reply:
+                    raise EngineError(reply["error"])
+                return reply["result"]
+            print(line, end="")
+        raise EngineError("the engine has ended")
+
+    def sql(self, text):
+        return self.call("sql", text)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        os.killpg(self.process.pid, signal.SIGKILL)
+        os.close(self.requests)
+        self.process.wait()
 
 
 def by_id(rows):

@@ -4,6 +4,7 @@ import datetime as dt
 import random
 from decimal import Decimal
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -86,9 +87,10 @@ def test_types_and_their_bounds(catalog):
 
 
 def test_imported_files_are_read_by_name(catalog, tmp_path):
-    pq.write_table(rows(1, 2, 3), tmp_path / "old.parquet")
-    table = catalog.lake.create_table("t", SCHEMA)
-    table.import_files([tmp_path / "old.parquet"])
+    (tmp_path / "old").mkdir()
+    pq.write_table(rows(1, 2, 3), tmp_path / "old/0.parquet")
+    catalog.lake.import_files("t", tmp_path / "old")
+    table = catalog.lake.table("t")
     table.rename_column("kg", "weight")
     table.delete("id = 2")
     found = catalog.duckdb().sql("SELECT id, weight FROM lake.default.t ORDER BY id").fetchall()
@@ -122,6 +124,9 @@ def test_the_past_and_pins(catalog):
     assert catalog.load("b", "default@pin-audit").scan().to_arrow().to_pylist() == then
     with pytest.raises(NoSuchTableError):
         catalog.load("a@v99")
+    with pytest.raises(duckdb.Error, match="put-the-time-in-the-name"):
+        query = f"FROM lake.default.a AT (TIMESTAMP => TIMESTAMPTZ '{first.timestamp}')"
+        catalog.duckdb().sql(query).fetchall()
 
 
 def test_a_load_has_every_acknowledged_commit(catalog):

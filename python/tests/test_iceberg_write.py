@@ -64,6 +64,17 @@ def test_create_with_rows(catalog):
     assert ids(catalog.lake.table("t").scan()) == [1, 2]
 
 
+def test_duckdb_creates_and_inserts(catalog):
+    catalog.lake.create_table("a", SCHEMA).append(rows(1))
+    catalog.duckdb(TOKEN).execute("""
+        CREATE TABLE lake.default.b AS SELECT 2 AS id;
+        BEGIN;
+        INSERT INTO lake.default.a VALUES (3, 'oslo', 1);
+        INSERT INTO lake.default.b VALUES (4);
+        COMMIT""")
+    assert [ids(catalog.lake.table(name).scan()) for name in "ab"] == [[1, 3], [2, 4]]
+
+
 def test_schema_changes(catalog):
     native = catalog.lake.create_table("t", pa.schema({"id": pa.int32(), "a": pa.string(), "b": pa.string()}))
     native.append(pa.table({"id": [1], "a": ["x"], "b": ["y"]}))

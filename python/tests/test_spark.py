@@ -1,58 +1,19 @@
 """Spark, with two executor processes, beside native writers. One test, as a JVM is slow to start."""
 
-import json
-import os
-import signal
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, ids, rows
-from engines import ROOT, TOKEN, by_id, racing
+from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, racing
 
 
-class SparkError(Exception):
-    pass
-
-
-class Spark:
-    def __init__(self, catalog, folder):
-        settings = {"CATALOG": catalog.url, "LEDGERLINE_ICEBERG_TOKEN": TOKEN}
-        settings |= {"SPARK_LOCAL_IP": "127.0.0.1", "SPARK_LOCAL_DIRS": str(folder)}
-        flags = ["--conf", "spark.ui.enabled=false", "--conf", "spark.sql.shuffle.partitions=2"]
-        self.process = subprocess.Popen(
-            [ROOT / "examples/spark-submit", *flags, Path(__file__).with_name("spark_driver.py")],
-            env=os.environ | settings,
-            cwd=folder,
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-            start_new_session=True,
-        )
-
-    def call(self, *request):
-        print(json.dumps(request, default=str), file=self.process.stdin, flush=True)
-        for line in self.process.stdout:
-            if line.startswith("reply "):
-                reply = json.loads(line.removeprefix("reply "))
-                if "error" in reply:
-                    raise SparkError(reply["error"])
-                return reply["result"]
-            print(line, end="")
-        raise SparkError("Spark has ended")
-
-    def sql(self, text):
-        return self.call("sql", text)
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        os.killpg(self.process.pid, signal.SIGKILL)
-        self.process.wait()
+def start_spark(catalog, folder):
+    settings = {"CATALOG": catalog.url, "LEDGERLINE_ICEBERG_TOKEN": TOKEN}
+    settings |= {"SPARK_LOCAL_IP": "127.0.0.1", "SPARK_LOCAL_DIRS": str(folder)}
+    flags = ["--conf", "spark.ui.enabled=false", "--conf", "spark.sql.shuffle.partitions=2"]
+    return Engine([ROOT / "examples/spark-submit", *flags, JVM / "spark_driver.py"], folder, settings)
 
 
 def check_reads(spark, lake):
@@ -67,7 +28,7 @@ def check_reads(spark, lake):
     then = spark.sql("FROM lake.default.`history@v1` ORDER BY id")
     assert then == by_id(table.scan(version=1).to_arrow())
     assert spark.call("executors") == 2
-    with pytest.raises(SparkError, match="give a filter"):
+    with pytest.raises(EngineError, match="give a filter"):
         spark.sql("SET spark.sql.sources.partitionOverwriteMode = dynamic")
         spark.sql("INSERT OVERWRITE lake.default.history VALUES (1, 'bern', 1)")
     spark.sql("RESET spark.sql.sources.partitionOverwriteMode")
@@ -100,7 +61,7 @@ def check_merge(spark, lake):
     def delete(n):
         shipments.delete(f"id = {999 - n}")
 
-    with racing(delete) as deleted, pytest.raises(SparkError, match="Validation|CommitFailed"):
+    with racing(delete) as deleted, pytest.raises(EngineError, match="Validation|CommitFailed"):
         spark.sql("UPDATE lake.default.shipments SET kg = 0 WHERE id = 1")
 
     def append_or_delete(n):
@@ -123,7 +84,7 @@ def test_spark(catalog, tmp_path):
         pq.write_table(rows(-2 * batch - 1, -2 * batch - 2), source / f"{batch}.parquet")
     stream = ("stream", source, checkpoint, "lake.default.scans")
 
-    with ThreadPoolExecutor(1) as pool, Spark(catalog, tmp_path) as spark:
+    with ThreadPoolExecutor(1) as pool, start_spark(catalog, tmp_path) as spark:
         check_reads(spark, lake)
         check_statements(spark, lake)
         check_merge(spark, lake)
@@ -143,7 +104,7 @@ def test_spark(catalog, tmp_path):
     assert scans.scan().count() == 2 * (last + 1) < 16
 
     catalog.restart()
-    with Spark(catalog, tmp_path) as spark:
+    with start_spark(catalog, tmp_path) as spark:
         spark.sql("FROM lake.default.scans")
         with racing(lambda n: scans.append(rows(n))) as done:
             spark.call(*stream)

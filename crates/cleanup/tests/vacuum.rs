@@ -327,3 +327,20 @@ async fn inbox_slots_go_with_the_segments_that_took_them() {
     assert!(taken > 10);
     assert_eq!(world.keys(table, "inbox/").await.len(), before.len() - taken as usize);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_day_s_iceberg_metadata_stays_until_the_next_day_is_over() {
+    let world = World::new(1);
+    let process = world.process();
+    let (table, objects) = (process.create("t", MINUTE, MINUTE).await, process.logs.objects());
+    let mut written = Vec::new();
+    for _ in 0..4 {
+        sleep(HOUR * 24).await;
+        let key = layout::cache(table, layout::cache_day(objects.now())) + "latest";
+        objects.put(&key, Bytes::from("x"), ledgerline_bucket::Haste::Normal).await.unwrap();
+        written.push(key);
+        process.vacuum(table).await;
+        let recent = &written[written.len().saturating_sub(2)..];
+        assert_eq!(world.keys(table, layout::CACHE).await, recent);
+    }
+}

@@ -74,7 +74,13 @@ impl IntoResponse for Failure {
         if status.is_server_error() {
             tracing::warn!(error = %self, "a request failed");
         }
-        let error = json!({"message": self.to_string(), "type": kind, "code": status.as_u16()});
+        // Some clients look for these words.
+        let message = match self {
+            Self::Lake(Error::NotFound(detail)) => format!("Table does not exist: {detail}"),
+            Self::Lake(Error::AlreadyExists(detail)) => format!("Table already exists: {detail}"),
+            other => other.to_string(),
+        };
+        let error = json!({"message": message, "type": kind, "code": status.as_u16()});
         (status, Json(json!({ "error": error }))).into_response()
     }
 }

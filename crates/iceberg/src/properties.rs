@@ -58,7 +58,9 @@ pub fn is_derived(key: &str) -> bool {
 
 /// Refuses to set a derived property to anything but what is `shown`.
 pub fn check(wanted: &Properties, shown: &Properties) -> Result<()> {
-    match wanted.iter().find(|(key, value)| is_derived(key) && shown.get(*key) != Some(value)) {
+    // Engines revise the name mapping along with a schema, and so does the next load.
+    let mut wanted = wanted.iter().filter(|(key, _)| *key != NAME_MAPPING);
+    match wanted.find(|(key, value)| is_derived(key) && shown.get(*key) != Some(value)) {
         Some((key, _)) => Err(unsupported(format!("the catalog decides the property {key}"))),
         None => Ok(()),
     }

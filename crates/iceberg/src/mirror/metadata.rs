@@ -49,6 +49,7 @@ impl Snapshot {
     }
 }
 
+const SIGNPOST: i64 = i64::MAX;
 const UUID_PREFIX: &str = "4c44474c-0000-8000-8000-";
 
 /// Its low 48 bits end the UUID, and the rest follow `LDGL` at its start.
@@ -89,7 +90,25 @@ impl Metadata<'_> {
         properties::shown(self.definition, &data, &metadata)
     }
 
+    /// What an engine finds for any time before the current snapshot's. It cannot be read, and its
+    /// name says what to do. The history has gaps, so an answer from it could be the wrong version,
+    /// and DuckDB takes no answer to mean no rows.
+    fn signpost(&self) -> Value {
+        let folder = layout::cache(self.table, self.day);
+        json!({
+            "snapshot-id": SIGNPOST,
+            "sequence-number": 0,
+            "timestamp-ms": 0,
+            "schema-id": self.definition.revision,
+            "manifest-list": format!("{}{folder}put-the-time-in-the-name-after-an-at-sign", self.lake.uri()),
+            "summary": {"operation": "append"},
+        })
+    }
+
     pub fn render(&self, schemas: &[Schema], history: &[Snapshot]) -> Value {
+        let snapshots = history.iter().map(|snapshot| snapshot.render(self.lake));
+        let signpost = history.last().map(|_| self.signpost());
+        let snapshots = Vec::from_iter(signpost.into_iter().chain(snapshots));
         let mut metadata = json!({
             "format-version": 2,
             "table-uuid": uuid(self.table),
@@ -105,14 +124,15 @@ impl Metadata<'_> {
             "sort-orders": [{"order-id": 0, "fields": []}],
             "default-sort-order-id": 0,
             "properties": self.properties(),
-            "snapshots": Vec::from_iter(history.iter().map(|snapshot| snapshot.render(self.lake))),
+            "snapshots": snapshots,
         });
         if let Some(Snapshot { version, time, .. }) = history.last() {
             metadata["current-snapshot-id"] = json!(version);
             metadata["refs"] = json!({"main": {"snapshot-id": version, "type": "branch"}});
-            // Engines search this log by time, and the history has gaps that would mislead them.
-            metadata["snapshot-log"] =
-                json!([{"snapshot-id": version, "timestamp-ms": time.0 / 1000}]);
+            metadata["snapshot-log"] = json!([
+                {"snapshot-id": SIGNPOST, "timestamp-ms": 0},
+                {"snapshot-id": version, "timestamp-ms": time.0 / 1000},
+            ]);
         }
         metadata
     }

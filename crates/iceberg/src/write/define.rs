@@ -81,7 +81,11 @@ fn evolve_struct(
     new: &[Column],
 ) -> Result<()> {
     let path = |name: &str| within.map_or(name.to_owned(), |within| format!("{within}.{name}"));
-    for was in old.iter().filter(|was| new.iter().all(|column| column.id != was.id)) {
+    // A struct may never be empty, so only those whose names are wanted go first.
+    let dropped = old.iter().filter(|was| new.iter().all(|column| column.id != was.id));
+    let (first, last): (Vec<_>, _) =
+        dropped.partition(|was| new.iter().any(|column| column.name == was.name));
+    for was in first {
         evolve::remove(next, &path(&was.name))?;
     }
     let mut new = Vec::from_iter(new);
@@ -102,5 +106,5 @@ fn evolve_struct(
             _ => {}
         }
     }
-    Ok(())
+    Ok(last.iter().try_for_each(|was| evolve::remove(next, &path(&was.name)))?)
 }

@@ -83,7 +83,7 @@ impl Folder<'_> {
                 match (status, file.content) {
                     (ADDED, DATA) if file.record_count == 0 => empty += 1,
                     (ADDED, DATA) => {
-                        drop(edit.added.insert(file.file_path, file.file_size_in_bytes))
+                        edit.added.insert(file.file_path, file.file_size_in_bytes);
                     }
                     (ADDED, _) => {
                         return Err(unsupported("delete files cannot be added: use copy-on-write"));

@@ -68,7 +68,7 @@ impl Catalog {
 
     async fn check_free(&self, name: &str) -> Result<()> {
         match self.lake.table(name).await {
-            Ok(_) => Err(Error::AlreadyExists(format!("Table already exists: {name}")).into()),
+            Ok(_) => Err(Error::AlreadyExists(name.to_owned()).into()),
             Err(Error::NotFound(_)) => Ok(()),
             Err(error) => Err(error.into()),
         }

@@ -1,8 +1,7 @@
-"""Runs inside Spark for test_spark.py: a JSON request a line on stdin, and a reply to each."""
+"""Runs inside Spark for test_spark.py: answers each line of the pipe `requests`."""
 
 import json
 import runpy
-import sys
 
 from pyspark.sql import SparkSession
 
@@ -30,7 +29,7 @@ def job(path):
     runpy.run_path(path, run_name="__main__")
 
 
-for line in sys.stdin:
+for line in open("requests"):  # noqa: SIM115
     name, *arguments = json.loads(line)
     try:
         reply = {"result": globals()[name](*arguments)}

@@ -1,0 +1,82 @@
+//! Times loads of a table of 100,000 files that is taking 300 commits a second.
+//!
+//! `cargo run --release -p ledgerline-iceberg --example load_time -- --lake s3://corvid/loads`
+//!
+//! The commits name files that do not exist, which a load has no need to open.
+
+use std::error::Error;
+use std::time::{Duration, Instant};
+
+use arrow::datatypes::{DataType, Field, Schema};
+use clap::Parser;
+use ledgerline::{Lake, Options, Table, TableOptions, Via};
+use ledgerline_format::{Bounds, Change, ColumnBounds, DataFile, Location, Value};
+use ledgerline_serve::Listen;
+
+const COLUMNS: i32 = 8;
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long)]
+    lake: String,
+    #[arg(long, default_value_t = 100_000)]
+    files: i64,
+    /// Commits a second.
+    #[arg(long, default_value_t = 300)]
+    rate: u32,
+    #[arg(long, default_value_t = 40)]
+    loads: usize,
+}
+
+async fn append(table: Table, numbers: std::ops::Range<i64>) -> ledgerline::Result<()> {
+    let file = |number: i64| {
+        let (min, max) = (Some(Value::Int(number * 100)), Some(Value::Int(number * 100 + 99)));
+        let column = ColumnBounds { column: 0, min, max, nulls: false, values: true };
+        let bounds = (1..=COLUMNS).map(|id| ColumnBounds { column: id, ..column.clone() });
+        let location = Location::Own(table.lake().logs().objects().unique_name());
+        let bounds = Bounds(bounds.collect());
+        DataFile { location, bytes: 4096, rows: 100, revision: 0, bounds, stored_ids: None }
+    };
+    let change = Change { add: numbers.map(file).collect(), ..Change::default() };
+    table.commit_change(change, None).await.map(drop)
+}
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let Args { lake: uri, files, rate, loads } = Args::parse();
+    let lake = Lake::open(&uri, Options { via: Via::Direct, ..Options::default() })?;
+    let fields = (0..COLUMNS).map(|n| Field::new(format!("c{n}"), DataType::Int64, true));
+    let schema = Schema::new(Vec::from_iter(fields));
+    let table = lake.create_table("hot", &schema, &TableOptions::default()).await?;
+    for start in (0..files).step_by(1000) {
+        append(table.clone(), start..start + 1000).await?;
+    }
+
+    let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let listen = Listen { listen: address.to_string(), ..Listen::loopback() };
+    let args = ledgerline_iceberg::Args { listen, token: None, read_token: None };
+    let apart = Lake::open(&uri, Options::default())?;
+    tokio::spawn(ledgerline_iceberg::serve(apart, args, std::future::pending()));
+
+    let (writer, first, began) = (table.clone(), table.version().await?, Instant::now());
+    tokio::spawn(async move {
+        let mut ticks = tokio::time::interval(Duration::from_secs(1) / rate);
+        for number in files.. {
+            ticks.tick().await;
+            tokio::spawn(append(writer.clone(), number..number + 1));
+        }
+    });
+
+    let mut millis = Vec::new();
+    for _ in 0..=loads {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let (url, start) = (format!("http://{address}/v1/namespaces/default/tables/hot"), Instant::now());
+        reqwest::get(url).await?.error_for_status()?.bytes().await?;
+        millis.push(start.elapsed().as_millis());
+    }
+    let achieved = (table.version().await? - first) as f64 / began.elapsed().as_secs_f64();
+    println!("{achieved:.0} commits/s; the first load took {} ms", millis.remove(0));
+    millis.sort_unstable();
+    println!("the later loads, in ms: {millis:?}");
+    Ok(())
+}

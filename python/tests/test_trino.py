@@ -1,0 +1,52 @@
+"""Trino beside native writers. It needs Java 25, in JAVA25_HOME."""
+
+import os
+
+import pytest
+from conftest import SCHEMA, ids, rows
+from engines import JVM, ROOT, TOKEN, Engine, by_id, racing
+
+pytestmark = [pytest.mark.engines, pytest.mark.timeout(900)]
+
+
+def start_trino(catalog, folder):
+    properties = {
+        "iceberg.catalog.type": "rest",
+        "iceberg.rest-catalog.uri": catalog.url,
+        "iceberg.rest-catalog.security": "OAUTH2",
+        "iceberg.rest-catalog.oauth2.token": TOKEN,
+        "iceberg.rest-catalog.view-endpoints-enabled": "false",
+        "fs.s3.enabled": "true",
+        "s3.endpoint": catalog.endpoint,
+        "s3.region": "us-east-1",
+        "s3.path-style-access": "true",
+    }
+    java = [f"{os.environ['JAVA25_HOME']}/bin/java", "-Xmx2g", "--add-modules=jdk.incubator.vector"]
+    program = ["-cp", ROOT / ".tools/jars/trino/*", JVM / "Trino.java"]
+    return Engine([*java, *program, *map("=".join, properties.items())], folder, {})
+
+
+def values(scan):
+    return [list(row.values()) for row in by_id(scan.to_arrow())]
+
+
+def test_trino(catalog, tmp_path):
+    table = catalog.lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
+    table.append(rows(*range(10)))
+    table.upsert(rows(3, 20))
+    table.compact()
+    table.append(rows(30, 31, depot="bern"))
+    table.delete("id in (5, 20, 30)")
+    table.rename_column("kg", "weight")
+    with start_trino(catalog, tmp_path) as trino:
+        assert trino.sql("SELECT * FROM t ORDER BY id") == values(table.scan())
+        assert trino.sql("SELECT id FROM t WHERE weight > 85 ORDER BY id") == [[9], [31]]
+        assert trino.sql('SELECT * FROM "default@v1".t ORDER BY id') == values(table.scan(version=1))
+
+        scans = catalog.lake.create_table("scans", SCHEMA)
+        with racing(lambda n: scans.append(rows(n))) as done:
+            trino.sql("INSERT INTO scans VALUES (-1, 'riga', 1.5)")
+            acknowledged = len(done)
+            assert trino.sql("SELECT count(*) FROM scans")[0][0] > acknowledged
+        assert ids(scans.scan()) == [-1, *done]
+        assert trino.sql("SELECT * FROM scans ORDER BY id") == values(scans.scan())
