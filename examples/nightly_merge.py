@@ -34,13 +34,16 @@ def is_conflict(error):
 
 
 def merge(spark):
-    for attempts_left in reversed(range(ATTEMPTS)):
+    """Says how many attempts it took."""
+    for attempt in range(1, ATTEMPTS + 1):
         try:
-            return spark.sql(MERGE)
+            spark.sql(MERGE)
+            return attempt
         except (Py4JJavaError, PySparkException) as error:
-            if not (attempts_left and is_conflict(error)):
+            if attempt == ATTEMPTS or not is_conflict(error):
                 raise
 
 
 if __name__ == "__main__":
-    merge(SparkSession.builder.appName("nightly merge").getOrCreate())
+    attempts = merge(SparkSession.builder.appName("nightly merge").getOrCreate())
+    print(f"merged, at attempt {attempts}")

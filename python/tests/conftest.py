@@ -1,3 +1,4 @@
+import contextlib
 import json
 import shutil
 import subprocess
@@ -46,26 +47,39 @@ def table(lake):
     return lake.create_table("shipments", SCHEMA, key=["id"])
 
 
-@pytest.fixture
-def cluster(tmp_path, monkeypatch):
+@contextlib.contextmanager
+def running_cluster(folder):
     """A store of three nodes, which the `AWS_*` variables point to. Gives a `cluster` command."""
 
     def run(verb, *flags):
-        return run_json("cluster", verb, "--dir", tmp_path / "cluster", *flags)
+        return run_json("cluster", verb, "--dir", folder / "cluster", *flags)
 
     up = run("up", "--nodes", 3)
-    monkeypatch.setenv("AWS_ENDPOINT_URL", up["endpoint"])
-    monkeypatch.setenv("AWS_ACCESS_KEY_ID", up["access_key_id"])
-    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", up["secret_access_key"])
-    monkeypatch.delenv("AWS_SESSION_TOKEN", raising=False)
-    yield run
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("AWS_ENDPOINT_URL", up["endpoint"])
+        patch.setenv("AWS_ACCESS_KEY_ID", up["access_key_id"])
+        patch.setenv("AWS_SECRET_ACCESS_KEY", up["secret_access_key"])
+        patch.delenv("AWS_SESSION_TOKEN", raising=False)
+        yield run
     run("down")
 
 
 @pytest.fixture
-def catalog(cluster):
-    """`ledgerline iceberg` over a lake in the store cluster."""
+def cluster(tmp_path):
+    with running_cluster(tmp_path) as run:
+        yield run
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    with running_cluster(tmp_path_factory.mktemp("shared")):
+        yield
+
+
+@pytest.fixture
+def catalog(shared_cluster, tmp_path):
+    """`ledgerline iceberg` over a new lake in the store cluster."""
     from engines import Catalog
 
-    with Catalog("s3://corvid/corvid") as catalog:
+    with Catalog(f"s3://corvid/{tmp_path.name}") as catalog:
         yield catalog

@@ -55,7 +55,10 @@ def test_each_load_is_right_whatever_happened_since_the_last(catalog):
                     table.upsert(rows(*some))
             if dice.random() < 0.4:
                 found = dice.choice([catalog, other]).load("t").scan().to_arrow()
-                assert found.sort_by("id").to_pylist() == table.scan().to_arrow().sort_by("id").to_pylist()
+                assert (
+                    found.sort_by("id").to_pylist()
+                    == table.scan().to_arrow().sort_by("id").to_pylist()
+                )
 
 
 def test_types_and_their_bounds(catalog):
@@ -80,7 +83,12 @@ def test_types_and_their_bounds(catalog):
     catalog.check("t", table.scan())
     for where in ["small < 0", "ratio > 1.0", "maybe is null", "maybe is not null", "maybe > 0"]:
         catalog.check("t", table.scan(where=where), where)
-    filters = ["price > 1.28", "price < -1.28", "day = '2027-01-03'", "local > '2027-01-03T12:00:00'"]
+    filters = [
+        "price > 1.28",
+        "price < -1.28",
+        "day = '2027-01-03'",
+        "local > '2027-01-03T12:00:00'",
+    ]
     for where in [*filters, "seen < '2026-12-30T00:00:00+00:00'"]:
         scan = catalog.load("t").scan(row_filter=where)
         assert (len(scan.plan_files()), len(scan.to_arrow())) == (1, 1), where

@@ -76,7 +76,9 @@ def test_duckdb_creates_and_inserts(catalog):
 
 
 def test_schema_changes(catalog):
-    native = catalog.lake.create_table("t", pa.schema({"id": pa.int32(), "a": pa.string(), "b": pa.string()}))
+    native = catalog.lake.create_table(
+        "t", pa.schema({"id": pa.int32(), "a": pa.string(), "b": pa.string()})
+    )
     native.append(pa.table({"id": [1], "a": ["x"], "b": ["y"]}))
     with catalog.load("t").update_schema() as schema:
         schema.rename_column("a", "c").delete_column("b").add_column("d", StringType())

@@ -13,7 +13,9 @@ def start_spark(catalog, folder):
     settings = {"CATALOG": catalog.url, "LEDGERLINE_ICEBERG_TOKEN": TOKEN}
     settings |= {"SPARK_LOCAL_IP": "127.0.0.1", "SPARK_LOCAL_DIRS": str(folder)}
     flags = ["--conf", "spark.ui.enabled=false", "--conf", "spark.sql.shuffle.partitions=2"]
-    return Engine([ROOT / "examples/spark-submit", *flags, JVM / "spark_driver.py"], folder, settings)
+    return Engine(
+        [ROOT / "examples/spark-submit", *flags, JVM / "spark_driver.py"], folder, settings
+    )
 
 
 def check_reads(spark, lake):
@@ -68,7 +70,7 @@ def check_merge(spark, lake):
         shipments.delete(f"id = {3000 + n - 1}") if n % 2 else shipments.append(rows(3000 + n))
 
     with racing(append_or_delete) as done:
-        spark.call("job", ROOT / "examples/nightly_merge.py")
+        assert spark.call("job", ROOT / "examples/nightly_merge.py") == 1
     last = [3000 + done[-1]] if done[-1] % 2 == 0 else []
     assert ids(shipments.scan()) == [0, 1, *range(3, 1000 - len(deleted)), 2000, *last]
     assert ids(shipments.scan(where="depot = 'bern'")) == [1, 2000]

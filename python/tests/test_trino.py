@@ -41,7 +41,9 @@ def test_trino(catalog, tmp_path):
     with start_trino(catalog, tmp_path) as trino:
         assert trino.sql("SELECT * FROM t ORDER BY id") == values(table.scan())
         assert trino.sql("SELECT id FROM t WHERE weight > 85 ORDER BY id") == [[9], [31]]
-        assert trino.sql('SELECT * FROM "default@v1".t ORDER BY id') == values(table.scan(version=1))
+        assert trino.sql('SELECT * FROM "default@v1".t ORDER BY id') == values(
+            table.scan(version=1)
+        )
 
         scans = catalog.lake.create_table("scans", SCHEMA)
         with racing(lambda n: scans.append(rows(n))) as done:

@@ -70,7 +70,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut millis = Vec::new();
     for _ in 0..=loads {
         tokio::time::sleep(Duration::from_secs(1)).await;
-        let (url, start) = (format!("http://{address}/v1/namespaces/default/tables/hot"), Instant::now());
+        let (url, start) =
+            (format!("http://{address}/v1/namespaces/default/tables/hot"), Instant::now());
         reqwest::get(url).await?.error_for_status()?.bytes().await?;
         millis.push(start.elapsed().as_millis());
     }

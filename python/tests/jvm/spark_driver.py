@@ -26,7 +26,7 @@ def stream(source, checkpoint, table):
 
 
 def job(path):
-    runpy.run_path(path, run_name="__main__")
+    return runpy.run_path(path, run_name="__main__")["attempts"]
 
 
 for line in open("requests"):  # noqa: SIM115

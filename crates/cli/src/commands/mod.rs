@@ -71,7 +71,12 @@ pub enum Command {
 impl Command {
     /// Whether it runs until it is stopped, and so should log what it does.
     pub fn is_server(&self) -> bool {
-        matches!(self, Self::Maintain(maintain::Maintain { once: false, .. }) | Self::Relay(_) | Self::Iceberg(_))
+        matches!(
+            self,
+            Self::Maintain(maintain::Maintain { once: false, .. })
+                | Self::Relay(_)
+                | Self::Iceberg(_)
+        )
     }
 
     pub async fn run(self, context: &Context) -> Result<()> {

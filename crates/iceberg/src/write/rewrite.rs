@@ -36,7 +36,6 @@ pub async fn rewrite(
         some.iter().map(|live| live.file.bounds.clone()).reduce(|a: Bounds, b| a.union(&b))
     };
     let taken = files.chunks(files.len().div_ceil(MOST_BOUNDS).max(1)).filter_map(unite).collect();
-    let is_everything = files.len() as i64 == edit.listed_before;
 
     // An engine moves its snapshot onto the newest before it commits, so `parent` is not what it
     // read. The folder that it was told to write to is.
@@ -50,7 +49,8 @@ pub async fn rewrite(
         read: is_strict.then_some(Filter::ALL),
     };
     let operation = if change.add.is_empty() { Operation::Delete } else { Operation::Merge };
-    let replaces = is_everything.then_some(Filter::ALL);
+    // Two overwrites of an empty table have no row in common to conflict on.
+    let replaces = (edit.listed_before == 0).then_some(Filter::ALL);
     Ok((Change { operation, kill, keys, taken, replaces, ..change }, basis))
 }
 
