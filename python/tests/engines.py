@@ -91,7 +91,7 @@ class EngineError(Exception):
 
 
 class Engine:
-    """A program of jvm/, which answers each line of JSON in the pipe `requests`. It ends by SIGKILL."""
+    """A program of jvm/, which answers each line of the pipe `requests`. It ends by SIGKILL."""
 
     def __init__(self, arguments, folder, settings):
         (folder / "requests").unlink(missing_ok=True)

@@ -66,7 +66,7 @@ def test_types_and_their_bounds(catalog):
         when = dt.datetime(2027, 1, 1) + dt.timedelta(days=n)
         return {
             "id": n, "small": n, "ratio": n / 2, "price": Decimal(n) * 64 / 100, "ok": n > 0,
-            "text": f"a rather long name, number {n + 5}", "raw": bytes([n + 5]), "day": when.date(),
+            "text": f"a rather long name, no. {n + 5}", "raw": bytes([n + 5]), "day": when.date(),
             "local": when, "seen": when.replace(tzinfo=dt.UTC), "maybe": n if n % 2 else None,
             "tags": [n, None], "place": {"x": n},
         }  # fmt: skip

@@ -132,6 +132,21 @@ def test_a_rewrite_after_a_rival(catalog, isolation, rival, status, left):
     catalog.check("t", native.scan())
 
 
+def test_a_rewrite_is_judged_by_what_it_read_and_not_by_its_parent(catalog):
+    """As from an engine that moves its snapshot past a delete, and checks nothing."""
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1, 2, 3))
+    read = catalog.load("t").properties
+    native.delete("id = 2")
+
+    def moved(transaction):
+        transaction._table.metadata.properties.update(read)
+        rewrite(transaction)
+
+    assert send(catalog, prepare(catalog, "t", moved)) == 409
+    assert send(catalog, prepare(catalog, "t", rewrite)) == 204
+
+
 def test_a_native_delete_after_a_rewrite_of_its_row(catalog):
     native = catalog.lake.create_table("t", SCHEMA)
     native.append(rows(1, 2, 3))

@@ -1,4 +1,4 @@
-"""Spark, with two executor processes, beside native writers. One test, as a JVM is slow to start."""
+"""Spark, with two executor processes, beside native writers. One test, as a JVM starts slowly."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -48,6 +48,9 @@ def check_statements(spark, lake):
     spark.sql("UPDATE lake.default.made SET note = 'old' WHERE id = 2")
     assert [row["note"] for row in by_id(table.scan().to_arrow())] == ["old", "new"]
     spark.sql("INSERT OVERWRITE lake.default.made VALUES (8, 8, '')")
+    for replacement in ["AS FROM lake.default.made", "(id long, n long, note string)"]:
+        with pytest.raises(EngineError, match="cannot be replaced"):
+            spark.sql(f"REPLACE TABLE lake.default.made {replacement}")
     assert ids(table.scan()) == [8]
     spark.sql("DROP TABLE lake.default.made")
 
@@ -63,7 +66,7 @@ def check_merge(spark, lake):
     def delete(n):
         shipments.delete(f"id = {999 - n}")
 
-    with racing(delete) as deleted, pytest.raises(EngineError, match="Validation|CommitFailed"):
+    with racing(delete) as deleted, pytest.raises(EngineError, match=r"Validation|CommitFailed"):
         spark.sql("UPDATE lake.default.shipments SET kg = 0 WHERE id = 1")
 
     def append_or_delete(n):

@@ -39,6 +39,15 @@ pub fn unsupported(problem: impl std::fmt::Display) -> Failure {
 }
 
 impl Failure {
+    /// Puts the table's name where Iceberg's own catalogs have it.
+    pub fn about(self, table: &str) -> Self {
+        match self {
+            Self::Lake(Error::NotFound(why)) => Error::NotFound(format!("{table}: {why}")).into(),
+            Self::Lake(Error::AlreadyExists(_)) => Error::AlreadyExists(table.to_owned()).into(),
+            other => other,
+        }
+    }
+
     fn status_and_type(&self) -> (StatusCode, &'static str) {
         use StatusCode as Is;
         match self {

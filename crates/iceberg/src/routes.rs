@@ -11,7 +11,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use ledgerline::{Error, Target};
+use ledgerline::{Error, TableView, Target};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -175,16 +175,21 @@ async fn list_tables(State(catalog): Shared, Path(name): Path<String>) -> Result
 
 async fn load_table(State(catalog): Shared, Path(path): TablePath) -> Result<Json<Value>> {
     let (TableName { name, when }, lake) = (TableName::parse(&path.0, &path.1)?, &catalog.lake);
-    let view = match when {
-        When::At(Target::Latest) => {
-            return Ok(Json(catalog.mirrors.latest(&lake.table(&name).await?).await?.response()));
+    let view = match &when {
+        When::At(target) => {
+            let view = lake.logs().view_named(&name, *target).await;
+            let view = view.map_err(|error| Failure::from(error).about(&name))?;
+            TableView::new(lake.table_by_id(view.table, &name), view)
         }
-        When::At(target) => lake.table(&name).await?.view(target).await?,
         When::Pinned(pin) => {
-            lake.pinned(&pin, Some(std::slice::from_ref(&name))).await?.table(&name)?.clone()
+            lake.pinned(pin, Some(std::slice::from_ref(&name))).await?.table(&name)?.clone()
         }
     };
-    Ok(Json(catalog.mirrors.fixed(view).await?.response()))
+    let served = match when {
+        When::At(Target::Latest) => catalog.mirrors.latest(&view).await?,
+        _ => catalog.mirrors.fixed(view).await?,
+    };
+    Ok(Json(served.response()))
 }
 
 async fn table_exists(State(catalog): Shared, Path(path): TablePath) -> Result<StatusCode> {
@@ -202,7 +207,7 @@ async fn create_table(
 ) -> Result<Json<Value>> {
     let request = read(body)?;
     let name = TableName::parse(&namespace, &request.name).map_err(invalid)?.writable()?;
-    catalog.create(&name, request).await.map(Json)
+    catalog.create(&name, request).await.map(Json).map_err(|failure| failure.about(&name))
 }
 
 async fn commit_table(

@@ -10,6 +10,8 @@ mod chunks;
 mod encode;
 pub mod metadata;
 mod rows;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -97,9 +99,9 @@ impl Mirrors {
         Self { latest: Mutex::new(LruCache::new(TABLES_REMEMBERED)), stored_ids: StoredIds::new() }
     }
 
-    /// A version with every commit acknowledged before this call (P5).
-    pub async fn latest(&self, table: &Table) -> Result<Served> {
-        let (objects, needed) = (table.lake().logs().objects(), table.view(Target::Latest).await?);
+    /// The version that was the latest when a request came (P5), or a later one.
+    pub async fn latest(&self, needed: &TableView) -> Result<Served> {
+        let (table, objects) = (needed.table(), needed.table().lake().logs().objects());
         let slot = self.latest.lock().get_or_insert(table.id(), Slot::default).clone();
         let (mut slot, view) = match slot.try_lock() {
             Ok(slot) => (slot, Some(needed.clone())),

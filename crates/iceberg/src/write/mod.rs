@@ -159,7 +159,7 @@ impl Catalog {
     }
 
     async fn after_commit(&self, table: &Table) -> Result<Value> {
-        let served = self.mirrors.latest(table).await;
+        let served = async { self.mirrors.latest(&table.view(Target::Latest).await?).await }.await;
         Ok(served.map_err(|error| Failure::Unknown(error.to_string()))?.response())
     }
 }

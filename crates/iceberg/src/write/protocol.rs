@@ -139,6 +139,7 @@ pub enum Update {
 pub struct NewSnapshot {
     pub snapshot_id: i64,
     pub parent_snapshot_id: Option<i64>,
+    pub sequence_number: u64,
     pub manifest_list: String,
     #[serde(default)]
     pub summary: Properties,

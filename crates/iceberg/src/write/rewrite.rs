@@ -23,10 +23,18 @@ pub async fn rewrite(
     edit: &FileEdit,
     change: Change,
 ) -> Result<(Change, Basis)> {
-    let table = now.table();
-    let view = table.view(Target::Version(parent)).await?;
-    let Plan { files, dead } = view.plan_for(removed_files(&view, edit).await?).await?;
-    let (rows, keys) = try_join!(view.row_ids(&files), keys(now, &change.add))?;
+    // An engine moves its snapshot onto the newest before it commits, so `parent` is not what it
+    // read. The folder that it was told to write to is.
+    let loaded = change.add.iter().filter_map(|file| match &file.location {
+        Location::Foreign { path, .. } => loaded_version(path),
+        _ => None,
+    });
+    let (table, version) = (now.table(), loaded.fold(parent, Version::min));
+    let (read, parent) =
+        try_join!(table.view(Target::Version(version)), table.view(Target::Version(parent)))?;
+    // Rows that have died since it read them are killed again, which is what makes the conflict.
+    let Plan { files, dead } = read.plan_for(removed_files(&parent, edit).await?).await?;
+    let (rows, keys) = try_join!(parent.row_ids(&files), keys(now, &change.add))?;
     let objects = table.lake().logs().objects();
     let (kill, keys) = try_join!(
         attach_ids(objects, table.id(), rows - &*dead),
@@ -37,17 +45,8 @@ pub async fn rewrite(
     };
     let taken = files.chunks(files.len().div_ceil(MOST_BOUNDS).max(1)).filter_map(unite).collect();
 
-    // An engine moves its snapshot onto the newest before it commits, so `parent` is not what it
-    // read. The folder that it was told to write to is.
-    let loaded = change.add.iter().filter_map(|file| match &file.location {
-        Location::Foreign { path, .. } => loaded_version(path),
-        _ => None,
-    });
     let is_strict = now.definition().isolation == Isolation::Serializable;
-    let basis = Basis {
-        version: loaded.fold(parent, Version::min),
-        read: is_strict.then_some(Filter::ALL),
-    };
+    let basis = Basis { version, read: is_strict.then_some(Filter::ALL) };
     let operation = if change.add.is_empty() { Operation::Delete } else { Operation::Merge };
     // Two overwrites of an empty table have no row in common to conflict on.
     let replaces = (edit.listed_before == 0).then_some(Filter::ALL);

@@ -11,6 +11,7 @@ use crate::properties::Properties;
 use crate::schema::Schema;
 
 const MAIN: &str = "main";
+const NO_REPLACING: &str = "a table cannot be replaced: overwrite it, or drop it first";
 
 #[derive(Debug, Default)]
 pub struct Wish {
@@ -50,9 +51,7 @@ impl Wish {
                     head = Some(snapshot_id);
                 }
                 Update::RemoveSnapshotRef { ref_name } if ref_name == MAIN => {
-                    return Err(unsupported(
-                        "a table cannot be replaced: overwrite it, or drop it",
-                    ));
+                    return Err(unsupported(NO_REPLACING));
                 }
                 update => check_harmless(&update)?,
             }
@@ -63,6 +62,11 @@ impl Wish {
             || !wish.snapshots.is_sorted_by(follows)
         {
             return Err(unsupported("history is one line: nothing can be staged or rolled back"));
+        }
+        // Only the first snapshot of all has no parent. Taken as an append, this would keep old rows.
+        let restarts = |s: &NewSnapshot| s.parent_snapshot_id.is_none() && s.sequence_number > 1;
+        if wish.snapshots.iter().any(restarts) {
+            return Err(unsupported(NO_REPLACING));
         }
         if wish.summaries("operation").any(|operation| operation == "replace") {
             return Err(unsupported(

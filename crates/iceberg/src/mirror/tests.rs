@@ -1,0 +1,83 @@
+//! What a load costs, and how long its files last. The engines' own tests are in `python/tests`.
+#![allow(clippy::unwrap_used)]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::record_batch;
+use ledgerline::{Lake, Options, Table, TableOptions, Target, VacuumOptions};
+use ledgerline_bucket::testing::{Faults, Faulty};
+use ledgerline_bucket::{Env, Memory};
+use ledgerline_format::{Change, DataFile, Location, layout};
+use tokio::time::{Instant, sleep};
+
+use super::{Dead, Mirrors, Served};
+
+const DAY: Duration = Duration::from_hours(24);
+
+async fn table_with_two_rows() -> (Table, Arc<Faulty>) {
+    let env = Env::simulated(1, Instant::now());
+    let bucket = Faulty::new(Arc::new(Memory::new(env.clone())), env.clone(), Faults::default());
+    let (lake, rows) = (
+        Lake::new(bucket.clone(), env, Options::default()),
+        record_batch!(("id", Int64, [1, 2])).unwrap(),
+    );
+    let table = lake.create_table("t", &rows.schema(), &TableOptions::default()).await.unwrap();
+    table.append(rows).await.unwrap();
+    (table, bucket)
+}
+
+async fn load(mirrors: &Mirrors, table: &Table) -> Served {
+    mirrors.latest(&table.view(Target::Latest).await.unwrap()).await.unwrap()
+}
+
+async fn add_files(table: &Table, count: usize) {
+    let like = table.view(Target::Version(1)).await.unwrap();
+    let like = like.files(&ledgerline_format::Filter::ALL).await.unwrap().remove(0).file;
+    let name = || Location::Own(table.lake().logs().objects().unique_name());
+    let add = (0..count).map(|_| DataFile { location: name(), ..like.clone() }).collect();
+    table.commit_change(Change { add, ..Change::default() }, None).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_writes_only_what_changed_even_in_a_new_process() {
+    let (table, bucket) = table_with_two_rows().await;
+    for _ in 0..20 {
+        add_files(&table, 1000).await;
+    }
+    bucket.take_counts();
+    load(&Mirrors::new(), &table).await;
+    let whole = bucket.take_counts().bytes_written;
+    load(&Mirrors::new(), &table).await;
+    assert_eq!(bucket.take_counts().puts, 0);
+
+    add_files(&table, 3).await;
+    bucket.take_counts();
+    let served = load(&Mirrors::new(), &table).await;
+    let counts = bucket.take_counts();
+    assert_eq!(counts.puts, 4, "a manifest, their list, the metadata and the mirror");
+    assert!(counts.bytes_written < whole / 10, "{} of {whole}", counts.bytes_written);
+    let history = served.mirror.history.iter().map(|s| (s.parent, s.version, s.data_files));
+    assert_eq!(Vec::from_iter(history), [(None, 21, 20_001), (Some(21), 22, 20_004)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_names_nothing_that_cleanup_takes_within_a_day() {
+    let (mirrors, (table, _)) = (Mirrors::new(), table_with_two_rows().await);
+    let deleted = table.delete("id = 1").await.unwrap().version;
+    load(&mirrors, &table).await;
+    for _ in 0..3 {
+        sleep(DAY).await;
+        add_files(&table, 1).await;
+        table.vacuum(VacuumOptions::default()).await.unwrap();
+        let mirror = load(&mirrors, &table).await.mirror;
+
+        let today = layout::cache(table.id(), mirror.day);
+        let named = serde_json::to_string(&(&mirror.chunks, &mirror.dead)).unwrap();
+        assert_eq!(named.matches(&today).count(), 3, "{named}");
+        // Or else a rewrite that spans midnight would be told of a conflict.
+        assert!(matches!(&mirror.dead[&0], Dead::Some(file) if file.version == deleted));
+        assert_eq!(mirror.history.len(), 2);
+    }
+}

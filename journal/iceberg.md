@@ -1,0 +1,59 @@
+# A catalog that other engines already speak
+
+[docs/engines.md](../docs/engines.md) says what it does. The options that lost here were ruled out by reasoning, and were not built, unless it says otherwise.
+
+## Which versions are snapshots
+
+Every snapshot in Iceberg's metadata needs a manifest list in the bucket, and a table may take 300 commits a second.
+
+| Option | Trouble |
+|---|---|
+| A snapshot for each version | 26 million objects a day that nobody reads |
+| Only the version being loaded | Before it commits, Spark loads the table again and walks back to the snapshot that it read. With no parent to follow it gives up, so one racing append would fail every `MERGE` |
+| **A snapshot for each version that is loaded, whose parent is the one loaded before** | The history has gaps, and must be remembered |
+
+It is remembered in one overwritten object. A put-if-absent chain would keep two servers from losing each other's snapshots, but it would be a second log, with
+its own trimming. A lost snapshot only fails a rewrite, so we took the simpler thing. A snapshot's id is its version, so a commit's parent means something
+without the cache.
+
+The gaps had a cost that we did not foresee. With only the current snapshot in the `snapshot-log`, we expected a query by an earlier time to fail. DuckDB returned
+**no rows and no error**. A log entry that names no snapshot changed nothing, as DuckDB skips those. Now the log begins with a snapshot whose manifest list does not
+exist, and whose name says what to do instead.
+
+## Manifests that can be reused
+
+The first thought was one Iceberg manifest for each piece of ours. But a run holds up to 262,144 files, and removing a file only marks its id, which Iceberg cannot express: one
+compaction would rewrite the whole run's manifest. Runs also merge at checkpoints, when no file has changed. So manifests cover ranges of file ids, with up to 1,024 live files each, and
+our pieces only answer "which ids?" and "the files with these ids".
+
+On 100,000 files at 300 commits a second, with the `s3` profile and a load average of about 130 on 32 cores, 40 loads took 245 to 647 ms (median 417).
+The first, which writes everything, took 2,313 ms. That is over the aim of 1 s, and recurs once a day.
+
+Keeping a manifest alive for as long as it is reused would have meant touching it, or teaching cleanup to read Avro. Rewriting everything once a day leaves cleanup a rule of one line.
+
+## A rewrite kills rows, and removes no file
+
+An engine says "these files go, and these come". Mapped to `remove`, that does not conflict with a racing native delete, which names rows: the deleted row would come back
+in the engine's copy. Adding `kill` is not possible, since the ids of a removed file must not stay dead. So the files stay and all their rows are killed. The usual rule
+for rows then gives the conflict, a racing compaction is none, and compaction drops the empty files later.
+
+Two wrong guesses:
+
+- **The snapshot's parent is not what the engine read.** Java's client moves its snapshot onto the newest version, checks what it skipped, and sends that parent. To not rest on
+  its checks, each load tells the engine to write under `foreign/v<version>/`, and the commit's basis is read back from the paths. The first version of this still took the dead rows from the
+  parent, so a row deleted in between was not killed again and raised no conflict. Reading the code over found that, and a test now pins it.
+- **"It removed every file, so it is an overwrite of everything."** That made Spark's `MERGE` on a one-file table conflict with deletes of rows appended later: it took three attempts
+  beside a racing writer. Now only an overwrite of an empty table claims the whole range, and the test demands one attempt.
+
+## Exactly once without summaries
+
+Spark finds its last batch in the summaries of earlier snapshots. Keeping those would have put a truth in the cache, or a new field in the log. But the log has named
+writers already. Spark finds nothing, sends the batch again, and the log answers that it is saved.
+
+## Small things
+
+- Our bounds say whether a column has nulls, not how many. As we read Iceberg's strict evaluator, bounds with no count of nulls mean that there are none, so `DELETE WHERE n >= 0` would drop a file
+  with its null rows. Inventing a count would mislead others, so such a column gets no bounds. The Spark test has that very statement.
+- After a 4xx, an engine deletes the files that it wrote. A repeat of a saved commit is therefore answered with "unknown", never with "conflict".
+- Engines' manifests are read with `apache-avro`. Ours are written by 60 lines of our own, since engines need the schema's text, with its field ids, exactly as it is given.
+- Showing the real partition spec would need a second set of manifests for the files that have no partition value. Without it, Spark's dynamic overwrite would replace the whole table, so that is refused.
