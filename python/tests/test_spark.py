@@ -48,7 +48,7 @@ def check_statements(spark, lake):
     spark.sql("UPDATE lake.default.made SET note = 'old' WHERE id = 2")
     assert [row["note"] for row in by_id(table.scan().to_arrow())] == ["old", "new"]
     spark.sql("INSERT OVERWRITE lake.default.made VALUES (8, 8, '')")
-    for replacement in ["AS FROM lake.default.made", "(id long, n long, note string)"]:
+    for replacement in ["AS FROM lake.default.made", "AS SELECT 1L AS id", "(id long, n long)"]:
         with pytest.raises(EngineError, match="cannot be replaced"):
             spark.sql(f"REPLACE TABLE lake.default.made {replacement}")
     assert ids(table.scan()) == [8]
@@ -97,6 +97,7 @@ def test_spark(catalog, tmp_path):
         while not (checkpoint / "commits/2").exists():
             assert not streaming.done(), streaming.result()
             time.sleep(0.02)
+    catalog.restart()
 
     # Make it the worst moment to have died: the table has a batch, and Spark's checkpoint does not.
     last = max(int(path.name) for path in (checkpoint / "offsets").glob("[0-9]*"))
@@ -108,7 +109,6 @@ def test_spark(catalog, tmp_path):
             path.with_name(f".{path.name}.crc").unlink(missing_ok=True)
     assert scans.scan().count() == 2 * (last + 1) < 16
 
-    catalog.restart()
     with start_spark(catalog, tmp_path) as spark:
         spark.sql("FROM lake.default.scans")
         with racing(lambda n: scans.append(rows(n))) as done:

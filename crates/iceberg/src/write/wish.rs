@@ -11,7 +11,7 @@ use crate::properties::Properties;
 use crate::schema::Schema;
 
 const MAIN: &str = "main";
-const NO_REPLACING: &str = "a table cannot be replaced: overwrite it, or drop it first";
+const NO_REPLACING: &str = "a table or schema cannot be replaced: overwrite, restore or drop it";
 
 #[derive(Debug, Default)]
 pub struct Wish {
@@ -35,8 +35,7 @@ impl Wish {
                 Update::SetCurrentSchema { schema_id } => {
                     let is_meant = |s: &Schema| [-1, s.schema_id.into()].contains(&schema_id);
                     let schema = added_schema.take().filter(is_meant);
-                    wish.schema =
-                        Some(schema.ok_or_else(|| unsupported("use RESTORE to go back"))?);
+                    wish.schema = Some(schema.ok_or_else(|| unsupported(NO_REPLACING))?);
                 }
                 Update::SetProperties { updates } => {
                     wish.unset.retain(|key| !updates.contains_key(key));
