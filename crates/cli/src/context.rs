@@ -52,6 +52,17 @@ impl Context {
         Ok(self.opened.get_or_init(|| lake))
     }
 
+    /// The S3 endpoints that the options or the environment name.
+    pub fn endpoints(&self) -> Vec<String> {
+        let options = self.storage_option.iter();
+        let mut given = options.filter(|(key, _)| key.to_lowercase().contains("endpoint"));
+        let variables = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
+        let inherited = || variables.iter().find_map(|name| std::env::var(name).ok());
+        let list = given.next_back().map(|(_, list)| list.clone()).or_else(inherited);
+        let list = list.unwrap_or_default();
+        list.split(',').map(str::trim).filter(|url| !url.is_empty()).map(String::from).collect()
+    }
+
     pub async fn table(&self, name: &str) -> Result<Table> {
         Ok(self.lake()?.table(name).await?)
     }

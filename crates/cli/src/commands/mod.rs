@@ -1,5 +1,6 @@
 //! The commands.
 
+mod console;
 mod demo;
 mod maintain;
 mod pins;
@@ -58,6 +59,8 @@ pub enum Command {
     Relay(ledgerline_relay::Args),
     /// Serve the lake to Spark, Trino, DuckDB and others, as an Iceberg REST catalog.
     Iceberg(ledgerline_iceberg::Args),
+    /// Serve a read-only web page about the lake.
+    Console(ledgerline_console::Args),
     /// Run a node of the simulated object store.
     #[command(subcommand)]
     Store(ledgerline_store::StoreCommand),
@@ -76,6 +79,7 @@ impl Command {
             Self::Maintain(maintain::Maintain { once: false, .. })
                 | Self::Relay(_)
                 | Self::Iceberg(_)
+                | Self::Console(_)
         )
     }
 
@@ -108,6 +112,7 @@ impl Command {
                 let (lake, stop) = (context.lake()?.clone(), ledgerline_serve::terminated());
                 Ok(ledgerline_iceberg::serve(lake, args, stop).await?)
             }
+            Self::Console(args) => console::run(context, args).await,
             Self::Store(command) => Ok(command.run().await?),
             Self::Cluster(command) => Ok(command.run(context.json).await?),
             Self::Demo(command) => command.run(context).await,

@@ -1,0 +1,84 @@
+//! A read-only web page about a lake: its tables, their commits, and the servers around it.
+//!
+//! The page (`page/`) is three plain files compiled into the binary. It draws what `/api` tells it.
+//! No answer costs in proportion to the number of tables or to the length of their history.
+
+mod access;
+mod activity;
+mod files;
+mod history;
+mod routes;
+mod servers;
+mod tables;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_format::{Error, Result, TableId};
+use ledgerline_log::{Head, Logs};
+use ledgerline_serve::Listen;
+
+/// A head this old is good enough, so that many viewers cost the bucket little more than one.
+const FRESH: Duration = Duration::from_secs(1);
+
+/// How to run a console.
+#[derive(Clone, clap::Args)]
+pub struct Args {
+    /// Where it listens.
+    #[command(flatten)]
+    pub listen: Listen,
+    /// What viewers must know. Needed to listen anywhere but on loopback.
+    #[arg(long, env = "LEDGERLINE_CONSOLE_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+}
+
+/// What a console shows.
+#[derive(Clone, Debug)]
+pub struct Subject {
+    /// The lake's name.
+    pub uri: String,
+    /// Its logs.
+    pub logs: Logs,
+    /// The store's endpoints, if it has its own.
+    pub endpoints: Vec<String>,
+}
+
+impl Subject {
+    async fn lake(&self) -> Result<Arc<Head>> {
+        self.logs.lake().recent(FRESH).await
+    }
+
+    async fn head(&self, table: TableId) -> Result<Arc<Head>> {
+        self.logs.log(table).recent(FRESH).await
+    }
+
+    async fn table_id(&self, name: &str) -> Result<TableId> {
+        let table = self.lake().await?.state.catalog.names.get(name).copied();
+        table.ok_or_else(|| Error::NotFound(format!("there is no table named {name:?}")))
+    }
+}
+
+/// A console with its socket open.
+pub struct Console {
+    server: ledgerline_serve::Server,
+    routes: axum::Router,
+}
+
+impl Console {
+    /// Makes no request of the bucket.
+    pub async fn bind(subject: Subject, args: Args) -> Result<Self> {
+        let access = access::Access::new(args.token.as_deref())?;
+        let server = args.listen.bind(args.token.is_some()).await?;
+        Ok(Self { server, routes: routes::all(subject, access)? })
+    }
+
+    /// Where to point a browser.
+    pub fn url(&self) -> String {
+        self.server.url()
+    }
+
+    /// Serves until `stop` is done, and then until the requests under way are.
+    pub async fn run(self, stop: impl Future<Output = ()>) -> Result<()> {
+        self.server.run(self.routes, stop).await
+    }
+}
