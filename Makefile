@@ -19,7 +19,7 @@ build:
 
 ## Half a minute of the main job on a small cluster, which loses a relay and a store node.
 demo: $(BENCH)
-	$(BENCH) run demo --brief
+	$(BENCH) run demo --brief --console
 
 ## Runs a workload of bench/workloads: make bench WORKLOAD=corvid ARGS="--hedging false"
 bench: $(BENCH)

@@ -4,6 +4,10 @@ use std::path::{Path, PathBuf};
 use std::process::{ExitCode, ExitStatus};
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_bucket::{Env, Objects, Policy};
+use ledgerline_console::{Args, Console, Subject};
+use ledgerline_log::Logs;
+use ledgerline_serve::Listen;
 
 use crate::plan::{PLAN_FILE, Plan, connect, wall_clock};
 use crate::preload::{dawn, preload};
@@ -96,6 +100,7 @@ pub async fn run(
     lake: Option<String>,
     out: Option<PathBuf>,
     brief: bool,
+    console: bool,
 ) -> Result<ExitCode> {
     let (workload, settings) = choice.load()?;
     let seed = choice.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -108,6 +113,9 @@ pub async fn run(
     };
     let dawn = preload(&workload, store.connect()?).await?;
     store.slow_down(&workload.store).await?;
+    if console {
+        eprintln!("Watch it at {}", start_console(&store).await?);
+    }
 
     let (lake, host) = (store.lake().to_owned(), "127.0.0.1".to_owned());
     let start = wall_clock() + CURTAIN_S;
@@ -121,6 +129,19 @@ pub async fn run(
     let mut check = myself()?;
     check.envs(store.environment()).arg("check").arg(&out).args(brief.then_some("--brief"));
     Ok(exit_code(check.status()?))
+}
+
+/// Serves for as long as this process lives, and returns where.
+async fn start_console(store: &Store) -> Result<String> {
+    let uri = store.lake().to_owned();
+    let objects = Objects::new(store.connect()?, Env::system(), Policy::default());
+    let listed = store.environment().get("AWS_ENDPOINT_URL");
+    let endpoints = listed.iter().flat_map(|list| list.split(',')).map(String::from).collect();
+    let subject = Subject { uri, logs: Logs::new(objects, Default::default()), endpoints };
+    let console = Console::bind(subject, Args { listen: Listen::loopback(), token: None }).await?;
+    let url = console.url();
+    tokio::spawn(console.run(std::future::pending()));
+    Ok(url)
 }
 
 pub async fn prepare(choice: Choice, lake: &str) -> Result<()> {

@@ -47,6 +47,9 @@ enum Command {
         /// Print only the waits, the stalls and the verdict.
         #[arg(long)]
         brief: bool,
+        /// Serve the console meanwhile. Its reads count among the store's requests.
+        #[arg(long)]
+        console: bool,
     },
     /// On several machines, step 1: load a workload's tables and history, from one of them.
     Prepare {
@@ -144,8 +147,8 @@ fn runtime_for(role: Role) -> std::io::Result<Runtime> {
 impl Command {
     async fn execute(self) -> Result<ExitCode> {
         match self {
-            Self::Run { choice, lake, out, brief } => {
-                return commands::run(choice, lake, out, brief).await;
+            Self::Run { choice, lake, out, brief, console } => {
+                return commands::run(choice, lake, out, brief, console).await;
             }
             Self::Check { folders, skew_ms, brief } => {
                 return commands::check(&folders, skew_ms, brief).await;

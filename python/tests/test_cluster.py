@@ -89,8 +89,9 @@ def test_wrong_credentials_and_a_missing_bucket_are_refused(cluster):
     for lake, hint in (wrong, "403"), (ll.open("s3://no-such-bucket/lake"), "NoSuchBucket"):
         with pytest.raises(ll.InvalidInputError, match=hint):
             lake.tables()
-        with pytest.raises(ll.InvalidInputError, match=hint):
+        with pytest.raises(ll.InvalidInputError, match=hint) as raised:
             lake.create_table("shipments", SCHEMA)
+        assert "hunter2" not in f"{raised.value} {lake!r}"
 
 
 def test_an_unknown_outcome_is_settled_after_the_outage(cluster):

@@ -100,7 +100,9 @@ async fn guard(State(service): Shared, request: Request, next: Next) -> Response
 fn answer(result: Result<impl Serialize>) -> Response {
     match result {
         Ok(answer) => Json(answer).into_response(),
-        Err(error @ Error::NotFound(_)) => (StatusCode::NOT_FOUND, error.to_string()).into_response(),
+        Err(error @ Error::NotFound(_)) => {
+            (StatusCode::NOT_FOUND, error.to_string()).into_response()
+        }
         Err(error) => {
             tracing::warn!(%error, "the lake could not be read");
             (StatusCode::BAD_GATEWAY, error.to_string()).into_response()

@@ -116,7 +116,7 @@ async fn a_page_opens_only_its_own_tables_and_survives_a_bad_one() {
     let (strays, strayed) = std::sync::mpsc::channel();
     viewer.bucket.script(move |_, key| {
         let is_readable = key.starts_with("lake/") || readable.iter().any(|id| key.contains(id));
-        (!is_readable).then(|| strays.send(key.to_owned())).map(|_| Fault::Reject)
+        (!is_readable).then(|| strays.send(key.to_owned())).map(|_| Fault::Rejected)
     });
 
     let page = viewer.ask("tables?offset=1000").await;
@@ -196,7 +196,9 @@ async fn without_a_good_token_it_serves_only_this_machine() {
     assert_eq!(by_name("localhost:80").await, StatusCode::OK);
     assert_eq!(by_name("localhost.example.com").await, StatusCode::FORBIDDEN);
 
-    for (token, may) in [(None, false), (Some(""), false), (Some("short"), false), (Some(TOKEN), true)] {
+    for (token, may) in
+        [(None, false), (Some(""), false), (Some("short"), false), (Some(TOKEN), true)]
+    {
         let listen = Listen { listen: "0.0.0.0:0".to_owned(), ..Listen::loopback() };
         let subject = Subject { uri: String::new(), logs: lake.process().logs, endpoints: vec![] };
         let args = Args { listen, token: token.map(String::from) };
