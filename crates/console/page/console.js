@@ -11,7 +11,7 @@ const $ = (id) => document.getElementById(id);
 function h(selector, ...children) {
   const [tag, ...classes] = selector.split(".");
   const element = document.createElement(tag);
-  element.classList.add(...classes);
+  classes.forEach((name) => element.classList.add(name));
   if (children[0]?.constructor === Object) Object.assign(element, children.shift());
   element.append(...children.flat());
   return element;
@@ -146,9 +146,10 @@ function drawTable(table) {
 }
 
 function drawDefinition({ definition, pins, now }) {
+  const partition = ({ transform }) => (transform === "identity" ? "partition" : `partition by ${spell(transform)}`);
   const tags = ({ id }) => [
     ...(definition.key.includes(id) ? ["key"] : []),
-    ...definition.partition_by.filter((by) => by.source === id).map((by) => `by ${spell(by.transform)}`),
+    ...definition.partition_by.filter((by) => by.source === id).map(partition),
   ].map((text) => h("span.tag", text));
   const column = (field) => {
     const type = spell(field.type) + (field.nullable ? "" : " not null");

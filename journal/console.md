@@ -1,0 +1,19 @@
+# A console that keeps nothing
+
+**The problem.** A page should say how fast 2,000 tables are written, and by whom, when one of them has a million commits.
+
+| Option | Verdict |
+|---|---|
+| Follow every table in the background | Not built. It could rank the whole lake by rate, but pays for 2,000 logs while nobody looks |
+| Ask the relays' counters | Not built. They miss commits that go through the bucket, and a lake may have no relay |
+| **Open only the tables on the page, when asked** | Chosen. The price is that tables are sorted by name, and there is no rate for the whole lake |
+
+**Rates.** A head already knows the version and time of its checkpoints and of its tail. Interpolating between them gives the list a rate
+with no request of its own. It is right for a steady load, and too low for a burst after a long silence, whose first commits are
+spread over the gap. A table's own page needs names too, so it reads the commits: those of the last 30 s, which is about what a head keeps anyway.
+
+Tests hold it to this. With 2,000 tables, a page reads nothing of any table that is not on it. A cold page from the middle of a history of
+2,000 commits takes under 400 gets.
+
+**Escaping.** Column names and writers' names are any text. Rather than escape at each use, the page has one function that makes elements,
+and it puts strings only in text nodes and properties. The token travels in a header and not in a cookie, which every other port of the host would get.
