@@ -16,6 +16,7 @@ from ..rig.cluster import Cluster
 
 KEYS = 30
 RETENTION = 6
+VIAS = ["direct", "inbox", "auto"]
 
 
 def add_command(command):
@@ -119,9 +120,14 @@ class Sequence:
             return True
         return time.monotonic() + margin < self.began[version + 1] + self.retention
 
-    def step(self, perform):
+    def step(self, perform, report):
         began, (calls, after) = time.monotonic(), self.plan()
-        version = perform(self.name, calls)
+        via = self.random.choice(VIAS)
+        try:
+            version = perform(via, self.name, calls)
+        except ll.ConflictError as error:
+            report.violated("no race, no conflict", f"{error}, for {calls}")
+            version = perform(via, self.name, calls)
         while len(self.versions) <= version:
             self.versions.append(after)
             self.began.append(began)
@@ -169,21 +175,22 @@ def _check(options, folder):
         cluster.start()
         keys = {key: cluster.keys[key] for key in ("access_key_id", "secret_access_key")}
         place = (("endpoint", cluster.endpoints("clients")), ("region", "us-east-1"), *keys.items())
-        vias, spawn = ["direct", "inbox", "auto"], get_context("spawn")
-        workers = {via: stack.enter_context(ProcessPoolExecutor(1, spawn)) for via in vias}
+        spawn = get_context("spawn")
+        workers = {via: stack.enter_context(ProcessPoolExecutor(1, spawn)) for via in VIAS}
 
-        def perform(name, calls):
-            via = random.choice(vias)
+        def perform(via, name, calls):
             return workers[via].submit(_perform, via, place, name, calls).result()
 
         lake, seeds = _lake("direct", place), range(options.seed, options.seed + options.sequences)
-        sequences = []
-        for seed in seeds:
-            sequences.append(sequence := Sequence(lake, f"sequence{seed}", seed))
-            for _ in range(options.steps):
-                calls = sequence.step(perform)
+        sequences = [Sequence(lake, f"sequence{seed}", seed) for seed in seeds]
+        for step in range(options.steps):
+            if step == options.steps // 2:
+                time.sleep(RETENTION)  # so that even a short run sees versions expire
+            for sequence in sequences:
+                calls = sequence.step(perform, report)
                 report.figures.update(call[0] for call in calls)
                 sequence.compare(len(sequence.versions) - 1, report, f"after {calls}")
+        for sequence in sequences:
             sequence.end(report)
         time.sleep(RETENTION + 2)
         report.figures["tables purged"] = lake.vacuum(full=True).tables_purged
