@@ -214,7 +214,8 @@ class Cleaner(Actor):
             self.vacuum(random.choice(BUSY if draw < 0.85 else self.streams))
 
     def vacuum(self, name, starting=lambda: None):
-        self._vacuum(self.client.table(name), [name], starting)
+        """Gives False if it could not keep up with the table's history, and so did nothing."""
+        return self._vacuum(self.client.table(name), [name], starting)
 
     def _vacuum(self, target, names, starting=lambda: None):
         began = now()
@@ -223,6 +224,8 @@ class Cleaner(Actor):
             report = target.vacuum(full=random.random() < 0.2)
             counts = ["versions_expired", "data_files", "orphan_files", "metadata_files"]
             self.client.note("vacuumed", counts={what: getattr(report, what) for what in counts})
+            return True
+        return False
 
     def _audit(self, name):
         mark = self._marks / name

@@ -171,6 +171,7 @@ class Client:
         history = table.history(limit=through - after + 500)
         if history[-1].version > after:
             history = table.history(limit=None)
+        self.note("history", table=name, oldest=history[-1].version, wanted=after)
         after = max(after, history[-1].version)
         entries = {entry.version: entry for entry in history}
         for start in range(after, through, 500):

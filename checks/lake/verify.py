@@ -228,18 +228,34 @@ def _may_fail(history, event):
 
 def kept(history):
     """Nothing expires before its retention, its grace or its pin is over."""
+    spans = [table[span] for table in history.tables.values() for span in ("retention", "grace")]
+    brief = min(spans, default=0)
     for event in history.events["failed"]:
         gone = event["what"] == "read" and event["error"] in ("ExpiredError", "NotFoundError")
         if gone and not _may_fail(history, event):
             yield f"gone too soon: {event}"
+        # Other calls start from the latest version. A pin may be of one that is about to expire.
+        took = event["at"] - event["began"] + history.slack
+        if (
+            event["error"] == "ExpiredError"
+            and event["what"] not in ("read", "pin")
+            and took < brief
+        ):
+            yield f"expired within {took:.0f} s: {event}"
+    for event in history.events["history"]:
+        missing = event["oldest"] - 1
+        if missing >= event["wanted"] and not _may_expire(
+            history, event["table"], missing, event["at"]
+        ):
+            yield f"the history leaves out a retained version: {event}"
     for attempt in history.attempts:
         reply = attempt["reply"]
         if reply.get("error") == "ExpiredError":
             took = reply["at"] - attempt["began"] + history.slack
             for table, [step, *_] in attempt["steps"].items():
-                spans = history.tables[table]
+                limits = history.tables[table]
                 too_old = step[0] == "restore" and _may_expire(history, table, step[1], reply["at"])
-                if too_old or took >= min(spans["grace"], spans["retention"]):
+                if too_old or took >= min(limits["grace"], limits["retention"]):
                     break
             else:
                 yield f"expired within its grace: {history.writes[attempt['tag']]}"

@@ -18,8 +18,8 @@ from urllib.parse import urlsplit
 
 from . import actors
 
-# Every way to commit has fewer moments than this. Upkeep is frozen at its first ones only.
-MOMENTS = 24
+# A call that retries a lot, or deletes many files, has more. It is frozen at its first ones only.
+MOMENTS = 32
 CALLS = [
     "direct", "inbox", "relay", "steady", "merge", "transaction", "transfer", "restore",
     "pin", "compact", "vacuum",
@@ -117,7 +117,9 @@ def _call(call, long, make, arm):
     actor = make(kinds.get(call, actors.Teller if call == "transfer" else actors.Tinkerer))
     actor.client.write(hot, actor.append())
     if call == "vacuum":
-        return actor.vacuum(random.choice([hot, f"yard{long}"]), starting=arm)
+        name = random.choice([f"stream{2 + long}", f"yard{long}"])
+        any(actor.vacuum(name, starting=arm) for _ in range(5))
+        return
     arm()
     {
         "merge": lambda: actor.change(hot, actor.options.merge_keys, 0),

@@ -158,6 +158,8 @@ DOCTORED = {
         "the latest expires": lambda record: record.fail(850, "ExpiredError", table="b", asked=2),
         "a pin expires": lambda record: record.fail(400, "ExpiredError", pin="p"),
         "a pin moves": change("snapshot", {"how": "pin"}, versions={"a": 3, "b": 2}),
+        "history is cut short": lambda r: r.note("history", 60, table="a", oldest=2, wanted=0),
+        "a short job expires": change("failed", {}, what="compact"),
         "within grace": refuse_append("ExpiredError"),
     },
     "sound": {
