@@ -27,6 +27,9 @@ zombie's process counts its requests and stops the process at the chosen one, so
 
 - One proxy process for all links ran out of its 20,000 descriptors in seconds, under about 75 lake handles. Now each
   link has a process.
+- "Whatever stops the noting also stops the expiry" was not quite true. A cleaner frozen just after its notes thawed a
+  minute later, and expired 42 versions that the other cleaners had not yet noted. The run was rightly left undecided.
+  Now each busy table has an auditor as well.
 - `time.sleep` fails with `EINVAL` under libfaketime 0.9.10, so clients sleep in `select`.
 - `kill -9` on every node, eight times, did not expose a store built without its sync: the page cache outlives the
   process. Only a loss of power can.

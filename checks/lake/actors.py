@@ -19,6 +19,7 @@ from .tables import ACCOUNTS, BANKS, BUSY, COUNTERS, HOT, SCHEMA, YARDS, streams
 class Actor:
     pace = 1.0
     read_only = False
+    last_turn = float("inf")
 
     def __init__(self, place, recorder, options, number=0, via=None):
         self.options, self.number = options, number
@@ -35,6 +36,7 @@ class Actor:
         while True:
             due = max(due + random.expovariate(1 / self.pace), now() - self.pace)
             sleep(due - now())
+            self.last_turn = now()
             with self.client.doing(type(self).__name__.lower()):
                 self.turn()
 
@@ -238,6 +240,15 @@ class Cleaner(Actor):
         return False
 
 
+class Auditor(Cleaner):
+    """Keeps one busy table's notes fresh, since a cleaner that thaws may expire much at once."""
+
+    pace = 1.0
+
+    def turn(self):
+        self._audit(BUSY[self.number])
+
+
 class Analyst(Actor):
     read_only = True
 
@@ -352,6 +363,7 @@ def cast(options):
         Analyst: options.analysts,
         Teller: options.tellers,
         Tinkerer: options.tellers,
+        Auditor: len(BUSY),
         Pinner: 2,
         Namer: 2,
     }

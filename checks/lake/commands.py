@@ -16,6 +16,7 @@ from ..rig.process import Process, wait_until
 from . import actors, sequences, tables, zombies
 from .verify import verify
 
+HUNG_SECONDS = 600
 SIZES = {
     "processes": (8, 32, "client processes"),
     "tables": (12, 2000, "tables that streams write to"),
@@ -113,7 +114,8 @@ def _await_zombies(undead, options, recorder):
     wait_until(lambda: all(zombie.exit_code() is not None for zombie in undead), patience)
     for zombie in undead:
         if zombie.exit_code() != 0:
-            recorder.note("trouble", checker="no crash", evidence=zombie.last_words())
+            checker = "no hang" if zombie.exit_code() is None else "no crash"
+            recorder.note("trouble", checker=checker, evidence=zombie.last_words())
 
 
 def run_whole(options):
@@ -173,9 +175,16 @@ def run_client(options):
         share = zombies.cases(options)[options.index :: options.zombies]
         return zombies.run(place, recorder, options, share)
     threading.excepthook = lambda fault: (threading.__excepthook__(fault), os._exit(1))
-    for kind, number in actors.cast(options)[options.index :: options.processes]:
-        threading.Thread(target=kind(place, recorder, options, number).run, daemon=True).start()
-    threading.Event().wait()
+    share = actors.cast(options)[options.index :: options.processes]
+    cast = [kind(place, recorder, options, number) for kind, number in share]
+    for actor in cast:
+        threading.Thread(target=actor.run, daemon=True).start()
+    while True:
+        record.sleep(10)
+        for actor in [actor for actor in cast if actor.last_turn < record.now() - HUNG_SECONDS]:
+            cast.remove(actor)
+            evidence = f"a {type(actor).__name__} has been in one turn since {actor.last_turn}"
+            recorder.note("trouble", checker="no hang", evidence=evidence)
 
 
 def run_finish(options):

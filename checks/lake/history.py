@@ -76,6 +76,7 @@ class History:
             for attempt in self.attempts
             for table, commit in attempt["reply"].get("commits", {}).items()
         ]
+        self._receipts = {(table, commit["version"]): commit for _, table, commit in self.acks}
         times = defaultdict(list)
         for attempt, table, commit in self.acks:
             times[table].append((attempt["reply"]["at"] + self.clock_error, commit["version"]))
@@ -112,7 +113,8 @@ class History:
             self.writes[tag].versions[table].add(version)
 
     def time_of(self, table, version):
-        return self.entries[table].get(version, {}).get("time")
+        known = self.entries[table].get(version) or self._receipts.get((table, version), {})
+        return known.get("time")
 
     def sightings(self):
         """(event, table, version) for each version that a reader was given."""
