@@ -15,5 +15,17 @@ spread over the gap. A table's own page needs names too, so it reads the commits
 Tests hold it to this. With 2,000 tables, a page reads nothing of any table that is not on it. A cold page from the middle of a history of
 2,000 commits takes under 400 gets.
 
+**Measured** once, with a debug build on a busy machine, against three store nodes on loopback with no added delay. The lake was the one that
+`ledgerline-bench prepare corvid` loads: 2,000 tables, the largest at version 1,001,000 with 1,000 files. Nothing was writing.
+
+| | ms |
+|---|---|
+| The first page of tables, cold; again | 277; 57 |
+| The page at table 1,000, cold | 141 |
+| The largest table: summary; latest history; file sizes | 25; 13; 33 |
+| Its history at version 500,000 | 75 |
+
+Under S3's delays each round of requests adds its own, and that was not timed.
+
 **Escaping.** Column names and writers' names are any text. Rather than escape at each use, the page has one function that makes elements,
 and it puts strings only in text nodes and properties. The token travels in a header and not in a cookie, which every other port of the host would get.
