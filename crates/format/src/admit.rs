@@ -61,17 +61,19 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
         Request::Withdraw(id) => {
             Admission::Append(Record::Refused { id: *id, refusal: Refusal::Withdrawn })
         }
-        Request::Write(write) if state.is_queued(write.id) => match write.part {
-            Some(_) => Admission::Blocked(None),
-            None => Admission::Logged,
-        },
-        Request::Write(write @ Write { id, action, part, .. }) => match check(state, tail, write) {
+        Request::Write(write) | Request::LastPart(write, _) if state.is_queued(write.id) => {
+            match write.part {
+                Some(_) => Admission::Blocked(None),
+                None => Admission::Logged,
+            }
+        }
+        Request::Write(write) | Request::LastPart(write, _) => match check(state, tail, write) {
             Ok(()) => {
-                let (action, part) = (action.clone(), part.clone());
-                Admission::Append(Record::Accepted { id: *id, action, part })
+                let Write { id, action, part, .. } = write.clone();
+                Admission::Append(Record::Accepted { id, action, part })
             }
             Err(Obstacle::Refusal(refusal)) => {
-                Admission::Append(Record::Refused { id: *id, refusal })
+                Admission::Append(Record::Refused { id: write.id, refusal })
             }
             Err(Obstacle::Blocked(part)) => Admission::Blocked(part),
             Err(Obstacle::Fetch(changes)) => Admission::Fetch(changes),

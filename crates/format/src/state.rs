@@ -189,7 +189,7 @@ impl State {
     /// The reply to a request, once the log holds one. Every later state agrees with it.
     pub fn answer(&self, request: &Request) -> Option<Answer> {
         match request {
-            Request::Write(write) => match &write.part {
+            Request::Write(write) | Request::LastPart(write, _) => match &write.part {
                 None => self.answer_attempt(write.id, None),
                 Some(part) => self.answer_attempt(write.id, Some(part.attempt)).or_else(|| {
                     let txn = TxnId { request: write.id, attempt: part.attempt };

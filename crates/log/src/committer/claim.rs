@@ -110,7 +110,7 @@ impl Committer {
                 Admission::Append(_) | Admission::Logged | Admission::Blocked(None) => {}
                 Admission::Blocked(Some(part)) => {
                     // The older of two transactions goes first, so they cannot wait on each other.
-                    if let Request::Write(write) = &waiter.request
+                    if let Request::Write(write) | Request::LastPart(write, _) = &waiter.request
                         && write.part.is_some()
                         && write.id < part.txn.request
                     {

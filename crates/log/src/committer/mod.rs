@@ -216,11 +216,14 @@ impl Committer {
     fn answer(&mut self) {
         let Some(confirmed) = &self.confirmed else { return };
         let state = self.parts.overlay(&confirmed.state);
+        let mut proposals = Vec::new();
         for waiter in &mut self.waiters {
             if let Some(answer) = state.answer(&waiter.request) {
+                proposals.extend(waiter.proposal(&answer));
                 waiter.finish(Ok(answer));
             }
         }
+        proposals.into_iter().for_each(|proposal| self.ask_lake(Request::Propose(proposal)));
         self.waiters.retain(Waiter::is_wanted);
         self.confirm_if_useful();
     }

@@ -122,22 +122,27 @@ impl Committer {
     }
 
     fn abort_overdue(&mut self, now: Instant) {
-        for (&part, &(_, due)) in &self.parts.watched {
-            if now < due || self.parts.aborted.contains_key(&part.txn) {
-                continue;
-            }
+        let overdue = self.parts.watched.iter().filter(|(_, (_, due))| now >= *due);
+        let overdue = overdue.map(|(part, _)| *part);
+        for part in
+            overdue.filter(|it| !self.parts.aborted.contains_key(&it.txn)).collect::<Vec<_>>()
+        {
             self.parts.aborted.insert(part.txn, now);
             self.logs.stats().aborts.fetch_add(1, Relaxed);
-            let logs = self.logs.clone();
-            self.work.push(Box::pin(async move {
-                let abort = logs.submit(LogId::Lake, Request::Abort(part), Delivery::default());
-                let answer = tokio::time::timeout(KEEP, abort).await;
-                Event::Verdicts(Ok(match answer {
-                    Ok(Ok(Answer::Decided(verdict))) => vec![verdict],
-                    _ => Vec::new(),
-                }))
-            }));
+            self.ask_lake(Request::Abort(part));
         }
+    }
+
+    /// Asks for a verdict, and learns it.
+    pub(super) fn ask_lake(&mut self, request: Request) {
+        let logs = self.logs.clone();
+        self.work.push(Box::pin(async move {
+            let answer = logs.submit(LogId::Lake, request, Delivery::default());
+            Event::Verdicts(Ok(match tokio::time::timeout(KEEP, answer).await {
+                Ok(Ok(Answer::Decided(verdict))) => vec![verdict],
+                _ => Vec::new(),
+            }))
+        }));
     }
 
     pub(super) fn verdicts_read(&mut self, verdicts: Result<Vec<Verdict>>) {

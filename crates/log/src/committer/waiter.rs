@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::{Answer, Lane, Request, Result};
+use ledgerline_format::{Answer, Lane, Proposal, Request, Result, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -85,6 +85,19 @@ impl Waiter {
 
     pub(super) fn delivery(&self) -> Delivery {
         self.caller.as_ref().map(|(_, delivery)| delivery.clone()).unwrap_or_default()
+    }
+
+    /// The proposal that this answer completes, if its writer is not here to make it.
+    pub(super) fn proposal(&self, answer: &Answer) -> Option<Proposal> {
+        let (Request::LastPart(write, others), Answer::Placed(last)) = (&self.request, answer)
+        else {
+            return None;
+        };
+        let part = write.part.as_ref().filter(|part| part.tables.len() == others.len() + 1)?;
+        let txn = TxnId { request: write.id, attempt: part.attempt };
+        let tickets = [others.as_slice(), std::slice::from_ref(last)].concat();
+        (!self.is_own() && !self.is_finished)
+            .then(|| Proposal::new(txn, part.tables.clone(), &tickets, None))
     }
 
     pub(super) fn finish(&mut self, answer: Result<Answer>) {

@@ -11,9 +11,10 @@ use ledgerline_format::{
     Result, TableId, Ticket, TxnId, Undecided, Verdict, Write,
 };
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use crate::Logs;
 use crate::committer::Delivery;
+use crate::{Logs, Via};
 
 /// Well within the time that the lake remembers verdicts.
 const FRESH_ENOUGH: Duration = Duration::from_secs(5);
@@ -90,18 +91,17 @@ impl Logs {
         let tables: Arc<[_]> = txn.writes.iter().map(|(table, ..)| *table).collect();
         let since = self.lake().recent(FRESH_ENOUGH).await?.state.since_for(id);
         let part = Part { attempt, since, tables: tables.clone() };
-        let answers = try_join_all(txn.writes.iter().cloned().map(|(table, action, basis)| {
-            let write = Write { id: txn.id, action, basis, part: Some(part.clone()) };
-            self.submit(table.into(), Request::Write(write), delivery.clone())
-        }))
-        .await?;
+        let answers = self.place(txn, &part, delivery).await?;
 
         let tickets: Vec<Ticket> = answers.iter().filter_map(ticket).collect();
         if tickets.is_empty() {
             return Ok(answers);
         }
         let proposal = Proposal::new(id, tables.clone(), &tickets, txn.naming.clone());
-        let verdict = if tickets.len() == tables.len() {
+        let verdict = if answers.iter().any(|answer| matches!(answer, Answer::Saved(_))) {
+            // It has its verdict, and each table's committer finds that for itself.
+            None
+        } else if tickets.len() == tables.len() {
             self.propose(proposal, delivery).await?
         } else {
             self.abort(proposal.subject).await?
@@ -115,6 +115,49 @@ impl Logs {
             answer => Ok(answer),
         }))
         .await
+    }
+
+    /// Each table's answer to its part.
+    ///
+    /// A whole table waits behind an undecided part, and the way back from an inbox is long. So the
+    /// busiest table with an inbox gets its part last, and its sweeper asks for the verdict.
+    async fn place(
+        &self,
+        txn: &Transaction,
+        part: &Part,
+        delivery: &Delivery,
+    ) -> Result<Vec<Answer>> {
+        let mut writes =
+            Vec::from_iter(txn.writes.iter().cloned().map(|(table, action, basis)| {
+                (table, Write { id: txn.id, action, basis, part: Some(part.clone()) })
+            }));
+        let busiest = self.busiest_inbox(&part.tables).filter(|_| txn.naming.is_none());
+        let last = busiest.map(|index| (index, writes.remove(index)));
+        let submit = |table: TableId, request| self.submit(table.into(), request, delivery.clone());
+        let others = writes.into_iter().map(|(table, write)| submit(table, Request::Write(write)));
+        let mut answers = try_join_all(others).await?;
+        let Some((index, (table, write))) = last else { return Ok(answers) };
+
+        let tickets = answers.iter().filter_map(ticket).collect();
+        let mut answer = submit(table, Request::LastPart(write, tickets)).await?;
+        if matches!(answer, Answer::Placed(_)) {
+            let id = TxnId { request: txn.id, attempt: part.attempt };
+            let outcome = submit(table, Request::Outcome(id, None));
+            answer =
+                timeout(self.objects().usual_write() * 4, outcome).await.unwrap_or(Ok(answer))?;
+        }
+        answers.insert(index, answer);
+        Ok(answers)
+    }
+
+    /// Which of these tables another process is sweeping most widely, as far as this one knows.
+    fn busiest_inbox(&self, tables: &[TableId]) -> Option<usize> {
+        let lanes =
+            |table: &TableId| self.log(*table).cached().map_or(0, |head| head.state.sweeping);
+        let (index, lanes) =
+            tables.iter().map(lanes).enumerate().max_by_key(|(_, lanes)| *lanes)?;
+        let is_relay = self.0.relays.as_ref().is_some_and(|relays| relays.is_one());
+        (lanes > 0 && !is_relay && self.0.options.via != Via::Direct).then_some(index)
     }
 
     async fn propose(&self, proposal: Proposal, delivery: &Delivery) -> Result<Option<Verdict>> {
