@@ -75,3 +75,14 @@ async fn verification_names_a_data_file_that_was_cut_short_or_altered() {
         assert!(matches!(outcome, Err(Error::Corrupt { key: named, .. }) if named == key));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn cleaning_an_empty_table_leaves_its_creation_in_its_history() {
+    let world = World::new(1);
+    let table = world.table("t", &[]).await;
+    for _ in 0..3 {
+        table.vacuum(VacuumOptions::default()).await.unwrap();
+    }
+    let history = world.lake().table("t").await.unwrap().history(9).await.unwrap();
+    assert_eq!(Vec::from_iter(history.iter().map(|entry| entry.operation)), [Operation::Create]);
+}

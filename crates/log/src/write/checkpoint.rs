@@ -45,7 +45,11 @@ impl Logs {
         };
         let base = log.base(parent).await?;
         let covered = parent.map_or(0, |parent| parent.mark.version);
-        let Some(commits) = head.tail.after(covered) else { return Ok(None) };
+        let Some(mut commits) = head.tail.after(covered) else { return Ok(None) };
+        if base.definition.is_none() {
+            // The parent is from before the table's creation, so it does not cover version 0.
+            commits = head.tail.commits().clone();
+        }
         let (manifest, stretch) = match log.id {
             LogId::Lake => (base.manifest.clone(), None),
             LogId::Table(table) => {
