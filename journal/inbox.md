@@ -25,4 +25,15 @@ The last row leaves out the first four seconds, which the others include; they w
 - Leaving the lake log to the sweeper, rather than having each waiting writer poll it for verdicts, saved less than I expected: 91 gets
   a commit became 79 with 200 tables and 5% transactions. Most of them go to each writer opening each table.
 
-**Left.** Transactions on a hot table with no relay pass through two inboxes, and appends wait behind them: about 820 / 1480.
+**Transactions with no relay.** A part stayed undecided in the hot table while its writer read of it in the log, posted to the lake's inbox,
+and was swept there, and every append waited behind it. With 20 tables and 5% transactions, writers that commit in order every 1.3 s fell
+behind for good in a real run. Now the table with the widest inbox gets its part last, with the tickets of the others, and its sweeper asks for
+the verdict at once. The other parts then wait longer, and were aborted as overdue, so a table that is being swept gives them a third more time.
+
+| 20 tables, 300 commits/s | appends to the hottest | transactions |
+|---|---|---|
+| before | 975 / 1782 | |
+| the sweeper proposes | 568 / 1190 | 1157 / 3403 |
+| and more patience | 531 / 1019 | 1060 / 1891 |
+
+**Left.** That is still ten times a relay's wait, at about $49 a million commits. A lake with hot multi-table transactions wants a relay.

@@ -98,6 +98,9 @@ fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
     check_queue(state, change, write.basis.as_ref())?;
     if let Some(change) = change {
         require(change.is_blind() || write.basis.is_some(), Refusal::Malformed)?;
+        if let (Operation::Restore(version), Some(basis)) = (change.operation, &write.basis) {
+            require(version <= basis.version, Refusal::Malformed)?;
+        }
         check_change(state, change)?;
     }
     match &write.basis {

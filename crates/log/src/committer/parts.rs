@@ -88,6 +88,9 @@ impl Committer {
             let times = parts.watched.get(&part).copied().unwrap_or_else(|| {
                 // Later attempts get longer, so that a slow transaction finishes in the end.
                 let patience = PATIENCE * (1 + part.txn.attempt.min(8));
+                // With no relay, its other parts may be passing through inboxes.
+                let patience =
+                    patience + if tip.state.sweeping > 0 { PATIENCE / 3 } else { Duration::ZERO };
                 let patience = patience + objects.env().jitter(patience / 8);
                 (now, now + patience.saturating_sub(objects.now().since(entry.time + SKEW)))
             });
