@@ -234,23 +234,23 @@ impl Objects {
     }
 
     async fn probe(&self) -> Result<Calibration> {
+        let key = layout::probe(self.env.random());
         let sent = Instant::now();
-        self.put(layout::PROBE, Bytes::new(), Haste::Normal).await?;
+        self.put(&key, Bytes::new(), Haste::Normal).await?;
         let read = async {
-            let probe = self.get(layout::PROBE, None, Haste::Normal).await?;
+            let probe = self.get(&key, None, Haste::Normal).await?;
             // Another writer's probe may have replaced ours, so the window ends only now.
-            let modified = probe.ok_or_else(|| Error::missing(layout::PROBE))?.modified;
+            let modified = probe.ok_or_else(|| Error::missing(&key))?.modified;
             Ok(Calibration::new(sent, self.env.now(), modified))
         };
-        let (calibration, creation) =
-            futures::try_join!(read, self.create(layout::PROBE, Bytes::new()))?;
+        let (calibration, creation) = futures::try_join!(read, self.create(&key, Bytes::new()))?;
         if creation == Creation::Created { Err(no_put_if_absent()) } else { Ok(calibration) }
     }
 
     /// Looks for a bucket that checks and then writes, in two steps. Worth doing once for a lake.
     pub async fn test_racing_writes(&self) -> Result<()> {
         let keys: Vec<_> =
-            (0..4).map(|_| format!("{}-{}", layout::PROBE, self.unique_name())).collect();
+            (0..4).map(|_| format!("{}-{}", layout::probe(0), self.unique_name())).collect();
         let rounds =
             keys.iter().map(|key| try_join_all((0..8).map(|_| self.create(key, Bytes::new()))));
         let rounds = try_join_all(rounds).await?;

@@ -7,9 +7,6 @@ use crate::{FileName, Lane, LogId, Position, TableId, Time};
 /// How many ways a busy folder is split.
 pub const SHARDS: u64 = 16;
 
-/// The object that writers use to test the bucket and to read its clock.
-pub const PROBE: &str = "lake/probe";
-
 /// The list of running relays. Overwritten at will, and never trusted.
 pub const ROSTER: &str = "lake/relays";
 
@@ -55,6 +52,11 @@ pub fn floor(log: LogId, number: u64) -> String {
 /// The positions that stay occupied when a log is gone: see [`crate::State::kept`].
 pub fn kept(log: LogId) -> String {
     format!("{}/floor/kept", home(log))
+}
+
+/// One of the objects that writers use to test the bucket and to read its clock.
+pub fn probe(choice: u64) -> String {
+    format!("lake/probes/{:x}/probe", choice % SHARDS)
 }
 
 /// The hint.

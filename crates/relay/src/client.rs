@@ -62,6 +62,13 @@ impl Http {
 
 #[async_trait]
 impl Network for Http {
+    async fn health(&self, address: &str) -> Option<bool> {
+        let response =
+            self.client(address).ok()?.get(format!("{address}/health")).send().await.ok()?;
+        let is_healthy = response.status().is_success();
+        response.bytes().await.ok().map(|_| is_healthy)
+    }
+
     async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
         let unsent =
             |reason: &str| Unreachable { reason: reason.to_owned(), may_have_arrived: false };

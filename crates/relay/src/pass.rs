@@ -21,7 +21,8 @@ pub const LIFETIME: Duration = Duration::from_secs(3600);
 const CHECKS_AT_ONCE: usize = 256;
 
 fn key(secret: &str) -> String {
-    Sha256::digest(secret).iter().fold(FOLDER.to_owned(), |mut key, byte| {
+    let hash = Sha256::digest(secret);
+    hash.iter().fold(format!("{FOLDER}{:x}/", hash[0] >> 4), |mut key, byte| {
         let _ = write!(key, "{byte:02x}");
         key
     })

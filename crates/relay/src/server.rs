@@ -90,7 +90,7 @@ async fn tidy_passes(gate: &Gate, objects: &Objects) -> std::convert::Infallible
 }
 
 async fn health(State(service): State<Arc<Service>>) -> (StatusCode, &'static str) {
-    match service.relay.is_ready() {
+    match service.relay.is_healthy().await {
         true => (StatusCode::OK, "ok\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "out of touch with the bucket\n"),
     }

@@ -13,6 +13,7 @@ use super::{Committer, Delivery, Event};
 const PATIENCE: Duration = Duration::from_millis(800);
 /// A relay is usually told verdicts by their drivers. It looks for itself only after this long.
 const RELAY_LOOKS_AFTER: Duration = Duration::from_millis(250);
+const FOLLOWER_WAITS: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(60);
 /// How far the log's times may be from this process's.
 const SKEW: Duration = Duration::from_secs(2);
@@ -68,7 +69,8 @@ impl Committer {
     }
 
     pub(super) fn watch_parts(&mut self) {
-        let Some(tip) = self.tip.as_ref().filter(|_| !self.waiters.is_empty()) else { return };
+        let is_needed = !self.waiters.is_empty() || self.sweeper.is_on();
+        let Some(tip) = self.tip.as_ref().filter(|_| is_needed) else { return };
         if tip.state.queue.is_empty()
             && self.parts.watched.is_empty()
             && self.parts.verdicts.is_empty()
@@ -99,20 +101,23 @@ impl Committer {
         parts.watched = watched;
         parts.verdicts.retain(|_, (_, used)| now - *used < KEEP);
         parts.aborted.retain(|_, sent| now - *sent < KEEP);
-        self.look_for_verdicts(now);
-        self.abort_overdue(now);
+        // The sweeper looks and aborts for everyone. Were all its followers to join in when the
+        // store is slow, they would keep it slow.
+        let drives = self.waiters.iter().any(|it| matches!(it.request, Request::Outcome(..)));
+        let follows = !drives && !self.tactics.is_relay && self.tactics.trusts_sweeper(&tip.state);
+        let longest = parts.watched.values().map(|(seen, _)| now - *seen).max().unwrap_or_default();
+        if !follows || longest > FOLLOWER_WAITS {
+            self.look_for_verdicts(now, longest);
+            self.abort_overdue(now);
+        }
     }
 
-    fn look_for_verdicts(&mut self, now: Instant) {
-        let wait = match &self.tip {
-            _ if self.tactics.is_relay => RELAY_LOOKS_AFTER,
-            // The sweeper looks for everyone, and notes what it finds.
-            Some(tip) if self.tactics.trusts_sweeper(&tip.state) => PATIENCE,
-            _ => Duration::ZERO,
-        };
+    fn look_for_verdicts(&mut self, now: Instant, longest_wait: Duration) {
+        let wait = if self.tactics.is_relay { RELAY_LOOKS_AFTER } else { Duration::ZERO };
+        let every = (longest_wait / 4).clamp(LOOK_EVERY, PATIENCE);
         let parts = &mut self.parts;
         if parts.is_looking
-            || parts.looked.is_some_and(|looked| now - looked < LOOK_EVERY)
+            || parts.looked.is_some_and(|looked| now - looked < every)
             || !parts.watched.values().any(|&(seen, due)| now - seen >= wait || now >= due)
         {
             return;

@@ -12,7 +12,7 @@ use std::fmt::Debug;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledgerline_format::codec::Framed;
+use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Answer, LogId, Request, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,14 @@ use crate::write::{Ending, Transaction};
 pub trait Network: Debug + Send + Sync + 'static {
     /// Hands `call` to [`Relay::serve`] at `address`, and returns its reply. May hang for ever.
     async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable>;
+
+    /// What [`Relay::is_healthy`] says at `address`, unless it cannot be asked. May hang for ever.
+    ///
+    /// This must not wait on the bucket, or a slow store would pass for the death of every relay.
+    async fn health(&self, address: &str) -> Option<bool> {
+        let reply = self.call(address, codec::encode(&Call::Ping)).await.ok()?;
+        Some(matches!(codec::decode(&reply).ok()?, Reply::Ready))
+    }
 }
 
 /// Why a call got no reply.

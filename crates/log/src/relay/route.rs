@@ -24,7 +24,7 @@ const PING_TIMEOUT: Duration = Duration::from_millis(400);
 /// Even a relay that answers pings is given up on after this long.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// After this long a writer reads a definition for itself.
-const DESCRIBE_TIMEOUT: Duration = Duration::from_millis(800);
+const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A relay keeps a log open for much longer than this.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(120);
 
@@ -102,7 +102,8 @@ impl Relays {
         if self.known.lock().read_at.is_none() {
             let _alone = self.reading.lock().await;
             if self.known.lock().read_at.is_none() {
-                let _ = timeout(Duration::from_secs(1), self.read_roster()).await;
+                // However slow the store, claiming positions beside a relay would be slower.
+                let _ = self.read_roster().await;
                 self.known.lock().read_at = Some(Instant::now());
             }
         }
@@ -148,14 +149,13 @@ impl Relays {
 
     /// Whether a relay can reach the bucket, unless it is silent.
     async fn ask_health(&self, relay: &Member) -> Option<bool> {
-        let ping = self.network.call(&relay.address, codec::encode(&Call::Ping));
-        let reply = timeout(PING_TIMEOUT, ping).await.ok()?.ok()?;
-        Some(matches!(codec::decode(&reply).ok()?, Reply::Ready))
+        timeout(PING_TIMEOUT, self.network.health(&relay.address)).await.ok()?
     }
 
     /// Asks for a random key, so that one slow shard of the store does not pass for all of it.
     pub(super) async fn reaches_bucket(&self) -> bool {
-        let key = format!("{}-{:x}", layout::PROBE, self.objects.env().random());
+        let choice = self.objects.env().random();
+        let key = format!("{}-{choice:x}", layout::probe(choice));
         let get = self.objects.get(&key, None, Haste::Prompt);
         matches!(timeout(PING_TIMEOUT / 2, get).await, Ok(Ok(_)))
     }

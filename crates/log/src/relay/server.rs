@@ -58,6 +58,12 @@ impl Relay {
         self.reached.lock().is_some_and(|at| at.elapsed() < CUT_OFF_AFTER)
     }
 
+    /// Whether it has started, is not leaving, and can reach the bucket.
+    pub async fn is_healthy(&self) -> bool {
+        let has_started = self.reached.lock().is_some();
+        self.is_ready() || has_started && self.relays.reaches_bucket().await
+    }
+
     /// Keeps itself on the roster and dead peers off it. Returns only if the bucket rejects it.
     pub async fn run(&self) -> Error {
         let mut silent = BTreeMap::new();
@@ -123,7 +129,7 @@ impl Relay {
     async fn answer(&self, call: Call) -> Result<Reply> {
         let logs = &self.logs;
         match call {
-            Call::Ping if self.is_ready() || self.relays.reaches_bucket().await => Ok(Reply::Ready),
+            Call::Ping if self.is_healthy().await => Ok(Reply::Ready),
             Call::Ping => Err(Error::Unavailable("the relay cannot reach the bucket".to_owned())),
             Call::Announce(log) => {
                 let log = logs.log(log);
