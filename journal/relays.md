@@ -41,4 +41,5 @@ slower than a relay writes: p99 16 s for 20 such writers. It now reads in bulk w
 **A slow store looked like it too.** 5,000 writers starting within two seconds all wrote one probe object and one folder of passes, and slowed
 the store. Their pings needed a pass, so they timed out; so did the first read of the roster. Every writer fell back to the bucket, and the run saved
 589 of 75,138 commits. Pings now go to `/health` and wait on no bucket, a writer waits for the roster however long it takes, and probes and passes are
-spread over sixteen folders. In the same spirit, a writer that follows a sweeper leaves overdue parts to it, and reads less often the longer it has waited.
+spread over sixteen folders. In the same spirit, a writer that follows a sweeper leaves overdue parts to it. Having it also poll the log less
+often the longer it had waited was tried, and tripled the p99 with no relay: slow polling looks like a silent sweeper.

@@ -315,10 +315,7 @@ impl Committer {
             return if may_be_behind && !is_fresh { Move::Read } else { Move::Claim };
         }
         // The answer will come from another committer's segment, if from any.
-        // The longer it has waited, the more likely that the store is overloaded with such reads.
-        let waited = self.waiters.first().map_or(Duration::ZERO, |first| first.arrived.elapsed());
-        let rest = (waited.saturating_sub(beat * 12) / 4).min(Duration::from_secs(1));
-        match tactics.staleness().saturating_sub(rest) {
+        match tactics.staleness() {
             staleness if staleness > beat * 6 => Move::Read,
             staleness if staleness <= beat / 2 || tactics.leads(state) => Move::Wait,
             // One position at a time would never catch up with a relay.
