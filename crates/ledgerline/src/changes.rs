@@ -12,8 +12,9 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{Batches, Reader, evolve, key_hashes};
 use ledgerline_format::{Attached, Bounds, Change, ColumnBounds, Commit, Filter, IdSet, Mark};
 use ledgerline_manifest::fetch;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::{LiveFile, Operation, Plan, Result, Table, TableView, Target, Version, invalid};
+use crate::{Error, LiveFile, Operation, Plan, Result, Table, TableView, Target, Version, invalid};
 
 const COMMITS_AT_ONCE: usize = 8;
 
@@ -106,7 +107,11 @@ impl Changes {
                 let runs = commits.chunk_by(|a, b| a.change.is_blind() && b.change.is_blind());
                 stream::iter(runs.map(|run| Ok(run.to_vec())).collect::<Vec<_>>())
             });
-            let streams = runs.try_flatten().map_ok(move |run| this.clone().of_run(run));
+            // Runs that are read ahead are not polled meanwhile, so they must hold no shared permit.
+            let streams = runs.try_flatten().map_ok(move |run| {
+                let task = AbortOnDropHandle::new(tokio::spawn(this.clone().of_run(run)));
+                async { task.await.map_err(|error| Error::Unavailable(error.to_string()))? }
+            });
             Result::<_>::Ok(streams.try_buffered(COMMITS_AT_ONCE).try_flatten())
         };
         stream::once(batches).try_flatten().boxed()

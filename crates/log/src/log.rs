@@ -1,8 +1,8 @@
 //! One log, and what this process knows of it.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_bucket::{Haste, Objects};
@@ -13,6 +13,7 @@ use ledgerline_format::{
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::committer::Door;
 use crate::read::{Floors, Head};
@@ -41,6 +42,7 @@ pub struct Base {
 /// A log, shared by everything in the process that uses it.
 #[derive(Debug)]
 pub struct Log {
+    me: Weak<Self>,
     pub(crate) id: LogId,
     pub(crate) objects: Objects,
     /// The newest confirmed head, and when it was last known to be the newest.
@@ -58,8 +60,9 @@ pub struct Log {
 }
 
 impl Log {
-    pub(crate) fn new(id: LogId, objects: Objects) -> Self {
-        Self {
+    pub(crate) fn new(id: LogId, objects: Objects) -> Arc<Self> {
+        Arc::new_cyclic(|me| Self {
+            me: me.clone(),
             id,
             objects,
             known: Mutex::default(),
@@ -71,7 +74,7 @@ impl Log {
             last_floors: Mutex::default(),
             door: Mutex::default(),
             is_checkpointing: AtomicBool::default(),
-        }
+        })
     }
 
     /// Which log it is.
@@ -87,6 +90,15 @@ impl Log {
     /// A head that holds everything written before this call (P5).
     pub async fn refresh(&self) -> Result<Arc<Head>> {
         let call = self.refresh_calls.fetch_add(1, Ordering::SeqCst) + 1;
+        // On a task of its own, or a caller that stopped being polled would hold up all the others.
+        let stopped = || Error::Unavailable("the process is stopping".to_owned());
+        let log = self.me.upgrade().ok_or_else(stopped)?;
+        let refresh =
+            AbortOnDropHandle::new(tokio::spawn(async move { log.refresh_for(call).await }));
+        refresh.await.map_err(|_| stopped())?
+    }
+
+    async fn refresh_for(&self, call: u64) -> Result<Arc<Head>> {
         let mut refreshed_for = self.refreshed_for.lock().await;
         if let Some(head) = self.cached().filter(|_| *refreshed_for >= call) {
             return Ok(head);

@@ -206,3 +206,13 @@ async fn a_name_is_fresh_even_when_the_lake_log_is_not_followed() {
         assert!(matches!(new.table_id(name).await, Err(Error::NotFound(_))));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_is_no_longer_polled_holds_up_no_other() {
+    let world = World::new(Profile::S3, 10);
+    let me = world.process(Via::Direct);
+    let log = me.logs.log(me.create("t").await);
+    let mut parked = Box::pin(log.refresh());
+    assert!(futures::poll!(&mut parked).is_pending());
+    tokio::time::timeout(Duration::from_secs(60), log.refresh()).await.unwrap().unwrap();
+}
