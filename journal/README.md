@@ -25,6 +25,8 @@ One file for each design decision: the problem, the options and their figures, a
 
 - [python.md](python.md): a package for many small processes, and for code that forks, threads and presses Ctrl-C.
 - [sql.md](sql.md): one way to change rows from SQL, and numbers that are safe to store.
+- [iceberg.md](iceberg.md): serving engines through Iceberg's REST protocol, with its metadata as a cache.
+- [console.md](console.md): a page about a lake that opens only the tables on screen.
 
 ## Storage
 
