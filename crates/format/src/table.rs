@@ -19,6 +19,9 @@ pub struct Stream {
     pub epoch: u64,
     /// Its last saved batch, and that batch's commit.
     pub saved: Option<(u64, Mark)>,
+    /// That commit's request.
+    #[serde(default)]
+    pub request: Option<RequestId>,
 }
 
 /// The committed files of one origin.
@@ -113,7 +116,7 @@ impl Table {
         let (first_file, first_row) = (self.next_file, self.next_row);
         self.mark = mark;
         self.note_files(&change);
-        self.note_effects(&change);
+        self.note_effects(request, &change);
         self.note_imports(change.operation, first_file..self.next_file);
         Commit { mark, request, tables, change, first_file, first_row }
     }
@@ -136,7 +139,7 @@ impl Table {
         }
     }
 
-    fn note_effects(&mut self, change: &Change) {
+    fn note_effects(&mut self, request: RequestId, change: &Change) {
         let version = self.mark.version;
         if let Some(definition) = &change.definition {
             self.definition = Some(definition.clone());
@@ -146,6 +149,7 @@ impl Table {
             let stream = self.streams.entry(token.name.clone()).or_default();
             stream.epoch = stream.epoch.max(token.epoch);
             stream.saved = Some((token.sequence, self.mark));
+            stream.request = Some(request);
         }
         if !change.is_blind() {
             self.last_rewrite = version;

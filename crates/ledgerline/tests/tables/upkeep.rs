@@ -86,3 +86,24 @@ async fn cleaning_an_empty_table_leaves_its_creation_in_its_history() {
     let history = world.lake().table("t").await.unwrap().history(9).await.unwrap();
     assert_eq!(Vec::from_iter(history.iter().map(|entry| entry.operation)), [Operation::Create]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_of_an_expired_batch_is_never_given_another_batch_s_commit() {
+    let world = World::new(1);
+    let table = world.table("t", &[]).await;
+    let send = async |sequence| {
+        let token = ledgerline::Token { name: "gps".to_owned(), epoch: 0, sequence };
+        table.once(token).append(rows(&[(1, 10)])).await
+    };
+    send(1).await.unwrap();
+    let last = send(2).await.unwrap();
+    table.append(rows(&[(2, 20)])).await.unwrap();
+    sleep(DAY * 400).await;
+    for _ in 0..2 {
+        table.vacuum(VacuumOptions::default()).await.unwrap();
+    }
+    let again = send(2).await.unwrap();
+    assert_eq!((again.replayed, again.version, again.id), (true, last.version, last.id));
+    assert!(matches!(send(1).await, Err(Error::AlreadyExists(_))));
+    assert_eq!(table.version().await.unwrap(), 3);
+}

@@ -8,7 +8,8 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesOrdered, StreamExt};
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
-    Answer, CLOCK_LEAD, Checkpoint, Commit, CommitId, Error, Mark, Request, Result, Token, Version,
+    Answer, CLOCK_LEAD, Checkpoint, Commit, CommitId, Error, Mark, Request, RequestId, Result,
+    Token, Version,
 };
 use tokio::time::timeout;
 
@@ -91,27 +92,25 @@ impl Logs {
     ) -> Result<Saved> {
         let edit = edits.get(index).ok_or_else(timed_out)?;
         let token = edit.change.as_ref().and_then(|c| c.token.as_ref()).ok_or_else(timed_out)?;
-        let log = self.log(edit.table);
-        let head = self.settled(&log).await?;
-        let (first, is_whole) = batch_lies_after(&log, &head, token).await?;
-        let sequence = |commit: &Commit| {
-            commit.change.token.as_ref().filter(|t| t.name == token.name).map(|t| t.sequence)
-        };
-        let found =
-            first_commit(&log, &head, first, |c| sequence(c) >= Some(token.sequence)).await?;
-        let (request, mark) = match found {
-            Some(commit) if sequence(&commit) == Some(token.sequence) => {
-                (commit.request, commit.mark)
-            }
-            _ if is_whole => {
+        let search = async {
+            let log = self.log(edit.table);
+            let Some((request, mark)) =
+                find_batch(&log, &*self.settled(&log).await?, token).await?
+            else {
                 let (table, version) = (edit.name.clone(), last.version);
                 return Err(Error::Conflict { table, version, reason: Reason::Sequence });
-            }
-            // Its own commit has expired. The writer's last one is a version that includes it.
-            _ => (self.0.clients.begin(self.objects()), last),
+            };
+            let id = CommitId::new(edit.table, request);
+            Ok(Saved { id, marks: self.sibling_marks(edits, id, mark).await?, replayed: true })
         };
-        let id = CommitId::new(edit.table, request);
-        Ok(Saved { id, marks: self.sibling_marks(edits, id, mark).await?, replayed: true })
+        search.await.map_err(|error| match error {
+            Error::Expired(_) => Error::AlreadyExists(format!(
+                "nothing was added: the writer {:?} is past batch {}, and that batch's own commit \
+                 has expired. Go on from the sequence that claim_writer gives",
+                token.name, token.sequence
+            )),
+            error => error,
+        })
     }
 
     /// A commit's mark in each of its tables, found by the one time that they share (R8).
@@ -121,6 +120,31 @@ impl Logs {
             table => Ok(self.view(table, Target::AsOf(mark.time)).await?.mark),
         }))
         .await
+    }
+}
+
+/// The commit that saved a writer's batch, or None if the writer skipped that number.
+async fn find_batch(
+    log: &Arc<Log>,
+    head: &Head,
+    token: &Token,
+) -> Result<Option<(RequestId, Mark)>> {
+    let stream = head.state.table.streams.get(&token.name).copied().unwrap_or_default();
+    if let (Some((sequence, mark)), Some(request)) = (stream.saved, stream.request)
+        && sequence == token.sequence
+    {
+        return Ok(Some((request, mark)));
+    }
+    let (first, is_whole) = batch_lies_after(log, head, token).await?;
+    let sequence = |commit: &Commit| {
+        commit.change.token.as_ref().filter(|t| t.name == token.name).map(|t| t.sequence)
+    };
+    match first_commit(log, head, first, |c| sequence(c) >= Some(token.sequence)).await? {
+        Some(commit) if sequence(&commit) == Some(token.sequence) => {
+            Ok(Some((commit.request, commit.mark)))
+        }
+        _ if is_whole => Ok(None),
+        _ => Err(Error::Expired("that part of the history has expired".to_owned())),
     }
 }
 
