@@ -45,7 +45,9 @@ impl Transaction {
 
     /// A table within the transaction. Only the first call makes a request.
     pub async fn table(&self, name: &str) -> Result<TransactionTable> {
-        self.join(&self.lake.table_in(self.cut.get(&self.lake).await?, name)?)
+        let table = self.join(&self.lake.table_in(self.cut.get(&self.lake).await?, name)?)?;
+        table.draft().await?.distrusts_definition = true;
+        Ok(table)
     }
 
     /// Like [`Self::table`], for one that is open already. Appending to it then reads no log.

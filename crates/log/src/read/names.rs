@@ -71,8 +71,13 @@ impl Logs {
     pub async fn definition(&self, table: TableId) -> Result<Arc<Definition>> {
         match self.log(table).last_definition() {
             Some(definition) => Ok(definition),
-            None => Ok(self.describe(table, true).await?.definition),
+            None => self.latest_definition(table).await,
         }
+    }
+
+    /// A table's definition as it is now, for a process that is about to write.
+    pub async fn latest_definition(&self, table: TableId) -> Result<Arc<Definition>> {
+        Ok(self.describe(table, true).await?.definition)
     }
 
     /// The table that had this name a while ago, unless the lake log is quiet enough to just read.
@@ -95,11 +100,13 @@ impl Logs {
     async fn describe(&self, table: TableId, will_write: bool) -> Result<Description> {
         let log = self.log(table);
         let is_writer = will_write || self.0.relays.as_ref().is_some_and(|it| it.is_in_use());
-        if is_writer && let Some(description) = self.description_from_relay(table).await {
-            *log.told_definition.lock() = Some(description.definition.clone());
-            return Ok(description);
-        }
-        self.describe_here(&log).await
+        let told = if is_writer { self.description_from_relay(table).await } else { None };
+        let description = match told {
+            Some(description) => description,
+            None => self.describe_here(&log).await?,
+        };
+        *log.told_definition.lock() = Some(description.definition.clone());
+        Ok(description)
     }
 
     pub(crate) async fn describe_here(&self, log: &Log) -> Result<Description> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_format::conflict::Reason;
-use ledgerline_format::{Error, Mark, Operation, Record, Ruling, TableId};
+use ledgerline_format::{Error, Mark, Operation, Record, Ruling};
 
 use super::truth::Commit;
 use super::{Evidence, Finding, require};
@@ -55,20 +55,13 @@ pub fn saved(evidence: &Evidence) -> Finding {
     Ok(())
 }
 
-/// A replay gets its batch's first mark. Once that has expired, any later one will do.
+/// A replay gets its batch's first mark, or none at all.
 fn is_first_answer(evidence: &Evidence, intent: &Intent, mark: Mark) -> bool {
     let has_batch = |commit: &&Commit| {
         commit.intent.as_ref().is_some_and(|other| other.inserted == intent.inserted)
     };
     let first = evidence.truth.commits_of(intent.table).iter().find(has_batch);
-    first.is_some_and(|first| {
-        let has_expired = |table: &TableId| {
-            let version = evidence.truth.as_of(*table, first.mark.time).unwrap_or(0);
-            evidence.may_expire(*table, version.saturating_sub(1)).is_some()
-        };
-        first.mark == mark
-            || first.mark.version < mark.version && evidence.history.banks.iter().any(has_expired)
-    })
+    first.is_some_and(|first| first.mark == mark)
 }
 
 pub fn not_saved(evidence: &Evidence) -> Finding {
