@@ -66,22 +66,22 @@ async fn a_quiet_writer_pays_one_put_and_an_idle_one_nothing() {
         me.append(&[table]).await.unwrap();
     }
     world.take_counts();
+    for _ in 0..10 {
+        sleep(Duration::from_millis(50)).await;
+        me.append(&[table]).await.unwrap();
+    }
+    let counts = world.take_counts();
+    assert_eq!((counts.creates, counts.puts, counts.gets), (10, 0, 0));
 
     // With no gap between its claims no rival could win one, so it also listens for the bell.
     let began = Instant::now();
     for _ in 0..10 {
         me.append(&[table]).await.unwrap();
     }
-    let (counts, bells) = (world.take_counts(), began.elapsed().as_millis() as u64 / 200 + 1);
-    assert!((counts.creates, counts.puts) == (10, 0) && counts.gets <= bells + 1, "{counts:?}");
-
-    for _ in 0..10 {
-        sleep(Duration::from_millis(50)).await;
-        me.append(&[table]).await.unwrap();
-    }
+    let bells = began.elapsed().as_millis() as u64 / 200 + 1;
     sleep(Duration::from_secs(600)).await;
     let counts = world.take_counts();
-    assert_eq!((counts.creates, counts.puts, counts.gets), (10, 0, 0));
+    assert!((counts.creates, counts.puts) == (10, 0) && counts.gets <= bells, "{counts:?}");
 }
 
 #[tokio::test(start_paused = true)]
