@@ -9,7 +9,7 @@ A compactor runs about every 5 s unless it says otherwise.
 
 ## Sharing the work
 
-**Fixed groups, picked at random (e258605).** New files are cut at multiples of 128 ids, so that everyone has the same groups. Each compactor takes
+**Fixed groups, picked at random (ce6cc3d).** New files are cut at multiples of 128 ids, so that everyone has the same groups. Each compactor takes
 one at a time, and looks at the log before it reads and again before it uploads. It needs no change to the format.
 
 **Reservations (a161843).** A compactor first appends a record that names its files. The first wins, and it lapses after 12 s unless renewed.
