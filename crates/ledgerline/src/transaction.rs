@@ -45,12 +45,10 @@ impl Transaction {
 
     /// A table within the transaction. Only the first call makes a request.
     pub async fn table(&self, name: &str) -> Result<TransactionTable> {
-        let table = self.join(&self.lake.table_in(self.cut.get(&self.lake).await?, name)?)?;
-        table.draft().await?.distrusts_definition = true;
-        Ok(table)
+        self.join(&self.lake.table_in(self.cut.get(&self.lake).await?, name)?)
     }
 
-    /// Like [`Self::table`], for one that is open already. Appending to it then reads no log.
+    /// Like [`Self::table`], for one that is open already. Adding staged rows then reads no log.
     pub fn join(&self, table: &Table) -> Result<TransactionTable> {
         if table.lake.uri() != self.lake.uri() {
             return Err(invalid("a transaction cannot span two lakes"));

@@ -37,9 +37,6 @@ pub struct Draft {
     /// None for a write that stands alone.
     cut: Option<SharedCut>,
     isolation: Isolation,
-    /// A transaction cannot be redone for its caller, so one that opens a table by name reads the
-    /// table's columns before its first upload.
-    pub distrusts_definition: bool,
     base: Option<View>,
     reads: Reads,
     /// None until something is written.
@@ -60,7 +57,6 @@ impl Draft {
             table: table.clone(),
             cut,
             isolation,
-            distrusts_definition: false,
             base: None,
             reads: Reads::default(),
             operation: None,
@@ -115,7 +111,8 @@ impl Draft {
 
     /// Once the draft has read the table, it writes the columns that it saw.
     async fn stager(&self) -> Result<Stager> {
-        if self.distrusts_definition && self.base.is_none() && self.operation.is_none() {
+        // A lone write is made again if its columns were out of date. A transaction cannot be.
+        if self.cut.is_some() && self.base.is_none() && self.operation.is_none() {
             self.table.lake.logs().latest_definition(self.table.id).await?;
         }
         let seen = self.base.as_ref().map(|base| base.definition.clone());

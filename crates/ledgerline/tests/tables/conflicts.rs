@@ -261,7 +261,7 @@ async fn a_writer_that_missed_the_reuse_of_a_name_is_refused_once_and_an_append_
     table.drop_column("kg").await.unwrap();
     table.add_column(&Field::new("kg", DataType::Int64, true)).await.unwrap();
     let transaction = stale.lake().transaction(ledgerline::Isolation::default());
-    transaction.table("t").await.unwrap().append(rows(&[(3, 30)])).await.unwrap();
+    transaction.join(&stale).unwrap().append(rows(&[(3, 30)])).await.unwrap();
     transaction.commit().await.unwrap();
     assert_eq!(pairs(&table.scan(ScanOptions::matching("kg > 0")).await.unwrap()).await, [(3, 30)]);
 }

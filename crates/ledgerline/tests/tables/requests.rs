@@ -51,11 +51,13 @@ async fn a_warm_append_is_an_upload_a_claim_and_at_most_a_floor_read() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_transaction_that_only_appends_reads_nothing_before_its_commit() {
+async fn a_transaction_that_only_adds_staged_rows_reads_nothing_before_its_commit() {
     let world = World::new(1);
     let table = warm(&world, "t").await;
     let transaction = table.lake().transaction(Isolation::Serializable);
-    let trace = trace(&world, transaction.join(&table).unwrap().append(rows(&[(1, 10)]))).await;
+    let joined = transaction.join(&table).unwrap();
+    let add = async { joined.commit([table.stage(rows(&[(1, 10)])).await?]).await };
+    let trace = trace(&world, add).await;
     assert_eq!((trace.len(), count(&trace, Verb::Put, "/data/")), (1, 1));
 }
 
