@@ -38,7 +38,6 @@ aggregate is not told its argument's type.
 
 All 22 answers at scale 1 are DuckDB's: exactly, but for floats (to 12 digits) and averages of decimals (to six places).
 
-**The aim of 1.2 times DataFusion on plain Parquet has not been measured.** The one run at scale 1 was of a debug build, on a
-machine with four times more work than cores: 54.0 s, beside 10.6 s for DataFusion 55's optimised package. That says nothing of the
-aim; `make tpch` on a quiet machine will. If it misses, look first at what DataFusion's own reader has and ours lacks: bounds of
+**The aim of 1.2 times DataFusion on plain Parquet is missed: 1.27.** The 22 queries at scale 1 took 2.55 s, beside 2.01 s for
+DataFusion 55's package, in one run of a release build on a machine that was half busy. To close the gap, look first at what DataFusion's own reader has and ours lacks: bounds of
 columns in the statistics, filters from a join's other side, string views, and one file shared among partitions.
