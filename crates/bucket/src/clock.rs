@@ -20,6 +20,8 @@ pub struct Calibration {
     steady: Instant,
     wall: Time,
     store: Time,
+    /// How much later than `store` it may really be, after a slow look.
+    doubt: Duration,
     is_rough: bool,
 }
 
@@ -30,7 +32,8 @@ impl Calibration {
         // The smallest correction that fits what was seen: none, for a clock that is right. After a
         // slow look it errs towards the past, since cleanup by a fast clock would delete too soon.
         let store = wall.clamp(modified, modified + ROUNDING + QUICK.min(steady - sent));
-        Self { steady, wall, store, is_rough: steady - sent > QUICK }
+        let doubt = (steady - sent).saturating_sub(QUICK);
+        Self { steady, wall, store, doubt, is_rough: !doubt.is_zero() }
     }
 
     /// Whether it may be more than two seconds slow. It is never more than that fast.
@@ -43,10 +46,29 @@ impl Calibration {
         self.store + self.steady.elapsed()
     }
 
+    /// The time now, erring towards the future. For dating a file, whose grace must not be cut short.
+    pub fn now_or_later(&self) -> Time {
+        self.now() + self.doubt
+    }
+
     /// Whether it is time for another look.
     pub fn is_stale(&self, wall: Time) -> bool {
         let (age, expected) = (self.steady.elapsed(), self.wall + self.steady.elapsed());
         let lifetime = if self.is_rough { ROUGH_LIFETIME } else { LIFETIME };
         wall.since(expected).max(expected.since(wall)) > JUMP || age > lifetime
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_freeze_while_looking_makes_cleanup_late_and_no_file_early() {
+        let (sent, modified, freeze) = (Instant::now(), Time(0), Duration::from_secs(10));
+        tokio::time::advance(freeze).await;
+        let calibration = Calibration::new(sent, modified + freeze, modified);
+        assert!(calibration.now() <= modified + freeze);
+        assert!(calibration.now_or_later() >= modified + freeze);
     }
 }

@@ -119,6 +119,11 @@ impl Objects {
         self.calibration.lock().map_or_else(|| self.env.now(), |calibration| calibration.now())
     }
 
+    /// As [`Self::now`], but never more than two seconds slow.
+    pub fn now_or_later(&self) -> Time {
+        self.calibration.lock().map_or_else(|| self.env.now(), |it| it.now_or_later())
+    }
+
     /// A new name for a file other than a data file. Stamps rise, even if the clock is set back.
     pub fn unique_name(&self) -> FileName {
         self.unique_name_after(Time::default())
