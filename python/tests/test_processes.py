@@ -62,6 +62,8 @@ def test_ctrl_c_interrupts_a_call():
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 def test_a_forked_child_opens_the_lake_again(table):
+    # A DuckDB connection that an earlier test left as garbage crashes any child that collects it.
+    gc.collect()
     table.append(rows(0))
     scan = table.scan()
 
