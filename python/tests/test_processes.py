@@ -66,11 +66,14 @@ def test_a_forked_child_opens_the_lake_again(table):
     gc.collect()
     table.append(rows(0))
     scan = table.scan()
+    half_read = [table.scan().to_batches()]
+    next(iter(half_read[0]))
 
     def child(id):
         assert table.append(rows(id)).version > 1
         with pytest.raises(ll.InvalidInputError, match="fork"):
             scan.count()
+        half_read.clear()
         gc.collect()
 
     fork = multiprocessing.get_context("fork")
