@@ -39,7 +39,7 @@ pub async fn vacuum_table(logs: &Logs, table: TableId, options: Options) -> Resu
     if due >= head.state.table.mark.version {
         sweep.checkpoint_quiet_table(&head, &definition).await?;
     }
-    while sweep.round(table, due, &definition, &lapsed).await? {}
+    while sweep.round(table, due, &definition).await? {}
     Ok(sweep.report)
 }
 
@@ -59,9 +59,13 @@ pub struct Round {
 }
 
 impl Sweep<'_> {
+    fn lapsed_pins(&self, head: &Head) -> Vec<Pin> {
+        let pins = head.state.table.pins.values();
+        pins.filter(|pin| pin.expires <= self.objects.now()).cloned().collect()
+    }
+
     async fn release_lapsed_pins(&mut self, head: &Head) -> Result<Vec<Pin>> {
-        let pins = head.state.table.pins.values().filter(|pin| pin.expires <= self.objects.now());
-        let lapsed = Vec::from_iter(pins.cloned());
+        let lapsed = self.lapsed_pins(head);
         let unpins = Vec::from_iter(lapsed.iter().map(|pin| self.record(Action::Unpin(pin.id))));
         stream::iter(unpins).buffered(PINS_AT_ONCE).try_collect::<()>().await?;
         self.report.pins_expired += lapsed.len() as u64;
@@ -101,7 +105,6 @@ impl Sweep<'_> {
         table: TableId,
         due: Version,
         definition: &Definition,
-        lapsed: &[Pin],
     ) -> Result<bool> {
         let before = self.logs.settled(&self.log).await?;
         let state = &before.state;
@@ -109,7 +112,10 @@ impl Sweep<'_> {
         let oldest = if self.options.dry_run { due } else { due.min(most) }.max(state.fence.oldest);
         let stamp = state.fence.stamp.max(self.objects.now() - definition.grace - SKEW);
         let mut released = Vec::from_iter(state.table.released.values().cloned());
-        released.extend(lapsed.iter().filter(|_| self.options.dry_run).cloned());
+        if self.options.dry_run {
+            // From this head, since another cleaner may have swept those of an earlier one.
+            released.extend(self.lapsed_pins(&before));
+        }
 
         let deleted = async {
             let fence = Fence { stamp, oldest, checkpoint: 0 };
