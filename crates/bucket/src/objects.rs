@@ -124,7 +124,13 @@ impl Objects {
         self.calibration.lock().map_or_else(|| self.env.now(), |it| it.now_or_later())
     }
 
-    /// A new name for a file other than a data file. Stamps rise, even if the clock is set back.
+    /// A new name for a file that a commit will bring. Its grace runs from this stamp.
+    pub fn upload_name(&self) -> FileName {
+        FileName { stamp: self.now_or_later(), origin: self.env.random(), number: 0 }
+    }
+
+    /// A new name for a root or a piece, which the log refuses if it is dated too far ahead.
+    /// Stamps rise, even if the clock is set back.
     pub fn unique_name(&self) -> FileName {
         self.unique_name_after(Time::default())
     }

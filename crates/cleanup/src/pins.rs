@@ -38,7 +38,7 @@ pub async fn pin(
         Some(old) => forget(logs, name, old).await?,
         None => {}
     }
-    let (id, expires) = (objects.env().random(), objects.now() + lifetime);
+    let (id, expires) = (objects.env().random(), objects.now_or_later() + lifetime);
     let tables = views.iter().map(|(name, view)| (name.clone(), (view.table, view.mark.version)));
     let named = NamedPin { id, expires, tables: tables.collect() };
 

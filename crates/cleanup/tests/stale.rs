@@ -3,14 +3,16 @@
 
 mod common;
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use common::{FULL, HOUR, MINUTE, Process, World};
+use common::{FULL, HOUR, MINUTE, Process, World, adding};
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_bucket::{Bucket, Haste};
-use ledgerline_cleanup::vacuum_lake;
-use ledgerline_format::{Error, Result, TableId, Version, layout};
+use ledgerline_cleanup::{Options, vacuum_lake, vacuum_table};
+use ledgerline_format::{Change, Error, Operation, Result, TableId, Version, layout};
 use ledgerline_log::{Floors, Target};
+use ledgerline_manifest::{attach_ids, attach_keys};
 use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -162,4 +164,71 @@ async fn a_pinned_version_is_read_when_the_floor_is_newer_than_the_head() {
     };
     let (files, _) = tokio::join!(reader.files(table, Target::Version(pinned)), vacuum);
     assert_eq!(files.map(|files| files.len()), Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_dry_run_does_not_look_for_a_pin_that_another_cleaner_has_swept() {
+    for step in 0.. {
+        let world = World::new(1);
+        let (slow, other) = (world.process(), world.process());
+        let table = other.create("t", SECOND, SECOND).await;
+        let pinned = other.append(table).await.unwrap();
+        other.pin("p", table, pinned, SECOND).await.unwrap();
+        other.compact(table).await.unwrap();
+        sleep(MINUTE).await;
+
+        let requests = slow.freeze_at(step, MINUTE);
+        let dry_run = vacuum_table(&slow.logs, table, Options { dry_run: true, full: false });
+        let (outcome, _) = tokio::join!(dry_run, async {
+            sleep(SECOND).await;
+            other.vacuum(table).await
+        });
+        assert!(outcome.is_ok(), "step {step}: {outcome:?}");
+        if requests.load(SeqCst) <= step {
+            break;
+        }
+    }
+}
+
+/// A process whose every look at the store's clock is held up, so that it runs 40 s behind.
+async fn behind_the_store(world: &World) -> Process {
+    let slow = world.process();
+    slow.faulty.script(|verb, key| {
+        (verb == Verb::Put && key.contains("/probes/")).then_some(Fault::SlowReply(SECOND * 42))
+    });
+    slow.logs.objects().prepare_to_write().await.unwrap();
+    slow.faulty.script(|_, _| None);
+    slow
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_keep_their_grace_after_a_slow_look_at_the_clock() {
+    let world = World::new(1);
+    let other = world.process();
+    let table = other.create("t", SECOND, MINUTE).await;
+    let slow = behind_the_store(&world).await;
+    let objects = slow.logs.objects();
+    let change = Change {
+        operation: Operation::Upsert,
+        kill: attach_ids(objects, table, (0..9000).map(|n| n * 99).collect()).await.unwrap(),
+        keys: attach_keys(objects, table, (0..9000).collect()).await.unwrap(),
+        ..adding(slow.upload(table).await.unwrap())
+    };
+    sleep(MINUTE - SECOND).await;
+    other.vacuum(table).await;
+
+    assert_eq!(world.keys(table, "sets/").await.len(), 2);
+    assert_eq!(slow.commit(table, change, Some(0)).await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_keeps_its_lifetime_after_a_slow_look_at_the_clock() {
+    let world = World::new(1);
+    let other = world.process();
+    let table = other.create("t", HOUR, HOUR).await;
+    behind_the_store(&world).await.pin("p", table, 0, MINUTE).await.unwrap();
+    sleep(MINUTE - SECOND).await;
+    assert_eq!(other.vacuum(table).await.pins_expired, 0);
+    sleep(SECOND * 5).await;
+    assert_eq!(other.vacuum(table).await.pins_expired, 1);
 }

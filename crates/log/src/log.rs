@@ -145,11 +145,11 @@ impl Log {
         let mut last = self.last_data_name.lock();
         let name = match *last {
             Some(last) if last.number < NAMES_PER_ORIGIN => {
-                FileName { number: last.number + 1, ..last }
+                FileName { stamp: self.objects.now_or_later(), number: last.number + 1, ..last }
             }
-            _ => self.objects.unique_name(),
+            _ => self.objects.upload_name(),
         };
-        *last.insert(FileName { stamp: self.objects.now_or_later(), ..name })
+        *last.insert(name)
     }
 
     /// The segment at a position. It counts for nothing until a floor read confirms it.

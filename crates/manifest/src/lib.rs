@@ -37,7 +37,7 @@ use crate::tail::FileEdit;
 use crate::wanted::Wanted;
 
 pub use ledgerline_format::Totals;
-pub use sets::{attach_ids, attach_keys, fetch};
+pub use sets::{attach_file, attach_ids, attach_keys, fetch};
 
 /// How large the parts of new manifests are. Readers need not know.
 #[derive(Clone, Copy, Debug)]

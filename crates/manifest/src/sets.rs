@@ -61,8 +61,17 @@ async fn attach<T: Framed>(
     if bytes <= INLINE_BYTES {
         return Ok(Attached::Inline(set));
     }
+    attach_file(objects, table, set).await
+}
+
+/// Writes a set to a file of its own, whatever its size.
+pub async fn attach_file<T: Framed>(
+    objects: &Objects,
+    table: TableId,
+    set: T,
+) -> Result<Attached<T>> {
     objects.prepare_to_write().await?;
-    let name = objects.unique_name();
+    let name = objects.upload_name();
     let key = layout::file(table.into(), Area::Sets, name);
     objects.put(&key, codec::encode(&set), Haste::Normal).await?;
     Ok(Attached::File { name, fetched: Arc::new(OnceLock::from(set)) })
