@@ -97,6 +97,8 @@ impl Run {
 #[tokio::main(worker_threads = 8)]
 async fn main() -> Result<(), Box<dyn Error>> {
     let load = Load::parse();
+    // Otherwise Linux stalls us each time that our connections double its table of descriptors.
+    rustix::io::fcntl_dupfd_cloexec(std::io::stdout(), 2 * load.connections as i32).ok();
     let connect = |endpoint: &str| {
         let builder =
             AmazonS3Builder::from_env().with_bucket_name(&load.bucket).with_client_options(
