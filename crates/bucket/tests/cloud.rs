@@ -23,7 +23,8 @@ async fn scripted() -> (String, Arc<AtomicUsize>) {
     let counter = requests.clone();
     let reply = async move |Path((status, code)): Path<(u16, String)>| {
         counter.fetch_add(1, Ordering::SeqCst);
-        let body = format!("<Error><Code>{code}</Code><Token>secret</Token></Error>");
+        let rest = "<Message>It&apos;s so</Message><Token>secret</Token>";
+        let body = format!("<Error><Code>{code}</Code>{rest}</Error>");
         (StatusCode::from_u16(status).unwrap(), body)
     };
     let router = axum::Router::new().route("/b/{status}/{code}", axum::routing::any(reply));
@@ -47,6 +48,7 @@ async fn each_reply_is_understood_and_nothing_is_resent() {
     for key in ["404/NoSuchBucket", "403/AccessDenied", "400/InvalidToken", "301/Moved"] {
         let Err(Failure::Rejected(why)) = bucket.get(key, None).await else { panic!("{key}") };
         assert!(why.contains(&key[4..]) && !why.contains("secret"), "{why}");
+        assert!(why.ends_with("It's so"), "{why}");
     }
     for key in ["500/InternalError", "503/SlowDown", "429/Busy", "400/RequestTimeout"] {
         assert!(

@@ -53,7 +53,7 @@ impl HttpService for Triage {
             return Ok(HttpResponse::from_parts(head, body.into()));
         }
         // The rest of the body is left out, because it may quote the request's credentials.
-        let (code, message) = (code.to_owned(), element(&text, "Message").to_owned());
+        let (code, message) = (code.to_owned(), unescaped(element(&text, "Message")));
         Err(HttpError::new(HttpErrorKind::Unknown, BadReply { status, code, message }))
     }
 }
@@ -61,6 +61,10 @@ impl HttpService for Triage {
 fn element<'a>(xml: &'a str, name: &str) -> &'a str {
     let rest = xml.split_once(&format!("<{name}>")).map_or("", |(_, rest)| rest);
     rest.split('<').next().unwrap_or_default()
+}
+
+fn unescaped(text: &str) -> String {
+    quick_xml::escape::unescape(text).map_or(text.to_owned(), Into::into)
 }
 
 #[derive(Debug, thiserror::Error)]
