@@ -1,6 +1,7 @@
 //! Why a node or a cluster command stops.
 
 use std::path::PathBuf;
+use std::process::ExitStatus;
 
 /// A result with this crate's [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -49,8 +50,18 @@ pub enum Error {
     #[error("the cluster has no node {0}")]
     NoNode(u64),
     /// A process exited or did not become healthy in time.
-    #[error("a server did not start; see {0}")]
-    NotStarted(PathBuf),
+    #[error(
+        "a server did not start ({}); {log} ends with: {last_words}",
+        exit.map_or("not healthy in time".into(), |exit| exit.to_string())
+    )]
+    NotStarted {
+        /// Where its output went.
+        log: PathBuf,
+        /// Empty if it is still running.
+        exit: Option<ExitStatus>,
+        /// The log's last line.
+        last_words: String,
+    },
     /// One of the node's threads ended without being asked to.
     #[error("a thread of the node died")]
     ThreadDied,

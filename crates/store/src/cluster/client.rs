@@ -43,9 +43,9 @@ impl Client {
     async fn await_health(&self, server: &Process, mut child: Option<Child>) -> Result<()> {
         let deadline = Instant::now() + START_WITHIN;
         while !self.is_healthy(server).await {
-            let exited = child.as_mut().map(Child::try_wait).transpose()?.flatten().is_some();
-            if exited || Instant::now() > deadline {
-                return Err(Error::NotStarted(server.log.clone()));
+            let exit = child.as_mut().map(Child::try_wait).transpose()?.flatten();
+            if exit.is_some() || Instant::now() > deadline {
+                return Err(server.not_started(exit));
             }
             sleep(Duration::from_millis(50)).await;
         }

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use super::Up;
-use super::process::{Process, free_ports};
+use super::ports::Ports;
+use super::process::Process;
 use crate::disk::replace_file;
 use crate::keys::{Keys, secret_in};
 use crate::{Error, Result};
@@ -27,6 +28,8 @@ pub struct Layout {
     pub relays: Vec<Process>,
     /// The flags that every node shares.
     node_flags: Vec<String>,
+    #[serde(skip)]
+    pub ports: Ports,
 }
 
 impl Layout {
@@ -43,7 +46,11 @@ impl Layout {
     pub fn plan(dir: &Path, up: &Up) -> Result<Self> {
         std::fs::create_dir_all(dir)?;
         let (dir, tuning) = (dir.canonicalize()?, &up.tuning);
-        let ports = free_ports(up.nodes.into(), up.port);
+        let mut held = Ports::default();
+        let ports = match up.port {
+            Some(first) => (first..=u16::MAX).take(up.nodes.into()).collect(),
+            None => held.choose(up.nodes.into()),
+        };
         let peers: Vec<_> = ports.iter().map(|port| format!("127.0.0.1:{port}")).collect();
         let absolute = |path: Option<&PathBuf>| path.map(|path| path.canonicalize()).transpose();
         let text = |path: Option<&PathBuf>| {
@@ -76,6 +83,7 @@ impl Layout {
                 .filter_map(|(flag, value)| Some([flag.into(), value?]))
                 .flatten()
                 .collect(),
+            ports: held,
             dir,
         };
         ports.into_iter().try_for_each(|port| layout.add_node(port))?;

@@ -2,6 +2,7 @@
 
 mod client;
 mod layout;
+mod ports;
 mod process;
 
 use std::path::{Path, PathBuf};
@@ -11,7 +12,6 @@ use serde::Serialize;
 
 use self::client::Client;
 use self::layout::Layout;
-use self::process::free_ports;
 use crate::cloud::{CloudChange, Counts};
 use crate::server::Tuning;
 use crate::tls::TlsFlags;
@@ -125,7 +125,9 @@ impl ClusterCommand {
             Self::Add { folder, nodes } => {
                 let mut layout = Layout::load(&folder.dir)?;
                 let known = layout.nodes.len();
-                free_ports(nodes.into(), None)
+                layout
+                    .ports
+                    .choose(nodes.into())
                     .into_iter()
                     .try_for_each(|port| layout.add_node(port))?;
                 layout.save()?;
@@ -149,7 +151,7 @@ async fn bring_up(dir: &Path, up: Up) -> Result<Layout> {
         Client::new(&layout)?.start(&layout.nodes, true).await?;
         Client::new(&layout)?.change_cloud(&up.cloud).await?;
         let missing = usize::from(up.relays).saturating_sub(layout.relays.len());
-        free_ports(missing, None).into_iter().try_for_each(|port| layout.add_relay(port))?;
+        layout.ports.choose(missing).into_iter().try_for_each(|port| layout.add_relay(port))?;
         layout.save()?;
         Client::new(&layout)?.start(&layout.relays, false).await
     };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -45,7 +45,7 @@ impl Process {
         lock.as_ref().map(File::lock).transpose()?;
         let log = File::options().create(true).append(true).open(&self.log)?;
         let (program, arguments) =
-            self.command.split_first().ok_or(Error::NotStarted(self.log.clone()))?;
+            self.command.split_first().ok_or(Error::Flags("a server has no command"))?;
         let child = Command::new(program)
             .args(arguments)
             .envs(&self.env)
@@ -58,6 +58,13 @@ impl Process {
             fs::write(path, child.id().to_string())?;
         }
         Ok(child)
+    }
+
+    /// Quotes the log, whose folder may be gone by the time that anyone looks.
+    pub fn not_started(&self, exit: Option<ExitStatus>) -> Error {
+        let text = fs::read_to_string(&self.log).unwrap_or_default();
+        let last_words = text.lines().last().unwrap_or_default().to_owned();
+        Error::NotStarted { log: self.log.clone(), exit, last_words }
     }
 
     /// Lets it drain, and kills it if that takes too long or `kill` is set.
@@ -78,14 +85,4 @@ impl Process {
         kill_process(pid, Signal::KILL).ok();
         timeout(Duration::from_secs(20), ended()).await.ok();
     }
-}
-
-/// Free ports from below the range that outgoing connections use, so that a restarted server
-/// finds its own still free.
-pub fn free_ports(count: usize, first: Option<u16>) -> Vec<u16> {
-    if let Some(first) = first {
-        return (first..=u16::MAX).take(count).collect();
-    }
-    let is_free = |port: &u16| std::net::TcpListener::bind(("127.0.0.1", *port)).is_ok();
-    (rand::random_range(10_000..31_000)..u16::MAX).filter(is_free).take(count).collect()
 }
