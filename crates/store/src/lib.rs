@@ -9,6 +9,7 @@
 //! shard        the state machine: objects, chunks and uploads
 //! ```
 
+mod backlog;
 mod cloud;
 mod cluster;
 mod codec;

@@ -15,7 +15,7 @@ use crate::codec::encode;
 use crate::disk::Disk;
 use crate::map::{Map, Members, NodeId, ShardId};
 use crate::peer::{Dialer, Peers, Request, Response};
-use crate::replica::{self, Refusal, Replicas, copy::Arrivals};
+use crate::replica::{self, Refusal, Replicas, Stance, copy::Arrivals};
 use crate::router::Routes;
 use crate::shard::{self, Command, Proposal, Query, Ticket};
 use crate::{Error, Result};
@@ -84,7 +84,11 @@ impl Node {
     pub async fn handle(self: &Arc<Self>, request: Request) -> Response {
         match request {
             Request::Write { shard, ticket, command } => self.propose(shard, ticket, command).await,
-            Request::Read { shard, query } => self.read_latest(shard, query).await,
+            Request::Read { shard, query, witnessed } => self
+                .read_latest(shard, query, witnessed)
+                .await
+                .unwrap_or_else(|refusal| self.refuse(shard, refusal)),
+            Request::Witness { shard } => self.testify(shard),
             Request::Leader { shard } => {
                 let leads = self.replicas.leads(shard).await;
                 self.refuse(shard, leads.err().unwrap_or(Refusal::NotLeader(Some(self.id))))
@@ -137,11 +141,23 @@ impl Node {
         }
     }
 
-    async fn read_latest(&self, shard: ShardId, query: Query) -> Response {
-        let current = match self.replicas.latest(shard).await {
-            Ok(current) => current,
-            Err(refusal) => return self.refuse(shard, refusal),
+    pub fn testify(&self, shard: ShardId) -> Response {
+        self.replicas.stance(shard).map_or(Response::Failed, |own| Response::Term(own.term()))
+    }
+
+    async fn read_latest(
+        &self,
+        shard: ShardId,
+        query: Query,
+        witnessed: bool,
+    ) -> Result<Response, Refusal> {
+        let (index, claim) = match self.replicas.stance(shard) {
+            Some(Stance::Leader { claim, index }) if witnessed && claim.needs_one_witness() => {
+                (index, Some(claim))
+            }
+            _ => (self.replicas.read_index(shard).await?, None),
         };
+        let current = self.replicas.view_through(shard, index).await?;
         let generation = current.generation;
         let answer = match query {
             // A point read is cheaper than the trip to another thread.
@@ -150,12 +166,12 @@ impl Node {
                 .await
                 .unwrap_or(Err(Error::ThreadDied)),
         };
-        answer.map(Response::Read).unwrap_or_else(|error| {
+        Ok(answer.map(|answer| Response::Read(answer, claim)).unwrap_or_else(|error| {
             if error.is_corruption() {
                 self.replicas.damaged(shard, generation, &error);
             }
             Response::Failed
-        })
+        }))
     }
 
     fn refuse(&self, shard: ShardId, refusal: Refusal) -> Response {

@@ -1,30 +1,35 @@
 //! Getting a request from whichever node received it to the leader of its shard.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use crate::backlog::Backlog;
 use crate::map::{Founding, NodeId, ShardId};
 use crate::node::Node;
 use crate::peer::{Request, Response};
+use crate::replica::Stance;
 use crate::shard::{Answer, Command, Outcome, Query, Ticket};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// A leader that takes longer may be frozen, so we look for a successor while we wait.
 const SUSPECT_AFTER: Duration = Duration::from_millis(200);
+/// How long after the leader's answer a read still waits for its witness.
+const WITNESS_PATIENCE: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 const POLL_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum Failure {
     /// A write may still take effect.
-    #[error("no majority of the key's replicas answered")]
+    #[error("no majority of the replicas that hold this key answered")]
     NoMajority,
     #[error("a disk that holds this key is full")]
     DiskFull,
@@ -32,6 +37,8 @@ pub enum Failure {
 
 pub struct Routes {
     pub founding: Founding,
+    pub reads: Backlog,
+    pub writes: Backlog,
     session: u64,
     shards: Vec<Route>,
 }
@@ -39,6 +46,8 @@ pub struct Routes {
 #[derive(Default)]
 struct Route {
     leader: AtomicU64,
+    /// Another voter, to confirm reads. Nobody, until a leader has named the voters.
+    witness: AtomicU64,
     /// The last ticket number, and those still awaited.
     tickets: Mutex<(u64, BTreeSet<u64>)>,
 }
@@ -59,6 +68,8 @@ impl Routes {
         };
         Self {
             founding,
+            reads: Backlog::new(founding.shards),
+            writes: Backlog::new(founding.shards),
             session: rand::random(),
             shards: (0..founding.shards).map(route).collect(),
         }
@@ -80,6 +91,7 @@ impl Node {
         shard: ShardId,
         command: Command,
     ) -> Result<Outcome, Failure> {
+        let _counted = self.routes.writes.enter(shard, command.payload().unwrap_or(0));
         let awaited = self.routes.ticket(shard);
         match self.route(shard, Request::Write { shard, ticket: awaited.1, command }).await {
             Some(Response::Written(outcome)) => Ok(outcome),
@@ -94,10 +106,37 @@ impl Node {
     }
 
     pub async fn read(self: &Arc<Self>, shard: ShardId, query: Query) -> Result<Answer, Failure> {
-        match self.route(shard, Request::Read { shard, query }).await {
-            Some(Response::Read(answer)) => Ok(answer),
+        let _counted = self.routes.reads.enter(shard, 0);
+        let (witness, term) = self.call_witness(shard);
+        let ask = |query, witnessed| self.route(shard, Request::Read { shard, query, witnessed });
+        let Some(Response::Read(answer, claim)) = ask(query.clone(), true).await else {
+            return Err(Failure::NoMajority);
+        };
+        let Some(claim) = claim else { return Ok(answer) };
+        if let Ok(Some(term)) = timeout(WITNESS_PATIENCE, term).await
+            && claim.is_upheld_by(witness, term)
+        {
+            return Ok(answer);
+        }
+        let next = claim.witness_other_than(witness).unwrap_or_default();
+        self.routes.shards[shard as usize].witness.store(next, Relaxed);
+        match ask(query, false).await {
+            Some(Response::Read(answer, None)) => Ok(answer),
             _ => Err(Failure::NoMajority),
         }
+    }
+
+    /// Asks a follower for its term. If this node is one, that takes no message.
+    fn call_witness(&self, shard: ShardId) -> (NodeId, impl Future<Output = Option<u64>>) {
+        if let Some(Stance::Witness { term, is_voter: true }) = self.replicas.stance(shard) {
+            return (self.id, ready(Some(term)).left_future());
+        }
+        let witness = self.routes.shards[shard as usize].witness.load(Relaxed);
+        let term = self.peers.call(witness, Request::Witness { shard }).map(|reply| match reply {
+            Some(Response::Term(term)) => Some(term),
+            _ => None,
+        });
+        (witness, term.right_future())
     }
 
     pub async fn call(self: &Arc<Self>, node: NodeId, request: Request) -> Option<Response> {

@@ -125,6 +125,9 @@ pub async fn serve(node: Arc<Node>, mut stream: impl Stream) -> io::Result<()> {
                 node.replicas.deliver(shard, fitness, message);
             }
         }
+        Frame::Call(id, Request::Witness { shard }) => {
+            replies.send(encode(&Frame::Reply(id, node.testify(shard)))).ok();
+        }
         Frame::Call(id, request) => {
             let (node, replies) = (node.clone(), replies.clone());
             tokio::spawn(async move {

@@ -20,7 +20,7 @@ pub use self::link::serve;
 use crate::cloud::Demand;
 use crate::disk::Generation;
 use crate::map::{Map, Members, NodeId, ShardId};
-use crate::replica::{Fitness, Standing};
+use crate::replica::{Claim, Fitness, Standing};
 use crate::shard::{Answer, Command, Outcome, Page, Query, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +33,11 @@ pub enum Request {
     Read {
         shard: ShardId,
         query: Query,
+        /// The asker has called a witness, so the leader need not confirm that it leads.
+        witnessed: bool,
+    },
+    Witness {
+        shard: ShardId,
     },
     /// Answered with a redirect, to the node itself if it leads.
     Leader {
@@ -72,7 +77,9 @@ pub enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Response {
     Written(Outcome),
-    Read(Answer),
+    /// With a claim, the answer may be stale unless a witness upholds it.
+    Read(Answer, Option<Claim>),
+    Term(u64),
     /// Ask another replica. A write may still take effect.
     Redirect {
         leader: Option<NodeId>,
@@ -139,11 +146,13 @@ impl Peers {
         }
     }
 
-    /// Returns nothing if the connection fails. Waits for ever on a frozen peer.
-    pub async fn call(&self, node: NodeId, request: Request) -> Option<Response> {
+    /// Sends at once. Gives nothing if the connection fails, and waits for ever on a frozen peer.
+    pub fn call(&self, node: NodeId, request: Request) -> impl Future<Output = Option<Response>> {
         let (reply, response) = oneshot::channel();
-        self.link(node, request.lane())?.call(request, reply);
-        response.await.ok()
+        if let Some(link) = self.link(node, request.lane()) {
+            link.call(request, reply);
+        }
+        async { response.await.ok() }
     }
 
     fn link(&self, node: NodeId, lane: Lane) -> Option<Link> {

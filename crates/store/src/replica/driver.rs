@@ -226,6 +226,7 @@ impl Driver {
 
     fn dismiss(&mut self, shard: ShardId, mut member: Member) -> Result<()> {
         tracing::info!(shard, "dropping a replica that has moved");
+        self.node.replicas.take_stance(shard, None);
         // Our word on where the shard went must outlast our copy of it.
         self.node.save_map()?;
         let log = member.raft.mut_store();

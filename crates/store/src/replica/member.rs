@@ -36,7 +36,7 @@ pub struct Member {
     pub(super) life: u64,
     pub(super) raft: RawNode<Log>,
     /// Unknown until the others have answered, and until then the replica is silent.
-    floor: Option<Floor>,
+    pub(super) floor: Option<Floor>,
     asking: Option<(AbortOnDropHandle<()>, oneshot::Receiver<Floor>)>,
     pub(super) damaged: bool,
     pub(super) heard: HashMap<NodeId, (Instant, Fitness)>,

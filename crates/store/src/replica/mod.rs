@@ -14,12 +14,14 @@ pub mod placement;
 mod reads;
 mod ready;
 mod rejoin;
+mod stance;
 mod syncer;
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::RwLock;
 use raft::eraftpb::Message;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
@@ -28,6 +30,7 @@ pub use self::driver::start;
 use self::member::Member;
 use self::placement::Step;
 pub use self::rejoin::Standing;
+pub use self::stance::{Claim, Stance};
 use crate::disk::Generation;
 use crate::map::{Members, NodeId, ShardId};
 use crate::shard::{Machine, Outcome, View};
@@ -133,6 +136,7 @@ impl std::ops::Deref for Current {
 pub struct Replicas {
     events: mpsc::Sender<Event>,
     views: Vec<watch::Sender<Option<Arc<Current>>>>,
+    stances: Vec<RwLock<Option<Stance>>>,
 }
 
 /// The driver's end of [`Replicas`].
@@ -142,7 +146,8 @@ impl Replicas {
     pub fn new(shards: u64) -> (Self, Inbox) {
         let (events, inbox) = mpsc::channel();
         let views = (0..shards).map(|_| watch::Sender::new(None)).collect();
-        (Self { events, views }, Inbox(inbox))
+        let stances = (0..shards).map(|_| RwLock::default()).collect();
+        (Self { events, views, stances }, Inbox(inbox))
     }
 
     pub fn deliver(&self, shard: ShardId, fitness: Fitness, message: Message) {
@@ -159,10 +164,18 @@ impl Replicas {
         self.ask(shard, |reply| Input::Propose { entry, stores_bytes, reply }).await
     }
 
-    /// A view that holds every write acknowledged before this call. A majority confirms that we
+    /// An index that covers every write acknowledged before this call. A majority confirms that we
     /// still lead, so no clock is trusted.
-    pub async fn latest(&self, shard: ShardId) -> Result<Arc<Current>, Refusal> {
-        let index = self.ask(shard, Input::ReadIndex).await?;
+    pub async fn read_index(&self, shard: ShardId) -> Result<u64, Refusal> {
+        self.ask(shard, Input::ReadIndex).await
+    }
+
+    pub fn stance(&self, shard: ShardId) -> Option<Stance> {
+        self.stances.get(shard as usize)?.read().clone()
+    }
+
+    /// Waits until the entries up to `index` are applied.
+    pub async fn view_through(&self, shard: ShardId, index: u64) -> Result<Arc<Current>, Refusal> {
         let unknown = Refusal::NotLeader(None);
         let mut views = self.views.get(shard as usize).ok_or(unknown)?.subscribe();
         let view =
@@ -215,6 +228,12 @@ impl Replicas {
     fn tell(&self, shard: ShardId, input: Input) {
         if (shard as usize) < self.views.len() {
             self.events.send(Event::Shard(shard, input)).ok();
+        }
+    }
+
+    fn take_stance(&self, shard: ShardId, stance: Option<Stance>) {
+        if let Some(shown) = self.stances.get(shard as usize) {
+            *shown.write() = stance;
         }
     }
 

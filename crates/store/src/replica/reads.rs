@@ -1,4 +1,4 @@
-//! Reads that wait for a majority to confirm their leader.
+//! Reads that wait for a majority to confirm their leader, as one witness was not enough.
 //!
 //! Reads share a round of heartbeats. One that arrives during a round waits for the next.
 

@@ -10,13 +10,14 @@ use super::applier::Committed;
 use super::driver::Outbox;
 use super::log::Mark;
 use super::syncer::Receipt;
-use super::{Member, copy};
+use super::{Claim, Member, Stance, copy};
 use crate::map::Members;
 use crate::{Error, Result};
 
 impl Member {
     pub fn flush(&mut self, outbox: &mut Outbox) -> Result<()> {
         loop {
+            self.show_stance();
             if self.reads.wants_round() && self.leads() && self.raft.raft.commit_to_current_term() {
                 self.raft.read_index(self.reads.start_round());
             }
@@ -28,6 +29,21 @@ impl Member {
                 return Ok(()); // The next event or tick resumes this.
             }
         }
+    }
+
+    /// Must come before a new term or commit index reaches another node, or the applier.
+    fn show_stance(&self) {
+        let (own, term) = (self.node.id, self.raft.raft.term);
+        let stance = self.floor.map(|_| {
+            if self.leads() && self.raft.raft.commit_to_current_term() {
+                let voters = self.raft.store().members.voters.clone();
+                let claim = Claim { leader: own, term, voters };
+                Stance::Leader { claim, index: self.raft.raft.raft_log.committed }
+            } else {
+                Stance::Witness { term, is_voter: self.is_voter(own) }
+            }
+        });
+        self.node.replicas.take_stance(self.shard, stance);
     }
 
     fn carry_out(&mut self, outbox: &mut Outbox) -> Result<()> {

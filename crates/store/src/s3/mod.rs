@@ -4,6 +4,7 @@ mod body;
 mod call;
 mod list;
 mod objects;
+mod shed;
 mod uploads;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use self::call::Call;
 pub use self::call::HANG_UP;
+pub use self::shed::shed;
 use crate::cloud::Verb;
 use crate::keys::Keys;
 use crate::node::Node;

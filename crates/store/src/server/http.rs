@@ -5,7 +5,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hyper::body::Body as _;
 use hyper::body::Incoming;
+use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -18,6 +20,7 @@ use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
 use super::admin;
+use super::unread::SharedBody;
 use crate::keys::Keys;
 use crate::node::Node;
 use crate::peer::Stream;
@@ -30,6 +33,13 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 fn most_connections() -> usize {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     usize::try_from(files - (files / 2).min(2048)).unwrap_or(usize::MAX)
+}
+
+/// Linux doubles a process's table of descriptors as it fills, and each time stalls every thread
+/// that wants one for tens of milliseconds. Opening a high one gets that over with.
+pub fn make_room_for_connections(any: &std::fs::File) {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16);
+    rustix::io::fcntl_dupfd_cloexec(any, files as i32 - 1).ok();
 }
 
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
@@ -119,12 +129,29 @@ impl Site {
         self: Arc<Self>,
         request: Request<Incoming>,
     ) -> io::Result<Response<s3s::Body>> {
+        if request.body().is_end_stream() {
+            return self.dispatch(request.map(|_| s3s::Body::empty())).await;
+        }
+        let (head, body) = request.into_parts();
+        let body = SharedBody::new(body, head.headers.contains_key(EXPECT));
+        let request = Request::from_parts(head, s3s::Body::http_body(body.clone()));
+        let mut response = self.dispatch(request).await?;
+        if !body.finish().await {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        Ok(response)
+    }
+
+    async fn dispatch(&self, request: Request<s3s::Body>) -> io::Result<Response<s3s::Body>> {
         let path = request.uri().path();
         if path.starts_with("/_") || path == "/health" || path == "/metrics" {
             let Ok(response) = self.admin.clone().oneshot(request).await;
             return Ok(response.map(s3s::Body::http_body_unsync));
         }
-        match self.s3.call(request.map(s3s::Body::from)).await {
+        if let Some(refusal) = s3::shed(&self.node, &request) {
+            return Ok(refusal);
+        }
+        match self.s3.call(request).await {
             Ok(response) if !response.headers().contains_key(s3::HANG_UP) => Ok(response),
             _ => Err(io::ErrorKind::ConnectionAborted.into()),
         }

@@ -4,6 +4,7 @@ mod admin;
 mod http;
 mod recovery;
 mod space;
+mod unread;
 
 use std::fs::File;
 use std::io::Write;
@@ -83,7 +84,8 @@ impl Serve {
         let files = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
         std::fs::create_dir_all(&self.dir)?;
-        let _claim = self.claim_folder()?;
+        let claim = self.claim_folder()?;
+        http::make_room_for_connections(&claim);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(4), usize::from);
         let runtime = tokio::runtime::Builder::new_multi_thread()

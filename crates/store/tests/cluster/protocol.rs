@@ -113,6 +113,30 @@ async fn what_is_not_allowed_is_refused_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn a_refused_put_leaves_its_connection_usable_or_says_that_it_will_not() {
+    let cluster = Cluster::up("--nodes 1").await;
+    let address = cluster.endpoint(1).trim_start_matches("http://");
+    let converse = async |request: String| {
+        let (mut stream, mut replies) =
+            (tokio::net::TcpStream::connect(address).await.unwrap(), String::new());
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.read_to_string(&mut replies).await.unwrap();
+        replies
+    };
+    let put = |bytes: usize| format!("PUT /corvid/key HTTP/1.1\r\ncontent-length: {bytes}\r\n");
+    let next = "GET /health HTTP/1.1\r\nconnection: close\r\n\r\n";
+    let replies = converse(format!("{}\r\n{}{next}", put(200_000), "x".repeat(200_000))).await;
+    assert!(replies.starts_with("HTTP/1.1 403") && replies.contains("HTTP/1.1 200"), "{replies}");
+    for unsent in [put(1 << 30), put(9) + "expect: 100-continue\r\n", put(9)] {
+        let reply = converse(unsent + "\r\n").await;
+        assert!(
+            reply.starts_with("HTTP/1.1 403") && reply.contains("connection: close"),
+            "{reply}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn clients_and_nodes_can_use_tls() {
     let (folder, made) = (
         tempfile::tempdir().unwrap(),
