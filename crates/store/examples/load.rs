@@ -12,7 +12,7 @@ use clap::{Parser, ValueEnum};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use rand::RngCore;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum Verb {
@@ -50,10 +50,12 @@ struct Run {
     body: Bytes,
     start: Instant,
     next: AtomicU64,
+    shed: AtomicU64,
 }
 
 impl Run {
-    /// The waits of one connection's requests. A failed request waits for ever.
+    /// The waits of one connection's requests. A failed request waits for ever. One that is told
+    /// to slow down is counted apart, and its connection rests as a client's would.
     async fn work(self: Arc<Self>, store: AmazonS3) -> Vec<Duration> {
         let (load, mut waits) = (&self.load, Vec::new());
         loop {
@@ -68,33 +70,38 @@ impl Run {
             if let Some(due) = due {
                 sleep_until(due).await;
             }
-            waits.push(if self.request(&store, number).await {
-                from.elapsed()
-            } else {
-                Duration::MAX
-            });
+            match self.request(&store, number).await {
+                Ok(true) => waits.push(from.elapsed()),
+                Err(error) if error.to_string().contains("SlowDown") => {
+                    self.shed.fetch_add(1, Relaxed);
+                    sleep(Duration::from_millis(rand::random_range(100..500))).await;
+                }
+                _ => waits.push(Duration::MAX),
+            }
         }
     }
 
-    async fn request(&self, store: &AmazonS3, number: u64) -> bool {
+    /// Whether the answer was the right one.
+    async fn request(&self, store: &AmazonS3, number: u64) -> object_store::Result<bool> {
         let key = |number: u64| format!("{}/{}/{number:012}", self.load.prefix, number % 64).into();
         match self.load.verb {
-            Verb::Put => store
-                .put_opts(&key(number), self.body.clone().into(), PutMode::Create.into())
-                .await
-                .is_ok(),
-            Verb::Get => match store.get(&key(rand::random_range(0..self.load.keys))).await {
-                Ok(found) => found.bytes().await.is_ok_and(|bytes| bytes.len() == self.body.len()),
-                Err(_) => false,
-            },
-            Verb::Miss => {
-                matches!(store.get(&key(!number)).await, Err(object_store::Error::NotFound { .. }))
+            Verb::Put => {
+                let (body, mode) = (self.body.clone().into(), PutMode::Create.into());
+                store.put_opts(&key(number), body, mode).await.map(|_| true)
             }
+            Verb::Get => {
+                let found = store.get(&key(rand::random_range(0..self.load.keys))).await?;
+                Ok(found.bytes().await?.len() == self.body.len())
+            }
+            Verb::Miss => match store.get(&key(!number)).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(true),
+                other => other.map(|_| false),
+            },
         }
     }
 }
 
-#[tokio::main(worker_threads = 8)]
+#[tokio::main(worker_threads = 16)]
 async fn main() -> Result<(), Box<dyn Error>> {
     let load = Load::parse();
     // Otherwise Linux stalls us each time that our connections double its table of descriptors.
@@ -114,8 +121,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
         .collect::<Result<Vec<_>, _>>()?;
     let mut body = vec![0; load.bytes];
     rand::rng().fill_bytes(&mut body);
-    let run =
-        Arc::new(Run { load, body: body.into(), start: Instant::now(), next: AtomicU64::new(0) });
+    let (next, shed) = Default::default();
+    let run = Arc::new(Run { load, body: body.into(), start: Instant::now(), next, shed });
     let workers = stores
         .iter()
         .cycle()
@@ -136,6 +143,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         "per_second": (done as f64 / seconds).round(),
         "done": done,
         "failed": waits.len() - done,
+        "shed": run.shed.load(Relaxed),
         "p50_ms": ms(0.5), "p99_ms": ms(0.99), "p999_ms": ms(0.999), "max_ms": ms(1.0),
     });
     println!("{result}");

@@ -40,7 +40,7 @@ impl Disk {
             .journal_compression(CompressionType::None)
             .max_journaling_size(128 << 20)
             .cache_size(48 << 20)
-            .worker_threads(2)
+            .worker_threads(4) // The first spins while a compaction is queued and the rest are busy.
             .open()?;
         // The engine cuts a journal off at the first record that does not parse. That is right
         // for the last journal, but in an earlier one it leaves a hole that nothing else shows.

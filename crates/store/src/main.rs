@@ -5,6 +5,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use ledgerline_store::{ClusterCommand, StoreCommand};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A replicated stand-in for a cloud object store.
 #[derive(Parser)]
 struct Cli {

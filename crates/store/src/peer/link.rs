@@ -167,6 +167,8 @@ async fn write_frames(
         }
         output.flush().await?;
         let Some(frame) = queue.recv().await else { return Ok(()) };
+        // Requests that are ready to run get to add their frames. An idle node loses no time.
+        tokio::task::yield_now().await;
         taken(frame.len());
         next = Some(frame);
     }

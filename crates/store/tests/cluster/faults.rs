@@ -160,3 +160,26 @@ async fn a_leader_that_is_cut_off_gives_no_stale_answer() {
     connected.send_replace(true);
     assert_eq!(get(&lonely, "key").await.unwrap().unwrap(), "new");
 }
+
+#[tokio::test]
+async fn a_node_that_cannot_keep_up_turns_puts_away_and_they_do_nothing() {
+    let cluster = Cluster::up("--shards 1").await;
+    let client = cluster.client(1);
+    [2, 3].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    let (refused, mut refusals) = tokio::sync::mpsc::unbounded_channel();
+    for number in 0..60 {
+        let (client, refused) = (client.clone(), refused.clone());
+        tokio::spawn(async move {
+            let key = Objects::key(number);
+            if let Err(error) = create(&client, &key, vec![0; 1 << 20]).await {
+                refused.send((key, error.to_string())).ok();
+            }
+        });
+        sleep(Duration::from_millis(50)).await;
+    }
+    let (key, error) = refusals.recv().await.unwrap();
+    assert!(error.contains("SlowDown"), "{error}");
+    [2, 3].into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    eventually("room for puts", async || create(&client, "later", "").await.is_ok()).await;
+    assert_eq!(get(&client, &key).await.unwrap(), None);
+}
