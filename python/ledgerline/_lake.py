@@ -29,6 +29,7 @@ def open(
     via: Literal["auto", "direct", "inbox", "relay"] = "auto",
     timeout: timedelta | float | None = None,
     hedge: bool = True,
+    allow_imports: Iterable[str | os.PathLike[str]] | None = None,
 ) -> Lake:
     """Opens a lake. This makes no request, and an empty place becomes a lake on the first write.
 
@@ -39,9 +40,15 @@ def open(
         via: How commits travel. It changes their speed, never their safety.
         timeout: How long a commit, or any one request to the bucket, may take, in seconds.
         hedge: Whether to send a second copy of a slow request.
+        allow_imports: The only folders or prefixes in which imported files may be read. Any writer
+            can import any address, so set this if your credentials reach further than theirs.
     """
     options = {key: str(value) for key, value in (storage_options or {}).items()}
-    return Lake(os.fspath(uri), options, via, _convert.optional_span("timeout", timeout), hedge)
+    if isinstance(allow_imports, str | os.PathLike):
+        allow_imports = [allow_imports]
+    places = None if allow_imports is None else [os.fspath(place) for place in allow_imports]
+    patience = _convert.optional_span("timeout", timeout)
+    return Lake(os.fspath(uri), options, via, patience, hedge, places)
 
 
 class Lake:

@@ -32,6 +32,7 @@ class Lake:
         via: str,
         timeout: timedelta | None,
         hedge: bool,
+        allow_imports: list[str] | None,
     ) -> Lake: ...
     def uri(self) -> str: ...
     def create_table(

@@ -33,11 +33,12 @@ impl Lake {
         via: &str,
         timeout: Option<Duration>,
         hedge: bool,
+        allow_imports: Option<Vec<String>>,
     ) -> PyResult<Self> {
         ledgerline_cli::log_if_asked();
         let (via, defaults) = (via.parse().map_err(raise)?, Options::default());
         let timeout = timeout.unwrap_or(defaults.timeout);
-        let options = Options { storage_options, via, timeout, hedge, ..defaults };
+        let options = Options { storage_options, allow_imports, via, timeout, hedge, ..defaults };
         let lake = run(py, async { ledgerline::Lake::open(uri, options) })?;
         Ok(Self { lake: Local::new(lake), threads: Threads::get(py)? })
     }

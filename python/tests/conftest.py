@@ -3,11 +3,14 @@ import json
 import shutil
 import subprocess
 import sys
+import threading
+import time
 from pathlib import Path
 
 import ledgerline as ll
 import pyarrow as pa
 import pytest
+import requests
 
 SCHEMA = pa.schema([("id", pa.int64()), ("depot", pa.string()), ("kg", pa.float64())])
 
@@ -30,6 +33,42 @@ def run_json(*arguments):
     done = subprocess.run([command(), "--json", *map(str, arguments)], capture_output=True)
     assert done.returncode == 0, done.stderr.decode()
     return json.loads(done.stdout)
+
+
+class Server:
+    """A server of the command, with its `url` and its `log`. Leaving the block sends SIGTERM."""
+
+    def __init__(self, *arguments):
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        self.process, self.log = subprocess.Popen([command(), "--json", *arguments], **pipes), []
+        for line in self.process.stderr:
+            self.log.append(line)
+            if (event := json.loads(line))["message"] in ("listening", "serving"):
+                self.url = event.get("url") or f"http://{event['address']}"
+                break
+        else:
+            raise AssertionError(f"it did not start: {self.log}")
+        self.reader = threading.Thread(target=self.log.extend, args=[self.process.stderr])
+        self.reader.start()
+
+    def wait_until_healthy(self):
+        wait_until(lambda: requests.get(f"{self.url}/health").ok)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.terminate()
+        self.output = self.process.stdout.read()
+        self.process.wait()
+        self.reader.join()
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
 
 
 @pytest.fixture

@@ -16,7 +16,7 @@ import polars as pl
 from conftest import command
 from pyiceberg.catalog.rest import RestCatalog
 
-TOKEN, READ_TOKEN = "may-write", "may-read"
+TOKEN, READ_TOKEN = "this-token-may-write", "this-token-may-read"
 ROOT = Path(__file__).parents[2]
 JVM = Path(__file__).with_name("jvm")
 
@@ -28,17 +28,17 @@ class Catalog:
         self.key, self.secret = os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
         self.start("127.0.0.1:0")
 
-    def start(self, address):
-        flags = ["--listen", address, "--token", TOKEN, "--read-token", READ_TOKEN]
+    def start(self, address, *flags):
+        flags += ("--listen", address, "--token", TOKEN, "--read-token", READ_TOKEN)
         run = [command(), "--json", "--lake", self.uri, "iceberg", *flags]
         self.process = subprocess.Popen(run, stderr=subprocess.PIPE, text=True)
         events = map(json.loads, self.process.stderr)
         self.url = next(event["url"] for event in events if "url" in event)
         threading.Thread(target=lambda: [print(event) for event in events], daemon=True).start()
 
-    def restart(self):
+    def restart(self, *flags):
         self.__exit__()
-        self.start(self.url.removeprefix("http://"))
+        self.start(self.url.removeprefix("http://"), *flags)
 
     def __enter__(self):
         return self

@@ -11,7 +11,8 @@ import urllib.request
 import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
-from conftest import command, ids, rows, run_json
+import requests
+from conftest import Server, wait_until, command, ids, rows, run_json
 
 COMPACTOR = """
 import dataclasses, json, sys
@@ -98,24 +99,7 @@ def test_maintain_once(table, folder):
 
 def test_maintain_reports_its_work_and_stops_when_told(table, folder):
     table.commit([table.stage(rows(id)) for id in range(130)])
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
-    words = [command(), "--lake", folder, "--json", "maintain", "--listen", address]
-
-    def get(path):
-        try:
-            return urllib.request.urlopen(f"http://{address}/{path}").read().decode()
-        except OSError:
-            return ""
-
-    with subprocess.Popen(words, stdout=subprocess.PIPE) as process:
-        try:
-            deadline = time.monotonic() + 60
-            while "ledgerline_maintain_compacted_files_total 130" not in get("metrics"):
-                assert time.monotonic() < deadline
-                time.sleep(0.1)
-            assert get("health") == "ok\n"
-        finally:
-            process.send_signal(signal.SIGTERM)
-        assert json.loads(process.communicate()[0])["compaction"]["files_added"] == 1
-    assert process.returncode == 0
+    with Server("--lake", folder, "maintain") as server:
+        done = "ledgerline_maintain_compacted_files_total 130"
+        wait_until(lambda: done in requests.get(f"{server.url}/metrics").text)
+    assert json.loads(server.output)["compaction"]["files_added"] == 1

@@ -94,13 +94,16 @@ def test_types_and_their_bounds(catalog):
         assert (len(scan.plan_files()), len(scan.to_arrow())) == (1, 1), where
 
 
-def test_imported_files_are_read_by_name(catalog, tmp_path):
+def test_imported_files_are_read_by_name_where_they_are_allowed(catalog, tmp_path):
     (tmp_path / "old").mkdir()
     pq.write_table(rows(1, 2, 3), tmp_path / "old/0.parquet")
     catalog.lake.import_files("t", tmp_path / "old")
     table = catalog.lake.table("t")
     table.rename_column("kg", "weight")
     table.delete("id = 2")
+    with pytest.raises(RESTError, match="--allow-imports"):
+        catalog.load("t")
+    catalog.restart("--allow-imports", tmp_path / "old")
     found = catalog.duckdb().sql("SELECT id, weight FROM lake.default.t ORDER BY id").fetchall()
     assert found == [(1, 10.0), (3, 30.0)]
     table.add_column(pa.field("kg", pa.float64()))

@@ -27,7 +27,7 @@ pub use env::Env;
 pub use folder::Folder;
 pub use memory::Memory;
 pub use objects::{Claim, Haste, Objects, Policy};
-pub use open::open;
+pub use open::{open, refuse_credentials};
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
 ///

@@ -17,6 +17,7 @@ pub fn open<K: AsRef<str>, V: AsRef<str>>(
     uri: &str,
     storage_options: impl IntoIterator<Item = (K, V)>,
 ) -> Result<Arc<dyn Bucket>> {
+    refuse_credentials(uri)?;
     let options: Vec<_> = storage_options
         .into_iter()
         .map(|(key, value)| (key.as_ref().to_ascii_lowercase(), value.as_ref().to_owned()))
@@ -29,8 +30,22 @@ pub fn open<K: AsRef<str>, V: AsRef<str>>(
             let path = url()?.to_file_path();
             folder(uri, &path.map_err(|()| not_a_lake(uri, "write file:///absolute/path"))?)
         }
+        _ if uri.contains('?') => Err(misplaced_credentials()),
         _ => cloud(&url()?, &options),
     }
+}
+
+/// Refuses a URL with a password, without repeating it. Addresses are shown, logged and stored.
+pub fn refuse_credentials(address: &str) -> Result<()> {
+    // Not left to a URL parser, which takes a slash in a password for the start of the path.
+    let rest = address.split_once("://").map_or("", |(_, rest)| rest);
+    let user = rest.split_once('@').and_then(|(before, _)| before.split('/').next());
+    if user.is_some_and(|user| user.contains(':')) { Err(misplaced_credentials()) } else { Ok(()) }
+}
+
+fn misplaced_credentials() -> Error {
+    let advice = "give credentials in the environment or as storage options";
+    Error::InvalidInput(format!("an address may hold no password or query: {advice}"))
 }
 
 fn folder(uri: &str, path: &Path) -> Result<Arc<dyn Bucket>> {

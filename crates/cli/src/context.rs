@@ -1,5 +1,6 @@
 //! The options that every command takes, and the lake that they open.
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -9,18 +10,23 @@ use crate::failure::Result;
 
 const PATIENCE_AT_EXIT: Duration = Duration::from_secs(3);
 
-#[derive(Debug, clap::Args)]
+#[derive(clap::Args)]
 #[command(next_help_heading = "Options of every command")]
 pub struct Context {
     /// A folder, or s3://, gs:// or az:// with a bucket and a prefix.
-    #[arg(long, global = true, env = "LEDGERLINE_LAKE", value_name = "URI")]
+    #[arg(long, global = true, env = "LEDGERLINE_LAKE", hide_env_values = true, value_name = "URI")]
     lake: Option<String>,
     /// Print JSON: one document on stdout, and a line for each log event or error on stderr.
     #[arg(long, global = true)]
     pub json: bool,
     /// Credentials or an endpoint, as object_store names them. The AWS_* variables suffice.
-    #[arg(long, global = true, value_name = "KEY=VALUE", value_parser = pair)]
-    storage_option: Vec<(String, String)>,
+    #[arg(long, global = true, value_name = "KEY=VALUE")]
+    storage_option: Vec<String>,
+    /// Read imported files only under these folders or prefixes [default: anywhere, but for
+    /// `maintain` and the servers nowhere].
+    #[arg(long, global = true, value_delimiter = ',', value_name = "A,B")]
+    #[arg(env = "LEDGERLINE_ALLOW_IMPORTS", hide_env_values = true)]
+    allow_imports: Option<Vec<String>>,
     /// How commits travel: auto, direct, inbox or relay.
     #[arg(long, global = true, default_value = "auto", value_name = "WAY")]
     via: Via,
@@ -35,6 +41,11 @@ pub struct Context {
 }
 
 impl Context {
+    /// Keeps a commit from making this process read a file outside its table, unless told to.
+    pub fn distrust_imports(&mut self) {
+        self.allow_imports.get_or_insert_default();
+    }
+
     pub fn lake(&self) -> Result<&Lake> {
         if let Some(lake) = self.opened.get() {
             return Ok(lake);
@@ -42,7 +53,8 @@ impl Context {
         let unnamed = || Error::InvalidInput("name a lake with --lake or LEDGERLINE_LAKE".into());
         let defaults = Options::default();
         let options = Options {
-            storage_options: self.storage_option.iter().cloned().collect(),
+            storage_options: self.storage_options()?,
+            allow_imports: self.allow_imports.clone(),
             via: self.via,
             timeout: self.timeout.unwrap_or(defaults.timeout),
             hedge: !self.no_hedge,
@@ -52,13 +64,19 @@ impl Context {
         Ok(self.opened.get_or_init(|| lake))
     }
 
+    /// Not parsed by clap, which would repeat a mistyped secret in its error.
+    fn storage_options(&self) -> Result<BTreeMap<String, String>> {
+        let options: Result<_, _> = self.storage_option.iter().map(|text| pair(text)).collect();
+        Ok(options.map_err(|why| Error::InvalidInput(format!("--storage-option: {why}")))?)
+    }
+
     /// The S3 endpoints that the options or the environment name.
     pub fn endpoints(&self) -> Vec<String> {
-        let options = self.storage_option.iter();
+        let options = self.storage_option.iter().filter_map(|text| pair(text).ok());
         let mut given = options.filter(|(key, _)| key.to_lowercase().contains("endpoint"));
         let variables = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
         let inherited = || variables.iter().find_map(|name| std::env::var(name).ok());
-        let list = given.next_back().map(|(_, list)| list.clone()).or_else(inherited);
+        let list = given.next_back().map(|(_, list)| list).or_else(inherited);
         let list = list.unwrap_or_default();
         list.split(',').map(str::trim).filter(|url| !url.is_empty()).map(String::from).collect()
     }

@@ -31,13 +31,15 @@ struct Arguments {
 
 /// Runs the command that this process was started with.
 pub fn main() -> ExitCode {
-    let Arguments { context, command } = Arguments::parse();
-    // A store node sets up its own logging and its own threads.
-    let runtime = if let commands::Command::Store(_) = command {
-        Builder::new_current_thread().enable_all().build()
-    } else {
-        logging::start(if command.is_server() { "info" } else { "warn" }, context.json);
-        Builder::new_multi_thread().enable_all().build()
+    let Arguments { mut context, command } = Arguments::parse();
+    logging::start(command.log_filter(), context.json);
+    if command.acts_for_others() {
+        context.distrust_imports();
+    }
+    let runtime = match command {
+        // A store node starts its own threads.
+        commands::Command::Store(_) => Builder::new_current_thread().enable_all().build(),
+        _ => Builder::new_multi_thread().enable_all().build(),
     };
     let result = runtime.map_err(Into::into).and_then(|runtime| {
         let result = runtime.block_on(async {

@@ -13,8 +13,8 @@ pub fn log_if_asked() {
     }
 }
 
-pub(crate) fn start(default_level: &str, as_json: bool) {
-    let filter = EnvFilter::try_from_env(VARIABLE).unwrap_or_else(|_| default_level.into());
+pub(crate) fn start(default_filter: &str, as_json: bool) {
+    let filter = EnvFilter::try_from_env(VARIABLE).unwrap_or_else(|_| default_filter.into());
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .log_internal_errors(false)

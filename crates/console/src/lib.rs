@@ -3,7 +3,6 @@
 //! The page (`page/`) is three plain files compiled into the binary. It draws what `/api` tells it.
 //! No answer costs in proportion to the number of tables or to the length of their history.
 
-mod access;
 mod activity;
 mod files;
 mod history;
@@ -16,7 +15,7 @@ use std::time::Duration;
 
 use ledgerline_format::{Error, Result, TableId};
 use ledgerline_log::{Head, Logs};
-use ledgerline_serve::Listen;
+use ledgerline_serve::{Access, Listen};
 
 /// A head this old is good enough, so that many viewers cost the bucket little more than one.
 const FRESH: Duration = Duration::from_secs(1);
@@ -67,8 +66,8 @@ pub struct Console {
 impl Console {
     /// Makes no request of the bucket.
     pub async fn bind(subject: Subject, args: Args) -> Result<Self> {
-        let access = access::Access::new(args.token.as_deref())?;
-        let server = args.listen.bind(args.token.is_some()).await?;
+        let access = Access::new(args.token.as_deref())?;
+        let server = args.listen.bind(access.authenticates()).await?;
         Ok(Self { server, routes: routes::all(subject, access)? })
     }
 

@@ -1,7 +1,7 @@
 //! The console's HTTP face. Every route is a GET, and none reads a body.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{StatusCode, header};
@@ -10,20 +10,18 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
 use ledgerline_format::{Error, Result, Version};
+use ledgerline_serve::{Access, health_by, metrics};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
 
 use crate::Subject;
-use crate::access::Access;
 use crate::servers::Prober;
 use crate::tables::Search;
 
 const QUESTIONS_AT_ONCE: usize = 64;
-const HEALTH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Should text from the lake ever be taken for markup, it can still run nothing.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
     img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -64,7 +62,7 @@ pub fn all(subject: Subject, access: Access) -> Result<Router> {
         .route("/console.css", file("text/css", include_str!("../page/console.css")))
         .route("/console.js", file("text/javascript", include_str!("../page/console.js")))
         .route("/health", get(health))
-        .route("/metrics", ledgerline_serve::metrics(registry))
+        .route("/metrics", metrics(registry))
         .layer(map_response(harden))
         .with_state(service))
 }
@@ -136,8 +134,5 @@ async fn servers(State(service): Shared) -> Response {
 }
 
 async fn health(State(service): Shared) -> (StatusCode, &'static str) {
-    match timeout(HEALTH_TIMEOUT, service.subject.lake()).await {
-        Ok(Ok(_)) => (StatusCode::OK, "ok\n"),
-        _ => (StatusCode::SERVICE_UNAVAILABLE, "out of touch with the bucket\n"),
-    }
+    health_by(service.subject.lake()).await
 }

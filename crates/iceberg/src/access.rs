@@ -1,42 +1,41 @@
 //! Who may do what.
 
+use axum::extract::Request;
 use ledgerline::Error;
-use sha2::{Digest, Sha256};
+use ledgerline_serve::Access;
 
 use crate::failure::{Failure, Result};
 
-/// Digests, so that the time which a comparison takes says nothing of a token.
 #[derive(Clone, Copy)]
 pub struct Tokens {
-    write: Option<[u8; 32]>,
-    read: Option<[u8; 32]>,
-}
-
-fn digest(token: &str) -> [u8; 32] {
-    Sha256::digest(token).into()
+    /// None if there is only a token for reading.
+    write: Option<Access>,
+    read: Access,
 }
 
 impl Tokens {
     pub fn new(write: Option<&str>, read: Option<&str>) -> Result<Self, Error> {
-        if [write, read].contains(&Some("")) || write.is_some() && write == read {
-            return Err(Error::InvalidInput("the tokens must differ, and not be empty".into()));
+        if write.is_some() && write == read {
+            return Err(Error::InvalidInput("the two tokens must differ".into()));
         }
-        Ok(Self { write: write.map(digest), read: read.map(digest) })
+        let is_read_only = write.is_none() && read.is_some();
+        let read = Access::new(read.or(write))?;
+        Ok(Self { write: Some(Access::new(write)?).filter(|_| !is_read_only), read })
     }
 
     pub fn are_required(&self) -> bool {
-        self.write.or(self.read).is_some()
+        self.read.authenticates()
     }
 
-    /// Judges a request by its `Authorization` header.
-    pub fn admit(&self, authorization: Option<&str>, writes: bool) -> Result<()> {
-        if !self.are_required() {
+    pub fn admit(&self, request: &Request) -> Result<()> {
+        if self.write.is_some_and(|write| write.check(request).is_ok()) {
             return Ok(());
         }
-        match authorization.and_then(|header| header.strip_prefix("Bearer ")).map(digest) {
-            given @ Some(_) if given == self.write || given == self.read && !writes => Ok(()),
-            given @ Some(_) if given == self.read => Err(Failure::ReadOnly),
-            _ => Err(Failure::NoToken),
+        match self.read.check(request) {
+            Ok(()) if request.method().is_safe() => Ok(()),
+            Ok(()) => Err(Failure::ReadOnly),
+            Err(_) if self.are_required() => Err(Failure::NoToken),
+            Err(_) => Err(Failure::NotLocal),
         }
     }
 }

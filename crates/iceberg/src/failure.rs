@@ -15,6 +15,8 @@ pub type Result<T, E = Failure> = std::result::Result<T, E>;
 pub enum Failure {
     #[error("send this catalog's token as a bearer token")]
     NoToken,
+    #[error("a catalog without a token answers only to localhost")]
+    NotLocal,
     #[error("this token may only read")]
     ReadOnly,
     #[error("there is no namespace {0}")]
@@ -52,7 +54,7 @@ impl Failure {
         use StatusCode as Is;
         match self {
             Self::NoToken => (Is::UNAUTHORIZED, "NotAuthorizedException"),
-            Self::ReadOnly => (Is::FORBIDDEN, "ForbiddenException"),
+            Self::ReadOnly | Self::NotLocal => (Is::FORBIDDEN, "ForbiddenException"),
             Self::NoNamespace(_) => (Is::NOT_FOUND, "NoSuchNamespaceException"),
             Self::NotEmpty(_) => (Is::CONFLICT, "NamespaceNotEmptyException"),
             Self::Outdated(_) | Self::Lake(Error::Conflict { .. }) => {

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, MatchedPath, Path, Query, Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -68,7 +68,7 @@ pub fn router(catalog: Catalog, tokens: Tokens) -> Router {
         .layer(middleware::from_fn_with_state((tokens, timings), admit))
         .layer(DefaultBodyLimit::max(LONGEST_BODY_BYTES))
         .route("/metrics", ledgerline_serve::metrics(registry))
-        .route("/health", get(async || "ok"))
+        .route("/health", get(health))
         .with_state(Arc::new(catalog))
 }
 
@@ -77,11 +77,10 @@ async fn admit(
     request: Request,
     next: Next,
 ) -> Response {
-    let given = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     let (started, writes) = (Instant::now(), !request.method().is_safe());
     let route =
         request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
-    let response = match tokens.admit(given, writes) {
+    let response = match tokens.admit(&request) {
         Ok(()) => next.run(request).await,
         Err(failure) => failure.into_response(),
     };
@@ -89,6 +88,10 @@ async fn admit(
     let labels = [("route", route), ("writes", writes.to_string()), ("status", status)];
     timings.get_or_create(&labels).observe(started.elapsed().as_secs_f64());
     response
+}
+
+async fn health(State(catalog): Shared) -> (StatusCode, &'static str) {
+    ledgerline_serve::health_by(catalog.lake.logs().lake().recent(Duration::from_secs(1))).await
 }
 
 fn read<T>(body: Body<T>) -> Result<T> {

@@ -10,15 +10,19 @@ use ledgerline_data::{Folder, Source, define};
 use ledgerline_format::Location;
 use ledgerline_log::Logs;
 use ledgerline_log::relay::Network;
-use parking_lot::Mutex;
 
+use crate::import::Outside;
 use crate::{Commit, CommitId, Error, Result, Table, TableId, TableOptions, Via};
 
-/// How to reach a lake. Nothing here bears on safety.
+/// How to reach a lake. Nothing here bears on the safety of commits.
 #[derive(Clone)]
 pub struct Options {
     /// Credentials and endpoints, as `object_store` names them. The environment fills in the rest.
     pub storage_options: BTreeMap<String, String>,
+    /// The folders or prefixes in which imported files may be read. None allows any.
+    ///
+    /// Set it in a process whose credentials reach further than those of the lake's writers.
+    pub allow_imports: Option<Vec<String>>,
     /// How commits reach a committer.
     pub via: Via,
     /// How long a commit, or any one request to the bucket, may take.
@@ -38,6 +42,7 @@ impl Default for Options {
         let log = ledgerline_log::Options::default();
         Self {
             storage_options: BTreeMap::new(),
+            allow_imports: None,
             via: log.via,
             timeout: log.timeout,
             hedge: Policy::default().hedge,
@@ -62,9 +67,7 @@ struct Shared {
     /// Empty, or ends in a slash.
     uri: String,
     logs: Logs,
-    storage_options: BTreeMap<String, String>,
-    /// The buckets that hold imported files.
-    outside: Mutex<BTreeMap<String, Objects>>,
+    outside: Outside,
 }
 
 impl Lake {
@@ -89,19 +92,11 @@ impl Lake {
     }
 
     fn at(uri: String, objects: Objects, options: Options) -> Self {
-        let Options {
-            storage_options,
-            via,
-            timeout,
-            checkpoint_every,
-            manifest_shape,
-            network,
-            ..
-        } = options;
+        let Options { via, timeout, checkpoint_every, manifest_shape, network, .. } = options;
+        let outside = Outside::new(options.allow_imports, options.storage_options);
         let options =
             ledgerline_log::Options { via, timeout, checkpoint_every, manifest_shape, network };
-        let logs = Logs::new(objects, options);
-        Self(Arc::new(Shared { uri, logs, storage_options, outside: Mutex::default() }))
+        Self(Arc::new(Shared { uri, logs: Logs::new(objects, options), outside }))
     }
 
     /// Where it lies, with a trailing slash. Empty for a lake made with [`Self::new`].
@@ -165,7 +160,7 @@ impl Lake {
     pub fn source(&self, table: TableId, location: &Location) -> Result<Source> {
         let objects = self.logs().objects();
         match (location.key(table), location) {
-            (None, Location::Imported(uri)) => self.source_outside(uri),
+            (None, Location::Imported(uri)) => self.0.outside.source(uri, self.uri(), objects),
             (key, _) => Ok(Source { objects: objects.clone(), key: key.unwrap_or_default() }),
         }
     }
@@ -178,23 +173,9 @@ impl Lake {
         }
     }
 
-    fn source_outside(&self, uri: &str) -> Result<Source> {
-        let objects = self.logs().objects();
-        if let Some(key) = uri.strip_prefix(self.uri()).filter(|key| !key.contains("://"))
-            && !key.starts_with('/')
-        {
-            return Ok(Source { objects: objects.clone(), key: key.to_owned() });
-        }
-        let path = uri.find("://").map_or(0, |scheme| scheme + 3);
-        let slash = uri[path..].find('/').ok_or_else(|| Error::corrupt(uri, "it is no URI"))?;
-        let (root, key) = uri.split_at(path + slash + 1);
-        let mut outside = self.0.outside.lock();
-        if !outside.contains_key(root) {
-            let bucket = ledgerline_bucket::open(root, &self.0.storage_options)?;
-            let opened = Objects::new(bucket, objects.env().clone(), objects.policy());
-            outside.insert(root.to_owned(), opened);
-        }
-        Ok(Source { objects: outside[root].clone(), key: key.to_owned() })
+    /// Whether [`Options::allow_imports`] lets this process read a data file.
+    pub(crate) fn may_read(&self, location: &Location) -> bool {
+        !matches!(location, Location::Imported(uri) if !self.0.outside.allows(uri))
     }
 
     /// Where a table's new data files go.

@@ -3,8 +3,9 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_log::Logs;
+use ledgerline_serve::encode_metric;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -45,13 +46,7 @@ impl Collector for Committers {
             ("aborts", "Overdue transactions that it asked to abort", &stats.aborts),
             ("checkpoints", "Checkpoints recorded", &stats.checkpoints),
         ] {
-            let counter = ConstCounter::new(count.load(Relaxed));
-            counter.encode(encoder.encode_descriptor(
-                name,
-                help,
-                None,
-                counter.metric_type(),
-            )?)?;
+            encode_metric(&mut encoder, name, help, ConstCounter::new(count.load(Relaxed)))?;
         }
         Ok(())
     }

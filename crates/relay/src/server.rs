@@ -6,13 +6,13 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use ledgerline_bucket::Objects;
 use ledgerline_format::Result;
 use ledgerline_log::Options;
 use ledgerline_log::relay::Relay;
-use ledgerline_serve::Listen;
+use ledgerline_serve::{Listen, bearer};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
@@ -26,6 +26,9 @@ const ORDINARY_CALL: u64 = 256 << 10;
 const LARGE_CALLS_AT_ONCE: usize = 4;
 const CALLS_AT_ONCE: usize = 32_768;
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a stopping relay spends on leaving the roster, and later on its last checkpoints.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How to run a relay.
 #[derive(Clone, Debug, clap::Args)]
@@ -50,6 +53,7 @@ struct Service {
 pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>) -> Result<()> {
     let server = args.listen.bind(true).await?;
     let address = args.advertise.unwrap_or_else(|| server.url());
+    ledgerline_bucket::refuse_credentials(&address)?;
     let network = Http::new(objects.clone());
     let relay =
         Relay::new(objects.clone(), Options::default(), network, address.trim_end_matches('/'));
@@ -72,11 +76,11 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         ended = tokio::select! {
             error = service.relay.run() => Err(error),
             never = tidy_passes(&service.gate, &objects) => match never {},
-            () = stop => timeout(Duration::from_secs(2), service.relay.leave()).await.unwrap_or(Ok(())),
+            () = stop => timeout(LEAVE_TIMEOUT, service.relay.leave()).await.unwrap_or(Ok(())),
         };
     };
     server.run(routes, life).await?;
-    let _ = timeout(Duration::from_secs(5), service.relay.logs().close()).await;
+    let _ = timeout(CLOSE_TIMEOUT, service.relay.logs().close()).await;
     ended
 }
 
@@ -90,10 +94,7 @@ async fn tidy_passes(gate: &Gate, objects: &Objects) -> std::convert::Infallible
 }
 
 async fn health(State(service): State<Arc<Service>>) -> (StatusCode, &'static str) {
-    match service.relay.is_healthy().await {
-        true => (StatusCode::OK, "ok\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "out of touch with the bucket\n"),
-    }
+    ledgerline_serve::health(service.relay.is_healthy().await)
 }
 
 async fn call(
@@ -120,8 +121,7 @@ async fn call(
 
 impl Service {
     async fn authorize(&self, headers: &HeaderMap) -> Result<(), StatusCode> {
-        let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let is_admitted = match value.and_then(|value| value.strip_prefix("Bearer ")) {
+        let is_admitted = match bearer(headers) {
             Some(secret) => self.gate.admits(secret).await,
             None => Ok(false),
         };

@@ -33,6 +33,9 @@ use tracing_subscriber::EnvFilter;
 pub use self::cluster::ClusterCommand;
 pub use self::error::{Error, Result};
 
+/// What a node logs by default. s3s would log every 404 as an error.
+pub const LOG_FILTER: &str = "warn,ledgerline_store=info,s3s=off";
+
 /// The subcommands of `store`.
 #[derive(clap::Subcommand)]
 pub enum StoreCommand {
@@ -48,9 +51,7 @@ impl StoreCommand {
         match self {
             Self::Keys(flags) => cluster::print(&flags.keys(&flags.secret(None)?)),
             Self::Serve(serve) => {
-                // s3s logs every 404 as an error.
-                let filter = std::env::var("RUST_LOG")
-                    .unwrap_or("warn,ledgerline_store=info,s3s=off".into());
+                let filter = std::env::var("LEDGERLINE_LOG").unwrap_or(LOG_FILTER.into());
                 let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));
                 logger.with_ansi(false).with_writer(std::io::stderr).try_init().ok();
                 tokio::task::spawn_blocking(move || serve.run())

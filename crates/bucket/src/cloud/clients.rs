@@ -11,7 +11,7 @@ use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use url::Url;
 
 use super::triage::Connector;
-use crate::open::not_a_lake;
+use crate::open::{not_a_lake, refuse_credentials};
 
 /// Long enough for the largest transfer. A small request is given up on much sooner, by its caller.
 const TIMEOUT: &str = "120s";
@@ -66,6 +66,7 @@ fn s3(url: &Url, options: &[(String, String)]) -> Result<Vec<Arc<dyn ObjectStore
 }
 
 fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder> {
+    refuse_credentials(endpoint)?;
     let builder = builder.with_config(S3Key::S3Endpoint, endpoint);
     match Url::parse(endpoint).as_ref().map(Url::scheme) {
         Ok("https") => Ok(builder),
@@ -77,7 +78,7 @@ fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Build
             let no_certificates = S3Key::Client(ClientConfigKey::NoSystemCertificates);
             Ok(builder.with_allow_http(true).with_config(no_certificates, (!uses_tls).to_string()))
         }
-        _ => Err(invalid(format!("the endpoint {endpoint:?} must start with http:// or https://"))),
+        _ => Err(invalid("an endpoint must start with http:// or https://")),
     }
 }
 

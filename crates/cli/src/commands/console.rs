@@ -11,6 +11,7 @@ pub async fn run(context: &Context, args: Args) -> Result<()> {
     let (uri, logs) = (lake.uri().to_owned(), lake.logs().clone());
     let endpoints = if uri.starts_with("s3://") { context.endpoints() } else { Vec::new() };
     let console = Console::bind(Subject { uri, logs, endpoints }, args).await?;
+    let stop = ledgerline_serve::terminated();
     context.print(json!({ "url": console.url() }), console.url())?;
-    Ok(console.run(ledgerline_serve::terminated()).await?)
+    Ok(console.run(stop).await?)
 }

@@ -1,13 +1,14 @@
 //! The process that looks after a lake, and its `/health` and `/metrics`.
 
 use axum::Router;
-use axum::http::StatusCode;
+use axum::extract::Request;
+use axum::middleware::map_request;
 use axum::routing::get;
 use indicatif::HumanBytes;
 use ledgerline::{MaintainReport, Maintainer};
-use ledgerline_serve::{Listen, metrics, terminated};
+use ledgerline_serve::{Access, Listen, encode_metric, health, metrics, terminated};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -16,23 +17,25 @@ use crate::Progress;
 use crate::context::Context;
 use crate::failure::Result;
 
-#[derive(Debug, clap::Args)]
+#[derive(clap::Args)]
+#[command(mut_arg("listen", |listen| listen.help("Where to answer /health and /metrics")))]
 pub struct Maintain {
     /// Do every chore of every table once, and stop.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "listen")]
     pub once: bool,
-    /// Answer /health and /metrics on this address.
-    #[arg(long, value_name = "ADDR", conflicts_with = "once")]
-    listen: Option<String>,
+    #[command(flatten)]
+    listen: Listen,
+    /// What a reader of /metrics must know. Needed to listen anywhere but on loopback.
+    #[arg(long, env = "LEDGERLINE_MAINTAIN_TOKEN", hide_env_values = true)]
+    token: Option<String>,
 }
 
 impl Maintain {
     pub async fn run(self, context: &Context) -> Result<()> {
         let maintainer = context.lake()?.maintainer();
-        let report = match self.listen {
-            _ if self.once => maintainer.once(Progress::new("maintaining").callback()).await?,
-            None => maintainer.run(terminated()).await?,
-            Some(listen) => serve(&maintainer, Listen { listen, ..Listen::loopback() }).await?,
+        let report = match self.once {
+            true => maintainer.once(Progress::new("maintaining").callback()).await?,
+            false => serve(&maintainer, &self.listen, Access::new(self.token.as_deref())?).await?,
         };
         let MaintainReport { tables, checkpoints, compaction, vacuum, .. } = report;
         let text = format!(
@@ -46,19 +49,17 @@ impl Maintain {
     }
 }
 
-async fn serve(maintainer: &Maintainer, listen: Listen) -> Result<MaintainReport> {
-    // It shows counters and takes no orders, so it has no callers to authenticate.
-    let server = listen.bind(true).await?;
+async fn serve(maintainer: &Maintainer, listen: &Listen, access: Access) -> Result<MaintainReport> {
+    let (stop, server) = (terminated(), listen.bind(access.authenticates()).await?);
     let mut registry = Registry::with_prefix("ledgerline_maintain");
     registry.register_collector(Box::new(Counters(maintainer.clone())));
+    let guard = async move |request: Request| access.check(&request).map(|()| request);
     let watched = maintainer.clone();
-    let health = async move || match watched.is_healthy() {
-        true => (StatusCode::OK, "ok\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "out of touch with the bucket\n"),
-    };
-    let routes = Router::new().route("/health", get(health)).route("/metrics", metrics(registry));
+    let routes = Router::new()
+        .route("/metrics", metrics(registry).layer(map_request(guard)))
+        .route("/health", get(async move || health(watched.is_healthy())));
     let mut ended = Ok(MaintainReport::default());
-    server.run(routes, async { ended = maintainer.run(terminated()).await }).await?;
+    server.run(routes, async { ended = maintainer.run(stop).await }).await?;
     Ok(ended?)
 }
 
@@ -67,11 +68,9 @@ struct Counters(Maintainer);
 
 impl Collector for Counters {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
-        let mut put = |name, help, metric: &dyn EncodeMetric| {
-            metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
-        };
         let report @ MaintainReport { compaction, vacuum, .. } = self.0.report();
-        put("tables", "Tables in its care", &ConstGauge::new(report.tables.cast_signed()))?;
+        let tables = ConstGauge::new(report.tables.cast_signed());
+        encode_metric(&mut encoder, "tables", "Tables in its care", tables)?;
         for (name, help, count) in [
             ("looks", "Checks of whether a table had changed", report.looks),
             ("visits", "Checks that led to reading a log", report.visits),
@@ -85,7 +84,7 @@ impl Collector for Counters {
             ("expired_versions", "Versions whose retention ended", vacuum.versions_expired),
             ("deleted_bytes", "Bytes that cleanup deleted", vacuum.bytes),
         ] {
-            put(name, help, &ConstCounter::new(count))?;
+            encode_metric(&mut encoder, name, help, ConstCounter::new(count))?;
         }
         Ok(())
     }

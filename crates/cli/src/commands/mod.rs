@@ -72,15 +72,19 @@ pub enum Command {
 }
 
 impl Command {
-    /// Whether it runs until it is stopped, and so should log what it does.
-    pub fn is_server(&self) -> bool {
-        matches!(
-            self,
-            Self::Maintain(maintain::Maintain { once: false, .. })
-                | Self::Relay(_)
-                | Self::Iceberg(_)
-                | Self::Console(_)
-        )
+    /// Whether it works on what any writer commits, with no person choosing what it reads.
+    pub fn acts_for_others(&self) -> bool {
+        matches!(self, Self::Maintain(_) | Self::Relay(_) | Self::Iceberg(_) | Self::Console(_))
+    }
+
+    /// What it logs by default. Those that run until they are stopped say what they do.
+    pub fn log_filter(&self) -> &'static str {
+        match self {
+            Self::Store(_) => ledgerline_store::LOG_FILTER,
+            Self::Maintain(maintain::Maintain { once: true, .. }) => "warn",
+            _ if self.acts_for_others() => "info",
+            _ => "warn",
+        }
     }
 
     pub async fn run(self, context: &Context) -> Result<()> {

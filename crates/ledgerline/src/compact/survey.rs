@@ -65,7 +65,7 @@ impl Surveyor {
         if !dead.is_empty() && is_worth_listing(view, rules, &dead).await? {
             files = log.files(&Filter::ALL).await?;
         }
-        files.retain(|live| live.first_row < horizon.row);
+        files.retain(|live| live.first_row < horizon.row && is_readable(view, live));
 
         let partitions = plan::partitions(view.definition(), files);
         let mut groups: Vec<_> =
@@ -104,6 +104,11 @@ impl Surveyor {
     }
 }
 
+/// An imported file that this process may not read stays as it is, and the rest are compacted.
+fn is_readable(view: &TableView, live: &LiveFile) -> bool {
+    view.table().lake().may_read(&live.file.location)
+}
+
 /// Whether to look for worn files among the large ones too.
 async fn is_worth_listing(view: &TableView, rules: Rules, dead: &IdSet) -> Result<bool> {
     if rules.effort != Effort::Background {
@@ -121,7 +126,9 @@ pub async fn everything(
     reserved: &IdSet,
 ) -> Result<Vec<Group>> {
     let mut files = view.files(&Filter::ALL).await?;
-    files.retain(|live| live.id < horizon.file && !reserved.contains(live.id));
+    files.retain(|live| {
+ live.id < horizon.file && !reserved.contains(live.id) && is_readable(view, live)
+});
     let partitions = plan::partitions(view.definition(), files);
     Ok(partitions.iter().flat_map(|files| rules.sorts(files)).collect())
 }

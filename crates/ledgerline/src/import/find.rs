@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use ledgerline_format::Location;
 
+use super::outside::absolute;
 use crate::{Error, Lake, Result, TableId, invalid};
 
 /// One commit lists them all, and everyone who follows the log must read it.
@@ -94,15 +95,4 @@ fn is_parquet(name: &str) -> bool {
 
 fn is_local_folder(place: &str) -> bool {
     !place.contains("://") && std::path::Path::new(place).is_dir()
-}
-
-/// One spelling for each place, which holds from any working directory.
-fn absolute(place: &str) -> Result<String> {
-    let place = place.strip_prefix("file://").unwrap_or(place);
-    if place.contains("://") {
-        return Ok(place.to_owned());
-    }
-    let path = std::fs::canonicalize(place);
-    let path = path.map_err(|error| Error::NotFound(format!("cannot read {place:?}: {error}")))?;
-    path.into_os_string().into_string().map_err(|path| invalid(format!("{path:?} is not UTF-8")))
 }

@@ -1,6 +1,7 @@
 //! Adding Parquet files where they lie. They are never written to, and never deleted.
 
 mod find;
+mod outside;
 
 use std::collections::BTreeSet;
 use std::hash::Hasher;
@@ -15,6 +16,7 @@ use serde::Serialize;
 use siphasher::sip::SipHasher13;
 
 use self::find::{Folder, Found};
+pub(crate) use self::outside::Outside;
 use crate::{
     Error, Lake, Operation, Reason, Result, Table, TableId, TableOptions, TableView, Target,
     Version, invalid,

@@ -1,0 +1,91 @@
+//! The places outside a lake's care from which imported files are read.
+//!
+//! Any writer can commit any URI, and whoever opens it does so with their own credentials. So a
+//! process that acts for others is told where imports may lie, and opens nothing else.
+
+use std::collections::BTreeMap;
+
+use ledgerline_bucket::Objects;
+use ledgerline_data::Source;
+use parking_lot::Mutex;
+
+use crate::{Error, Result, invalid};
+
+pub struct Outside {
+    /// Each ends in a slash. None allows any place.
+    allowed: Option<Vec<String>>,
+    storage_options: BTreeMap<String, String>,
+    /// By their roots.
+    buckets: Mutex<BTreeMap<String, Objects>>,
+}
+
+impl Outside {
+    pub fn new(allowed: Option<Vec<String>>, storage_options: BTreeMap<String, String>) -> Self {
+        let prefix = |place: &String| {
+            let place = absolute(place).unwrap_or_else(|_| place.clone());
+            format!("{}/", place.trim_end_matches('/'))
+        };
+        let allowed = allowed
+            .map(|places| places.iter().filter(|place| !place.is_empty()).map(prefix).collect());
+        Self { allowed, storage_options, buckets: Mutex::default() }
+    }
+
+    pub fn allows(&self, uri: &str) -> bool {
+        let is_under = |prefix: &String| {
+            uri.strip_prefix(prefix).is_some_and(|rest| rest.split('/').all(|part| part != ".."))
+        };
+        self.allowed.as_ref().is_none_or(|prefixes| prefixes.iter().any(is_under))
+    }
+
+    /// Where to read `uri` from, for the lake at `lake_uri` whose own objects are `lake`.
+    pub fn source(&self, uri: &str, lake_uri: &str, lake: &Objects) -> Result<Source> {
+        ledgerline_bucket::refuse_credentials(uri)?;
+        if !self.allows(uri) {
+            return Err(invalid(format!(
+                "this process may not read imported files at {uri}: name their folder with \
+                 --allow-imports, or allow_imports in a program"
+            )));
+        }
+        if let Some(key) = uri.strip_prefix(lake_uri)
+            && !key.contains("://")
+            && !key.starts_with('/')
+        {
+            return Ok(Source { objects: lake.clone(), key: key.to_owned() });
+        }
+        let path = uri.find("://").map_or(0, |scheme| scheme + 3);
+        let slash = uri[path..].find('/').ok_or_else(|| Error::corrupt(uri, "it is no URI"))?;
+        let (root, key) = uri.split_at(path + slash + 1);
+        let mut buckets = self.buckets.lock();
+        if !buckets.contains_key(root) {
+            let bucket = ledgerline_bucket::open(root, &self.storage_options)?;
+            let objects = Objects::new(bucket, lake.env().clone(), lake.policy());
+            buckets.insert(root.to_owned(), objects);
+        }
+        Ok(Source { objects: buckets[root].clone(), key: key.to_owned() })
+    }
+}
+
+/// One spelling for each place, which holds from any working directory.
+pub fn absolute(place: &str) -> Result<String> {
+    let place = place.strip_prefix("file://").unwrap_or(place);
+    if place.contains("://") {
+        return Ok(place.to_owned());
+    }
+    let path = std::fs::canonicalize(place);
+    let path = path.map_err(|error| Error::NotFound(format!("cannot read {place:?}: {error}")))?;
+    path.into_os_string().into_string().map_err(|path| invalid(format!("{path:?} is not UTF-8")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_lies_under_an_allowed_place_is_allowed() {
+        let outside = Outside::new(Some(vec!["s3://b/old".to_owned()]), BTreeMap::new());
+        assert!(outside.allows("s3://b/old/day=1/a.parquet"));
+        for uri in ["s3://b/older/a", "s3://b/old/../a", "s3://c/old/a", "/etc/passwd", ""] {
+            assert!(!outside.allows(uri), "{uri}");
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Where a server listens, with or without TLS, and how it stops.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use axum::Router;
+use axum_server::Handle;
+use axum_server::accept::NoDelayAcceptor;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use ledgerline_format::{Error, Result};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// How long requests under way may take once the server has been told to stop.
+const DRAIN: Duration = Duration::from_secs(10);
+/// Hundreds of writers may connect at the same instant.
+const BACKLOG: u32 = 4096;
+
+/// Where and how a server listens.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Listen {
+    /// The address to listen on. Port 0 takes any free port.
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
+    pub listen: String,
+    /// Serve HTTPS with this PEM certificate chain.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+    /// The certificate's PEM private key.
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+}
+
+impl Listen {
+    /// Any free port on loopback, without TLS.
+    pub fn loopback() -> Self {
+        Self { listen: "127.0.0.1:0".to_owned(), tls_cert: None, tls_key: None }
+    }
+
+    /// Opens the socket. Only a server that authenticates its callers may leave loopback.
+    pub async fn bind(&self, authenticates: bool) -> Result<Server> {
+        let failed = |e| Error::InvalidInput(format!("cannot listen on {}: {e}", self.listen));
+        let address = tokio::net::lookup_host(&self.listen).await.map_err(failed)?.next();
+        let address = address.ok_or_else(|| failed(std::io::ErrorKind::NotFound.into()))?;
+        if !address.ip().is_loopback() && !authenticates {
+            return Err(Error::InvalidInput(format!(
+                "{address} can be reached from other machines: set a token, or listen on 127.0.0.1"
+            )));
+        }
+        let tls = match self.tls_cert.as_ref().zip(self.tls_key.as_ref()) {
+            Some((cert, key)) => {
+                Some(RustlsConfig::from_pem_file(cert, key).await.map_err(failed)?)
+            }
+            None => None,
+        };
+        let listener = open_socket(address).map_err(failed)?;
+        Ok(Server { address: listener.local_addr().map_err(failed)?, listener, tls })
+    }
+}
+
+fn open_socket(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = match address {
+        SocketAddr::V4(_) => tokio::net::TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => tokio::net::TcpSocket::new_v6()?,
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)?.into_std()
+}
+
+/// An open socket.
+#[derive(Debug)]
+pub struct Server {
+    listener: TcpListener,
+    address: SocketAddr,
+    tls: Option<RustlsConfig>,
+}
+
+impl Server {
+    /// Where others can reach it. On every interface, that is by this machine's name.
+    pub fn url(&self) -> String {
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        if self.address.ip().is_unspecified() {
+            format!("{scheme}://{}:{}", gethostname::gethostname().display(), self.address.port())
+        } else {
+            format!("{scheme}://{}", self.address)
+        }
+    }
+
+    /// Serves until `stop` is done, and then until the requests under way are.
+    pub async fn run(self, routes: Router, stop: impl Future<Output = ()>) -> Result<()> {
+        tracing::info!(url = self.url(), "listening");
+        let failed = |error| Error::Unavailable(format!("the server stopped: {error}"));
+        let handle = Handle::new();
+        let server = axum_server::from_tcp(self.listener).map_err(failed)?.handle(handle.clone());
+        let service = routes.into_make_service();
+        let serving = async {
+            match self.tls {
+                Some(tls) => {
+                    let acceptor = RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor);
+                    server.acceptor(acceptor).serve(service).await
+                }
+                None => server.acceptor(NoDelayAcceptor).serve(service).await,
+            }
+        };
+        let stopping = async {
+            stop.await;
+            tracing::info!("draining");
+            handle.graceful_shutdown(Some(DRAIN));
+            std::future::pending().await
+        };
+        tokio::select! {
+            result = serving => result.map_err(failed),
+            never = stopping => never,
+        }
+    }
+}
+
+/// Waits for SIGTERM or Ctrl-C. It hears them from this call on, even before it is awaited.
+pub fn terminated() -> impl Future<Output = ()> {
+    let [terminate, interrupt] = [SignalKind::terminate(), SignalKind::interrupt()].map(signal);
+    async {
+        match (terminate, interrupt) {
+            (Ok(mut terminate), Ok(mut interrupt)) => tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            },
+            // The signals keep their usual effect, which is to end the process at once.
+            _ => std::future::pending().await,
+        }
+    }
+}

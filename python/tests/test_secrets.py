@@ -1,0 +1,140 @@
+"""No secret reaches a log, an error, a repr, an answer or the bucket, even at the `trace` level."""
+
+import base64
+import os
+import subprocess
+import sys
+import traceback
+
+import ledgerline as ll
+import pytest
+import requests
+from conftest import SCHEMA, Server, command, rows, run_json
+
+SECRET = "hunter2-hunter2-hunter2"
+LAKE = "s3://corvid/lake"
+NOWHERE = "http://127.0.0.1:1"
+KEYS = {"access_key_id": "me", "secret_access_key": SECRET, "session_token": SECRET}
+
+# Ways to put a secret in the wrong place, or in the right one for a request that fails.
+MISTAKES = [
+    (f"s3://me:{SECRET}@corvid/lake", {}),
+    (f"s3://me:{SECRET}/{SECRET}@corvid/lake", {}),
+    (f"ftp://me:{SECRET}@corvid/lake", {}),
+    (f"az://corvid/lake?sig={SECRET}", {}),
+    (LAKE, {"endpoint": f"http://me:{SECRET}@127.0.0.1:1"}),
+    (LAKE, {"endpoint": f"me:{SECRET}@127.0.0.1:1"}),
+    (LAKE, {"endpoint": NOWHERE, **KEYS}),
+    (LAKE, {"endpoint": NOWHERE, **KEYS, "session_token": f"{SECRET}\n"}),
+    (LAKE, {"endpoint": NOWHERE, **KEYS, "proxy_url": f"http://me:{SECRET}@127.0.0.1:1"}),
+    (LAKE, {"endpoint": NOWHERE, **KEYS, "proxy_url": f"http://me:{SECRET}@[:"}),
+    (LAKE, {"endpoint": NOWHERE, "secret_acess_key": SECRET}),
+    ("gs://corvid/lake", {"service_account_key": f'{{"private_key": "{SECRET}"}}'}),
+    ("az://corvid/lake", {"account_name": "me", "account_key": SECRET}),
+]
+
+
+def assert_hidden(text, *secrets):
+    for secret in SECRET, *secrets:
+        assert secret not in text
+        assert base64.b64encode(f"me:{secret}".encode()).decode() not in text
+
+
+def output_of(*words, **variables):
+    environment = os.environ | {"LEDGERLINE_LOG": "trace"} | variables
+    done = subprocess.run(words, capture_output=True, text=True, env=environment)
+    return done.returncode, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize(("uri", "options"), MISTAKES, ids=range(len(MISTAKES)))
+def test_in_errors(uri, options):
+    with pytest.raises(ll.LedgerlineError) as raised:
+        lake = ll.open(uri, options, timeout=0.2)
+        assert_hidden(repr(lake))
+        lake.tables()
+    assert_hidden("".join(traceback.format_exception(raised.value)) + repr(raised.value))
+
+    flags = [f"--storage-option={key}={value}" for key, value in options.items()]
+    code, text = output_of(command(), "--lake", uri, "--timeout", "0.2", *flags, "tables")
+    assert code in (2, 8), text
+    assert_hidden(text)
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        ["tables", "--storage-option", f"secret_access_key:{SECRET}"],
+        ["import", "t", f"s3://me:{SECRET}/{SECRET}@corvid/old"],
+        ["relay", "--advertise", f"https://me:{SECRET}@relay"],
+        ["console", "--token", f"{SECRET} "],
+        ["iceberg", "--token", SECRET, "--read-token", SECRET],
+    ],
+    ids=lambda words: words[0],
+)
+def test_in_refused_arguments(folder, words):
+    code, text = output_of(command(), "--lake", folder, *words)
+    assert code == 2
+    assert_hidden(text)
+
+
+@pytest.mark.parametrize("name", ["console", "iceberg", "maintain", "store serve"])
+def test_in_help(name):
+    names = ["LAKE", "STORE_SECRET", "ICEBERG_READ_TOKEN"]
+    names += [f"{server}_TOKEN" for server in ("CONSOLE", "ICEBERG", "MAINTAIN")]
+    variables = {f"LEDGERLINE_{name}": SECRET for name in names}
+    code, text = output_of(command(), *name.split(), "--help", **variables)
+    assert code == 0 and "[env: LEDGERLINE_" in text
+    assert_hidden(text)
+
+
+def test_in_reprs(shared_cluster):
+    key = os.environ["AWS_SECRET_ACCESS_KEY"]
+    lake = ll.open("s3://corvid/reprs", {"secret_access_key": key})
+    table, tx = lake.create_table("t", SCHEMA), lake.transaction()
+    handles = [lake, table, tx, tx.table("t"), table.stage(rows(1)), table.append(rows(2))]
+    handles += [table.scan(), table.at(), table.changes(0), lake.snapshot(), lake.sql("FROM t")]
+    assert_hidden(" ".join(f"{handle!r} {handle}" for handle in handles), key)
+
+
+WRITER = f"""
+import ledgerline as ll
+ll.open({LAKE!r}, via="relay").table("t").append({{"id": [1]}})
+"""
+
+
+def test_in_the_logs_and_answers_of_a_working_lake(tmp_path, monkeypatch):
+    keys = run_json("store", "keys", "--secret", SECRET)
+    monkeypatch.setenv("LEDGERLINE_LOG", "trace")
+    node = ["--dir", tmp_path / "node", "--listen", "127.0.0.1:0", "--secret", SECRET]
+    with Server("store", "serve", *node) as store:
+        store.wait_until_healthy()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", store.url)
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", keys["access_key_id"])
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", keys["secret_access_key"])
+        monkeypatch.setenv("LEDGERLINE_LAKE", LAKE)
+        assert output_of(command(), "sql", "CREATE TABLE t (id BIGINT)")[0] == 0
+        with (
+            Server("relay") as relay,
+            Server("console", "--token", SECRET) as console,
+            Server("iceberg", "--token", SECRET) as catalog,
+            Server("maintain", "--token", SECRET) as maintainer,
+        ):
+            relay.wait_until_healthy()
+            code, said = output_of(sys.executable, "-c", WRITER)
+            assert code == 0 and "TRACE" in said
+            for method, url, token in [
+                ("POST", f"{relay.url}/v1/call", SECRET),
+                ("GET", f"{console.url}/api/tables", SECRET),
+                ("GET", f"{console.url}/api/servers", SECRET),
+                ("GET", f"{catalog.url}/v1/config", SECRET),
+                ("GET", f"{catalog.url}/v1/namespaces/default/tables/t", SECRET),
+                ("GET", f"{maintainer.url}/metrics", SECRET),
+                ("GET", f"{store.url}/_admin/status", keys["admin_key"]),
+            ]:
+                for given in token, f"{token}-mistyped":
+                    headers = {"authorization": f"Bearer {given}"}
+                    said += requests.request(method, url, headers=headers).text
+    for server in store, relay, console, catalog, maintainer:
+        assert any('"TRACE"' in line for line in server.log)
+        said += "".join(server.log)
+    assert_hidden(said, *(value for name, value in keys.items() if not name.endswith("_id")))
