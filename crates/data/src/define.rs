@@ -28,14 +28,8 @@ pub struct TableOptions {
 
 impl Default for TableOptions {
     fn default() -> Self {
-        Self {
-            partition_by: Vec::new(),
-            key: Vec::new(),
-            retention: Duration::from_hours(62 * 24),
-            grace: Duration::from_hours(6),
-            isolation: Isolation::default(),
-            properties: BTreeMap::new(),
-        }
+        let Definition { retention, grace, isolation, properties, .. } = Definition::default();
+        Self { partition_by: Vec::new(), key: Vec::new(), retention, grace, isolation, properties }
     }
 }
 
@@ -48,19 +42,15 @@ pub fn define(schema: &Schema, options: &TableOptions) -> Result<Definition> {
     let partition_by = options.partition_by.iter().map(partition).collect::<Result<_>>()?;
     let key = options.key.iter().map(|name| Ok(comparable(&fields, name, "a key")?.id));
     let definition = Definition {
-        revision: 0,
-        reads_from_revision: 0,
         key: key.collect::<Result<_>>()?,
         fields,
         next_column,
-        former_names: Vec::new(),
         partition_by,
         retention: options.retention,
         grace: options.grace,
         isolation: options.isolation,
         properties: options.properties.clone(),
-        reader_features: Vec::new(),
-        writer_features: Vec::new(),
+        ..Definition::default()
     };
     check(&definition)?;
     Ok(definition)

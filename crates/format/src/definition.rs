@@ -42,6 +42,27 @@ pub struct Definition {
     pub writer_features: Vec<String>,
 }
 
+/// The first revision of a table with no columns, and the usual settings.
+impl Default for Definition {
+    fn default() -> Self {
+        Self {
+            revision: 0,
+            reads_from_revision: 0,
+            fields: Vec::new(),
+            next_column: 1,
+            former_names: Vec::new(),
+            partition_by: Vec::new(),
+            key: Vec::new(),
+            retention: Duration::from_hours(62 * 24),
+            grace: Duration::from_hours(6),
+            isolation: Isolation::default(),
+            properties: BTreeMap::new(),
+            reader_features: Vec::new(),
+            writer_features: Vec::new(),
+        }
+    }
+}
+
 impl Definition {
     /// A feature that keeps this release from reading the table.
     pub fn unknown_reader_feature(&self) -> Option<&str> {

@@ -13,7 +13,7 @@ use crate::{
 pub type Lane = u16;
 
 /// The object at one position of a log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Segment {
     /// Where it lies.
     pub position: Position,

@@ -28,13 +28,8 @@ async fn plant(logs: &Logs, log: LogId, record: impl FnOnce(Position) -> Record)
         id: position,
         parent: state.segment,
         time: logs.objects().now().max(state.time),
-        checkpoint: None,
-        floors: 0,
-        by: 0,
-        holds: false,
-        sweeping: 0,
-        lanes: Vec::new(),
         records: vec![record(position)],
+        ..Segment::default()
     };
     logs.objects().create(&layout::segment(log, position), codec::encode(&segment)).await.unwrap();
     position

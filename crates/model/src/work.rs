@@ -60,7 +60,7 @@ impl Work {
         let add = || vec![data_file(Location::Imported(String::new()))];
         Some(match self {
             Self::Read | Self::Nothing => return None,
-            Self::Create => Change { definition: Some(definition()), ..of(Operation::Create) },
+            Self::Create => Change { definition: Some(Arc::default()), ..of(Operation::Create) },
             Self::Drop => of(Operation::Drop),
             Self::Append => Change { add: add(), ..of(Operation::Append) },
             Self::Delete(row) => Change {
@@ -112,35 +112,5 @@ pub fn data_file(location: Location) -> DataFile {
 }
 
 pub fn empty_segment(position: Position, time: Time) -> Segment {
-    Segment {
-        position,
-        id: 0,
-        parent: 0,
-        time,
-        checkpoint: None,
-        floors: 0,
-        by: 0,
-        holds: false,
-        sweeping: 0,
-        lanes: Vec::new(),
-        records: Vec::new(),
-    }
-}
-
-fn definition() -> Arc<Definition> {
-    Arc::new(Definition {
-        revision: 0,
-        reads_from_revision: 0,
-        fields: Vec::new(),
-        next_column: 1,
-        partition_by: Vec::new(),
-        key: Vec::new(),
-        former_names: Vec::new(),
-        retention: std::time::Duration::ZERO,
-        grace: std::time::Duration::ZERO,
-        isolation: Isolation::default(),
-        properties: std::collections::BTreeMap::new(),
-        reader_features: Vec::new(),
-        writer_features: Vec::new(),
-    })
+    Segment { position, time, ..Segment::default() }
 }

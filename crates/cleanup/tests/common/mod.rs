@@ -205,21 +205,7 @@ impl Process {
 }
 
 pub fn definition(retention: Duration, grace: Duration) -> Definition {
-    Definition {
-        revision: 0,
-        reads_from_revision: 0,
-        fields: Vec::new(),
-        former_names: Vec::new(),
-        next_column: 1,
-        partition_by: Vec::new(),
-        key: Vec::new(),
-        retention,
-        grace,
-        isolation: Isolation::default(),
-        properties: Default::default(),
-        reader_features: Vec::new(),
-        writer_features: Vec::new(),
-    }
+    Definition { retention, grace, ..Definition::default() }
 }
 
 pub fn described(location: Location) -> DataFile {

@@ -39,13 +39,7 @@ impl Log {
             id: position,
             parent: self.state.segment,
             time: time.max(self.state.time),
-            checkpoint: None,
-            floors: 0,
-            by: 0,
-            holds: false,
-            sweeping: 0,
-            lanes: Vec::new(),
-            records: Vec::new(),
+            ..Segment::default()
         };
         let mut draft = self.state.clone();
         draft.begin(&segment);
@@ -210,19 +204,5 @@ pub fn restore(version: Version) -> Change {
 }
 
 pub fn definition(revision: u32) -> Arc<Definition> {
-    Arc::new(Definition {
-        revision,
-        reads_from_revision: 0,
-        fields: Vec::new(),
-        next_column: 1,
-        former_names: Vec::new(),
-        partition_by: Vec::new(),
-        key: Vec::new(),
-        retention: Duration::ZERO,
-        grace: Duration::ZERO,
-        isolation: Isolation::default(),
-        properties: BTreeMap::new(),
-        reader_features: Vec::new(),
-        writer_features: Vec::new(),
-    })
+    Arc::new(Definition { revision, ..Definition::default() })
 }

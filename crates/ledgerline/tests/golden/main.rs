@@ -20,6 +20,9 @@ use ledgerline::{
     VacuumOptions,
 };
 use ledgerline_bucket::{Bucket, Env, Memory};
+use ledgerline_format::codec::decode;
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{Root, Trace};
 use tokio::time::Instant;
 
 /// 2026-01-01, when the lakes were written by their own clocks.
@@ -149,4 +152,26 @@ async fn every_golden_lake_reads_as_it_did_and_can_be_carried_on() {
         lake.verify(|_, _| ()).await.unwrap();
         carry_on(&lake).await.unwrap();
     }
+}
+
+/// A reader passes over both, so no transcript would show that they had become unreadable.
+#[test]
+fn the_second_lake_holds_a_reservation_and_traces() {
+    let objects = load(&root().join("0.1-2/lake"), "");
+    let roots = Vec::from_iter(objects.values().filter_map(|bytes| decode::<Root>(bytes).ok()));
+    let reserved = roots.iter().flat_map(|root| root.state.table.reserved.in_force(WRITTEN));
+    assert!(reserved.into_iter().any(|(held, _)| held.id == 7 && held.files.len() == 2));
+
+    let mut traced = 0;
+    for root in &roots {
+        for named in root.stretch.iter().flat_map(|stretch| &stretch.traces) {
+            // Cleanup takes a trace along with the retired root that wrote it.
+            let key = layout::file(root.log, Area::Checkpoints, named.name);
+            let Some(bytes) = objects.get(&key) else { continue };
+            let Trace(changes) = decode(bytes).unwrap();
+            assert_eq!((changes[0].0, changes[changes.len() - 1].0), (named.first, named.last));
+            traced += 1;
+        }
+    }
+    assert!(traced > 0);
 }

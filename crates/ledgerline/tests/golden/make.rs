@@ -6,10 +6,10 @@ use ledgerline::arrow::array::RecordBatch;
 use ledgerline::arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use ledgerline::arrow::json::ReaderBuilder;
 use ledgerline::{
-    CompactOptions, Isolation, Lake, Result, Table, TableOptions, Token, VacuumOptions,
+    CompactOptions, Isolation, Lake, Result, Table, TableOptions, Target, Token, VacuumOptions,
 };
-use ledgerline_bucket::{Bucket, Memory};
-use ledgerline_format::LogId;
+use ledgerline_bucket::{Bucket, Haste, Memory};
+use ledgerline_format::{Action, Change, DataFile, Filter, Location, LogId, Reservation};
 
 use crate::{DAY, WRITTEN, env, options, root, transcript};
 
@@ -55,6 +55,8 @@ async fn fill(lake: &Lake) -> Result<()> {
     let sparse = lake.create_table("sparse", &plain_schema(), &TableOptions::default()).await?;
     sparse.append(plain(0..24)).await?;
     sparse.delete("id % 2 = 0").await?;
+    add_foreign(lake, &sparse).await?;
+    reserve_all(lake, &sparse).await?;
     checkpoint(lake, sparse.id().into()).await?;
     checkpoint(lake, LogId::Lake).await?;
     lake.rename_table("draft", "types").await?;
@@ -105,6 +107,27 @@ async fn change_columns(table: &Table) -> Result<()> {
     let row = r#"{"id": 8, "depot": null, "weight": 5000000000, "note": "fragile"}"#;
     table.append(parse(table.schema().await?, row)).await?;
     table.drop_column("note").await.map(drop)
+}
+
+/// Adds a copy of the table's first file, as another engine would have written it.
+async fn add_foreign(lake: &Lake, table: &Table) -> Result<()> {
+    let objects = lake.logs().objects();
+    let file = table.view(Target::Latest).await?.files(&Filter::ALL).await?.remove(0).file;
+    let location = Location::Foreign { path: "copy.parquet".to_owned(), modified: objects.now() };
+    let [from, to] = [&file.location, &location].map(|at| at.key(table.id()).unwrap());
+    let original = objects.get(&from, None, Haste::Normal).await?.unwrap();
+    objects.put(&to, original.bytes, Haste::Normal).await?;
+    let change = Change { add: vec![DataFile { location, ..file }], ..Change::default() };
+    table.commit_change(change, None).await.map(drop)
+}
+
+/// Leaves the reservation of a compactor that died.
+async fn reserve_all(lake: &Lake, table: &Table) -> Result<()> {
+    let view = table.view(Target::Latest).await?;
+    let files = view.files(&Filter::ALL).await?.iter().map(|live| live.id).collect();
+    let reservation = Reservation { id: 7, files, seen: view.version() };
+    lake.logs().record(table.id().into(), Action::Reserve(reservation)).await?.unwrap();
+    Ok(())
 }
 
 pub async fn checkpoint(lake: &Lake, log: LogId) -> Result<()> {

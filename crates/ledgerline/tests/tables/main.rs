@@ -11,6 +11,7 @@ mod maintain;
 mod model;
 mod requests;
 mod upkeep;
+mod wide;
 
 use std::sync::Arc;
 

@@ -155,21 +155,8 @@ pub fn bound(edit: &mut Edit, value: i64) {
 }
 
 pub fn definition() -> Definition {
-    Definition {
-        revision: 0,
-        reads_from_revision: 0,
-        fields: Vec::new(),
-        next_column: 1,
-        partition_by: Vec::new(),
-        key: Vec::new(),
-        former_names: Vec::new(),
-        retention: Duration::from_secs(3600),
-        grace: Duration::from_secs(3600),
-        isolation: Isolation::default(),
-        properties: BTreeMap::new(),
-        reader_features: Vec::new(),
-        writer_features: Vec::new(),
-    }
+    let hour = Duration::from_hours(1);
+    Definition { retention: hour, grace: hour, ..Definition::default() }
 }
 
 struct Host {

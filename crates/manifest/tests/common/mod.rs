@@ -24,21 +24,8 @@ impl History {
     /// The commit that creates a table partitioned by [`PARTITION`].
     pub fn create(&mut self) -> Vec<Commit> {
         let partition = PartitionField { id: PARTITION, source: 1, transform: Transform::Identity };
-        let definition = Definition {
-            revision: 0,
-            reads_from_revision: 0,
-            former_names: Vec::new(),
-            fields: Vec::new(),
-            next_column: PARTITION + 1,
-            partition_by: vec![partition],
-            key: Vec::new(),
-            retention: Duration::ZERO,
-            grace: Duration::ZERO,
-            isolation: Isolation::default(),
-            properties: Default::default(),
-            reader_features: Vec::new(),
-            writer_features: Vec::new(),
-        };
+        let (next_column, partition_by) = (PARTITION + 1, vec![partition]);
+        let definition = Definition { next_column, partition_by, ..Definition::default() };
         let definition = Some(Arc::new(definition));
         self.commit(Change { operation: Operation::Create, definition, ..Change::default() })
     }

@@ -68,21 +68,8 @@ impl Client {
 
     async fn create(&self, name: &str) -> Result<TableId> {
         let settings = &self.world.plan.settings;
-        let definition = Definition {
-            revision: 0,
-            reads_from_revision: 0,
-            fields: Vec::new(),
-            former_names: Vec::new(),
-            next_column: 2,
-            partition_by: Vec::new(),
-            key: Vec::new(),
-            retention: settings.retention,
-            grace: settings.grace,
-            isolation: Isolation::WriteSerializable,
-            properties: [].into(),
-            reader_features: Vec::new(),
-            writer_features: Vec::new(),
-        };
+        let (retention, grace) = (settings.retention, settings.grace);
+        let definition = Definition { next_column: 2, retention, grace, ..Definition::default() };
         Ok(self.logs.create_table(name, definition).await?.id.table)
     }
 }
