@@ -1,4 +1,4 @@
-# Needs Rust 1.95, a C compiler and Python 3.11 or later; for Spark in the tests, Java 17 and Maven.
+# Needs Rust 1.95, a C compiler and Python 3.11 or later; for the tests also Go, Java 17 and Maven.
 # Every target sets up the rest.
 PYTHON ?= python3
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
@@ -8,7 +8,7 @@ PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/b
 WORKLOAD ?= storm
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: build demo bench bench-peers tpch $(BENCH) test lint test-rust test-python test-engines engines develop format clean
+.PHONY: build demo bench bench-peers tpch $(BENCH) test lint test-rust test-python test-engines engines browser develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .NOTPARALLEL:
 
@@ -59,7 +59,7 @@ test-rust: develop
 	scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored
 	scripts/with-cluster cargo test --locked --workspace --test contract -- --ignored
 
-test-python: develop engines
+test-python: develop engines browser
 	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native
 	.tools/bin/pytest --numprocesses auto --maxprocesses 8
 
@@ -67,6 +67,10 @@ test-python: develop engines
 test-engines: export JAVA25_HOME ?= $(firstword $(wildcard /usr/lib/jvm/*-25-*))
 test-engines: develop .tools/jars/trino/ready .tools/jars/kit/ready
 	.tools/bin/pytest -m engines
+
+## Chromium, for the console's tests. Without it they fail in CI, and are skipped elsewhere.
+browser:
+	-command -v chromium || command -v chromium-browser || scripts/install-packages chromium
 
 ## Spark, for examples/spark-submit.
 engines: .tools/ready .tools/jars/spark/ready

@@ -6,13 +6,14 @@ import json
 import sys
 from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 from . import _convert, _native
-from ._convert import ArrowSchema, Assignments, Rows
+from ._convert import ArrowSchema, Rows
 from ._read import Changes, Scan, TableView
-from ._records import Commit, HistoryEntry, Isolation, Settings, Staged, WriterState, encode_staged
+from ._records import Commit, HistoryEntry, Isolation, Settings, Staged, WriterState
 from ._reports import CompactReport, VacuumReport, VerifyReport
+from ._writes import RowWrites
 from .errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -21,7 +22,7 @@ if TYPE_CHECKING:
     from ._lake import Lake
 
 
-class Table:
+class Table(RowWrites[Commit]):
     """A handle on a table. Each read sees every commit acknowledged before it began.
 
     Each write makes one version. With `writer` and `sequence` it is applied exactly once: a
@@ -81,66 +82,11 @@ class Table:
         through = None if through is None else _convert.whole("through", through)
         return Changes(self._lake, self._handle.changes(_convert.whole("after", after), through))
 
-    # Writing
-
-    def append(
-        self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
-    ) -> Commit:
-        """Adds rows. This conflicts with no other change of rows, and does not check keys."""
-        return Commit._of(self._writer(writer, sequence, epoch).append(_convert.streams(rows)))
+    # Writing. `append` and the other writes of rows are inherited.
 
     def stage(self, rows: Rows) -> Staged:
         """Uploads rows without adding them. `commit` them within the table's grace period."""
         return Staged(*self._handle.stage(_convert.streams(rows)))
-
-    def commit(
-        self,
-        staged: Staged | Iterable[Staged],
-        *,
-        writer: str | None = None,
-        sequence: int | None = None,
-        epoch: int = 0,
-    ) -> Commit:
-        """Adds one staged write or many, as one commit."""
-        return Commit._of(self._writer(writer, sequence, epoch).commit(encode_staged(staged)))
-
-    def upsert(
-        self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
-    ) -> Commit:
-        """Writes rows in place of those with the same keys. No key may be given twice."""
-        return Commit._of(self._writer(writer, sequence, epoch).upsert(_convert.streams(rows)))
-
-    def delete(
-        self, where: str, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
-    ) -> Commit:
-        """Deletes the rows that meet a SQL condition."""
-        return Commit._of(self._writer(writer, sequence, epoch).delete(_convert.condition(where)))
-
-    def update(
-        self,
-        values: Assignments,
-        where: str | None = None,
-        *,
-        writer: str | None = None,
-        sequence: int | None = None,
-        epoch: int = 0,
-    ) -> Commit:
-        """Sets columns to SQL expressions, such as `{"kg": "kg * 2", "status": "'void'"}`."""
-        arguments = _convert.assignments(values), _convert.optional_condition(where)
-        return Commit._of(self._writer(writer, sequence, epoch).update(*arguments))
-
-    def overwrite(
-        self,
-        rows: Rows,
-        where: str | None = None,
-        *,
-        writer: str | None = None,
-        sequence: int | None = None,
-        epoch: int = 0,
-    ) -> Commit:
-        """Replaces the rows that meet a SQL condition, or all. The new rows must meet it too."""
-        arguments = _convert.streams(rows), _convert.optional_condition(where)
-        return Commit._of(self._writer(writer, sequence, epoch).overwrite(*arguments))
 
     def restore(self, version: int | TableView) -> Commit:
         """Makes a new version with the rows and columns of an old one. No data is copied."""
@@ -234,3 +180,6 @@ class Table:
 
     def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer:
         return self._handle.writer(_convert.token(writer, sequence, epoch))
+
+    def _outcome(self, saved: Any) -> Commit:
+        return Commit._of(saved)

@@ -6,10 +6,11 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from . import _convert, _native
-from ._convert import Assignments, Rows
+from ._convert import Rows
 from ._read import Result, Scan, TableView
-from ._records import Commit, Staged, encode_staged
+from ._records import Commit, Staged
 from ._table import Table
+from ._writes import RowWrites
 from .errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -69,7 +70,7 @@ class Transaction:
             self.commit()
 
 
-class TransactionTable:
+class TransactionTable(RowWrites[None]):
     """A table within a transaction. Its methods mean what those of `Table` do.
 
     Reads see one version, with the transaction's own writes laid over it. A `writer` and
@@ -94,64 +95,9 @@ class TransactionTable:
         """The columns of that version."""
         return self._view().schema
 
-    def append(
-        self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
-    ) -> None:
-        """Adds rows."""
-        self._writer(writer, sequence, epoch).append(_convert.streams(rows))
-
     def stage(self, rows: Rows) -> Staged:
         """Uploads rows without adding them."""
         return self._table.stage(rows)
-
-    def commit(
-        self,
-        staged: Staged | Iterable[Staged],
-        *,
-        writer: str | None = None,
-        sequence: int | None = None,
-        epoch: int = 0,
-    ) -> None:
-        """Adds staged rows to the transaction."""
-        self._writer(writer, sequence, epoch).commit(encode_staged(staged))
-
-    def upsert(
-        self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
-    ) -> None:
-        """Writes rows in place of those with the same keys."""
-        self._writer(writer, sequence, epoch).upsert(_convert.streams(rows))
-
-    def delete(
-        self, where: str, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
-    ) -> None:
-        """Deletes the rows that meet a SQL condition."""
-        self._writer(writer, sequence, epoch).delete(_convert.condition(where))
-
-    def update(
-        self,
-        values: Assignments,
-        where: str | None = None,
-        *,
-        writer: str | None = None,
-        sequence: int | None = None,
-        epoch: int = 0,
-    ) -> None:
-        """Sets columns to SQL expressions."""
-        arguments = _convert.assignments(values), _convert.optional_condition(where)
-        self._writer(writer, sequence, epoch).update(*arguments)
-
-    def overwrite(
-        self,
-        rows: Rows,
-        where: str | None = None,
-        *,
-        writer: str | None = None,
-        sequence: int | None = None,
-        epoch: int = 0,
-    ) -> None:
-        """Replaces the rows that meet a SQL condition, or all."""
-        arguments = _convert.streams(rows), _convert.optional_condition(where)
-        self._writer(writer, sequence, epoch).overwrite(*arguments)
 
     def _view(self) -> TableView:
         return TableView(self._table._lake, self.name, self._transaction.view(self._table._handle))
@@ -159,3 +105,6 @@ class TransactionTable:
     def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer:
         token = _convert.token(writer, sequence, epoch)
         return self._transaction.writer(self._table._handle, token)
+
+    def _outcome(self, saved: object) -> None:
+        return None

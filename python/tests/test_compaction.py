@@ -1,18 +1,15 @@
 """Compaction, import and the maintainer, from Python and from the command."""
 
 import json
-import signal
-import socket
 import subprocess
 import sys
 import time
-import urllib.request
 
 import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
 import requests
-from conftest import Server, wait_until, command, ids, rows, run_json
+from conftest import Server, ids, rows, run_json, wait_until
 
 COMPACTOR = """
 import dataclasses, json, sys

@@ -1,54 +1,35 @@
-"""The console's page, as Chromium draws it."""
+"""The console's page, as a person uses it in Chromium."""
 
-import html
 import os
-import re
 import shutil
-import subprocess
 
 import ledgerline as ll
 import pyarrow as pa
 import pytest
-from conftest import SCHEMA, command, rows
+from conftest import SCHEMA, Server, rows
+from playwright.sync_api import expect, sync_playwright
 
-CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
-FLAGS = [
-    "--headless",
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--virtual-time-budget=1500",
-    "--dump-dom",
-]
 HOSTILE = "<img src=x onerror=alert(1)>"
+TOKEN = "correct-horse-battery"
 
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="chromium is not installed")
+expect.set_options(timeout=60_000)
 
 
 @pytest.fixture
-def draw(tmp_path):
-    """Starts a console, gives the document that the browser makes of it, and stops it."""
-
-    def run(folder, fragment, *flags):
-        arguments = [command(), "--lake", folder, "console", *flags]
-        with subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True) as console:
-            try:
-                url = f"{console.stdout.readline().strip()}/#{fragment}"
-                browser = [CHROMIUM, *FLAGS, f"--user-data-dir={tmp_path / 'browser'}", url]
-                browser += ["--no-sandbox"] if os.geteuid() == 0 else []
-                page = subprocess.run(browser, capture_output=True, text=True, check=True).stdout
-            finally:
-                console.terminate()
-        assert console.returncode == 0
-        return page
-
-    return run
+def page():
+    chromium = shutil.which("chromium") or shutil.which("chromium-browser")
+    if not chromium:
+        (pytest.fail if os.environ.get("CI") else pytest.skip)("chromium is not installed")
+    with sync_playwright() as playwright:
+        browser, errors = playwright.chromium.launch(executable_path=chromium), []
+        page = browser.new_page()
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        browser.close()
+    assert errors == []
 
 
-def test_it_shows_a_table_and_takes_nothing_in_the_lake_for_markup(tmp_path, draw):
+def test_it_shows_a_table_and_takes_nothing_in_the_lake_for_markup(tmp_path, page):
     folder = tmp_path / HOSTILE
     lake = ll.open(folder)
     table = lake.create_table("shipments", SCHEMA, key=["id"])
@@ -60,16 +41,50 @@ def test_it_shows_a_table_and_takes_nothing_in_the_lake_for_markup(tmp_path, dra
     table.add_column(pa.field(HOSTILE, pa.list_(pa.int32())))
     lake.snapshot().pin("march-close")
 
-    page = draw(folder, "shipments")
-    assert "<small>Version</small><b>3</b>" in page
-    assert '<a class="tag" href="#invoices">invoices</a>' in page
-    assert "<td>march-close</td>" in page
-    for place in 'id="lake">[^<]*{}', "<td>{} </td>", '">{}</span></td>':
-        assert re.search(place.format(re.escape(html.escape(HOSTILE))), page)
-    assert "<img" not in re.sub('title="[^"]*"', "", page)
+    with Server("--lake", folder, "console") as console:
+        page.goto(f"{console.url}/#shipments")
+        expect(page.locator("#summary")).to_contain_text("Version3")
+        expect(page.locator("#definition")).to_contain_text("march-close")
+        expect(page.locator("#files")).to_contain_text("under 64 KiB2")
+        for panel in "#lake", "#definition", "#history":
+            expect(page.locator(panel)).to_contain_text(HOSTILE)
+        expect(page.locator("img")).to_have_count(0)
+
+        page.locator("#history").get_by_role("link", name="invoices").click()
+        expect(page.locator("#summary h1")).to_have_text("invoices")
 
 
-def test_it_asks_for_its_token(folder, table, draw):
-    page = draw(folder, "", "--token", "correct-horse-battery")
-    assert '<form id="login" class="card">' in page
-    assert table.name not in page
+def test_it_pages_searches_and_follows_new_commits(folder, lake, table, page):
+    for number in range(25):
+        lake.create_table(f"depot_{number:02}", SCHEMA)
+    for id in range(20):
+        table.append(rows(id))
+
+    with Server("--lake", folder, "console") as console:
+        page.goto(console.url)
+        tables, newest = page.locator("#tables a"), page.locator("#history td").first
+        expect(tables).to_have_count(20)
+        page.locator("#tables button").last.click()
+        expect(tables).to_have_count(6)
+        page.get_by_label("Find a table").fill("SHIP")
+        expect(tables).to_have_count(1)
+
+        tables.click()
+        expect(newest).to_have_text("20")
+        page.get_by_role("button", name="Older").click()
+        expect(newest).to_have_text("5")
+        page.get_by_role("button", name="Latest").click()
+        expect(newest).to_have_text("20")
+        table.append(rows(20))
+        expect(newest).to_have_text("21")
+
+
+def test_it_asks_for_its_token(folder, table, page):
+    with Server("--lake", folder, "console", "--token", TOKEN) as console:
+        page.goto(console.url)
+        expect(page.locator("#login")).to_be_visible()
+        assert table.name not in page.content()
+        page.get_by_label("Token").fill(TOKEN)
+        page.get_by_role("button", name="Open").click()
+        expect(page.locator("#tables")).to_contain_text(table.name)
+        expect(page.locator("#login")).to_be_hidden()

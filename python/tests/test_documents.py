@@ -39,7 +39,8 @@ def test_the_reference_names_everything_and_everything_has_a_docstring():
     public = {name: getattr(ll, name) for name in ll.__all__}
     for kind in list(public.values()):
         if isinstance(kind, type) and not dataclasses.is_dataclass(kind):
-            public |= {name: member for name, member in vars(kind).items() if name[0] != "_"}
+            for base in [base for base in kind.__mro__ if base.__module__.startswith("ledgerline")]:
+                public |= {name: member for name, member in vars(base).items() if name[0] != "_"}
     assert [name for name, member in public.items() if not member.__doc__] == []
 
     usage = subprocess.run([command(), "-h"], capture_output=True, text=True).stdout

@@ -22,7 +22,6 @@ pub struct Calibration {
     store: Time,
     /// How much later than `store` it may really be, after a slow look.
     doubt: Duration,
-    is_rough: bool,
 }
 
 impl Calibration {
@@ -33,12 +32,12 @@ impl Calibration {
         // slow look it errs towards the past, since cleanup by a fast clock would delete too soon.
         let store = wall.clamp(modified, modified + ROUNDING + QUICK.min(steady - sent));
         let doubt = (steady - sent).saturating_sub(QUICK);
-        Self { steady, wall, store, doubt, is_rough: !doubt.is_zero() }
+        Self { steady, wall, store, doubt }
     }
 
     /// Whether it may be more than two seconds slow. It is never more than that fast.
     pub fn is_rough(&self) -> bool {
-        self.is_rough
+        !self.doubt.is_zero()
     }
 
     /// The time now. It follows the steady clock, so a wall clock that jumps cannot drag it.
@@ -54,7 +53,7 @@ impl Calibration {
     /// Whether it is time for another look.
     pub fn is_stale(&self, wall: Time) -> bool {
         let (age, expected) = (self.steady.elapsed(), self.wall + self.steady.elapsed());
-        let lifetime = if self.is_rough { ROUGH_LIFETIME } else { LIFETIME };
+        let lifetime = if self.is_rough() { ROUGH_LIFETIME } else { LIFETIME };
         wall.since(expected).max(expected.since(wall)) > JUMP || age > lifetime
     }
 }

@@ -26,9 +26,7 @@ pub async fn vacuum_table(logs: &Logs, table: TableId, options: Options) -> Resu
     let Some(definition) = head.state.table.definition.clone() else {
         return Err(Error::NotFound(format!("there is no table with the id {table}")));
     };
-    if let Some(feature) = definition.unknown_writer_feature() {
-        return Err(Error::Unsupported(format!("upgrade to clean tables that use {feature:?}")));
-    }
+    definition.check_writable()?;
     let lapsed = sweep.release_lapsed_pins(&head).await?;
     if head.state.table.dropped {
         sweep.finish_dropped(table, &head, &lapsed).await?;

@@ -14,7 +14,13 @@ const PATIENCE_AT_EXIT: Duration = Duration::from_secs(3);
 #[command(next_help_heading = "Options of every command")]
 pub struct Context {
     /// A folder, or s3://, gs:// or az:// with a bucket and a prefix.
-    #[arg(long, global = true, env = "LEDGERLINE_LAKE", hide_env_values = true, value_name = "URI")]
+    #[arg(
+        long,
+        global = true,
+        env = "LEDGERLINE_LAKE",
+        hide_env_values = true,
+        value_name = "URI"
+    )]
     lake: Option<String>,
     /// Print JSON: one document on stdout, and a line for each log event or error on stderr.
     #[arg(long, global = true)]

@@ -53,7 +53,7 @@ impl Context {
         format: Option<Format>,
     ) -> Result<()> {
         let json = arrow::json::WriterBuilder::new().with_explicit_nulls(true);
-        let mut out = Stdout(io::BufWriter::new(io::stdout()), None);
+        let mut out = Stdout { buffer: io::BufWriter::new(io::stdout()), error: None };
         let printed = match format.unwrap_or(if self.json { Format::Json } else { Format::Table }) {
             Format::Table => return print_pages(schema, batches).await,
             Format::Csv => {
@@ -72,7 +72,7 @@ impl Context {
                 each(batches, |batch| lines.write(batch)).await
             }
         };
-        out.1.take().map_or(printed, |error| Err(error.into()))?;
+        out.error.take().map_or(printed, |error| Err(error.into()))?;
         Ok(out.flush()?)
     }
 }
@@ -122,22 +122,25 @@ async fn print_pages(schema: &SchemaRef, mut batches: Batches) -> Result<()> {
 }
 
 /// Keeps the kind of a failed write, which Arrow's writers turn into text.
-struct Stdout(io::BufWriter<io::Stdout>, Option<io::Error>);
+struct Stdout {
+    buffer: io::BufWriter<io::Stdout>,
+    error: Option<io::Error>,
+}
 
 impl Stdout {
     fn note<T>(&mut self, result: io::Result<T>) -> io::Result<T> {
-        result.inspect_err(|error| self.1 = Some(error.kind().into()))
+        result.inspect_err(|error| self.error = Some(error.kind().into()))
     }
 }
 
 impl Write for Stdout {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.0.write(bytes);
+        let written = self.buffer.write(bytes);
         self.note(written)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        let flushed = self.0.flush();
+        let flushed = self.buffer.flush();
         self.note(flushed)
     }
 }

@@ -13,7 +13,7 @@ mod tables;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::{Error, Result, TableId};
+use ledgerline_format::{Result, TableId};
 use ledgerline_log::{Head, Logs};
 use ledgerline_serve::{Access, Listen};
 
@@ -52,8 +52,7 @@ impl Subject {
     }
 
     async fn table_id(&self, name: &str) -> Result<TableId> {
-        let table = self.lake().await?.state.catalog.names.get(name).copied();
-        table.ok_or_else(|| Error::NotFound(format!("there is no table named {name:?}")))
+        self.lake().await?.state.catalog.table(name)
     }
 }
 

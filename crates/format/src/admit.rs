@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use crate::conflict::{self, Reason, Unfetched};
 use crate::{
-    Action, Basis, Change, Entry, Operation, Record, Refusal, Request, Ruling, State, Swept, Tail,
-    Token, Undecided, Verdict, Version, Write, is_valid_name,
+    Action, Basis, Change, Definition, Entry, Operation, Record, Refusal, Request, Ruling, State,
+    Swept, Tail, Token, Undecided, Verdict, Version, Write, is_valid_name,
 };
 
 /// No commit's time is further than this before its request's stamp, whatever the clocks do.
@@ -164,7 +164,7 @@ fn check_change(state: &State, change: &Change) -> Result<(), Obstacle> {
         require(is_readable(state, version), Refusal::NotRetained(version))?;
     }
     let follows =
-        |next: &Arc<crate::Definition>| next.revision.checked_sub(1) == Some(definition.revision);
+        |next: &Arc<Definition>| next.revision.checked_sub(1) == Some(definition.revision);
     let fits = change.definition.as_ref().is_none_or(follows)
         && change.add.iter().all(|file| file.revision >= definition.reads_from_revision);
     require(fits, Refusal::Conflict(table.defined_at, Reason::Definition))

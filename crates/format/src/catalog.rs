@@ -4,7 +4,7 @@
 //! The `horizon` makes that safe: a transaction that began before a forgotten verdict might be
 //! the forgotten one, so it is never given another (R4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +12,8 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Position, Record, Refusal, TableId, Ticket, Time, TxnId, Undecided, Version,
-    is_valid_name, pairs,
+    Answer, Error, Position, Record, Refusal, Result, TableId, Ticket, Time, TxnId, Undecided,
+    Version, is_valid_name, pairs,
 };
 
 /// A verdict is remembered for at least this long.
@@ -135,6 +135,12 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// The table that has this name.
+    pub fn table(&self, name: &str) -> Result<TableId> {
+        let missing = || Error::NotFound(format!("there is no table named {name:?}"));
+        self.names.get(name).copied().ok_or_else(missing)
+    }
+
     /// A part's verdict, or `Forgotten` if it will get none from here on, or nothing yet.
     pub fn answer(&self, part: Undecided) -> Option<Answer> {
         match self.verdicts.get(&part.txn) {
@@ -181,7 +187,7 @@ impl Catalog {
     }
 
     fn waits_for_itself(&self, start: &Proposal) -> bool {
-        let mut seen = std::collections::BTreeSet::new();
+        let mut seen = BTreeSet::new();
         let mut frontier = vec![start];
         while let Some(proposal) = frontier.pop() {
             let unseen = proposal.ahead.iter().filter(|part| seen.insert(part.txn));

@@ -1,5 +1,6 @@
 //! What a commit does to a table.
 
+use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -202,8 +203,8 @@ impl Change {
         ids.chain(self.keys.iter().filter_map(Attached::file))
     }
 
-    /// The names by which a table remembers its new data files. Were one committed twice, removing
-    /// it once would lose it. A foreign file is the only one of an origin that its path gives.
+    /// The names by which a table remembers its new data files, so that none is committed twice:
+    /// removing one copy would then delete both. A foreign file's name is made from its path.
     pub(crate) fn new_names(&self) -> impl Iterator<Item = FileName> {
         self.add.iter().filter_map(|file| match file.location {
             Location::Own(name) => Some(name),
@@ -223,7 +224,7 @@ impl Change {
     /// Whether a well-behaved writer could have made it.
     pub(crate) fn is_well_formed(&self) -> bool {
         let mut files = self.add.iter().chain(self.revive.iter().map(|live| &live.file));
-        let mut seen = std::collections::HashSet::new();
+        let mut seen = HashSet::new();
         files.all(|file| {
             (1..1 << 40).contains(&file.rows)
                 && file.location.stays_inside()

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ColumnId;
+use crate::{ColumnId, Error, Result};
 
 /// The optional features that this release understands.
 const KNOWN_FEATURES: &[&str] = &[];
@@ -64,15 +64,23 @@ impl Default for Definition {
 }
 
 impl Definition {
-    /// A feature that keeps this release from reading the table.
-    pub fn unknown_reader_feature(&self) -> Option<&str> {
-        first_unknown(&self.reader_features)
+    /// Fails if the table uses a feature without which this release must not read it.
+    pub fn check_readable(&self) -> Result<()> {
+        first_unknown(&self.reader_features).map_or(Ok(()), |feature| too_new("read", feature))
     }
 
-    /// A feature that keeps this release from writing the table.
-    pub fn unknown_writer_feature(&self) -> Option<&str> {
-        self.unknown_reader_feature().or_else(|| first_unknown(&self.writer_features))
+    /// Fails if the table uses a feature without which this release must not write or clean it.
+    pub fn check_writable(&self) -> Result<()> {
+        self.unknown_writer_feature().map_or(Ok(()), |feature| too_new("write", feature))
     }
+
+    pub(crate) fn unknown_writer_feature(&self) -> Option<&str> {
+        first_unknown(&self.reader_features).or_else(|| first_unknown(&self.writer_features))
+    }
+}
+
+fn too_new(verb: &str, feature: &str) -> Result<()> {
+    Err(Error::Unsupported(format!("upgrade to {verb} tables that use {feature:?}")))
 }
 
 fn first_unknown(features: &[String]) -> Option<&str> {

@@ -13,7 +13,10 @@ pub type IdSet = roaring::RoaringTreemap;
 
 /// The 64-bit hashes of the keys that a write touched. Stored ascending and little-endian.
 #[derive(Clone, Debug, Default)]
-pub struct KeySet(Vec<u64>, OnceLock<Sieve>);
+pub struct KeySet {
+    hashes: Vec<u64>,
+    sieve: OnceLock<Sieve>,
+}
 
 /// A set is sieved when it is compared with one that is this many times smaller.
 const LOPSIDED: usize = 64;
@@ -48,7 +51,7 @@ impl Sieve {
 
 impl PartialEq for KeySet {
     fn eq(&self, other: &Self) -> bool {
-        self.0 == other.0
+        self.hashes == other.hashes
     }
 }
 
@@ -57,28 +60,28 @@ impl Eq for KeySet {}
 impl KeySet {
     /// How many hashes it holds.
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.hashes.len()
     }
 
     /// Whether it holds none.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.hashes.is_empty()
     }
 
     /// Whether it holds this hash.
     pub fn contains(&self, hash: u64) -> bool {
-        self.0.binary_search(&hash).is_ok()
+        self.hashes.binary_search(&hash).is_ok()
     }
 
     /// Whether the sets share no hash. Costs little more than the smaller set's length.
     pub fn is_disjoint(&self, other: &Self) -> bool {
         let (few, many) = if self.len() < other.len() { (self, other) } else { (other, self) };
         if few.len() < many.len() / LOPSIDED {
-            let sieve = many.1.get_or_init(|| Sieve::new(&many.0));
-            return !few.0.iter().any(|hash| sieve.may_hold(*hash) && many.contains(*hash));
+            let sieve = many.sieve.get_or_init(|| Sieve::new(&many.hashes));
+            return !few.hashes.iter().any(|hash| sieve.may_hold(*hash) && many.contains(*hash));
         }
-        let mut rest = many.0.as_slice();
-        few.0.iter().all(|hash| {
+        let mut rest = many.hashes.as_slice();
+        few.hashes.iter().all(|hash| {
             let mut reach = 1;
             while rest.get(reach).is_some_and(|other| other < hash) {
                 reach *= 2;
@@ -94,13 +97,13 @@ impl FromIterator<u64> for KeySet {
         let mut hashes = Vec::from_iter(hashes);
         hashes.sort_unstable();
         hashes.dedup();
-        Self(hashes, OnceLock::new())
+        Self { hashes, sieve: OnceLock::new() }
     }
 }
 
 impl Serialize for KeySet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let bytes: Vec<u8> = self.0.iter().flat_map(|hash| hash.to_le_bytes()).collect();
+        let bytes: Vec<u8> = self.hashes.iter().flat_map(|hash| hash.to_le_bytes()).collect();
         serializer.serialize_bytes(&bytes)
     }
 }
@@ -113,7 +116,7 @@ impl<'de> Deserialize<'de> for KeySet {
         if !rest.is_empty() || !hashes.is_sorted() {
             return Err(D::Error::custom("key hashes must be whole and ascending"));
         }
-        Ok(Self(hashes, OnceLock::new()))
+        Ok(Self { hashes, sieve: OnceLock::new() })
     }
 }
 

@@ -125,7 +125,7 @@ impl State {
     pub fn record(&mut self, record: &Record, commits: &mut impl Extend<Commit>) {
         match record {
             Record::Accepted { id, action, part } => {
-                self.keep_books(action);
+                self.apply_bookkeeping(action);
                 self.remember(*id, Outcome::Queued(part.as_ref().map_or(0, |part| part.attempt)));
                 let (action, part) = (action.clone(), part.clone());
                 let entry = Entry { id: *id, action, time: self.time, part, verdict: None };
@@ -174,11 +174,6 @@ impl State {
     /// The next slot of an inbox lane.
     pub fn next_slot(&self, lane: Lane) -> u64 {
         self.lanes.get(&lane).copied().unwrap_or(0)
-    }
-
-    /// How many clients it remembers.
-    pub fn client_count(&self) -> usize {
-        self.clients.len()
     }
 
     /// What became of a request, if it is still its client's last.
@@ -282,7 +277,7 @@ impl State {
     }
 
     /// Bookkeeping is never part of a transaction, so it takes effect without queueing.
-    fn keep_books(&mut self, action: &Action) {
+    fn apply_bookkeeping(&mut self, action: &Action) {
         match action {
             Action::Change(_) | Action::Nothing => {}
             Action::Checkpoint(checkpoint) => self.checkpoints.push(*checkpoint),

@@ -60,19 +60,15 @@ impl HistoryEntry {
 impl Table {
     /// Its last `limit` commits, newest first, as far back as they are retained.
     pub async fn history(&self, limit: usize) -> Result<Vec<HistoryEntry>> {
+        let entry = |digest| HistoryEntry::new(self.id, digest);
         let mut head = self.head().await?;
         loop {
             let error = match self.digests(&head, limit).await {
-                Ok(all) => {
-                    return Ok(all
-                        .into_iter()
-                        .rev()
-                        .map(|one| HistoryEntry::new(self.id, one))
-                        .collect());
-                }
+                Ok(digests) => return Ok(digests.into_iter().rev().map(entry).collect()),
                 Err(error @ (Error::Expired(_) | Error::Corrupt { .. })) => error,
                 Err(error) => return Err(error),
             };
+            // Cleanup raises the fence before it deletes, so that tells it from damage.
             let earlier = std::mem::replace(&mut head, self.head().await?);
             if head.state.fence == earlier.state.fence {
                 return Err(error);

@@ -14,6 +14,9 @@ use parking_lot::Mutex;
 use crate::Result;
 use crate::alter::is_out_of_date;
 
+/// The most that is kept of a write's rows, in case it must be made again.
+const KEPT_BYTES: usize = 64 << 20;
+
 /// Rows to write. They are taken a batch at a time, so there may be more than fit in memory.
 pub struct Rows(pub(crate) Batches);
 
@@ -22,12 +25,7 @@ impl Rows {
     pub fn stream(batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static) -> Self {
         Self(batches.boxed())
     }
-}
 
-/// The most that is kept of a write's rows, in case it must be made again.
-const KEPT_BYTES: usize = 64 << 20;
-
-impl Rows {
     /// Makes a write, and makes it again if it went by a definition that was out of date.
     ///
     /// A warm handle writes without reading its table, so it learns of new columns by being refused.

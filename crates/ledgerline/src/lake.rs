@@ -12,7 +12,7 @@ use ledgerline_log::Logs;
 use ledgerline_log::relay::Network;
 
 use crate::import::Outside;
-use crate::{Commit, CommitId, Error, Result, Table, TableId, TableOptions, Via};
+use crate::{Commit, CommitId, Result, Table, TableId, TableOptions, Via};
 
 /// How to reach a lake. Nothing here bears on the safety of commits.
 #[derive(Clone)]

@@ -8,7 +8,7 @@ use ledgerline_cleanup as cleanup;
 use ledgerline_format::NamedPin;
 use serde::Serialize;
 
-use crate::{Lake, Result, Snapshot, Target, Time, Version};
+use crate::{Error, Lake, Result, Snapshot, Target, Time, Version};
 
 const TABLES_AT_ONCE: usize = 64;
 
@@ -66,12 +66,12 @@ impl Lake {
     async fn open_pin(
         &self,
         pin: &str,
-        named: ledgerline_format::NamedPin,
+        named: NamedPin,
         names: Option<&[String]>,
     ) -> Result<Snapshot> {
         let mut tables = named.tables;
         if let Some(name) = names.into_iter().flatten().find(|name| !tables.contains_key(*name)) {
-            return Err(crate::Error::NotFound(format!("the pin {pin:?} holds no table {name:?}")));
+            return Err(Error::NotFound(format!("the pin {pin:?} holds no table {name:?}")));
         }
         tables.retain(|name, _| names.is_none_or(|names| names.contains(name)));
         let views = stream::iter(tables).map(|(name, (id, version))| async move {

@@ -55,11 +55,10 @@ impl Lake {
 
     /// The table that has this name in a cut.
     pub fn table_in(&self, cut: &Cut, name: &str) -> Result<Table> {
-        match cut.lake.state.catalog.names.get(name) {
-            Some(id) => Ok(self.table_by_id(*id, name)),
-            None if !is_valid_name(name) => Err(invalid(format!("{name:?} is not a valid name"))),
-            None => Err(Error::NotFound(format!("there is no table named {name:?}"))),
+        if !is_valid_name(name) {
+            return Err(invalid(format!("{name:?} is not a valid name")));
         }
+        Ok(self.table_by_id(cut.lake.state.catalog.table(name)?, name))
     }
 }
 

@@ -8,7 +8,7 @@ use ledgerline_format::DataFile;
 use ledgerline_format::codec::{self, Framed};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, Rows, Table, TableId, invalid};
+use crate::{Result, Rows, Table, TableId, invalid};
 
 /// Files that are ready to be committed to one table, once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,11 +60,7 @@ impl Stager {
             }
         };
         let (shape, folder) = futures::try_join!(shape, table.lake.folder(table.id))?;
-        if let Some(feature) = shape.definition().unknown_writer_feature() {
-            return Err(Error::Unsupported(format!(
-                "upgrade to write tables that use {feature:?}"
-            )));
-        }
+        shape.definition().check_writable()?;
         Ok(Self { table: table.clone(), folder, shape, may_be_stale })
     }
 

@@ -124,26 +124,26 @@ impl TransactionTable {
     /// Adds rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
-        draft.append(rows.into()).await.map(|()| draft.sign(self.token.as_ref()))
+        draft.append(rows.into()).await.map(|()| draft.set_token(self.token.as_ref()))
     }
 
     /// Adds staged rows. Makes no request.
     pub async fn commit(&self, staged: impl IntoIterator<Item = Staged>) -> Result<()> {
         let staged = staged.into_iter().collect();
         let mut draft = self.draft_to_write().await?;
-        draft.add(staged).map(|()| draft.sign(self.token.as_ref()))
+        draft.add(staged).map(|()| draft.set_token(self.token.as_ref()))
     }
 
     /// Writes rows in place of those with the same keys.
     pub async fn upsert(&self, rows: impl Into<Rows>) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
-        draft.upsert(rows.into()).await.map(|()| draft.sign(self.token.as_ref()))
+        draft.upsert(rows.into()).await.map(|()| draft.set_token(self.token.as_ref()))
     }
 
     /// Deletes the rows for which a condition is true.
     pub async fn delete(&self, filter: impl Into<Expression>) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
-        draft.delete(filter.into()).await.map(|()| draft.sign(self.token.as_ref()))
+        draft.delete(filter.into()).await.map(|()| draft.set_token(self.token.as_ref()))
     }
 
     /// Sets columns, in the rows for which `filter` is true or else in all.
@@ -153,19 +153,19 @@ impl TransactionTable {
         filter: Option<Expression>,
     ) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
-        draft.update(values, filter).await.map(|()| draft.sign(self.token.as_ref()))
+        draft.update(values, filter).await.map(|()| draft.set_token(self.token.as_ref()))
     }
 
     /// Replaces the rows for which `filter` is true, or else all.
     pub async fn overwrite(&self, rows: impl Into<Rows>, filter: Option<Expression>) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
-        draft.overwrite(rows.into(), filter).await.map(|()| draft.sign(self.token.as_ref()))
+        draft.overwrite(rows.into(), filter).await.map(|()| draft.set_token(self.token.as_ref()))
     }
 
     /// Takes away rows by their ids and writes others, all or none. Counts the rows affected.
     pub async fn edit(&self, how: Editing, edits: BoxStream<'_, Result<Edit>>) -> Result<u64> {
         let mut draft = self.draft_to_write().await?;
-        draft.edit_rows(how, edits).await.inspect(|_| draft.sign(self.token.as_ref()))
+        draft.edit_rows(how, edits).await.inspect(|_| draft.set_token(self.token.as_ref()))
     }
 
     async fn draft(&self) -> Result<MappedMutexGuard<'_, Draft>> {

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_format::{
-    Action, Attached, Basis, Bounds, Change, ClientId, DataFile, Definition, Filter, IdSet,
-    Isolation, Location, Operation, Part, Position, Request, RequestId, Segment, Time, Token,
-    Write,
+    Action, Attached, Basis, Bounds, Change, ClientId, DataFile, Filter, IdSet, Location,
+    Operation, Part, Position, Request, RequestId, Segment, Time, Token, Write,
 };
 
 use crate::ledger::Ledger;

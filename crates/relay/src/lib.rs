@@ -1,4 +1,5 @@
-//! The relay over HTTP. Its logic is in [`ledgerline_log::relay`]; here are its sockets and its lock.
+//! The relay over HTTP. Its logic is in [`ledgerline_log::relay`]; here are its server, its client
+//! and the passes by which one admits the other.
 
 mod client;
 mod metrics;

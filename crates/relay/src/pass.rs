@@ -5,7 +5,6 @@
 //! undo them, and a writer whose credentials are revoked is shut out when its pass runs out.
 
 use std::collections::HashMap;
-use std::fmt::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,11 +20,8 @@ pub const LIFETIME: Duration = Duration::from_secs(3600);
 const CHECKS_AT_ONCE: usize = 256;
 
 fn key(secret: &str) -> String {
-    let hash = Sha256::digest(secret);
-    hash.iter().fold(format!("{FOLDER}{:x}/", hash[0] >> 4), |mut key, byte| {
-        let _ = write!(key, "{byte:02x}");
-        key
-    })
+    let hash = hex::encode(Sha256::digest(secret));
+    format!("{FOLDER}{}/{hash}", &hash[..1])
 }
 
 /// Makes a new pass, and returns its secret.

@@ -12,8 +12,8 @@ use ledgerline_bucket::{Bucket, Env, Haste, Memory, Objects, Policy};
 use ledgerline_cleanup::{Options, Report, Verified, vacuum_table, verify};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Attached, Basis, Change, DataFile, Definition, Error, Filter, IdSet, Isolation, LiveFile,
-    Location, NamedPin, Operation, Result, TableId, Version, codec,
+    Attached, Basis, Change, DataFile, Definition, Error, Filter, IdSet, LiveFile, Location,
+    NamedPin, Operation, Result, TableId, Version, codec,
 };
 use ledgerline_log::{Edit, Logs, Target, Via};
 use ledgerline_manifest::Shape;

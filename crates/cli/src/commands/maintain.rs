@@ -1,5 +1,7 @@
 //! The process that looks after a lake, and its `/health` and `/metrics`.
 
+use std::future::ready;
+
 use axum::Router;
 use axum::extract::Request;
 use axum::middleware::map_request;
@@ -53,11 +55,11 @@ async fn serve(maintainer: &Maintainer, listen: &Listen, access: Access) -> Resu
     let (stop, server) = (terminated(), listen.bind(access.authenticates()).await?);
     let mut registry = Registry::with_prefix("ledgerline_maintain");
     registry.register_collector(Box::new(Counters(maintainer.clone())));
-    let guard = async move |request: Request| access.check(&request).map(|()| request);
+    let guard = move |request: Request| ready(access.check(&request).map(|()| request));
     let watched = maintainer.clone();
     let routes = Router::new()
         .route("/metrics", metrics(registry).layer(map_request(guard)))
-        .route("/health", get(async move || health(watched.is_healthy())));
+        .route("/health", get(move || ready(health(watched.is_healthy()))));
     let mut ended = Ok(MaintainReport::default());
     server.run(routes, async { ended = maintainer.run(stop).await }).await?;
     Ok(ended?)

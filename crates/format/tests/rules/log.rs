@@ -1,14 +1,12 @@
 //! A log in memory, and short ways to write requests.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ledgerline_format::{
     Action, Admission, Answer, Attached, Basis, Bounds, Change, ClientId, ColumnBounds, DataFile,
-    Definition, Fence, FileName, Filter, IdSet, Isolation, Location, Operation, Part, Record,
-    Refusal, Request, RequestId, Ruling, Segment, State, Tail, Time, TxnId, Value, Verdict,
-    Version, Write, admit,
+    Definition, Fence, FileName, Filter, IdSet, Location, Operation, Part, Record, Refusal,
+    Request, RequestId, Ruling, Segment, State, Tail, Time, TxnId, Value, Verdict, Version, Write,
+    admit,
 };
 
 /// When requests and files begin, unless a test says otherwise.

@@ -125,7 +125,8 @@ impl Folder<'_> {
     async fn records<T: DeserializeOwned>(self, uri: &str) -> Result<Vec<T>> {
         let home = format!("{}/", layout::home(self.table.into()));
         let path = within(uri, &format!("{}{home}", self.lake.uri()))?;
-        let (objects, one_byte_too_many) = (self.lake.logs().objects(), 0..LONGEST_MANIFEST_BYTES + 1);
+        let (objects, one_byte_too_many) =
+            (self.lake.logs().objects(), 0..LONGEST_MANIFEST_BYTES + 1);
         let object = objects.get(&(home + path), Some(one_byte_too_many), Haste::Normal).await?;
         let bytes = object.ok_or_else(|| invalid(format!("{uri} is missing")))?.bytes;
         if bytes.len() as u64 > LONGEST_MANIFEST_BYTES {

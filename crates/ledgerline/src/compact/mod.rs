@@ -23,7 +23,7 @@ use self::job::Job;
 pub use self::plan::RIPE_AGE;
 use self::plan::{Group, Rules};
 use self::survey::{Horizon, Surveyor};
-use crate::{Error, Result, Table, TableView, Target, Time, Version, invalid};
+use crate::{Result, Table, TableView, Target, Time, Version, invalid};
 
 const TARGET_BYTES: u64 = 128 << 20;
 /// While one job waits for the log or an upload, the other reads.
@@ -171,11 +171,7 @@ impl Compactor {
     /// Does [`Table::compact`]. `progress` is told the files rewritten, and how many there are.
     pub async fn run(&mut self, progress: impl Fn(u64, u64) + Sync) -> Result<CompactReport> {
         let mut view = self.table.view(Target::Latest).await?;
-        if let Some(feature) = view.definition().unknown_writer_feature() {
-            return Err(Error::Unsupported(format!(
-                "upgrade to write tables that use {feature:?}"
-            )));
-        }
+        view.definition().check_writable()?;
         let horizon = Horizon::of(&view).await?;
         let (mut report, mut setbacks, mut awaited) = (CompactReport::default(), 0, None);
         while setbacks < MOST_SETBACKS {

@@ -22,7 +22,10 @@ use crate::{Result, from_datafusion, to_datafusion};
 const BATCH_ROWS: usize = 4096;
 
 /// Rows that can be read once.
-struct Input(SchemaRef, Mutex<Option<Batches>>);
+struct Input {
+    schema: SchemaRef,
+    batches: Mutex<Option<Batches>>,
+}
 
 impl std::fmt::Debug for Input {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -32,12 +35,12 @@ impl std::fmt::Debug for Input {
 
 impl PartitionStream for Input {
     fn schema(&self) -> &SchemaRef {
-        &self.0
+        &self.schema
     }
 
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let batches = stream::iter(self.1.lock().take()).flatten().map_err(to_datafusion);
-        Box::pin(RecordBatchStreamAdapter::new(self.0.clone(), batches))
+        let batches = stream::iter(self.batches.lock().take()).flatten().map_err(to_datafusion);
+        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
     }
 }
 
@@ -55,7 +58,7 @@ pub fn sorted(
         let order = LexOrdering::new(keys.into_iter().map(PhysicalSortExpr::nulls_last));
         let order = order.ok_or_else(|| DataFusionError::Plan("nothing to sort by".to_owned()))?;
 
-        let input = Arc::new(Input(schema.clone(), Mutex::new(Some(batches))));
+        let input = Arc::new(Input { schema: schema.clone(), batches: Mutex::new(Some(batches)) });
         let input = StreamingTableExec::try_new(schema, vec![input], None, [], false, None)?;
         let runtime = RuntimeEnvBuilder::new().with_memory_limit(memory_bytes, 1.0).build_arc()?;
         let context = TaskContext::default().with_runtime(runtime);

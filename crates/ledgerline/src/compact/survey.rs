@@ -127,8 +127,8 @@ pub async fn everything(
 ) -> Result<Vec<Group>> {
     let mut files = view.files(&Filter::ALL).await?;
     files.retain(|live| {
- live.id < horizon.file && !reserved.contains(live.id) && is_readable(view, live)
-});
+        live.id < horizon.file && !reserved.contains(live.id) && is_readable(view, live)
+    });
     let partitions = plan::partitions(view.definition(), files);
     Ok(partitions.iter().flat_map(|files| rules.sorts(files)).collect())
 }

@@ -84,7 +84,7 @@ impl Draft {
     }
 
     /// Call it only once a write has succeeded, or a batch that failed would count as saved.
-    pub fn sign(&mut self, token: Option<&Token>) {
+    pub fn set_token(&mut self, token: Option<&Token>) {
         self.token = self.token.take().or_else(|| token.cloned());
     }
 

@@ -22,14 +22,14 @@ use crate::{
 const MOST_BOUNDS: usize = 4;
 
 /// The rows that a write takes away, gathered as they are found.
-struct Victims {
+struct Removals {
     view: TableView,
     candidates: BTreeMap<FileId, Bounds>,
     ids: IdSet,
     bounds: BTreeMap<FileId, Bounds>,
 }
 
-impl Victims {
+impl Removals {
     fn among(view: &TableView, plan: &Plan) -> Self {
         let candidates =
             plan.files.iter().map(|live| (live.id, live.file.bounds.clone())).collect();
@@ -74,7 +74,7 @@ fn with_ids(mut columns: Vec<String>) -> Vec<String> {
 }
 
 /// The half of a key's hash that commits compare.
-fn half(hash: &u128) -> u64 {
+fn short_hash(hash: &u128) -> u64 {
     *hash as u64
 }
 
@@ -83,10 +83,10 @@ impl Draft {
         let view = self.view().await?;
         let predicate = view.predicate(Some(filter))?;
         let plan = search(&view, predicate.as_ref()).await?;
-        let (mut victims, dead) = (Victims::among(&view, &plan), plan.dead.clone());
-        let whole = victims.add_matching(predicate.as_ref(), plan).await?;
-        victims.ids |= view.row_ids(&whole).await? - &*dead;
-        self.kill(victims);
+        let (mut removals, dead) = (Removals::among(&view, &plan), plan.dead.clone());
+        let whole = removals.add_matching(predicate.as_ref(), plan).await?;
+        removals.ids |= view.row_ids(&whole).await? - &*dead;
+        self.kill(removals);
         self.record(Operation::Delete, Vec::new());
         Ok(())
     }
@@ -104,18 +104,18 @@ impl Draft {
         let reader = Reader::new(shape, &with_ids(shape.names()), predicate.as_ref())?;
         let (plan, stager) = futures::try_join!(search(&view, predicate.as_ref()), self.stager())?;
 
-        let (mut victims, mut keys) = (Victims::among(&view, &plan), Vec::new());
+        let (mut removals, mut keys) = (Removals::among(&view, &plan), Vec::new());
         let (mut batches, mut writer) = (view.read_by_file(reader, plan), stager.writer()?);
         while let Some((file, batch)) = batches.try_next().await? {
-            victims.add(file, &batch);
+            removals.add(file, &batch);
             let updated = assignments.apply(&batch)?;
             if assignments.sets_key() {
-                keys.extend(key_hashes(shape, &updated)?.iter().map(half));
+                keys.extend(key_hashes(shape, &updated)?.iter().map(short_hash));
             }
             writer.write_shaped(&updated).await?;
         }
         let files = writer.finish().await?;
-        self.kill(victims);
+        self.kill(removals);
         self.keys.extend(keys);
         self.record(Operation::Update, files);
         Ok(())
@@ -134,13 +134,13 @@ impl Draft {
         let (shape, plan) = (view.shape(), view.plan(keys.filter()).await?);
         let columns = with_ids(shape.key().map(|field| field.name.clone()).collect());
         let reader = Reader::new(shape, &columns, None)?.with_keys(keys.clone());
-        let mut victims = Victims::among(&view, &plan);
+        let mut removals = Removals::among(&view, &plan);
         let mut batches = view.read_by_file(reader, plan);
         while let Some((file, batch)) = batches.try_next().await? {
-            victims.add(file, &batch);
+            removals.add(file, &batch);
         }
-        self.kill(victims);
-        self.keys.extend(keys.hashes().iter().map(half));
+        self.kill(removals);
+        self.keys.extend(keys.hashes().iter().map(short_hash));
         self.record(Operation::Upsert, staged.files);
         Ok(())
     }
@@ -159,14 +159,14 @@ impl Draft {
         let staged = self.stager().await?.stage(rows, check).await?;
 
         let plan = search(&view, predicate.as_ref()).await?;
-        let (mut victims, dead) = (Victims::among(&view, &plan), plan.dead.clone());
-        let whole = victims.add_matching(predicate.as_ref(), plan).await?;
+        let (mut removals, dead) = (Removals::among(&view, &plan), plan.dead.clone());
+        let whole = removals.add_matching(predicate.as_ref(), plan).await?;
         let (own, removed): (Vec<_>, Vec<_>) =
             whole.into_iter().partition(|live| live.id >= Overlay::FIRST_ID);
-        victims.ids |= view.row_ids(&own).await?;
+        removals.ids |= view.row_ids(&own).await?;
         let ids = view.row_ids(&removed).await?;
 
-        self.kill(victims);
+        self.kill(removals);
         let overlay = Arc::make_mut(&mut self.overlay);
         let already_dead = (&ids & &*dead) - &overlay.killed;
         overlay.removed.extend(removed.iter().map(|live| live.id));
@@ -185,41 +185,42 @@ impl Draft {
     ) -> Result<u64> {
         let view = self.view().await?;
         let (shape, mut writer) = (view.shape(), self.stager().await?.writer()?);
-        let mut victims = Victims::among(&view, &Plan::default());
+        let mut removals = Removals::among(&view, &Plan::default());
         let (mut keys, mut named, mut inserted) = (Vec::new(), 0, 0);
         while let Some(edit) = edits.try_next().await? {
             if edit.removed.num_rows() > 0 {
                 // Their files are unknown, so each batch stands for one.
-                victims.ids.extend(row_ids(&edit.removed));
-                victims.bounds.insert(named, batch_bounds(shape, &edit.removed));
+                removals.ids.extend(row_ids(&edit.removed));
+                removals.bounds.insert(named, batch_bounds(shape, &edit.removed));
                 named += edit.removed.num_rows() as u64;
             }
-            if named > victims.ids.len() && how.operation != Operation::Delete {
+            if named > removals.ids.len() && how.operation != Operation::Delete {
                 return Err(invalid("a row would be changed twice: it matches several rows"));
             }
             for added in edit.added.iter().flat_map(slices) {
                 let added = shape.conform(&added)?;
                 if how.claims_keys {
-                    keys.extend(key_hashes(shape, &added)?.iter().map(half));
+                    keys.extend(key_hashes(shape, &added)?.iter().map(short_hash));
                 }
                 writer.write_shaped(&added).await?;
             }
             inserted += edit.inserted;
         }
-        if [&self.overlay.killed, &self.removed_live].iter().any(|s| !s.is_disjoint(&victims.ids)) {
+        if [&self.overlay.killed, &self.removed_live].iter().any(|s| !s.is_disjoint(&removals.ids))
+        {
             return Err(invalid("another write of this transaction changed these rows meanwhile"));
         }
-        let (files, affected) = (writer.finish().await?, victims.ids.len() + inserted);
-        self.kill(victims);
+        let (files, affected) = (writer.finish().await?, removals.ids.len() + inserted);
+        self.kill(removals);
         self.keys.extend(keys);
         self.reads.lock().extend(how.reads_all.then_some(Filter::ALL));
         self.record(how.operation, files);
         Ok(affected)
     }
 
-    fn kill(&mut self, victims: Victims) {
-        Arc::make_mut(&mut self.overlay).killed |= victims.ids;
-        let older = victims.bounds.into_iter().filter(|(file, _)| *file < Overlay::FIRST_ID);
+    fn kill(&mut self, removals: Removals) {
+        Arc::make_mut(&mut self.overlay).killed |= removals.ids;
+        let older = removals.bounds.into_iter().filter(|(file, _)| *file < Overlay::FIRST_ID);
         self.taken.extend(older.map(|(_, bounds)| bounds));
         let share = self.taken.len().div_ceil(MOST_BOUNDS).max(1);
         let unite = |some: &[Bounds]| some.iter().cloned().reduce(|a, b| a.union(&b));

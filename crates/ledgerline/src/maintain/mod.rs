@@ -4,7 +4,7 @@
 //! any number may run, and any may be killed.
 
 mod schedule;
-mod ward;
+mod table;
 
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
@@ -20,7 +20,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::ward::{Ward, tend_log};
+use self::table::{TableState, maintain_log};
 use crate::{CompactReport, Error, Lake, Result, TableId, VacuumOptions, VacuumReport};
 
 const VISITS_AT_ONCE: usize = 64;
@@ -107,14 +107,14 @@ impl Maintainer {
         let tables = self.0.lake.tables().await?;
         let (total, mut done, mut outcome) = (tables.len() as u64, 0, Ok(()));
         self.0.report.lock().tables = total;
-        let visit = async |table| self.visit(&mut Ward::new(table, true)).await;
+        let visit = async |table| self.visit(&mut TableState::new(table, true)).await;
         let mut visits = stream::iter(Vec::from_iter(tables.into_iter().map(visit)))
             .buffer_unordered(VISITS_AT_ONCE);
         while let Some(result) = visits.next().await {
             (done, outcome) = (done + 1, outcome.and(result));
             progress(done, total);
         }
-        outcome.and(self.tend_lake().await).map(|()| self.report())
+        outcome.and(self.maintain_lake().await).map(|()| self.report())
     }
 
     /// Looks after every table, new ones too, until `stop` is done.
@@ -122,13 +122,13 @@ impl Maintainer {
     /// Fails only if it cannot read the lake to begin with. Later errors are logged and retried.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<MaintainReport> {
         let (stopping, stopped) = watch::channel(false);
-        let (mut tasks, mut wards) = (JoinSet::new(), BTreeMap::new());
+        let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
         let watching = async {
-            self.adopt(&mut tasks, &mut wards, &stopped).await?;
-            tasks.spawn(self.clone().keep_lake(stopped.clone()));
+            self.follow_tables(&mut tasks, &mut running, &stopped).await?;
+            tasks.spawn(self.clone().watch_lake(stopped.clone()));
             loop {
                 sleep(NEW_TABLES_EVERY).await;
-                if let Err(error) = self.adopt(&mut tasks, &mut wards, &stopped).await {
+                if let Err(error) = self.follow_tables(&mut tasks, &mut running, &stopped).await {
                     tracing::warn!(%error, "the lake's tables could not be read");
                 }
             }
@@ -144,10 +144,10 @@ impl Maintainer {
     }
 
     /// Starts a task for each new table, and ends those of dropped ones.
-    async fn adopt(
+    async fn follow_tables(
         &self,
         tasks: &mut JoinSet<()>,
-        wards: &mut BTreeMap<TableId, AbortHandle>,
+        running: &mut BTreeMap<TableId, AbortHandle>,
         stopped: &watch::Receiver<bool>,
     ) -> Result<()> {
         let mut tables = self.0.lake.tables().await?;
@@ -155,19 +155,22 @@ impl Maintainer {
         self.0.report.lock().tables = tables.len() as u64;
         // Maintainers that start together begin with different tables.
         tables.sort_by_cached_key(|_| self.0.lake.logs().objects().env().random());
-        let mut dropped = std::mem::take(wards);
+        let mut dropped = std::mem::take(running);
         for table in tables {
-            let running = dropped.remove(&table.id).filter(|task| !task.is_finished());
+            let task = dropped.remove(&table.id).filter(|task| !task.is_finished());
             let id = table.id;
-            let start = || tasks.spawn(self.clone().keep(Ward::new(table, false), stopped.clone()));
-            wards.insert(id, running.unwrap_or_else(start));
+            let start = || {
+                tasks
+                    .spawn(self.clone().watch_table(TableState::new(table, false), stopped.clone()))
+            };
+            running.insert(id, task.unwrap_or_else(start));
         }
         dropped.values().for_each(AbortHandle::abort);
         while tasks.try_join_next().is_some() {}
         Ok(())
     }
 
-    async fn keep(self, mut ward: Ward, mut stopped: watch::Receiver<bool>) {
+    async fn watch_table(self, mut state: TableState, mut stopped: watch::Receiver<bool>) {
         let mut backoff = AFTER_FAILURE;
         loop {
             let place = self.0.visits.acquire().await;
@@ -175,9 +178,9 @@ impl Maintainer {
                 return;
             }
             // Boxed, so that the task of an idle table is small.
-            let _ = Box::pin(self.visit(&mut ward)).await;
+            let _ = Box::pin(self.visit(&mut state)).await;
             drop(place);
-            let pause = ward.pause();
+            let pause = state.pause();
             backoff = pause.map_or(AFTER_MANY_FAILURES.min(backoff * 2), |_| AFTER_FAILURE / 2);
             if self.rest(pause.unwrap_or(backoff), &mut stopped).await {
                 return;
@@ -185,9 +188,9 @@ impl Maintainer {
         }
     }
 
-    async fn keep_lake(self, mut stopped: watch::Receiver<bool>) {
+    async fn watch_lake(self, mut stopped: watch::Receiver<bool>) {
         loop {
-            if let Err(error) = self.tend_lake().await {
+            if let Err(error) = self.maintain_lake().await {
                 self.0.report.lock().failures += 1;
                 tracing::warn!(%error, "the lake's own log could not be looked after");
             }
@@ -203,14 +206,14 @@ impl Maintainer {
         timeout(span, stopped.wait_for(|is_stopped| *is_stopped)).await.is_ok()
     }
 
-    async fn visit(&self, ward: &mut Ward) -> Result<()> {
+    async fn visit(&self, state: &mut TableState) -> Result<()> {
         let mut done = MaintainReport::default();
-        let result = match ward.visit(&self.0.compactions, &mut done).await {
+        let result = match state.visit(&self.0.compactions, &mut done).await {
             // It was dropped, which makes it the lake's to clean.
             Err(Error::NotFound(_)) => Ok(()),
             result => result,
         };
-        let (table, files) = (ward.table.name(), done.compaction.files_removed);
+        let (table, files) = (state.table.name(), done.compaction.files_removed);
         if let Err(error) = &result {
             done.failures += 1;
             tracing::warn!(table, %error, "a table could not be looked after");
@@ -226,10 +229,10 @@ impl Maintainer {
         result
     }
 
-    async fn tend_lake(&self) -> Result<()> {
+    async fn maintain_lake(&self) -> Result<()> {
         let (logs, mut done) = (self.0.lake.logs(), MaintainReport::default());
         let log = logs.lake();
-        tend_log(logs, &log, &*log.refresh().await?, &mut done).await?;
+        maintain_log(logs, &log, &*log.refresh().await?, &mut done).await?;
         done.vacuum = vacuum_lake_log(logs, VacuumOptions::default()).await?;
         *self.0.report.lock() += done;
         Ok(())

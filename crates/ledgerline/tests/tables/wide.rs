@@ -20,7 +20,8 @@ async fn tables(world: &World, count: usize) -> Vec<String> {
 /// Adds one to the row of each table.
 async fn count_up(lake: &Lake, names: &[String]) -> Result<()> {
     let tx = lake.transaction(Isolation::default());
-    let update = async |name: &String| tx.table(name).await?.update(set("kg", "kg + 1"), None).await;
+    let update =
+        async |name: &String| tx.table(name).await?.update(set("kg", "kg + 1"), None).await;
     try_join_all(names.iter().map(update)).await?;
     assert_eq!(tx.commit().await?.len(), names.len());
     Ok(())

@@ -14,7 +14,7 @@ pub struct Floors {
     /// The last of those.
     pub last: Option<Floor>,
     /// How many a hint or a segment says there are.
-    pub(crate) rumoured: u64,
+    pub(crate) reported: u64,
 }
 
 impl Floors {
@@ -31,13 +31,13 @@ impl Floors {
         }
     }
 
-    pub(crate) fn hear_of(&mut self, count: u64) {
-        self.rumoured = self.rumoured.max(count);
+    pub(crate) fn note_reported(&mut self, count: u64) {
+        self.reported = self.reported.max(count);
     }
 
     /// Whichever has seen more.
     pub(crate) fn or_later(self, other: Self) -> Self {
-        if other.count > self.count { Self { rumoured: self.rumoured, ..other } } else { self }
+        if other.count > self.count { Self { reported: self.reported, ..other } } else { self }
     }
 
     fn saw(&mut self, number: u64, floor: Floor) {
@@ -50,10 +50,11 @@ impl Log {
     /// Every floor published before this call. One request, unless there is a new one.
     pub async fn floors(&self, known: Floors, haste: Haste) -> Result<Floors> {
         let mut known = known.or_later(*self.last_floors.lock());
-        let mut numbers = match std::mem::take(&mut known.rumoured).min(1 << 48) {
-            rumoured if rumoured > known.count => vec![rumoured - 1, rumoured],
+        let mut numbers = match std::mem::take(&mut known.reported).min(1 << 48) {
+            reported if reported > known.count => vec![reported - 1, reported],
             _ => vec![known.count],
         };
+        // Each round probes further apart (0, 1, 4, 13, ...), until the next number is missing.
         for leaps in [1, 4].into_iter().chain(std::iter::repeat(12)) {
             let keys: Vec<_> =
                 numbers.iter().map(|&number| layout::floor(self.id, number)).collect();

@@ -41,7 +41,7 @@ pub struct Head {
 impl Head {
     pub(crate) fn apply(&mut self, segment: &Segment) {
         self.state.apply(segment, &mut self.tail);
-        self.floors.hear_of(segment.floors);
+        self.floors.note_reported(segment.floors);
         self.trim();
     }
 
@@ -118,7 +118,7 @@ impl Log {
         let mut floors = floors.or_later(*self.last_floors.lock());
         loop {
             if floors.last == Some(Floor::Gone) {
-                return Err(Error::NotFound("the table was dropped".to_owned()));
+                return Err(super::dropped());
             }
             let result = self.open_above(floors).await;
             if !matches!(result, Err(Error::Corrupt { .. })) {
@@ -140,7 +140,7 @@ impl Log {
             self.probe(1, 6 * u64::from(lowest.is_none()), Gaps::Detect)
         );
         let hint = hint?.filter(|hint| !floors.cover(hint.checkpoint.position));
-        floors.hear_of(hint.map_or(0, |hint| hint.floors));
+        floors.note_reported(hint.map_or(0, |hint| hint.floors));
         let mut start = None;
         if let Some(hint) = hint {
             start = self.start_at(hint.checkpoint, self.width_after(hint), floors).await?;
@@ -191,7 +191,7 @@ impl Log {
     /// Goes on to the head, by way of the hint's checkpoint if that is well ahead.
     async fn walk_by(&self, mut head: Head, hint: Option<Hint>, gaps: Gaps) -> Result<Head> {
         let Some(hint) = hint else { return self.walk(head, 24, gaps).await };
-        head.floors.hear_of(hint.floors);
+        head.floors.note_reported(hint.floors);
         let (at, width) = (hint.checkpoint, self.width_after(hint));
         if at.position > head.state.position + 16
             && let Some((start, probed)) = self.start_at(at, width, head.floors).await?

@@ -7,13 +7,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::{Action, Catalog, Definition, Error, Operation, Result, State, TableId};
+use ledgerline_format::{Action, Catalog, Definition, Operation, Result, State, TableId};
 
 use crate::write::check_name;
 use crate::{Cut, Log, Logs, Target, View};
 
 /// With no more positions than this to read, following the lake log is the cheaper way.
 const FEW: u64 = 4;
+const MOST_OPENED_EARLY: usize = 100;
 
 /// What a writer needs to know of a table.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -49,7 +50,9 @@ impl Logs {
     /// Begins a consistent read of these tables, and opens their logs while it reads the lake's.
     pub async fn cut_of(&self, names: &[String]) -> Result<Cut> {
         let catalog = self.last_catalog().unwrap_or_default();
-        for &table in names.iter().filter_map(|name| catalog.names.get(name)).take(100) {
+        for &table in
+            names.iter().filter_map(|name| catalog.names.get(name)).take(MOST_OPENED_EARLY)
+        {
             let log = self.log(table);
             tokio::spawn(async move { log.recent(Duration::from_millis(500)).await });
         }
@@ -63,8 +66,7 @@ impl Logs {
     }
 
     async fn table_id_in_lake(&self, name: &str) -> Result<TableId> {
-        let table = self.lake().refresh().await?.state.catalog.names.get(name).copied();
-        table.ok_or_else(|| Error::NotFound(format!("there is no table named {name:?}")))
+        self.lake().refresh().await?.state.catalog.table(name)
     }
 
     /// A table's definition as last seen, read afresh only if it has never been seen.
@@ -116,7 +118,7 @@ impl Logs {
         }
         let table = &head.state.table;
         let definition = table.definition.clone().filter(|_| table.exists());
-        let definition = definition.ok_or_else(super::view::no_table)?;
+        let definition = definition.ok_or_else(super::dropped)?;
         Ok(Description { name: table.name.clone(), definition })
     }
 }

@@ -25,9 +25,7 @@ impl Logs {
         if LogId::Table(table) != log.id || mark != pin.mark {
             return Err(Error::corrupt(&key, "it is the snapshot of another pin"));
         }
-        if let Some(feature) = definition.unknown_reader_feature() {
-            return Err(Error::Unsupported(format!("upgrade to read tables that use {feature:?}")));
-        }
+        definition.check_readable()?;
         let base = Arc::new(Base {
             manifest,
             definition: Some(definition.clone()),

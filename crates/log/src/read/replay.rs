@@ -57,7 +57,7 @@ impl Replay {
         let run = self.read(first).await;
         self.floors = self.log.floors(self.floors, Haste::Prompt).await?;
         if self.floors.cover(first) {
-            return Err(Error::Expired("that part of the history has expired".to_owned()));
+            return Err(super::trimmed());
         }
         self.width = LONGEST_RUN.min(self.width * 2);
         run.map(Some)

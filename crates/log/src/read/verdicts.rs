@@ -175,6 +175,6 @@ async fn young_verdicts(lake: &Log, parts: &[Undecided]) -> Result<Option<Vec<Ve
         return Ok(None);
     }
     let mut floors = Floors::default();
-    floors.hear_of(newest.floors);
+    floors.note_reported(newest.floors);
     Ok((!lake.floors(floors, Haste::Copies(2)).await?.cover(first)).then_some(found))
 }

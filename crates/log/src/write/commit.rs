@@ -1,5 +1,6 @@
 //! The ways to ask for a commit, and what their endings mean to the caller.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use crate::committer::Delivery;
 
 const MOST_TABLES: usize = 100;
 /// How long past its timeout a commit may take to find out that it was not saved.
-const LAST_WORD: Duration = Duration::from_secs(3);
+const WITHDRAW_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a commit does to one table.
 #[derive(Clone, Debug)]
@@ -173,7 +174,7 @@ impl Logs {
         if !delivery.cancel() {
             return Err(error);
         }
-        match timeout(LAST_WORD.min(self.0.options.timeout), self.withdraw(&txn)).await {
+        match timeout(WITHDRAW_TIMEOUT.min(self.0.options.timeout), self.withdraw(&txn)).await {
             Ok(Some(Ending::Refused(_, Refusal::Withdrawn))) => Err(error),
             Ok(Some(ending)) => Ok((id, ending)),
             Ok(None) | Err(_) => Err(Error::CommitUnknown(id)),
@@ -195,12 +196,12 @@ pub(crate) fn check_name(name: &str) -> Result<()> {
         return Ok(());
     }
     Err(Error::InvalidInput(format!(
-        "{name:?} is not a valid name: use letters, digits, '_', '-' and '.', and start with a letter"
+        "{name:?} is not a valid name: use letters, digits, '_', '-' and '.', and start with neither '-' nor '.'"
     )))
 }
 
 fn check_tables(edits: &[Edit]) -> Result<()> {
-    let tables: std::collections::BTreeSet<_> = edits.iter().map(|edit| edit.table).collect();
+    let tables: BTreeSet<_> = edits.iter().map(|edit| edit.table).collect();
     if tables.len() == edits.len() && (1..=MOST_TABLES).contains(&edits.len()) {
         return Ok(());
     }

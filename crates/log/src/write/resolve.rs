@@ -9,13 +9,14 @@ use futures::stream::{FuturesOrdered, StreamExt};
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
     Answer, CLOCK_LEAD, Checkpoint, Commit, CommitId, Error, Mark, Request, RequestId, Result,
-    Token, Version,
+    TableId, Token, Version,
 };
 use tokio::time::timeout;
 
 use super::commit::timed_out;
 use super::{Edit, Ending, Saved, Transaction};
 use crate::committer::Delivery;
+use crate::read::trimmed;
 use crate::{Head, Log, Logs, Target};
 
 impl Logs {
@@ -36,17 +37,13 @@ impl Logs {
 
     /// Stops a request unless it is saved. A refusal by any one table is enough.
     pub(super) async fn withdraw(&self, txn: &Transaction) -> Option<Ending> {
-        let ask = |&(table, ..): &(_, _, _)| {
-            self.submit(
-                ledgerline_format::LogId::Table(table),
-                Request::Withdraw(txn.id),
-                Delivery::default(),
-            )
+        let ask = async |table: TableId| {
+            let answer = self.submit(table.into(), Request::Withdraw(txn.id), Delivery::default());
+            // A table that does not answer decides nothing, and neither does an aborted attempt.
+            answer.await.unwrap_or(Answer::Aborted(0))
         };
-        let answers = txn.writes.iter().map(ask).collect::<FuturesOrdered<_>>();
-        let answers = answers.map(|answer| answer.ok()).collect::<Vec<_>>().await;
-        let undecided = Answer::Aborted(0);
-        Ending::of(&answers.into_iter().map(|a| a.unwrap_or(undecided.clone())).collect::<Vec<_>>())
+        let answers = FuturesOrdered::from_iter(txn.writes.iter().map(|(table, ..)| ask(*table)));
+        Ending::of(&answers.collect::<Vec<_>>().await)
     }
 
     /// The result of a commit that a log has forgotten, as far as its history tells.
@@ -144,7 +141,7 @@ async fn find_batch(
             Ok(Some((commit.request, commit.mark)))
         }
         _ if is_whole => Ok(None),
-        _ => Err(Error::Expired("that part of the history has expired".to_owned())),
+        _ => Err(trimmed()),
     }
 }
 

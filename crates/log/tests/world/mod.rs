@@ -13,8 +13,8 @@ use bytes::Bytes;
 use ledgerline_bucket::testing::{Counts, Faults, Faulty, Profile};
 use ledgerline_bucket::{Env, Memory, Objects, Policy};
 use ledgerline_format::{
-    Basis, Bounds, Change, ColumnBounds, DataFile, Definition, Isolation, Location, Operation,
-    Result, TableId, Value,
+    Basis, Bounds, Change, ColumnBounds, DataFile, Definition, Location, Operation, Result,
+    TableId, Value,
 };
 use ledgerline_log::relay::{Network, Relay, Unreachable};
 use ledgerline_log::{Edit, Logs, Options, Saved, Via};

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_bucket::{Bucket, Creation, Env, Failure, Listed, Memory, Object, Objects, Policy};
 use ledgerline_format::{
-    Action, Change, ClientId, ColumnBounds, ColumnId, Commit, Definition, Isolation, Operation,
+    Action, Change, ClientId, ColumnBounds, ColumnId, Commit, Definition, Operation,
     PartitionField, Record, RequestId, State, TableId, Time, Transform, Value,
 };
 use parking_lot::Mutex;

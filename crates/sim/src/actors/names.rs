@@ -1,6 +1,6 @@
 //! Creating, renaming and dropping tables, all over the same few names.
 
-use ledgerline_format::{Definition, Error, Isolation, Position, Result, TableId};
+use ledgerline_format::{Definition, Error, Position, Result, TableId};
 
 use super::Client;
 use crate::history::{Lookup, Naming};

@@ -1,4 +1,4 @@
-//! One table in a maintainer's care.
+//! What a maintainer knows of one table, and does on a visit to it.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ struct Seen {
 }
 
 #[derive(Debug)]
-pub struct Ward {
+pub struct TableState {
     pub table: Table,
     compactor: Compactor,
     /// Does every chore, due or not.
@@ -29,7 +29,7 @@ pub struct Ward {
     seen: Option<Seen>,
 }
 
-impl Ward {
+impl TableState {
     pub fn new(table: Table, is_thorough: bool) -> Self {
         let options =
             if is_thorough { CompactOptions::default() } else { CompactOptions::background() };
@@ -44,7 +44,11 @@ impl Ward {
     }
 
     /// Does what is due. A table to which nothing has happened costs two requests.
-    pub async fn visit(&mut self, room: &Semaphore, report: &mut MaintainReport) -> Result<()> {
+    pub async fn visit(
+        &mut self,
+        compactions: &Semaphore,
+        report: &mut MaintainReport,
+    ) -> Result<()> {
         let logs = self.table.lake.logs().clone();
         let (log, now) = (logs.log(self.table.id), logs.objects().now());
         report.looks += 1;
@@ -58,7 +62,7 @@ impl Ward {
         }
         report.visits += 1;
         let head = log.refresh().await?;
-        tend_log(&logs, &log, &head, report).await?;
+        maintain_log(&logs, &log, &head, report).await?;
         let Some(definition) = head.state.table.definition.clone() else { return Ok(()) };
         if head.state.table.dropped {
             return Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name)));
@@ -67,7 +71,7 @@ impl Ward {
         // One that fails must not keep the other from being done.
         let mut compacted = Ok(());
         if definition.properties.get("auto-compact").is_none_or(|setting| setting != "false") {
-            let _place = room.acquire().await;
+            let _place = compactions.acquire().await;
             compacted = self.compactor.run(|_, _| ()).await.map(|done| report.compaction += done);
         }
         let latest = log.recent(Duration::MAX).await?;
@@ -88,7 +92,7 @@ impl Ward {
 }
 
 /// Finishes what a log's committers would have done, had they stayed.
-pub async fn tend_log(
+pub async fn maintain_log(
     logs: &Logs,
     log: &Log,
     head: &Head,

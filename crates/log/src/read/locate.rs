@@ -1,0 +1,197 @@
+//! From a target to a view: which checkpoint, which commits after it, and whether they are retained.
+
+use std::sync::Arc;
+
+use ledgerline_format::{
+    Checkpoint, Commit, Error, LogId, Mark, Position, Result, TableId, Version,
+};
+
+use super::names::may_be_redescribed;
+use super::pinned::only_pin;
+use super::{Head, Target, View, dropped};
+use crate::{Base, Log, Logs};
+
+/// A cached checkpoint is used instead of a newer one, if no further behind than this.
+const REUSE_WITHIN_COMMITS: u64 = 2048;
+
+/// Selects a prefix of a table's commits. Works because all of a mark's fields rise together.
+#[derive(Clone, Copy)]
+struct Limit {
+    target: Target,
+    lake: Position,
+}
+
+impl Limit {
+    fn includes(self, mark: Mark) -> bool {
+        mark.lake <= self.lake
+            && match self.target {
+                Target::Latest => true,
+                Target::Version(version) => mark.version <= version,
+                Target::AsOf(time) => mark.time <= time,
+            }
+    }
+}
+
+impl Logs {
+    /// One table, as fresh as this call (P5).
+    pub async fn view(&self, table: TableId, target: Target) -> Result<View> {
+        let (view, _) = self.view_and_head(&self.log(table), target).await?;
+        view
+    }
+
+    /// Also the head that it went by, which is sure of the table's name.
+    pub(super) async fn view_and_head(
+        &self,
+        log: &Arc<Log>,
+        target: Target,
+    ) -> Result<(Result<View>, Arc<Head>)> {
+        let limit = Limit { target, lake: Position::MAX };
+        let is_past = |head: &Head| !limit.includes(head.state.table.mark);
+        // The past cannot change, so there the head is needed only to learn whether it has expired.
+        let (early, mut head) = match log.cached().filter(|head| is_past(head)) {
+            Some(known) => {
+                let (view, head) = futures::join!(self.assemble(log, &known, limit), log.refresh());
+                (view.ok(), head?)
+            }
+            None if target == Target::Latest => {
+                let head = self.settled(log).await?;
+                return Ok((self.view_in(log, head.clone(), target, limit.lake).await, head));
+            }
+            None => (None, log.refresh().await?),
+        };
+        if !is_past(&head) || may_be_redescribed(&head.state) {
+            head = self.with_latest_verdicts(log, head).await?;
+        }
+        let state = &head.state;
+        match early.filter(|view| view.mark.version >= state.fence.oldest && !state.table.dropped) {
+            Some(view) => Ok((Ok(view), head)),
+            None => Ok((self.view_in(log, head.clone(), target, limit.lake).await, head)),
+        }
+    }
+
+    /// The newest version within `target` that has no verdict from after the lake position `lake`.
+    pub(super) async fn view_in(
+        &self,
+        log: &Arc<Log>,
+        mut head: Arc<Head>,
+        target: Target,
+        lake: Position,
+    ) -> Result<View> {
+        let limit = Limit { target, lake };
+        loop {
+            if let Some(pin) = only_pin(&head, target) {
+                match self.pinned(log, pin).await {
+                    Err(error @ Error::Corrupt { .. }) => {
+                        let later = self.settled(log).await?;
+                        if later.state.table.pins.contains_key(&pin.id) {
+                            return Err(error);
+                        }
+                        head = later;
+                        continue;
+                    }
+                    result => return result,
+                }
+            }
+            check_exists(&head, limit)?;
+            let oldest = head.state.fence.oldest;
+            let floor = head.floors.checkpoint();
+            if matches!(target, Target::Version(version) if version < oldest)
+                || floor.is_some_and(|floor| !limit.includes(floor.mark))
+            {
+                return Err(expired(oldest));
+            }
+            let error = match self.assemble(log, &head, limit).await {
+                Ok(view) if view.mark.version < oldest => return Err(expired(oldest)),
+                Err(error @ (Error::Corrupt { .. } | Error::Expired(_))) => error,
+                result => return result,
+            };
+            // Cleanup raises the fence and the floor before it deletes, so they tell it from damage.
+            let later = self.settled(log).await?;
+            if (later.state.fence, later.floors.count) == (head.state.fence, head.floors.count) {
+                return Err(error);
+            }
+            head = later;
+        }
+    }
+
+    /// Puts a view together from a checkpoint and the commits after it, expired or not.
+    async fn assemble(&self, log: &Arc<Log>, head: &Head, limit: Limit) -> Result<View> {
+        let checkpoint = log.checkpoint_where(head, |c| limit.includes(c.mark)).await?;
+        let (base, tail) = if version_of(checkpoint) >= head.tail.start() {
+            let base = cheapest_base(log, head, checkpoint).await?;
+            let commits = head.tail.commits().iter().take_while(|c| limit.includes(c.mark));
+            let after =
+                base.checkpoint.map(|base| base.mark.version).filter(|_| base.definition.is_some());
+            (base, commits.filter(|commit| Some(commit.mark.version) > after).cloned().collect())
+        } else {
+            let tail = replay_to(log, head, checkpoint, limit).await?;
+            (log.base(checkpoint).await?, tail)
+        };
+        let redefined = tail.iter().rev().find_map(|commit| commit.change.definition.clone());
+        let definition = redefined.or_else(|| base.definition.clone());
+        let mark = tail.last().map(|commit| commit.mark).or(base.checkpoint.map(|base| base.mark));
+        let (Some(definition), Some(mark), LogId::Table(table)) = (definition, mark, log.id) else {
+            return Err(Error::NotFound("the table did not exist at that time".to_owned()));
+        };
+        definition.check_readable()?;
+        Ok(View { logs: self.clone(), table, mark, definition, base, tail: tail.into() })
+    }
+}
+
+fn version_of(checkpoint: Option<Checkpoint>) -> Version {
+    checkpoint.map_or(0, |checkpoint| checkpoint.mark.version)
+}
+
+/// `newest`, or a slightly older checkpoint that needs no request, nor most likely do its pieces.
+async fn cheapest_base(log: &Log, head: &Head, newest: Option<Checkpoint>) -> Result<Arc<Base>> {
+    let lowest = version_of(newest).saturating_sub(REUSE_WITHIN_COMMITS).max(head.tail.start());
+    let usable = head.state.checkpoints.iter().rev().filter(|older| {
+        newest.is_some_and(|newest| older.number <= newest.number)
+            && older.mark.version >= lowest
+            && older.mark.version > head.state.fence.oldest
+    });
+    let cached = usable.take(16).find_map(|older| log.cached_base(older));
+    match cached {
+        Some(base) => Ok(base),
+        None => log.base(newest).await,
+    }
+}
+
+/// The commits after a checkpoint and within a limit, from the log and then from the head's tail.
+async fn replay_to(
+    log: &Arc<Log>,
+    head: &Head,
+    from: Option<Checkpoint>,
+    limit: Limit,
+) -> Result<Vec<Commit>> {
+    let mut replay = log.replay(head, from);
+    let mut commits = Vec::new();
+    while let Some(run) = replay.next().await? {
+        commits.extend(run.commits.into_iter().take_while(|commit| limit.includes(commit.mark)));
+        let reached = replay.state().table.mark;
+        if !limit.includes(reached) || limit.target == Target::Version(reached.version) {
+            return Ok(commits);
+        }
+    }
+    let unnoted = head.tail.between(replay.state().table.mark.version, Version::MAX);
+    commits.extend(unnoted.into_iter().take_while(|commit| limit.includes(commit.mark)));
+    Ok(commits)
+}
+
+fn check_exists(head: &Head, limit: Limit) -> Result<()> {
+    let table = &head.state.table;
+    match limit.target {
+        _ if table.definition.is_none() || table.dropped && table.mark.lake <= limit.lake => {
+            Err(dropped())
+        }
+        Target::Version(version) if version > table.mark.version => Err(Error::NotFound(format!(
+            "there is no version {version} yet: the latest is {}",
+            table.mark.version
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn expired(oldest: Version) -> Error {
+    Error::Expired(format!("that version has expired: the oldest retained is {oldest}"))
+}
