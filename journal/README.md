@@ -27,6 +27,7 @@ One file for each design decision: the problem, the options and their figures, a
 - [sql.md](sql.md): one way to change rows from SQL, and numbers that are safe to store.
 - [iceberg.md](iceberg.md): serving engines through Iceberg's REST protocol, with its metadata as a cache.
 - [console.md](console.md): a page about a lake that opens only the tables on screen.
+- [security.md](security.md): why servers open no imported file unless told to, and where secrets did leak.
 
 ## Storage
 

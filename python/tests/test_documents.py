@@ -16,16 +16,20 @@ from conftest import command
 
 ROOT = Path(__file__).parents[2]
 BLOCK = re.compile(r"(?<!<!-- not run -->\n)^```(python|console)\n(.*?)^```", re.M | re.S)
+PATHS = [
+    path
+    for pattern in ("*", "docs/*", "journal/*", "*/README")
+    for path in ROOT.glob(f"{pattern}.md")
+]
+DOCUMENTS = {str(path.relative_to(ROOT)): path.read_text() for path in sorted(PATHS)}
 
 
-@pytest.mark.parametrize("name", ["README.md", "docs/guide.md", "docs/api.md", "docs/sql.md"])
+@pytest.mark.parametrize("name", [name for name, text in DOCUMENTS.items() if BLOCK.search(text)])
 def test_its_examples_run(name, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("PATH", str(Path(command()).parent), prepend=os.pathsep)
-    text, namespace = (ROOT / name).read_text(), {}
-    blocks = list(BLOCK.finditer(text))
-    assert blocks
-    for block in blocks:
+    text, namespace = DOCUMENTS[name], {}
+    for block in BLOCK.finditer(text):
         if block[1] == "python":
             lines_before = "\n" * text.count("\n", 0, block.start(2))
             exec(compile(lines_before + block[2], ROOT / name, "exec"), namespace)
@@ -47,3 +51,29 @@ def test_the_reference_names_everything_and_everything_has_a_docstring():
     commands = re.findall(r"^  (\w+)", usage.split("Commands:")[1].split("\n\n")[0], re.M)
     assert "scan" in commands
     assert {*public, *commands} - mentioned - {"help"} == set()
+
+
+def test_every_link_leads_somewhere():
+    def leads_somewhere(name, link):
+        path, _, anchor = link.partition("#")
+        target = (ROOT / name).parent / path if path else ROOT / name
+        if not anchor or not target.is_file():
+            return target.exists()
+        headings = re.findall(r"^#+ (.*)", target.read_text(), re.M)
+        return anchor in [re.sub(r"[^\w -]", "", it).lower().replace(" ", "-") for it in headings]
+
+    pattern = re.compile(r"\]\((?!https?:)([^) ]+)\)")
+    links = [(name, link) for name, text in DOCUMENTS.items() for link in pattern.findall(text)]
+    assert links and [link for link in links if not leads_somewhere(*link)] == []
+
+
+def test_the_journal_indexes_every_entry():
+    entries = {path.name for path in ROOT.glob("journal/*.md")} - {"README.md"}
+    assert entries - set(re.findall(r"\]\((.*?)\)", DOCUMENTS["journal/README.md"])) == set()
+
+
+def test_the_tests_that_the_threat_model_names_exist():
+    named = set(re.findall(r"`([a-z]+(?:_[a-z]+){2,}|test_\w+)`", DOCUMENTS["SECURITY.md"]))
+    sources = [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("python/tests/*.py")]
+    defined = re.findall(r"(?:fn|def) (\w+)", "".join(path.read_text() for path in sources))
+    assert named and named - set(defined) == set()

@@ -1,4 +1,4 @@
-"""No secret reaches a log, an error, a repr, an answer or the bucket, even at the `trace` level."""
+"""No secret reaches a log, an error, a repr or a server's answer, even at the `trace` level."""
 
 import base64
 import os
@@ -56,7 +56,7 @@ def test_in_errors(uri, options):
 
     flags = [f"--storage-option={key}={value}" for key, value in options.items()]
     code, text = output_of(command(), "--lake", uri, "--timeout", "0.2", *flags, "tables")
-    assert code in (2, 8), text
+    assert code in (2, 8) and "panicked" not in text, text
     assert_hidden(text)
 
 
@@ -92,7 +92,8 @@ def test_in_reprs(shared_cluster):
     lake = ll.open("s3://corvid/reprs", {"secret_access_key": key})
     table, tx = lake.create_table("t", SCHEMA), lake.transaction()
     handles = [lake, table, tx, tx.table("t"), table.stage(rows(1)), table.append(rows(2))]
-    handles += [table.scan(), table.at(), table.changes(0), lake.snapshot(), lake.sql("FROM t")]
+    handles += [table.scan(), table.at(), table.changes(0), lake.snapshot()]
+    handles += [lake.sql("SELECT * FROM t")]
     assert_hidden(" ".join(f"{handle!r} {handle}" for handle in handles), key)
 
 

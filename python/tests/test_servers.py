@@ -1,6 +1,7 @@
 """What every server owes its operator, and what none may do for a writer. See SECURITY.md."""
 
 import json
+import re
 import subprocess
 
 import ledgerline as ll
@@ -28,8 +29,10 @@ def test_it_has_health_metrics_and_logs_and_drains(words, name):
     with Server(*words(name)) as server:
         assert server.url.startswith("http://127.0.0.1:")
         server.wait_until_healthy()
-        metrics = requests.get(f"{server.url}/metrics")
-        assert "# TYPE ledgerline_" in metrics.text
+        requests.get(f"{server.url}/v1/config")  # The catalog's metrics begin with a request.
+        assert re.search(
+            f"# TYPE (ledgerline_)?{name}_", requests.get(f"{server.url}/metrics").text
+        )
     assert server.process.returncode == 0
     events = [json.loads(line) for line in server.log]
     assert all({"timestamp", "level", "message"} <= event.keys() for event in events)

@@ -85,25 +85,25 @@ impl TableView {
             Filter::And(filters.iter().map(|expr| filter_for(self.shape(), expr)).collect());
         self.note_read(&filter);
         let plan = self.plan(&filter).await.map_err(to_datafusion)?;
-        let plans = split(plan, session.config().target_partitions());
+        let plans = deal(plan, session.config().target_partitions());
         let reader = Reader::new(self.shape(), columns, None).map_err(to_datafusion)?;
         let reader = reader.skipping(filter).one_of(plans.len());
         Ok(DataSourceExec::from_data_source(Shares { view: self.clone(), reader, plans, limit }))
     }
 }
 
-/// Splits a plan into at most `most` shares of about the same weight.
-fn split(Plan { files, dead }: Plan, most: usize) -> Vec<Plan> {
+/// Splits a plan into at most `hands` of about the same weight.
+fn deal(Plan { files, dead }: Plan, hands: usize) -> Vec<Plan> {
     /// What a request costs, in bytes' worth of time.
     const REQUEST_BYTES: u64 = 1 << 20;
-    let mut shares = vec![(0, Vec::new()); most.min(files.len()).max(1)];
+    let mut hands = vec![(0, Vec::new()); hands.min(files.len()).max(1)];
     for live in files {
-        if let Some((weight, share)) = shares.iter_mut().min_by_key(|(weight, _)| *weight) {
+        if let Some((weight, hand)) = hands.iter_mut().min_by_key(|(weight, _)| *weight) {
             *weight += live.file.bytes + REQUEST_BYTES;
-            share.push(live);
+            hand.push(live);
         }
     }
-    shares.into_iter().map(|(_, files)| Plan { files, dead: dead.clone() }).collect()
+    hands.into_iter().map(|(_, files)| Plan { files, dead: dead.clone() }).collect()
 }
 
 /// The files that each of DataFusion's partitions reads.
