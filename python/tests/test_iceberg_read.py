@@ -9,8 +9,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import requests
-from conftest import SCHEMA, rows
-from engines import READ_TOKEN, Catalog, racing
+from conftest import SCHEMA, ids, rows
+from engines import READ_TOKEN, TOKEN, Catalog, by_id, racing
 from pyiceberg.exceptions import ForbiddenError, NoSuchTableError, RESTError, UnauthorizedError
 
 
@@ -135,9 +135,10 @@ def test_the_past_and_pins(catalog):
     assert catalog.load("b", "default@pin-audit").scan().to_arrow().to_pylist() == then
     with pytest.raises(NoSuchTableError):
         catalog.load("a@v99")
-    with pytest.raises(duckdb.Error, match="put-the-time-in-the-name"):
-        query = f"FROM lake.default.a AT (TIMESTAMP => TIMESTAMPTZ '{first.timestamp}')"
-        catalog.duckdb().sql(query).fetchall()
+    db = catalog.duckdb().execute("SET python_enable_replacements = false")
+    for time, error in [(first.timestamp, "does not exist"), ("2020-01-01", "time-in-the-name")]:
+        with pytest.raises(duckdb.Error, match=error):
+            db.sql(f"FROM lake.default.a AT (TIMESTAMP => TIMESTAMPTZ '{time}')").fetchall()
 
 
 def test_a_load_has_every_acknowledged_commit(catalog):
@@ -146,6 +147,34 @@ def test_a_load_has_every_acknowledged_commit(catalog):
         while len(done) < 20:
             acknowledged = set(done)
             assert acknowledged <= set(catalog.load("t").scan().to_arrow()["id"].to_pylist())
+
+
+def test_engines_agree_with_a_scan_while_rows_change(catalog):
+    table = catalog.lake.create_table("t", SCHEMA, key=["id"])
+    table.append(rows(*range(100)))
+
+    def change(n):
+        table.upsert(rows(n, 100 + n, depot="bern"))
+        table.compact() if n % 3 == 2 else table.delete(f"id = {99 - n}")
+
+    def at(version):
+        return by_id(table.scan(version=version).to_arrow())
+
+    with racing(change) as done:
+        while len(done) < 6:
+            first, found, last = table.version(), catalog.read("t"), table.version()
+            for engine, rows_found in found.items():
+                assert rows_found in map(at, range(first, last + 1)), engine
+
+
+def test_duckdb_reads_and_writes_a_table_that_is_newer_than_its_transaction(catalog):
+    table, db = catalog.lake.create_table("t", SCHEMA), catalog.duckdb(TOKEN)
+    table.append(rows(1))
+    db.execute("BEGIN; SELECT now()")
+    table.append(rows(2))
+    assert db.sql("SELECT id FROM lake.default.t ORDER BY id").fetchall() == [(1,), (2,)]
+    db.execute("INSERT INTO lake.default.t VALUES (3, 'oslo', 1); COMMIT")
+    assert ids(table.scan()) == [1, 2, 3]
 
 
 def test_tokens(catalog):

@@ -6,8 +6,16 @@ import pytest
 import requests
 from conftest import SCHEMA, ids, rows
 from engines import TOKEN, racing
-from pyiceberg.exceptions import BadRequestError, RESTError, TableAlreadyExistsError
+from pyiceberg.exceptions import (
+    BadRequestError,
+    NamespaceAlreadyExistsError,
+    NamespaceNotEmptyError,
+    NoSuchNamespaceError,
+    RESTError,
+    TableAlreadyExistsError,
+)
 from pyiceberg.table import CommitTableRequest
+from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import LongType, StringType
 
 
@@ -31,6 +39,7 @@ def send(catalog, *changes):
 
 def test_create_write_rename_drop(catalog):
     client, lake = catalog.pyiceberg(), catalog.lake
+    client.create_namespace("sales")
     table = client.create_table("sales.t", SCHEMA, properties={"team": "north"})
     with pytest.raises(TableAlreadyExistsError):
         client.create_table("sales.t", SCHEMA)
@@ -57,11 +66,45 @@ def test_create_write_rename_drop(catalog):
     assert lake.tables() == []
 
 
+def test_namespaces_outlive_the_server(catalog):
+    catalog.pyiceberg().create_namespace("sales.north", {"owner": "ada", "floor": "2"})
+    catalog.lake.create_table("native.t", SCHEMA)
+    catalog.restart()
+    client = catalog.pyiceberg()
+    assert client.list_namespaces() == [("default",), ("native",), ("sales",)]
+    assert client.list_namespaces("sales") == [("sales", "north")]
+    report = client.update_namespace_properties("sales.north", {"floor", "x"}, {"owner": "bo"})
+    assert (report.removed, report.missing) == (["floor"], ["x"])
+    assert client.load_namespace_properties("sales.north") == {"owner": "bo"}
+    with pytest.raises(NamespaceAlreadyExistsError):
+        client.create_namespace("native")
+    for name in ["sales", "native"]:
+        with pytest.raises(NamespaceNotEmptyError):
+            client.drop_namespace(name)
+    client.drop_namespace("sales.north")
+    with pytest.raises((NoSuchNamespaceError, RESTError), match="Namespace does not exist"):
+        client.create_table("sales.north.t", SCHEMA)
+
+
+def test_comments_and_an_order_follow_their_columns(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    catalog.load("t").update_schema().update_column("kg", doc="gross").commit()
+    order = catalog.load("t").update_sort_order()
+    order.asc("kg", IdentityTransform()).desc("depot", IdentityTransform()).commit()
+    native.rename_column("kg", "weight")
+    native.drop_column("depot")
+    table = catalog.load("t")
+    weight = table.schema().find_field("weight")
+    assert weight.doc == "gross"
+    assert [by.source_id for by in table.sort_order().fields] == [weight.field_id]
+
+
 def test_create_with_rows(catalog):
     with catalog.pyiceberg().create_table_transaction("default.t", SCHEMA) as transaction:
         transaction.append(rows(1, 2))
         assert catalog.lake.tables() == []
     assert ids(catalog.lake.table("t").scan()) == [1, 2]
+    assert [entry.operation for entry in catalog.lake.table("t").history()] == ["append", "create"]
 
 
 def test_duckdb_creates_and_inserts(catalog):
@@ -103,8 +146,8 @@ def test_a_repeated_commit_adds_nothing_and_is_not_called_a_failure(catalog):
 
 
 def rewrite(transaction):
-    """Replaces the file of rows 1 to 3, and brings in a new key."""
-    transaction.overwrite(rows(8), "id = 1")
+    """Replaces the file of rows 1 to 3, and brings in a new key. It claims no range."""
+    transaction.overwrite(rows(8), "id = 1", {"ledgerline.replaces": "false"})
 
 
 @pytest.mark.parametrize(
@@ -130,6 +173,41 @@ def test_a_rewrite_after_a_rival(catalog, isolation, rival, status, left):
     assert send(catalog, change) == status
     assert (ids(native.scan()), native.scan().count()) == (left, len(left))
     catalog.check("t", native.scan())
+
+
+@pytest.mark.parametrize("says_range", [False, True])
+@pytest.mark.parametrize(
+    ("rival", "is_in_range"),
+    [
+        (lambda t: t.upsert(rows(6, depot="bern")), True),
+        (lambda t: t.update({"depot": "'bern'"}, "id = 4"), True),
+        (lambda t: t.upsert(rows(6)), False),
+    ],
+    ids=["new key", "moved in", "elsewhere"],
+)
+def test_an_overwrite_after_a_change_of_other_rows(catalog, rival, is_in_range, says_range):
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"])
+    native.append(rows(1, 2, depot="bern"))
+    native.append(rows(4))
+    where = "depot = 'bern'"
+    said = {"ledgerline.replaces": where} if says_range else {}
+    change = prepare(catalog, "t", lambda t: t.overwrite(rows(3, depot="bern"), where, said))
+    rival(native)
+    is_saved = says_range and not is_in_range
+    assert send(catalog, change) == (204 if is_saved else 409)
+    assert (3 in ids(native.scan())) == is_saved
+
+
+def test_an_overwrite_passes_appends_and_stops_a_later_upsert(catalog):
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"])
+    native.append(rows(1, 2))
+    overwrite = prepare(catalog, "t", lambda t: t.overwrite(rows(3)))
+    append = prepare(catalog, "t", lambda t: t.append(rows(3)))
+    with pytest.raises(ll.ConflictError), catalog.lake.transaction() as transaction:
+        transaction.table("t").upsert(rows(6))
+        native.append(rows(4))
+        statuses = send(catalog, overwrite), send(catalog, append)
+    assert (statuses, ids(native.scan())) == ((204, 204), [3, 3, 4])
 
 
 def test_a_rewrite_is_judged_by_what_it_read_and_not_by_its_parent(catalog):

@@ -55,6 +55,18 @@ def check_statements(spark, lake):
     spark.sql("DROP TABLE lake.default.made")
 
 
+def check_overwrite(spark, lake):
+    """A key that is upserted into its range, while it runs, must not be left beside its rows."""
+    table = lake.create_table("days", SCHEMA, key=["id"])
+    table.append(rows(0))
+    overwrite = "INSERT OVERWRITE lake.default.days VALUES (-1, 'bern', 1)"
+    with racing(lambda n: table.upsert(rows(1 + n))), pytest.raises(EngineError, match="range"):
+        spark.sql(overwrite)
+    with racing(lambda n: table.append(rows(-2 - n))):
+        spark.sql(overwrite)
+    assert max(ids(table.scan())) == -1
+
+
 def check_merge(spark, lake):
     """Rows of the very file that it rewrites are deleted meanwhile, and must stay deleted."""
     shipments = lake.create_table("shipments", SCHEMA, key=["id"])
@@ -92,6 +104,7 @@ def test_spark(catalog, tmp_path):
     with ThreadPoolExecutor(1) as pool, start_spark(catalog, tmp_path) as spark:
         check_reads(spark, lake)
         check_statements(spark, lake)
+        check_overwrite(spark, lake)
         check_merge(spark, lake)
         streaming = pool.submit(spark.call, *stream)
         while not (checkpoint / "commits/2").exists():

@@ -50,6 +50,13 @@ def test_statements_skip_the_files_that_they_do_not_need(lake, table):
         lake.sql("SELECT kg FROM shipments").to_arrow()
 
 
+@pytest.mark.parametrize("value", ["id - 1", "-id", "9223372036854775807 + 1"])
+def test_an_update_stores_no_integer_that_wrapped_around(table, value):
+    table.append(rows(-(2**63)))
+    with pytest.raises(ll.InvalidInputError, match="verflow"):
+        table.update({"id": value})
+
+
 def test_sql_shares_a_transaction_with_calls(lake, table):
     with lake.transaction() as transaction:
         transaction.table(table).append(rows(1, 2))

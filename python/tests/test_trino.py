@@ -45,6 +45,16 @@ def test_trino(catalog, tmp_path):
             table.scan(version=1)
         )
 
+        def change(n):
+            table.update({"weight": str(n)}, f"id = {n % 5}")
+            table.compact()
+
+        with racing(change) as done:
+            while len(done) < 4:
+                first, found = table.version(), trino.sql("SELECT * FROM t ORDER BY id")
+                versions = range(first, table.version() + 1)
+                assert found in (values(table.scan(version=version)) for version in versions)
+
         scans = catalog.lake.create_table("scans", SCHEMA)
         with racing(lambda n: scans.append(rows(n))) as done:
             trino.sql("INSERT INTO scans VALUES (-1, 'riga', 1.5)")

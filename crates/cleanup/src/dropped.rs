@@ -15,6 +15,8 @@ use crate::trim::segment_at;
 
 /// A table that has no definition is left alone until its log has been still for this long.
 const CREATION_GRACE: Duration = Duration::from_secs(3600);
+/// The same, if nobody has tried to create it yet: a query may be writing its first rows.
+const FILLING_GRACE: Duration = Duration::from_hours(24);
 
 impl Sweep<'_> {
     /// Purges a dropped table, once its retention is over and its last pin is released.
@@ -55,7 +57,9 @@ impl Sweep<'_> {
             Err(Error::NotFound(_)) if self.is_gone().await? => return self.erase(None).await,
             head => head?,
         };
-        let (state, stamp) = (&head.state, self.objects.now() - CREATION_GRACE);
+        let state = &head.state;
+        let grace = if state.has_only_saved() { FILLING_GRACE } else { CREATION_GRACE };
+        let stamp = self.objects.now() - grace;
         if state.position == 0
             || state.table.definition.is_some()
             || state.time + CLOCK_LEAD >= stamp

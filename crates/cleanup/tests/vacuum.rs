@@ -251,6 +251,40 @@ async fn a_table_whose_creation_failed_leaves_only_a_floor() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_table_has_a_day_to_write_its_first_rows() {
+    for (hours, is_in_time) in [(23, true), (25, false)] {
+        let world = World::new(1);
+        let (process, cleaner) = (world.process(), world.process());
+        process.create("other", HOUR, HOUR).await;
+        let table = process.logs.reserve_table().await.unwrap();
+        let files = vec![process.upload(table).await.unwrap()];
+        sleep(HOUR * hours).await;
+        vacuum_lake_log(&cleaner.logs, FULL).await.unwrap();
+
+        let created = process.logs.create_table_at(table, "t", definition(HOUR, HOUR), files).await;
+        assert_eq!(created.is_ok(), is_in_time, "{created:?}");
+        assert_eq!(cleaner.logs.table_id("t").await.is_ok(), is_in_time);
+        let data = world.keys_under(&format!("tables/{table}/data/")).await;
+        assert_eq!(data.len(), usize::from(is_in_time));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_rows_that_lose_their_name_are_cleaned_away() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.logs.reserve_table().await.unwrap();
+    let files = vec![process.upload(table).await.unwrap()];
+    let winner = process.create("t", HOUR, HOUR).await;
+    let lost = process.logs.create_table_at(table, "t", definition(HOUR, HOUR), files).await;
+    assert!(matches!(lost, Err(Error::AlreadyExists(_))), "{lost:?}");
+    sleep(HOUR * 3).await;
+    vacuum_lake_log(&process.logs, FULL).await.unwrap();
+    assert_eq!(world.keys_under(&format!("tables/{table}/data/")).await, [""; 0]);
+    assert_eq!(process.logs.table_id("t").await, Ok(winner));
+}
+
+#[tokio::test(start_paused = true)]
 async fn trimming_the_lake_log_does_not_lose_a_verdict_that_a_table_never_noted() {
     let world = World::new(1);
     let (process, driver) = (world.process(), world.process());

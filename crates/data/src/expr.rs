@@ -10,14 +10,13 @@ use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use ledgerline_format::{Bounds, Error, Field, Filter, Result, Time};
 
 use crate::conform::{Conform, Origin, cast};
 use crate::prune::filter_against;
 use crate::types::{Form, is_nested};
-use crate::{Shape, arrow_type, filter_for, invalid};
+use crate::{Shape, arrow_type, checked, filter_for, invalid};
 
 /// A condition on rows.
 #[derive(Clone, Debug)]
@@ -135,20 +134,16 @@ fn resolve(shape: &Shape, expr: Expr, now: Time) -> Result<Expr> {
         Expr::Column(column) => Ok(Transformed::yes(Column::new_unqualified(column.name).into())),
         other => Ok(Transformed::no(other)),
     });
-    let coerced = unqualified.and_then(|expr| simplifier.coerce(expr.data, &schema));
+    let check = |expr| Ok(checked(&expr, &schema).map_or(Transformed::no(expr), Transformed::yes));
+    let safe = unqualified.and_then(|expr| expr.data.transform_up(check));
+    let coerced = safe.and_then(|expr| simplifier.coerce(expr.data, &schema));
     coerced.and_then(|expr| simplifier.simplify(expr)).map_err(bad_expression)
 }
 
 pub fn compile(expr: &Expr, schema: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
     let (schema, properties) = (frame(schema)?, ExecutionProps::new());
     let compiled = create_physical_expr(expr, &schema, &properties, &Default::default());
-    // DataFusion's integers wrap around by default, and an update would store the result.
-    let checked = |expr: Arc<dyn PhysicalExpr>| {
-        let binary = expr.downcast_ref::<BinaryExpr>().cloned();
-        let checked = binary.map(|binary| Arc::new(binary.with_fail_on_overflow(true)) as _);
-        Ok(checked.map_or(Transformed::no(expr), Transformed::yes))
-    };
-    Ok(compiled.and_then(|expr| expr.transform_up(checked)).map_err(bad_expression)?.data)
+    compiled.map_err(bad_expression)
 }
 
 /// Which rows meet a condition. Null counts as no.

@@ -7,6 +7,7 @@
 //! [`DataFile`]: ledgerline_format::DataFile
 //! [`Filter`]: ledgerline_format::Filter
 
+mod checked;
 mod checksums;
 mod conform;
 mod define;
@@ -26,6 +27,7 @@ mod value;
 mod work;
 mod write;
 
+pub use checked::checked;
 pub use define::{TableOptions, define};
 pub use expr::{Assignments, Predicate};
 pub use footer::{Source, check_file, describe, file_schema, has_field_ids};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::conflict::{self, Reason, Unfetched};
 use crate::{
     Action, Basis, Change, Definition, Entry, Operation, Record, Refusal, Request, Ruling, State,
-    Swept, Tail, Token, Undecided, Verdict, Version, Write, is_valid_name,
+    Swept, Tail, Time, Token, Undecided, Verdict, Version, Write, is_valid_name,
 };
 
 /// No commit's time is further than this before its request's stamp, whatever the clocks do.
@@ -148,7 +148,9 @@ fn check_change(state: &State, change: &Change) -> Result<(), Obstacle> {
     let table = &state.table;
     require(change.is_well_formed(), Refusal::Malformed)?;
     let Some(definition) = &table.definition else {
-        return require(change.operation == Operation::Create, Refusal::NoTable);
+        require(change.operation == Operation::Create, Refusal::NoTable)?;
+        // Cleanup fences a log that has no table only when it is about to erase the folder.
+        return require(state.fence.stamp == Time::default(), Refusal::BehindFence);
     };
     require(!table.dropped, Refusal::NoTable)?;
     if let Some(feature) = definition.unknown_writer_feature() {
@@ -252,6 +254,10 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
         Action::Reserve(wanted) => {
             require(state.table.exists(), Refusal::NoTable)?;
             require(state.table.reserved.allow(wanted, state.time, tail), Refusal::Taken)
+        }
+        Action::Namespace(edit) => {
+            require(is_valid_name(&edit.name), Refusal::Malformed)?;
+            require(state.catalog.namespaces.get(&edit.name) == edit.from.as_ref(), Refusal::Outrun)
         }
         Action::NamePin(name, _) => {
             require(is_valid_name(name), Refusal::Malformed)?;

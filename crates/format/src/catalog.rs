@@ -112,6 +112,19 @@ pub struct NamedPin {
     pub tables: BTreeMap<String, (TableId, Version)>,
 }
 
+/// A change to the properties of a namespace, which is a prefix of tables' names.
+///
+/// None stands for one that is not declared. A table's name needs no declared namespace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamespaceEdit {
+    /// Its levels, joined by dots.
+    pub name: String,
+    /// What it must have now.
+    pub from: Option<BTreeMap<String, String>>,
+    /// What it is to have.
+    pub to: Option<BTreeMap<String, String>>,
+}
+
 /// The lake as of one position.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -122,6 +135,9 @@ pub struct Catalog {
     pub dropped: OrdMap<TableId, Time>,
     /// The named pins.
     pub pins: OrdMap<String, NamedPin>,
+    /// The declared namespaces, with their properties.
+    #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
+    pub namespaces: OrdMap<String, BTreeMap<String, String>>,
     #[serde(with = "pairs")]
     verdicts: OrdMap<TxnId, Verdict>,
     #[serde(with = "pairs")]
@@ -224,6 +240,13 @@ impl Catalog {
             Some(to) => drop(self.names.insert(to.clone(), naming.table)),
             None => drop(self.dropped.insert(naming.table, *time)),
         }
+    }
+
+    pub(crate) fn edit_namespace(&mut self, NamespaceEdit { name, to, .. }: &NamespaceEdit) {
+        match to {
+            Some(properties) => self.namespaces.insert(name.clone(), properties.clone()),
+            None => self.namespaces.remove(name),
+        };
     }
 
     pub(crate) fn forget_pin(&mut self, name: &str, id: u64) {

@@ -33,7 +33,9 @@ mod tail;
 
 pub use admit::{Admission, CLOCK_LEAD, admit};
 pub use bounds::{Bounds, ColumnBounds, Filter, Value};
-pub use catalog::{Catalog, GENERATION, NamedPin, Naming, Proposal, Ruling, Verdict};
+pub use catalog::{
+    Catalog, GENERATION, NamedPin, NamespaceEdit, Naming, Proposal, Ruling, Verdict,
+};
 pub use change::{Change, Commit, DataFile, LiveFile, Location, Mark, Operation, RowIds, Token};
 pub use checkpoint::{Checkpoint, Checkpoints, Floor, Hint, Root, Step};
 pub use definition::{

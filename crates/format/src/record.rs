@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Checkpoint, Definition, FileName, Manifest, Mark, NamedPin, Position, Proposal,
-    RequestId, Reservation, TableId, Time, Verdict, Version,
+    Change, Checkpoint, Definition, FileName, Manifest, Mark, NamedPin, NamespaceEdit, Position,
+    Proposal, RequestId, Reservation, TableId, Time, Verdict, Version,
 };
 
 /// The number of an inbox lane.
@@ -110,6 +110,8 @@ pub enum Action {
     NamePin(String, NamedPin),
     /// In the lake log: frees the name, if it still stands for the pins with this id.
     ForgetPin(String, u64),
+    /// In the lake log: declares, changes or forgets a namespace.
+    Namespace(NamespaceEdit),
     /// In the lake log: forgets a dropped table, whose files are gone.
     Purged(TableId),
 }
@@ -197,8 +199,8 @@ pub enum Refusal {
     /// The name no longer stands for this table.
     #[error("there is no table named {0:?}")]
     NameGone(String),
-    /// Another checkpoint with the same parent came first.
-    #[error("another checkpoint came first")]
+    /// Another checkpoint with the same parent came first, or another edit of a namespace.
+    #[error("another came first")]
     Outrun,
     /// Another compactor has some of the files.
     #[error("its files are taken")]

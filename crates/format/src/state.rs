@@ -219,6 +219,11 @@ impl State {
         }
     }
 
+    /// Whether every request that it remembers was saved.
+    pub fn has_only_saved(&self) -> bool {
+        self.clients.values().all(|(_, outcome)| matches!(outcome, Outcome::Saved(_)))
+    }
+
     fn is_closed_to(&self, id: RequestId) -> bool {
         let last = self.clients.get(&id.client).map(|(last, _)| *last);
         id.stamp < self.fence.stamp
@@ -296,6 +301,7 @@ impl State {
             Action::Reserve(reservation) => self.table.reserved.make(reservation, self.time),
             Action::NamePin(name, pin) => drop(self.catalog.pins.insert(name.clone(), pin.clone())),
             Action::ForgetPin(name, id) => self.catalog.forget_pin(name, *id),
+            Action::Namespace(edit) => self.catalog.edit_namespace(edit),
             Action::Purged(table) => drop(self.catalog.dropped.remove(table)),
         }
     }

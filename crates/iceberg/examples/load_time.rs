@@ -5,12 +5,14 @@
 //! The commits name files that do not exist, which a load has no need to open.
 
 use std::error::Error;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use arrow::datatypes::{DataType, Field, Schema};
 use clap::Parser;
-use ledgerline::{Lake, Options, Table, TableOptions, Via};
-use ledgerline_format::{Bounds, Change, ColumnBounds, DataFile, Location, Value};
+use ledgerline::{Lake, Operation, Options, Table, TableOptions, Via};
+use ledgerline_format::{Basis, Bounds, Change, ColumnBounds, DataFile, Location, Value};
+use ledgerline_manifest::attach_ids;
 use ledgerline_serve::Listen;
 
 const COLUMNS: i32 = 8;
@@ -24,6 +26,9 @@ struct Args {
     /// Commits a second.
     #[arg(long, default_value_t = 300)]
     rate: u32,
+    /// One commit in this many deletes a row of an old file. 0 is none.
+    #[arg(long, default_value_t = 20)]
+    delete_every: i64,
     #[arg(long, default_value_t = 40)]
     loads: usize,
 }
@@ -41,9 +46,23 @@ async fn append(table: Table, numbers: std::ops::Range<i64>) -> ledgerline::Resu
     table.commit_change(change, None).await.map(drop)
 }
 
+async fn delete(table: Table, row: u64) -> ledgerline::Result<()> {
+    let basis = Basis { version: table.version().await?, read: None };
+    let kill = attach_ids(table.lake().logs().objects(), table.id(), [row].into()).await?;
+    let change = Change { operation: Operation::Delete, kill, ..Change::default() };
+    table.commit_change(change, Some(basis)).await.map(drop)
+}
+
+async fn time_load(address: SocketAddr) -> reqwest::Result<u128> {
+    let (client, start) = (reqwest::Client::new(), Instant::now());
+    let url = format!("http://{address}/v1/namespaces/default/tables/hot");
+    client.get(url).send().await?.error_for_status()?.bytes().await?;
+    Ok(start.elapsed().as_millis())
+}
+
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
-    let Args { lake: uri, files, rate, loads } = Args::parse();
+    let Args { lake: uri, files, rate, delete_every, loads } = Args::parse();
     let lake = Lake::open(&uri, Options { via: Via::Direct, ..Options::default() })?;
     let fields = (0..COLUMNS).map(|n| Field::new(format!("c{n}"), DataType::Int64, true));
     let schema = Schema::new(Vec::from_iter(fields));
@@ -63,17 +82,20 @@ async fn main() -> Result<(), Box<dyn Error>> {
         let mut ticks = tokio::time::interval(Duration::from_secs(1) / rate);
         for number in files.. {
             ticks.tick().await;
-            tokio::spawn(append(writer.clone(), number..number + 1));
+            match number.checked_rem(delete_every) {
+                Some(0) => {
+                    tokio::spawn(delete(writer.clone(), (number * 7919 % (files * 100)) as u64))
+                }
+                _ => tokio::spawn(append(writer.clone(), number..number + 1)),
+            };
         }
     });
 
+    tokio::time::sleep(Duration::from_secs(10)).await;
     let mut millis = Vec::new();
     for _ in 0..=loads {
         tokio::time::sleep(Duration::from_secs(1)).await;
-        let (url, start) =
-            (format!("http://{address}/v1/namespaces/default/tables/hot"), Instant::now());
-        reqwest::get(url).await?.error_for_status()?.bytes().await?;
-        millis.push(start.elapsed().as_millis());
+        millis.push(time_load(address).await?);
     }
     let achieved = (table.version().await? - first) as f64 / began.elapsed().as_secs_f64();
     println!("{achieved:.0} commits/s; the first load took {} ms", millis.remove(0));

@@ -19,10 +19,14 @@ pub enum Failure {
     NotLocal,
     #[error("this token may only read")]
     ReadOnly,
-    #[error("there is no namespace {0}")]
+    #[error("Namespace does not exist: {0}")]
     NoNamespace(String),
-    #[error("the namespace {0} still holds tables")]
+    #[error("Namespace already exists: {0}")]
+    NamespaceExists(String),
+    #[error("Namespace {0} is not empty")]
     NotEmpty(String),
+    #[error("the property {0:?} is both set and removed")]
+    SetAndRemoved(String),
     /// The table is no longer as the engine requires. It may load it again and retry.
     #[error("{0}")]
     Outdated(String),
@@ -57,6 +61,7 @@ impl Failure {
             Self::ReadOnly | Self::NotLocal => (Is::FORBIDDEN, "ForbiddenException"),
             Self::NoNamespace(_) => (Is::NOT_FOUND, "NoSuchNamespaceException"),
             Self::NotEmpty(_) => (Is::CONFLICT, "NamespaceNotEmptyException"),
+            Self::SetAndRemoved(_) => (Is::UNPROCESSABLE_ENTITY, "UnprocessableEntityException"),
             Self::Outdated(_) | Self::Lake(Error::Conflict { .. }) => {
                 (Is::CONFLICT, "CommitFailedException")
             }
@@ -64,7 +69,9 @@ impl Failure {
                 (Is::INTERNAL_SERVER_ERROR, "CommitStateUnknownException")
             }
             Self::Lake(Error::NotFound(_)) => (Is::NOT_FOUND, "NoSuchTableException"),
-            Self::Lake(Error::AlreadyExists(_)) => (Is::CONFLICT, "AlreadyExistsException"),
+            Self::NamespaceExists(_) | Self::Lake(Error::AlreadyExists(_)) => {
+                (Is::CONFLICT, "AlreadyExistsException")
+            }
             Self::Lake(Error::InvalidInput(_) | Error::Expired(_)) => {
                 (Is::BAD_REQUEST, "BadRequestException")
             }

@@ -12,6 +12,8 @@ mod access;
 mod failure;
 mod mirror;
 mod names;
+mod namespaces;
+mod notes;
 mod properties;
 mod routes;
 mod schema;

@@ -20,7 +20,7 @@ pub enum When {
     Pinned(String),
 }
 
-const NOW: When = When::At(Target::Latest);
+pub const NOW: When = When::At(Target::Latest);
 
 fn split_when(text: &str) -> Result<(&str, When)> {
     let Some((name, when)) = text.split_once('@') else { return Ok((text, NOW)) };
@@ -47,9 +47,14 @@ impl Namespace {
         let (name, when) = split_when(text)?;
         let levels = Vec::from_iter(name.split(SEPARATOR).map(str::to_owned));
         if levels.iter().any(|level| !is_valid_name(level) || level.contains('.')) {
-            return Err(Failure::NoNamespace(format!("{text:?}")));
+            return Err(Failure::NoNamespace(levels.join(".")));
         }
         Ok(Self { levels, when })
+    }
+
+    /// Its levels, joined as in the names of its tables.
+    pub fn name(&self) -> String {
+        self.levels.join(".")
     }
 
     /// The name within it of a lake's table, if that is in it.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ledgerline::{Definition, Isolation, Settings};
 
 use crate::failure::{Result, unsupported};
+use crate::notes;
 use crate::schema::name_mapping;
 
 pub type Properties = BTreeMap<String, String>;
@@ -45,13 +46,15 @@ pub fn shown(definition: &Definition, data: &str, metadata: &str) -> Properties 
         .chain(ISOLATIONS.map(|key| (key, isolation)))
         .chain((!partitions.is_empty()).then_some((PARTITION_BY, partitions.as_str())));
     let mut all = definition.properties.clone();
+    all.retain(|key, _| !key.starts_with(notes::PREFIX));
     all.extend(ours.map(|(key, value)| (key.to_owned(), value.to_owned())));
     all
 }
 
-/// Whether the catalog derives a property, so that it is never stored.
+/// Whether the catalog derives a property, so that no engine sets it.
 pub fn is_derived(key: &str) -> bool {
     [PARTITION_BY, DATA_PATH, METADATA_PATH, NAME_MAPPING].contains(&key)
+        || key.starts_with(notes::PREFIX)
         || ISOLATIONS.contains(&key)
         || FIXED.iter().any(|(fixed, _)| *fixed == key)
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, MatchedPath, Path, Query, Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -21,19 +21,21 @@ use serde_json::{Value, json};
 use crate::Catalog;
 use crate::access::Tokens;
 use crate::failure::{Failure, Result, invalid, unsupported};
-use crate::names::{self, Namespace, SEPARATOR, TableName, When};
+use crate::mirror::metadata::backdate;
+use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
 use crate::properties::Properties;
 use crate::write::protocol::{CommitTable, CreateTable, Identifier};
 
 /// Requests name manifests and hold no lists of files, so only a wide schema is long.
 const LONGEST_BODY_BYTES: usize = 4 << 20;
 
-const ENDPOINTS: [&str; 13] = [
+const ENDPOINTS: [&str; 14] = [
     "GET /v1/{prefix}/namespaces",
     "POST /v1/{prefix}/namespaces",
     "GET /v1/{prefix}/namespaces/{namespace}",
     "HEAD /v1/{prefix}/namespaces/{namespace}",
     "DELETE /v1/{prefix}/namespaces/{namespace}",
+    "POST /v1/{prefix}/namespaces/{namespace}/properties",
     "GET /v1/{prefix}/namespaces/{namespace}/tables",
     "POST /v1/{prefix}/namespaces/{namespace}/tables",
     "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
@@ -60,6 +62,7 @@ pub fn router(catalog: Catalog, tokens: Tokens) -> Router {
         .route("/v1/config", get(config))
         .route("/v1/namespaces", get(list_namespaces).post(create_namespace))
         .route("/v1/namespaces/{namespace}", namespace)
+        .route("/v1/namespaces/{namespace}/properties", post(set_namespace))
         .route("/v1/namespaces/{namespace}/tables", get(list_tables).post(create_table))
         .route("/v1/namespaces/{namespace}/tables/{table}", table)
         .route("/v1/tables/rename", post(rename_table))
@@ -102,35 +105,21 @@ async fn config() -> Json<Value> {
     Json(json!({"defaults": {}, "overrides": {}, "endpoints": ENDPOINTS}))
 }
 
-impl Catalog {
-    async fn names(&self, when: &When) -> Result<Vec<String>> {
-        let When::Pinned(name) = when else {
-            return Ok(self.lake.tables().await?.iter().map(|t| t.name().to_owned()).collect());
-        };
-        let pin = self.lake.pins().await?.into_iter().find(|pin| pin.name == *name);
-        let pin = pin.ok_or_else(|| Failure::NoNamespace(format!("for the pin {name:?}")))?;
-        Ok(pin.versions.into_keys().collect())
-    }
-}
-
 #[derive(Deserialize)]
 struct Within {
     parent: Option<String>,
 }
 
-/// Every namespace exists, but only those that hold tables are listed.
 async fn list_namespaces(
     State(catalog): Shared,
     Query(within): Query<Within>,
 ) -> Result<Json<Value>> {
     let parent = within.parent.filter(|parent| !parent.is_empty());
     let parent = parent.as_deref().map(Namespace::parse).transpose()?;
-    let parent = parent.map(|parent| parent.levels).unwrap_or_default();
-    let tables = catalog.names(&When::At(Target::Latest)).await?;
-    let all = tables.iter().map(|table| names::split(table).0).chain([vec![names::DEFAULT]]);
-    let children = all.filter_map(|levels| Some(levels.get(..=parent.len())?.to_vec()));
-    let children = BTreeSet::from_iter(children.filter(|child| child[..parent.len()] == parent));
-    Ok(Json(json!({ "namespaces": children })))
+    let listing = catalog.listing(&NOW).await?;
+    parent.as_ref().map(|parent| listing.properties(parent)).transpose()?;
+    let levels = parent.map(|parent| parent.levels).unwrap_or_default();
+    Ok(Json(json!({ "namespaces": listing.children(&levels) })))
 }
 
 #[derive(Deserialize)]
@@ -140,43 +129,61 @@ struct NewNamespace {
     properties: Properties,
 }
 
-async fn create_namespace(body: Body<NewNamespace>) -> Result<Json<Value>> {
-    let NewNamespace { namespace, mut properties } = read(body)?;
-    // Spark always sends this one, and nothing depends on it.
-    properties.remove("owner");
-    if !properties.is_empty() {
-        return Err(unsupported("a namespace is only a prefix of names, and has no properties"));
-    }
-    Namespace::parse(&namespace.join(SEPARATOR)).map_err(|_| invalid("that name is not valid"))?;
-    Ok(Json(json!({"namespace": namespace, "properties": {}})))
+async fn create_namespace(State(catalog): Shared, body: Body<NewNamespace>) -> Result<Json<Value>> {
+    let NewNamespace { namespace, properties } = read(body)?;
+    let parsed = Namespace::parse(&namespace.join(SEPARATOR));
+    let parsed = parsed.map_err(|_| invalid("that name is not valid"))?;
+    catalog.create_namespace(&parsed, &properties).await?;
+    Ok(Json(json!({"namespace": namespace, "properties": properties})))
 }
 
-async fn load_namespace(Path(namespace): Path<String>) -> Result<Json<Value>> {
-    Namespace::parse(&namespace)?;
-    Ok(Json(json!({"namespace": Vec::from_iter(namespace.split(SEPARATOR)), "properties": {}})))
+async fn load_namespace(State(catalog): Shared, Path(name): Path<String>) -> Result<Json<Value>> {
+    let properties = catalog.namespace(&Namespace::parse(&name)?).await?;
+    Ok(Json(json!({"namespace": Vec::from_iter(name.split(SEPARATOR)), "properties": properties})))
 }
 
-async fn namespace_exists(Path(namespace): Path<String>) -> Result<StatusCode> {
-    Namespace::parse(&namespace).map(|_| StatusCode::NO_CONTENT)
+async fn namespace_exists(State(catalog): Shared, Path(name): Path<String>) -> Result<StatusCode> {
+    catalog.namespace(&Namespace::parse(&name)?).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 async fn drop_namespace(State(catalog): Shared, Path(name): Path<String>) -> Result<StatusCode> {
-    let namespace = Namespace::parse(&name)?;
-    if catalog.names(&namespace.when).await?.iter().any(|table| namespace.member(table).is_some()) {
-        return Err(Failure::NotEmpty(namespace.levels.join(".")));
-    }
-    Ok(StatusCode::NO_CONTENT)
+    catalog.drop_namespace(&Namespace::parse(&name)?).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct NewProperties {
+    updates: Properties,
+    removals: BTreeSet<String>,
+}
+
+async fn set_namespace(
+    State(catalog): Shared,
+    Path(name): Path<String>,
+    body: Body<NewProperties>,
+) -> Result<Json<Value>> {
+    let NewProperties { updates, removals } = read(body)?;
+    let before = catalog.set_namespace(&Namespace::parse(&name)?, &updates, &removals).await?;
+    let (removed, missing): (Vec<_>, Vec<_>) =
+        removals.iter().partition(|key| before.contains_key(*key));
+    let updated = Vec::from_iter(updates.keys());
+    Ok(Json(json!({"updated": updated, "removed": removed, "missing": missing})))
 }
 
 async fn list_tables(State(catalog): Shared, Path(name): Path<String>) -> Result<Json<Value>> {
     let (namespace, levels) = (Namespace::parse(&name)?, Vec::from_iter(name.split(SEPARATOR)));
-    let tables = catalog.names(&namespace.when).await?;
-    let members = tables.iter().filter_map(|table| namespace.member(table));
+    let listing = catalog.listing(&namespace.when).await?;
+    listing.properties(&namespace)?;
+    let members = listing.tables.iter().filter_map(|table| namespace.member(table));
     let identifiers = members.map(|name| json!({"namespace": levels, "name": name}));
     Ok(Json(json!({"identifiers": Vec::from_iter(identifiers)})))
 }
 
-async fn load_table(State(catalog): Shared, Path(path): TablePath) -> Result<Json<Value>> {
+async fn load_table(
+    State(catalog): Shared,
+    Path(path): TablePath,
+    headers: HeaderMap,
+) -> Result<Json<Value>> {
     let (TableName { name, when }, lake) = (TableName::parse(&path.0, &path.1)?, &catalog.lake);
     let view = match &when {
         When::At(target) => {
@@ -192,12 +199,16 @@ async fn load_table(State(catalog): Shared, Path(path): TablePath) -> Result<Jso
         When::At(Target::Latest) => catalog.mirrors.latest(&view).await?,
         _ => catalog.mirrors.fixed(view).await?,
     };
-    Ok(Json(served.response()))
+    let mut response = served.response();
+    if headers.get(header::USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"duckdb/")) {
+        backdate(&mut response["metadata"]);
+    }
+    Ok(Json(response))
 }
 
 async fn table_exists(State(catalog): Shared, Path(path): TablePath) -> Result<StatusCode> {
     let TableName { name, when } = TableName::parse(&path.0, &path.1)?;
-    match catalog.names(&when).await?.contains(&name) {
+    match catalog.listing(&when).await?.tables.contains(&name) {
         true => Ok(StatusCode::NO_CONTENT),
         false => Err(Error::NotFound(format!("there is no table named {name:?}")).into()),
     }
@@ -210,6 +221,7 @@ async fn create_table(
 ) -> Result<Json<Value>> {
     let request = read(body)?;
     let name = TableName::parse(&namespace, &request.name).map_err(invalid)?.writable()?;
+    catalog.namespace(&Namespace::parse(&namespace)?).await?;
     catalog.create(&name, request).await.map(Json).map_err(|failure| failure.about(&name))
 }
 
@@ -236,6 +248,7 @@ struct Rename {
 
 async fn rename_table(State(catalog): Shared, body: Body<Rename>) -> Result<StatusCode> {
     let Rename { source, destination } = read(body)?;
+    catalog.namespace(&destination.namespace()?).await?;
     catalog.lake.rename_table(&source.writable()?, &destination.writable()?).await?;
     Ok(StatusCode::NO_CONTENT)
 }

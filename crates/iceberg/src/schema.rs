@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::failure::{Result, unsupported};
+use crate::notes;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename = "struct", rename_all = "kebab-case")]
@@ -26,6 +27,8 @@ pub struct Column {
     pub required: bool,
     #[serde(rename = "type")]
     pub kind: Kind,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doc: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,7 +57,7 @@ impl Schema {
     /// Fails for a table with a column that engines would misread. Hiding the column instead would
     /// let a rewrite lose it.
     pub fn of(definition: &Definition) -> Result<Self> {
-        let fields = columns(&definition.fields)?;
+        let fields = columns(definition, &definition.fields)?;
         let is_required = |id| fields.iter().any(|column| column.id == id && column.required);
         let key = Some(definition.key.clone()).filter(|key| key.iter().copied().all(is_required));
         let identifier_field_ids = key.unwrap_or_default();
@@ -65,15 +68,21 @@ impl Schema {
     pub fn name_of(&self, id: ColumnId) -> Result<&str> {
         let column = self.fields.iter().find(|column| column.id == id);
         Ok(&column
-            .ok_or_else(|| unsupported("keys and partitions must be top-level columns"))?
+            .ok_or_else(|| unsupported("keys, partitions and orders must be top-level columns"))?
             .name)
     }
 }
 
-fn columns(fields: &[Field]) -> Result<Vec<Column>> {
+fn columns(definition: &Definition, fields: &[Field]) -> Result<Vec<Column>> {
     let column = |field: &Field| {
         let (id, name, required) = (field.id, field.name.clone(), !field.nullable);
-        Ok(Column { id, name, required, kind: Kind::of(field)? })
+        Ok(Column {
+            id,
+            name,
+            required,
+            kind: Kind::of(definition, field)?,
+            doc: notes::comment(definition, id),
+        })
     };
     fields.iter().map(column).collect()
 }
@@ -85,19 +94,22 @@ impl Column {
 }
 
 impl Kind {
-    fn of(field: &Field) -> Result<Self> {
+    fn of(definition: &Definition, field: &Field) -> Result<Self> {
+        let part = |field| Self::of(definition, field).map(Box::new);
         let name = match &field.kind {
-            Type::Struct(fields) => return Ok(Self::Struct { fields: columns(fields)? }),
+            Type::Struct(fields) => {
+                return Ok(Self::Struct { fields: columns(definition, fields)? });
+            }
             Type::List(item) | Type::FixedList(item, _) => {
-                let (element, element_required) = (Self::of(item)?.into(), !item.nullable);
+                let (element, element_required) = (part(item)?, !item.nullable);
                 return Ok(Self::List { element_id: item.id, element, element_required });
             }
             Type::Map { key, value } => {
                 return Ok(Self::Map {
                     key_id: key.id,
-                    key: Self::of(key)?.into(),
+                    key: part(key)?,
                     value_id: value.id,
-                    value: Self::of(value)?.into(),
+                    value: part(value)?,
                     value_required: !value.nullable,
                 });
             }

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use arrow::datatypes::Schema;
 use ledgerline_bucket::{Bucket, Env, Objects, Policy};
-use ledgerline_data::{Folder, Source, define};
+use ledgerline_data::{Folder, Shape, Source, define};
 use ledgerline_format::Location;
 use ledgerline_log::Logs;
 use ledgerline_log::relay::Network;
 
 use crate::import::Outside;
-use crate::{Commit, CommitId, Result, Table, TableId, TableOptions, Via};
+use crate::stage::Stager;
+use crate::{Commit, CommitId, Error, Result, Rows, Table, TableId, TableOptions, Via};
 
 /// How to reach a lake. Nothing here bears on the safety of commits.
 #[derive(Clone)]
@@ -118,6 +119,32 @@ impl Lake {
     ) -> Result<Table> {
         let saved = self.logs().create_table(name, define(schema, options)?).await?;
         Ok(self.table_by_id(saved.id.table, name))
+    }
+
+    /// Creates a table with `rows` as its version 1. It gets its name only with them.
+    pub async fn create_table_as(
+        &self,
+        name: &str,
+        schema: &Schema,
+        options: &TableOptions,
+        rows: impl Into<Rows>,
+    ) -> Result<Table> {
+        let definition = define(schema, options)?;
+        self.require_free(name).await?;
+        let table = self.table_by_id(self.logs().reserve_table().await?, name);
+        let stager = Stager::new(&table, Some(Shape::new(Arc::new(definition.clone())))).await?;
+        let staged = stager.stage(rows.into(), |_, _| Ok(())).await?;
+        self.logs().create_table_at(table.id, name, definition, staged.files).await?;
+        Ok(table)
+    }
+
+    /// Fails if a table has this name now, which spares the work of filling another.
+    pub async fn require_free(&self, name: &str) -> Result<()> {
+        match self.table(name).await {
+            Ok(_) => Err(Error::AlreadyExists(format!("the name {name:?} is in use"))),
+            Err(Error::NotFound(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// The table that has this name now. The handle stays with it if it is renamed.

@@ -3,20 +3,15 @@
 //! As in DuckDB, `0.1` is an exact decimal, dividing by or into a decimal gives a float, and an
 //! integer that overflows is an error.
 
-use arrow::compute::kernels::numeric;
 use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::utils::take_function_args;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
-use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF,
-    ScalarUDFImpl, Signature, Volatility, binary_expr, cast, lit,
-};
-use datafusion::physical_expr_common::datum::apply;
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, binary_expr, cast, lit};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
+use ledgerline_data::checked;
 
 #[derive(Debug)]
 pub struct Arithmetic;
@@ -57,20 +52,11 @@ impl FunctionRewrite for Arithmetic {
                     Some(binary_expr(left, *op, (**right).clone()))
                 } else if let Some(right) = nearest_float(right).filter(|_| is_double(left)) {
                     Some(binary_expr((**left).clone(), *op, right))
-                } else if matches!(op, Operator::Plus | Operator::Minus | Operator::Multiply)
-                    && let Ok(kind) = expr.get_type(schema)
-                    && kind.is_integer()
-                    && [left, right]
-                        .iter()
-                        .all(|s| s.get_type(schema).is_ok_and(|t| t.is_integer()))
-                {
-                    let sides = [left, right].map(|side| cast((**side).clone(), kind.clone()));
-                    Some(ScalarUDF::from(Checked::new(*op)).call(sides.into()))
                 } else {
-                    None
+                    checked(&expr, schema)
                 }
             }
-            _ => None,
+            _ => checked(&expr, schema),
         };
         Ok(rewritten.map_or(Transformed::no(expr), Transformed::yes))
     }
@@ -84,41 +70,4 @@ fn nearest_float(expr: &Expr) -> Option<Expr> {
         _ => return None,
     };
     text.parse::<f64>().ok().map(lit)
-}
-
-/// `+`, `-` or `*` of two integers of one type.
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct Checked(Operator, Signature);
-
-impl Checked {
-    fn new(operator: Operator) -> Self {
-        Self(operator, Signature::any(2, Volatility::Immutable))
-    }
-}
-
-impl ScalarUDFImpl for Checked {
-    fn name(&self) -> &str {
-        match self.0 {
-            Operator::Plus => "checked_add",
-            Operator::Minus => "checked_subtract",
-            _ => "checked_multiply",
-        }
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.1
-    }
-
-    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-        take_function_args(self.name(), types).map(|[left, _]| left.clone())
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let [left, right] = take_function_args(self.name(), &call.args)?;
-        match self.0 {
-            Operator::Plus => apply(left, right, numeric::add),
-            Operator::Minus => apply(left, right, numeric::sub),
-            _ => apply(left, right, numeric::mul),
-        }
-    }
 }

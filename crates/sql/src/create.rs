@@ -1,6 +1,9 @@
-//! `CREATE TABLE`.
+//! `CREATE TABLE`, with or without a query for its first rows.
+
+use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
     self, CastKind, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption,
@@ -10,7 +13,7 @@ use ledgerline::{Error, Isolation, Lake, Result, TableOptions};
 
 use crate::engine::{Engine, select};
 use crate::statement::plain_name;
-use crate::{invalid, refuse, unsupported};
+use crate::{failed, invalid, refuse, unsupported};
 
 #[derive(Debug)]
 pub struct Create {
@@ -18,17 +21,17 @@ pub struct Create {
     if_not_exists: bool,
     columns: Vec<ColumnDef>,
     options: TableOptions,
+    query: Option<Box<ast::Query>>,
 }
 
 impl Create {
     pub fn new(create: CreateTable) -> Result<Self> {
-        // A table and its first rows cannot be saved as one.
-        refuse(&[("CREATE TABLE AS (create it, then INSERT)", create.query.is_some())])?;
         let understood = CreateTableBuilder::new(create.name.clone())
             .if_not_exists(create.if_not_exists)
             .columns(create.columns.clone())
             .constraints(create.constraints.clone())
             .partition_by(create.partition_by.clone())
+            .query(create.query.clone())
             .table_options(create.table_options.clone());
         if understood.build().to_string() != create.to_string() {
             return Err(unsupported(format!("some clause of `{create}`")));
@@ -43,42 +46,89 @@ impl Create {
         match &create.table_options {
             CreateTableOptions::None => {}
             CreateTableOptions::With(settings) => {
-                settings.iter().try_for_each(|setting| set(&mut options, setting))?;
+                for setting in settings {
+                    match Setting::new(setting)? {
+                        Setting::Retention(span) => options.retention = span,
+                        Setting::Grace(span) => options.grace = span,
+                        Setting::Isolation(isolation) => options.isolation = isolation,
+                        Setting::Property(key, value) => _ = options.properties.insert(key, value),
+                    }
+                }
             }
             other => return Err(unsupported(other)),
         }
-        let CreateTable { name, if_not_exists, columns, .. } = create;
-        Ok(Self { name: plain_name(&name)?, if_not_exists, columns, options })
+        let CreateTable { name, if_not_exists, columns, query, .. } = create;
+        Ok(Self { name: plain_name(&name)?, if_not_exists, columns, options, query })
     }
 
-    pub async fn run(self, lake: &Lake, engine: &Engine) -> Result<()> {
-        let null_of = |column: &ColumnDef| Expr::Cast {
-            kind: CastKind::Cast,
-            expr: Expr::value(ast::Value::Null).into(),
-            data_type: column.data_type.clone(),
-            format: None,
+    /// The tables that its query reads must be in `engine`.
+    pub async fn run(mut self, lake: &Lake, engine: &Engine) -> Result<()> {
+        let mut fields = Vec::new();
+        for ColumnDef { name, data_type, options } in &self.columns {
+            let is_required = options.iter().any(|option| option.option == ColumnOption::NotNull);
+            fields.push(Field::new(
+                &name.value,
+                stored_type(data_type, engine).await?,
+                !is_required,
+            ));
+        }
+        let created = match self.query.take() {
+            None => lake.create_table(&self.name, &self.schema(fields), &self.options).await,
+            Some(query) => {
+                let mut plan = engine.plan(ast::Statement::Query(query)).await?;
+                if !fields.is_empty() {
+                    plan = fit(plan, &fields)?;
+                }
+                let rows = engine.answer(plan)?;
+                if fields.is_empty() {
+                    fields.extend(rows.schema().fields().iter().map(|field| (**field).clone()));
+                }
+                let schema = self.schema(fields);
+                lake.create_table_as(&self.name, &schema, &self.options, rows.stream()).await
+            }
         };
-        let nulls = select(self.columns.iter().map(null_of).collect(), Vec::new(), None)?;
-        let plan = engine.plan(nulls).await?;
-        let fields = self.columns.iter().zip(plan.schema().fields()).map(|(column, typed)| {
-            let is_required = self.options.key.contains(&column.name.value)
-                || column.options.iter().any(|option| option.option == ColumnOption::NotNull);
-            Field::new(&column.name.value, stored(column, typed.data_type()), !is_required)
-        });
-        let schema = Schema::new(fields.collect::<Vec<_>>());
-        match lake.create_table(&self.name, &schema, &self.options).await {
+        match created {
             Err(Error::AlreadyExists(_)) if self.if_not_exists => Ok(()),
             created => created.map(drop),
         }
     }
+
+    fn schema(&self, mut fields: Vec<Field>) -> Schema {
+        let key = fields.iter_mut().filter(|field| self.options.key.contains(field.name()));
+        key.for_each(|field| field.set_nullable(false));
+        Schema::new(fields)
+    }
+}
+
+/// Gives a query's columns the names and types of `fields`, in order.
+fn fit(plan: LogicalPlan, fields: &[Field]) -> Result<LogicalPlan> {
+    let columns = plan.schema().columns();
+    if columns.len() != fields.len() {
+        return Err(invalid("the query needs one value for each column"));
+    }
+    let fitted = columns.into_iter().zip(fields).map(|(column, field)| {
+        logical_expr::cast(column.into(), field.data_type().clone()).alias(field.name())
+    });
+    LogicalPlanBuilder::new(plan)
+        .project(fitted)
+        .and_then(LogicalPlanBuilder::build)
+        .map_err(failed)
 }
 
 /// A timestamp has microseconds unless it asks for others, as in most engines.
-fn stored(column: &ColumnDef, planned: &DataType) -> DataType {
-    let DataType::Timestamp(unit, zone) = planned else { return planned.clone() };
-    let is_explicit = matches!(column.data_type, ast::DataType::Timestamp(Some(_), _));
+pub async fn stored_type(kind: &ast::DataType, engine: &Engine) -> Result<DataType> {
+    let null = Expr::Cast {
+        kind: CastKind::Cast,
+        expr: Expr::value(ast::Value::Null).into(),
+        data_type: kind.clone(),
+        format: None,
+    };
+    let plan = engine.plan(select(vec![null], Vec::new(), None)?).await?;
+    let planned = plan.schema().field(0).data_type();
+    let DataType::Timestamp(unit, zone) = planned else { return Ok(planned.clone()) };
+    let is_explicit = matches!(kind, ast::DataType::Timestamp(Some(_), _));
     let unit = if is_explicit { *unit } else { TimeUnit::Microsecond };
-    DataType::Timestamp(unit, zone.as_ref().map(|_| "UTC".into()))
+    Ok(DataType::Timestamp(unit, zone.as_ref().map(|_| "UTC".into())))
 }
 
 fn key(create: &CreateTable) -> Result<Vec<String>> {
@@ -102,22 +152,32 @@ fn key(create: &CreateTable) -> Result<Vec<String>> {
     Ok(keys.concat())
 }
 
-fn set(options: &mut TableOptions, setting: &SqlOption) -> Result<()> {
-    let SqlOption::KeyValue { key, value: Expr::Value(value) } = setting else {
-        return Err(unsupported(setting));
-    };
-    let text = value.clone().into_string().unwrap_or_else(|| value.to_string());
-    let bad = || invalid(format!("cannot read the setting {setting}"));
-    let span = || humantime::parse_duration(&text).map_err(|_| bad());
-    match (key.value.as_str(), text.as_str()) {
-        ("retention", _) => options.retention = span()?,
-        ("grace", _) => options.grace = span()?,
-        ("isolation", "serializable") => options.isolation = Isolation::Serializable,
-        ("isolation", "write-serializable") => options.isolation = Isolation::default(),
-        ("isolation", _) => return Err(bad()),
-        (property, _) => drop(options.properties.insert(property.to_owned(), text.clone())),
+/// One `name = value` of a table's.
+#[derive(Debug)]
+pub enum Setting {
+    Retention(Duration),
+    Grace(Duration),
+    Isolation(Isolation),
+    Property(String, String),
+}
+
+impl Setting {
+    pub fn new(setting: &SqlOption) -> Result<Self> {
+        let SqlOption::KeyValue { key, value: Expr::Value(value) } = setting else {
+            return Err(unsupported(setting));
+        };
+        let text = value.clone().into_string().unwrap_or_else(|| value.to_string());
+        let bad = || invalid(format!("cannot read the setting {setting}"));
+        let span = || humantime::parse_duration(&text).map_err(|_| bad());
+        Ok(match (key.value.as_str(), text.as_str()) {
+            ("retention", _) => Self::Retention(span()?),
+            ("grace", _) => Self::Grace(span()?),
+            ("isolation", "serializable") => Self::Isolation(Isolation::Serializable),
+            ("isolation", "write-serializable") => Self::Isolation(Isolation::default()),
+            ("isolation", _) => return Err(bad()),
+            (property, _) => Self::Property(property.to_owned(), text.clone()),
+        })
     }
-    Ok(())
 }
 
 fn unquoted(expr: &Expr) -> String {

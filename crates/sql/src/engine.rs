@@ -16,6 +16,7 @@ use ledgerline::{Result, Time};
 
 use crate::arithmetic::Arithmetic;
 use crate::dialect::Ledgerline;
+use crate::sum::ExactSum;
 use crate::tables::quoted;
 use crate::{Answer, failed, invalid};
 
@@ -39,6 +40,7 @@ impl Engine {
             .build();
         state.register_expr_planner(Arc::new(Arithmetic)).map_err(failed)?;
         state.register_function_rewrite(Arc::new(Arithmetic)).map_err(failed)?;
+        state.register_udaf(Arc::new(ExactSum::default().into())).map_err(failed)?;
         Ok(Self(SessionContext::new_with_state(state)))
     }
 

@@ -4,6 +4,7 @@
 //! runs. A [`Session`] runs each against one snapshot, and gives an [`Answer`]. `UPDATE`, `DELETE`
 //! and `MERGE` become a query for the rows that go and come. `docs/sql.md` has the language.
 
+mod alter;
 mod answer;
 mod arithmetic;
 mod change;
@@ -13,6 +14,7 @@ mod edits;
 mod engine;
 mod session;
 mod statement;
+mod sum;
 mod tables;
 
 pub use answer::Answer;

@@ -123,7 +123,9 @@ impl Session {
                 Answer::report([("table", names(lake.tables().await?.iter().map(|t| t.name())))])
             }
             (_, Scope::Snapshot(_)) => Err(invalid("a snapshot can only be read")),
-            (Kind::Create(create), _) => {
+            (Kind::Alter(alter), _) => alter.run(lake, &engine).await.map(|()| Answer::nothing()),
+            (Kind::Create(create), scope) => {
+                wanted.load(lake, scope, &engine).await?;
                 create.run(lake, &engine).await.map(|()| Answer::nothing())
             }
             (Kind::Drop { table, if_exists }, _) => match lake.drop_table(&table).await {

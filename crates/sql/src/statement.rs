@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use ledgerline::{Isolation, Result};
 
+use crate::alter::Alter;
 use crate::change::Change;
 use crate::create::Create;
 use crate::dialect::Ledgerline;
@@ -26,6 +27,7 @@ pub(crate) enum Kind {
     Insert { table: String, statement: Box<ast::Statement> },
     Change(Box<Change>),
     Create(Box<Create>),
+    Alter(Alter),
     Drop { table: String, if_exists: bool },
     ShowTables,
     Begin(Isolation),
@@ -72,6 +74,7 @@ fn classify(statement: ast::Statement) -> Result<Kind> {
         Sql::Delete(delete) => Kind::Change(Change::delete(delete)?.into()),
         Sql::Merge(merge) => Kind::Change(Change::merge(merge)?.into()),
         Sql::CreateTable(create) => Kind::Create(Create::new(create)?.into()),
+        Sql::AlterTable(alter) => Kind::Alter(Alter::new(alter)?),
         Sql::Drop {
             object_type: ObjectType::Table, if_exists, names, purge, temporary, ..
         } => {
@@ -125,8 +128,8 @@ impl Kind {
         match (self, in_transaction) {
             (Self::Begin(_), true) => Err(invalid("a transaction has begun already")),
             (Self::Commit | Self::Rollback, false) => Err(invalid("no transaction has begun")),
-            (Self::Create(_) | Self::Drop { .. }, true) => {
-                Err(unsupported("creating or dropping a table within a transaction"))
+            (Self::Create(_) | Self::Alter(_) | Self::Drop { .. }, true) => {
+                Err(unsupported("creating, altering or dropping a table within a transaction"))
             }
             _ => Ok(()),
         }

@@ -41,7 +41,13 @@ impl Wanted {
         if let ControlFlow::Break(error) = statement.visit(&mut wanted) {
             return Err(error);
         }
-        let parsed = Parsed::Statement(statement.clone().into());
+        let reading = match statement {
+            ast::Statement::CreateTable(create) => create.query.clone().map(ast::Statement::Query),
+            other => Some(other.clone()),
+        };
+        let Some(parsed) = reading.map(|reading| Parsed::Statement(reading.into())) else {
+            return Ok(wanted);
+        };
         for table in resolve_table_references(&parsed, false).map_err(failed)?.0 {
             let name = table.table();
             let is_lakes = table.schema().is_none() && !name.contains('@');

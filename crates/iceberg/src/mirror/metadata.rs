@@ -5,6 +5,7 @@ use ledgerline_format::layout;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::notes::SortOrder;
 use crate::properties::{self, Properties};
 use crate::schema::Schema;
 
@@ -50,6 +51,9 @@ impl Snapshot {
 }
 
 const SIGNPOST: i64 = i64::MAX;
+const TWIN: i64 = SIGNPOST - 1;
+const LONGEST_TRANSACTION_MS: i64 = 3_600_000;
+const YEAR_9999_MS: i64 = 253_370_764_800_000;
 const UUID_PREFIX: &str = "4c44474c-0000-8000-8000-";
 
 /// Its low 48 bits end the UUID, and the rest follow `LDGL` at its start.
@@ -71,6 +75,21 @@ pub fn location(lake: &Lake, table: TableId) -> String {
 /// The version that an engine had loaded when it wrote the file at this path in [`location`].
 pub fn loaded_version(path: &str) -> Option<Version> {
     path.strip_prefix('v')?.split_once('/')?.0.parse().ok()
+}
+
+/// Lets DuckDB read a table that has taken a commit since DuckDB's transaction began.
+///
+/// It looks up the snapshot for that moment, and would find the signpost. So the current snapshot
+/// gets a twin that the log dates earlier. The twin's own time is in the far future, which makes
+/// DuckDB refuse it to a query that names a time. Other engines would not, and must not see it.
+pub fn backdate(metadata: &mut Value) -> Option<()> {
+    let mut twin = metadata["snapshots"].as_array()?.last()?.clone();
+    let since = (twin["timestamp-ms"].as_i64()? - LONGEST_TRANSACTION_MS).max(1);
+    (twin["snapshot-id"], twin["timestamp-ms"]) = (TWIN.into(), YEAR_9999_MS.into());
+    let entry = json!({"snapshot-id": TWIN, "timestamp-ms": since});
+    metadata["snapshot-log"].as_array_mut()?.insert(1, entry);
+    metadata["snapshots"].as_array_mut()?.insert(1, twin);
+    Some(())
 }
 
 /// One version of a table, as a load presents it.
@@ -109,6 +128,9 @@ impl Metadata<'_> {
         let snapshots = history.iter().map(|snapshot| snapshot.render(self.lake));
         let signpost = history.last().map(|_| self.signpost());
         let snapshots = Vec::from_iter(signpost.into_iter().chain(snapshots));
+        let order = SortOrder::of(self.definition);
+        let mut orders = vec![json!({"order-id": 0, "fields": []})];
+        orders.extend((order.id() > 0).then(|| json!({"order-id": 1, "fields": order.fields})));
         let mut metadata = json!({
             "format-version": 2,
             "table-uuid": uuid(self.table),
@@ -121,8 +143,8 @@ impl Metadata<'_> {
             "partition-specs": [{"spec-id": 0, "fields": []}],
             "default-spec-id": 0,
             "last-partition-id": 999,
-            "sort-orders": [{"order-id": 0, "fields": []}],
-            "default-sort-order-id": 0,
+            "sort-orders": orders,
+            "default-sort-order-id": order.id(),
             "properties": self.properties(),
             "snapshots": snapshots,
         });

@@ -7,11 +7,17 @@ use ledgerline_data::{define, evolve};
 use super::protocol::{PartitionField, Spec};
 use super::wish::Wish;
 use crate::failure::{Result, unsupported};
+use crate::notes::{SortOrder, keep_comments};
 use crate::properties::{self, PARTITION_BY, PARTITION_SEPARATOR, Properties};
 use crate::schema::{Column, Kind, Schema};
 
 /// A new table's definition. Its field ids are our own, and the engine adopts them.
-pub fn create(schema: &Schema, spec: Option<&Spec>, given: &Properties) -> Result<Definition> {
+pub fn create(
+    schema: &Schema,
+    spec: Option<&Spec>,
+    order: Option<&SortOrder>,
+    given: &Properties,
+) -> Result<Definition> {
     let mut properties = given.clone();
     if properties.remove("format-version").is_some_and(|version| version != "2") {
         return Err(unsupported("the format version is always 2"));
@@ -24,7 +30,10 @@ pub fn create(schema: &Schema, spec: Option<&Spec>, given: &Properties) -> Resul
     let key = key.collect::<Result<_>>()?;
     let options = TableOptions { partition_by, key, properties, ..TableOptions::default() };
     let fields = schema.fields.iter().map(Column::to_arrow).collect::<Result<Vec<_>>>()?;
-    Ok(define(&ArrowSchema::new(fields), &options)?)
+    let mut definition = define(&ArrowSchema::new(fields), &options)?;
+    keep_comments(schema, &mut definition)?;
+    order.map(|order| order.keep(schema, &mut definition)).transpose()?;
+    Ok(definition)
 }
 
 fn partition(schema: &Schema, field: &PartitionField) -> Result<String> {
@@ -39,7 +48,7 @@ fn partition(schema: &Schema, field: &PartitionField) -> Result<String> {
     }
 }
 
-/// The next revision, if the wish changes the schema or the properties.
+/// The next revision, if the wish changes the schema, the order or the properties.
 pub fn revise(now: &Definition, wish: &Wish, shown: &Properties) -> Result<Option<Definition>> {
     properties::check(&wish.set, shown)?;
     let mut next = Definition { revision: now.revision + 1, ..now.clone() };
@@ -50,7 +59,11 @@ pub fn revise(now: &Definition, wish: &Wish, shown: &Properties) -> Result<Optio
         evolve_struct(&mut next, None, &Schema::of(now)?.fields, &wanted.fields)?;
         let place = |id| wanted.fields.iter().position(|column| column.id == id);
         next.fields.sort_by_key(|field| place(field.id));
+        keep_comments(wanted, &mut next)?;
         check_same(&next, wanted)?;
+    }
+    if let Some(order) = &wish.order {
+        order.keep(&Schema::of(&next)?, &mut next)?;
     }
     if (&next.fields, &next.properties) == (&now.fields, &now.properties) {
         return Ok(None);

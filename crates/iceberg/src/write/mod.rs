@@ -2,12 +2,14 @@
 
 mod define;
 mod files;
+mod intent;
 pub mod protocol;
 mod rewrite;
 mod wish;
 
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target};
 use ledgerline_data::Shape;
@@ -16,6 +18,7 @@ use ledgerline_log::Edit;
 use serde_json::{Value, json};
 
 use self::files::{FileEdit, Folder};
+use self::intent::Intent;
 use self::protocol::{CommitTable, CreateTable, Requirement};
 use self::wish::Wish;
 use crate::Catalog;
@@ -28,21 +31,24 @@ use crate::schema::Schema;
 impl Catalog {
     /// Creates a table, or only says what it would be like and where its files would go.
     pub async fn create(&self, name: &str, request: CreateTable) -> Result<Value> {
-        if request.location.is_some() || request.write_order.is_some_and(|o| !o.fields.is_empty()) {
-            return Err(unsupported("a table can be given neither a location nor a sort order"));
+        if request.location.is_some() {
+            return Err(unsupported("the catalog decides a table's location"));
         }
         let (lake, objects) = (&self.lake, self.lake.logs().objects());
-        let spec = request.partition_spec.as_ref();
-        let definition = define::create(&request.schema, spec, &request.properties)?;
-        let (table, time) = (TableId(objects.env().random()), objects.now());
+        let (spec, order) = (request.partition_spec.as_ref(), request.write_order.as_ref());
+        let definition = define::create(&request.schema, spec, order, &request.properties)?;
+        let table = match request.stage_create {
+            true => lake.require_free(name).and_then(|()| lake.logs().reserve_table()).await?,
+            false => TableId(objects.env().random()),
+        };
+        let time = objects.now();
         let day = layout::cache_day(time);
         let metadata = Metadata { lake, table, definition: &definition, version: 0, time, day };
         properties::check(&request.properties, &metadata.properties())?;
         if request.stage_create {
-            self.check_free(name).await?;
             return Ok(json!({"metadata": metadata.render(&[Schema::of(&definition)?], &[])}));
         }
-        lake.logs().create_table_at(table, name, definition).await?;
+        lake.logs().create_table_at(table, name, definition, Vec::new()).await?;
         self.after_commit(&lake.table_by_id(table, name)).await
     }
 
@@ -66,32 +72,22 @@ impl Catalog {
         self.save(try_join_all(edits).await?.into_iter().flatten().collect()).await
     }
 
-    async fn check_free(&self, name: &str) -> Result<()> {
-        match self.lake.table(name).await {
-            Ok(_) => Err(Error::AlreadyExists(name.to_owned()).into()),
-            Err(Error::NotFound(_)) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    /// CREATE TABLE AS. Version 0 is always empty, so the rows are a second commit.
+    /// CREATE TABLE AS.
     async fn finish_creating(&self, name: &str, wish: Wish) -> Result<Table> {
         let id = wish.uuid.as_deref().and_then(metadata::table_of_uuid);
         let (id, schema) = id.zip(wish.schema.as_ref()).ok_or_else(|| invalid("stage it first"))?;
-        let definition = define::create(schema, None, &wish.set)?;
+        let definition = define::create(schema, None, wish.order.as_ref(), &wish.set)?;
         define::check_same(&definition, schema)?;
         wish.check_fits(&self.lake, id, &definition)?;
         let folder = Folder { lake: &self.lake, table: id };
         let shape = Shape::new(Arc::new(definition.clone()));
         let add = folder.describe(&shape, &folder.edit(&wish.snapshots).await?).await?;
-        self.lake.logs().create_table_at(id, name, definition).await?;
-
-        let table = self.lake.table_by_id(id, name);
-        if !add.is_empty() {
-            let saved = table.commit_change(Change { add, ..Change::default() }, None).await;
-            saved.map_err(|error| Failure::Unknown(format!("{name:?} exists, but: {error}")))?;
+        match self.lake.logs().create_table_at(id, name, definition, add).await {
+            Ok(_) => Ok(self.lake.table_by_id(id, name)),
+            // A repeat, as the id has its table. Told that it failed, the engine would delete files.
+            Err(error @ Error::Conflict { .. }) => Err(Failure::Unknown(error.to_string())),
+            Err(error) => Err(error.into()),
         }
-        Ok(table)
     }
 
     /// What a request does to a table, if anything.
@@ -108,7 +104,8 @@ impl Catalog {
             let files = folder.edit(&wish.snapshots).await?;
             let add = folder.describe(&shape, &files).await?;
             let change = Change { add, definition, token: wish.token(), ..Change::default() };
-            self.place(&now, &wish, &files, change).await?
+            let intent = Intent::of(&wish, &files, &shape, self.lake.logs().objects().now())?;
+            self.place(&now, &wish, &files, intent, change).await?
         } else if definition.is_some() {
             (Change { operation: Operation::Alter, definition, ..Change::default() }, None)
         } else {
@@ -124,11 +121,14 @@ impl Catalog {
         now: &TableView,
         wish: &Wish,
         files: &FileEdit,
+        intent: Intent,
         change: Change,
     ) -> Result<(Change, Option<Basis>)> {
-        if files.removed.is_empty() && wish.summaries("operation").all(|name| name == "append") {
-            return Ok((change, None));
-        }
+        let change = match intent {
+            Intent::Append => return Ok((change, None)),
+            Intent::Edit => change,
+            Intent::Overwrite(range) => Change { replaces: Some(range), ..change },
+        };
         let parent = wish.parent()?;
         let shown = if parent == 0 {
             Some(0)

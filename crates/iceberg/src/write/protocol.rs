@@ -5,7 +5,8 @@ use ledgerline_format::ColumnId;
 use serde::Deserialize;
 
 use crate::failure::Result;
-use crate::names::{SEPARATOR, TableName};
+use crate::names::{Namespace, SEPARATOR, TableName};
+use crate::notes::SortOrder;
 use crate::properties::Properties;
 use crate::schema::Schema;
 
@@ -16,6 +17,10 @@ pub struct Identifier {
 }
 
 impl Identifier {
+    pub fn namespace(&self) -> Result<Namespace> {
+        Namespace::parse(&self.namespace.join(SEPARATOR))
+    }
+
     pub fn writable(&self) -> Result<String> {
         TableName::parse(&self.namespace.join(SEPARATOR), &self.name)?.writable()
     }
@@ -49,11 +54,6 @@ pub struct PartitionField {
 }
 
 #[derive(Debug, Deserialize)]
-pub struct SortOrder {
-    pub fields: Vec<serde::de::IgnoredAny>,
-}
-
-#[derive(Debug, Deserialize)]
 pub struct CommitTable {
     pub identifier: Option<Identifier>,
     #[serde(default)]
@@ -80,10 +80,12 @@ pub enum Requirement {
     AssertLastAssignedFieldId {
         last_assigned_field_id: ColumnId,
     },
-    // What these three are about never changes.
+    AssertDefaultSortOrderId {
+        default_sort_order_id: u32,
+    },
+    // What these two are about never changes.
     AssertLastAssignedPartitionId,
     AssertDefaultSpecId,
-    AssertDefaultSortOrderId,
 }
 
 #[derive(Debug, Deserialize)]
@@ -111,7 +113,9 @@ pub enum Update {
     AddSortOrder {
         sort_order: SortOrder,
     },
-    SetDefaultSortOrder,
+    SetDefaultSortOrder {
+        sort_order_id: i64,
+    },
     AddSnapshot {
         snapshot: NewSnapshot,
     },

@@ -48,9 +48,7 @@ pub async fn rewrite(
     let is_strict = now.definition().isolation == Isolation::Serializable;
     let basis = Basis { version, read: is_strict.then_some(Filter::ALL) };
     let operation = if change.add.is_empty() { Operation::Delete } else { Operation::Merge };
-    // Two overwrites of an empty table have no row in common to conflict on.
-    let replaces = (edit.listed_before == 0).then_some(Filter::ALL);
-    Ok((Change { operation, kill, keys, taken, replaces, ..change }, basis))
+    Ok((Change { operation, kill, keys, taken, ..change }, basis))
 }
 
 async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<LiveFile>> {

@@ -7,6 +7,7 @@ use ledgerline::{Definition, Lake, TableId, Token, Version};
 use super::protocol::{NewSnapshot, Requirement, Update};
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::mirror::metadata;
+use crate::notes::SortOrder;
 use crate::properties::Properties;
 use crate::schema::Schema;
 
@@ -18,6 +19,7 @@ pub struct Wish {
     pub uuid: Option<String>,
     location: Option<String>,
     pub schema: Option<Schema>,
+    pub order: Option<SortOrder>,
     pub set: Properties,
     pub unset: BTreeSet<String>,
     /// Each is the parent of the next.
@@ -27,6 +29,7 @@ pub struct Wish {
 impl Wish {
     pub fn new(updates: Vec<Update>) -> Result<Self> {
         let (mut wish, mut head, mut added_schema) = (Self::default(), None, None);
+        let mut added_order = None;
         for update in updates {
             match update {
                 Update::AssignUuid { uuid } => wish.uuid = Some(uuid),
@@ -37,6 +40,12 @@ impl Wish {
                     let schema = added_schema.take().filter(is_meant);
                     wish.schema = Some(schema.ok_or_else(|| unsupported(NO_REPLACING))?);
                 }
+                Update::AddSortOrder { sort_order } => added_order = Some(sort_order),
+                Update::SetDefaultSortOrder { sort_order_id: 0 } => {
+                    wish.order = Some(SortOrder::default());
+                }
+                // If none was added, it means the one that the table has.
+                Update::SetDefaultSortOrder { .. } => wish.order = added_order.take(),
                 Update::SetProperties { updates } => {
                     wish.unset.retain(|key| !updates.contains_key(key));
                     wish.set.extend(updates);
@@ -113,15 +122,12 @@ fn check_harmless(update: &Update) -> Result<()> {
     match update {
         Update::UpgradeFormatVersion { format_version: 2 }
         | Update::SetDefaultSpec
-        | Update::SetDefaultSortOrder
         // Hints, which Trino sends after every insert.
         | Update::SetStatistics
         | Update::RemoveStatistics => Ok(()),
         Update::AddSpec { spec } if spec.fields.is_empty() => Ok(()),
-        Update::AddSortOrder { sort_order } if sort_order.fields.is_empty() => Ok(()),
         Update::UpgradeFormatVersion { .. } => Err(unsupported("the format version is always 2")),
         Update::AddSpec { .. } => Err(unsupported("a table's partitions are fixed")),
-        Update::AddSortOrder { .. } => Err(unsupported("tables have no sort order")),
         Update::SetSnapshotRef { .. } | Update::RemoveSnapshotRef { .. } => {
             Err(unsupported("there are no branches or tags: pin a snapshot instead"))
         }
@@ -148,6 +154,11 @@ pub fn check(requirements: &[Requirement], table: TableId, definition: &Definiti
             if *last_assigned_field_id != definition.next_column - 1 =>
         {
             Some("last assigned field id changed")
+        }
+        Requirement::AssertDefaultSortOrderId { default_sort_order_id }
+            if *default_sort_order_id != SortOrder::of(definition).id() =>
+        {
+            Some("default sort order changed")
         }
         _ => None,
     };

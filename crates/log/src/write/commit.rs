@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use ledgerline_format::{
-    Action, Answer, Basis, Change, CommitId, Definition, Error, LogId, Mark, Naming, Operation,
-    Refusal, Request, Result, TableId, Write, is_valid_name,
+    Action, Answer, Basis, Change, CommitId, DataFile, Definition, Error, LogId, Mark, Naming,
+    Operation, Refusal, Request, Result, TableId, Write, is_valid_name,
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -61,25 +61,48 @@ impl Logs {
 
     /// Creates a table, whose version 0 this is.
     pub async fn create_table(&self, name: &str, definition: Definition) -> Result<Saved> {
-        self.create_table_at(TableId(self.objects().env().random()), name, definition).await
+        let table = TableId(self.objects().env().random());
+        self.create_table_at(table, name, definition, Vec::new()).await
     }
 
-    /// Like [`Self::create_table`], with a random id under which files may lie already.
+    /// An id under which to write the files of a table that is yet to be created.
+    ///
+    /// Its log is begun, so that cleanup will take the folder if the table never comes.
+    pub async fn reserve_table(&self) -> Result<TableId> {
+        let table = TableId(self.objects().env().random());
+        let outcome = self.record(table.into(), Action::Nothing).await?;
+        outcome.map(|_| table).map_err(|refusal| explain("a new table", refusal))
+    }
+
+    /// Creates a table with this id. Any `files` are its version 1, and nobody finds it without them.
     pub async fn create_table_at(
         &self,
         table: TableId,
         name: &str,
         definition: Definition,
+        files: Vec<DataFile>,
     ) -> Result<Saved> {
         check_name(name)?;
         self.objects().prepare_to_write().await?;
         if self.lake().recent(Duration::from_secs(60)).await?.state.position == 0 {
             self.objects().test_racing_writes().await?;
         }
+        let only = |change| vec![Edit::blind(table, name, Some(change))];
+        let naming = |to| Some(Naming { table, from: None, to });
         let definition = Some(Arc::new(definition));
-        let change = Change { operation: Operation::Create, definition, ..Change::default() };
-        let naming = Naming { table, from: None, to: Some(name.to_owned()) };
-        self.commit_naming(vec![Edit::blind(table, name, Some(change))], Some(naming)).await
+        let create = Change { operation: Operation::Create, definition, ..Change::default() };
+        if files.is_empty() {
+            return self.commit_naming(only(create), naming(Some(name.to_owned()))).await;
+        }
+        self.commit(only(create)).await?;
+        let append = Change { add: files, ..Change::default() };
+        let saved = self.commit_naming(only(append), naming(Some(name.to_owned()))).await;
+        if let Err(Error::AlreadyExists(_)) = saved {
+            // Cleanup takes a dropped table. If this fails too, only space is lost.
+            let drop = Change { operation: Operation::Drop, ..Change::default() };
+            let _ = self.commit_naming(only(drop), naming(None)).await;
+        }
+        saved
     }
 
     /// Renames a table.

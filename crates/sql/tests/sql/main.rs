@@ -48,7 +48,7 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(tables, queries, changes, merges, numbers, transactions, races, refusals);
+scripts!(tables, definitions, queries, changes, merges, numbers, transactions, races, refusals);
 
 #[test]
 fn a_semicolon_in_a_string_or_a_comment_ends_nothing() {
