@@ -2,7 +2,9 @@
 
 import json
 import subprocess
+from decimal import Decimal
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from conftest import command, ids, rows, run_json
@@ -69,6 +71,29 @@ def test_each_failure_has_its_code_and_changes_nothing(
     done = run("--json", *words)
     assert (done.returncode, done.stdout, json.loads(done.stderr)["error"]) == (code, "", kind)
     assert lake.snapshot().versions == {"shipments": 0}
+
+
+@pytest.mark.parametrize(
+    ("name", "fits", "does_not"),
+    [
+        ("a.jsonl", '{"n": 18446744073709551615}', '{"n": 2.7}'),
+        ("a.jsonl", '{"n": 2.0, "price": 1.230}', '{"price": 1.239}'),
+        ("a.jsonl", '{"stops": [1, null, 1e3]}', '{"stops": [1.5]}'),
+        ("a.csv", "n,price\n2,-999.99", "price\n1.239"),
+    ],
+)
+def test_no_number_in_a_text_file_is_cut_to_fit(run, lake, tmp_path, name, fits, does_not):
+    columns = {"n": pa.uint64(), "price": pa.decimal128(5, 2), "stops": pa.list_(pa.int32())}
+    table = lake.create_table("t", pa.schema(columns))
+    (tmp_path / name).write_text(does_not)
+    assert run("append", "t", name).returncode == 2
+
+    (tmp_path / name).write_text(fits)
+    run_json("append", "t", name)
+    expected = {"n": 2, "price": Decimal("-999.99")}
+    if name == "a.jsonl":
+        expected = json.loads(fits, parse_float=Decimal)
+    assert table.scan(list(expected)).to_arrow().to_pylist() == [expected]
 
 
 def test_corruption_has_its_code_and_names_the_object(run, table, folder):

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::array::RecordBatchReader;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::{csv, ipc, json};
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -63,7 +63,7 @@ fn open(path: &Path, table: Option<&SchemaRef>) -> Result<Reader, ArrowError> {
         }
         "jsonl" | "ndjson" | "json" => {
             let schema = match table {
-                Some(table) => table.clone(),
+                Some(table) => typed(table, Some(table)),
                 None => {
                     typed(&json::reader::infer_json_schema_from_seekable(&mut file, None)?.0, None)
                 }
@@ -82,10 +82,29 @@ fn open(path: &Path, table: Option<&SchemaRef>) -> Result<Reader, ArrowError> {
 fn typed(guessed: &Schema, table: Option<&SchemaRef>) -> SchemaRef {
     let fields = guessed.fields().iter().map(|field| {
         let known = table.and_then(|table| table.field_with_name(field.name()).ok());
-        let kind = known.unwrap_or(field).data_type();
-        Field::new(field.name(), if kind.is_null() { DataType::Utf8 } else { kind.clone() }, true)
+        let kind = known.map_or_else(|| field.data_type().clone(), |it| roomy(it.data_type()));
+        Field::new(field.name(), if kind.is_null() { DataType::Utf8 } else { kind }, true)
     });
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// A type with digits to spare. Arrow's parsers cut a number to fit, and would store 2.7 as 2. Read
+/// as this, it reaches the table whole, and the table refuses what it cannot hold exactly.
+fn roomy(kind: &DataType) -> DataType {
+    let inner =
+        |field: &FieldRef| Arc::new(Field::clone(field).with_data_type(roomy(field.data_type())));
+    match kind {
+        _ if kind.is_integer() => DataType::Decimal128(DECIMAL128_MAX_PRECISION, 18),
+        DataType::Decimal128(precision, scale) => {
+            let spare = DECIMAL128_MAX_PRECISION.saturating_sub(*precision);
+            DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale.saturating_add_unsigned(spare))
+        }
+        DataType::List(item) => DataType::List(inner(item)),
+        DataType::FixedSizeList(item, length) => DataType::FixedSizeList(inner(item), *length),
+        DataType::Map(entries, is_sorted) => DataType::Map(inner(entries), *is_sorted),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(inner).collect()),
+        _ => kind.clone(),
+    }
 }
 
 fn unreadable(path: &Path, error: &ArrowError) -> Error {
