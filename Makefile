@@ -81,7 +81,7 @@ engines: .tools/ready .tools/jars/spark/ready
 	touch $@
 
 test-checks: develop
-	cd checks/go && go vet ./... && test -z "$$(gofmt -l .)"
+	cd checks/go && go vet ./... && go test ./... && test -z "$$(gofmt -l .)"
 	.tools/bin/pytest checks/tests
 
 ## The black-box fault checks in full: see checks/README.md.

@@ -108,7 +108,8 @@ def go_tool(name):
     """Builds a command of checks/go. That takes no time if it is up to date."""
     binary = ROOT / "checks" / "bin" / name
     sources = ROOT / "checks" / "go"
-    if not binary.exists() or binary.stat().st_mtime < (sources / name / "main.go").stat().st_mtime:
+    changed = max(source.stat().st_mtime for source in (sources / name).glob("*.go"))
+    if not binary.exists() or binary.stat().st_mtime < changed:
         command = ["go", "build", "-buildvcs=false", "-o", binary, f"./{name}"]
         subprocess.run(command, cwd=sources, check=True)
     return binary

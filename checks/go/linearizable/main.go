@@ -9,6 +9,8 @@ import (
 	"log"
 	"math"
 	"os"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -23,23 +25,21 @@ type call struct {
 	Ended   int64
 }
 
-var object = porcupine.Model{
-	Init: func() any { return "" },
-	Step: func(state, input, _ any) (bool, any) {
-		held, c := state.(string), input.(call)
-		switch {
-		case c.Verb == "get":
-			return c.Value == held, held
-		case c.Verb == "create" && held != "":
-			return c.Outcome != "ok", held
-		default:
-			return c.Outcome != "exists", c.Value
-		}
-	},
+// apply is the whole specification: whether the call's answer fits an object that holds a value,
+// and what it holds afterwards.
+func (c call) apply(held string) (bool, string) {
+	switch {
+	case c.Verb == "get":
+		return c.Value == held, held
+	case c.Verb == "create" && held != "":
+		return c.Outcome != "ok", held
+	default:
+		return c.Outcome != "exists", c.Value
+	}
 }
 
-func read(input io.Reader) map[string][]porcupine.Operation {
-	keys := map[string][]porcupine.Operation{}
+func read(input io.Reader) map[string][]call {
+	keys := map[string][]call{}
 	for decoder := json.NewDecoder(input); decoder.More(); {
 		var c call
 		if err := decoder.Decode(&c); err != nil {
@@ -49,20 +49,38 @@ func read(input io.Reader) map[string][]porcupine.Operation {
 		if c.Outcome == "unknown" {
 			c.Ended = math.MaxInt64
 		}
-		keys[c.Key] = append(keys[c.Key], porcupine.Operation{Input: c, Call: c.Began, Return: c.Ended})
+		keys[c.Key] = append(keys[c.Key], c)
 	}
 	return keys
+}
+
+func judge(calls []call, patience time.Duration) porcupine.CheckResult {
+	queues, history := lineUp(forgetUnread(calls))
+	return porcupine.CheckOperationsTimeout(queues.model(), history, patience)
 }
 
 func main() {
 	patience := flag.Duration("patience", time.Minute, "how long to search one key's history")
 	flag.Parse()
 	verdict := map[porcupine.CheckResult][]string{porcupine.Illegal: {}, porcupine.Unknown: {}}
-	for key, history := range read(os.Stdin) {
-		if result := porcupine.CheckOperationsTimeout(object, history, *patience); result != porcupine.Ok {
-			verdict[result] = append(verdict[result], key)
-		}
+	var lock sync.Mutex
+	var running sync.WaitGroup
+	cores := make(chan struct{}, min(8, runtime.NumCPU()))
+	for key, calls := range read(os.Stdin) {
+		cores <- struct{}{}
+		running.Add(1)
+		go func() {
+			defer running.Done()
+			result := judge(calls, *patience)
+			<-cores
+			lock.Lock()
+			defer lock.Unlock()
+			if result != porcupine.Ok {
+				verdict[result] = append(verdict[result], key)
+			}
+		}()
 	}
+	running.Wait()
 	if err := json.NewEncoder(os.Stdout).Encode(verdict); err != nil {
 		log.Fatal(err)
 	}
