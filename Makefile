@@ -10,6 +10,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
 .PHONY: build demo bench bench-peers tpch $(BENCH) test lint test-rust test-python test-engines engines browser develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
+.PHONY: check-faces check-trim check-corvid
 .NOTPARALLEL:
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -91,12 +92,25 @@ check-store check-lake check-sequences: check-%: build
 check-zombies: build
 	.venv/bin/python -m checks lake --faults '' --zombies 88 $(ARGS)
 
+check-faces: build
+	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
+	.venv/bin/python -m checks lake --sql 3 --engines 2 --movers 2 --maintainers 2 --retention 45 $(ARGS)
+
+check-trim: build
+	.venv/bin/python -m checks lake --nodes 3 --tables 6 --sql 2 --movers 2 --leap 50 --seconds 70 \
+		--faults kill_node,kill_client,lost_replies,late_puts,lagging_listing \
+		--zombies 16 --zombie-cases 32 --moments 8 --calls transaction,transfer,sql,pin,trim $(ARGS)
+
+check-corvid: build
+	.venv/bin/python -m checks lake --corvid --profile s3 --seconds 0 --calm 30 --freeze 10 \
+		--faults kill_node,partition,kill_relay,outage $(ARGS)
+
 check-unsafe: build
 	checks/unsafe
 
 check-bundle:
 	rm -rf dist/checks
-	$(PYTHON) -m pip install --constraint python/requirements-dev.txt --target dist/checks . numpy
+	$(PYTHON) -m pip install --constraint python/requirements-dev.txt --target dist/checks . numpy pyiceberg
 
 ## A debug build in .tools, apart from .venv. Building the tests too gives every crate the features
 ## that `cargo test` asks for, so that DataFusion is compiled once.

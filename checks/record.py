@@ -1,6 +1,7 @@
 """The record of a run: each process writes one file, with an event on each line."""
 
 import json
+import mmap
 import os
 import secrets
 import select
@@ -13,8 +14,28 @@ from pathlib import Path
 _BOOT = float(os.environ.setdefault("CHECK_BOOT_TIME", repr(time.time() - time.monotonic())))
 
 
+_behind = [0.0]
+
+
 def now():
-    return _BOOT + time.monotonic()
+    return _BOOT + time.monotonic() - _behind[0]
+
+
+def share_clock(path):
+    """Has `now` lag by a number in a file, here and in children, so that all can leap at once."""
+    global _behind
+    os.environ["CHECK_CLOCK"] = str(path)
+    with open(path, "a+b") as file:
+        file.truncate(8)
+        _behind = memoryview(mmap.mmap(file.fileno(), 8)).cast("d")
+
+
+def set_behind(seconds):
+    _behind[0] = seconds
+
+
+if "CHECK_CLOCK" in os.environ:
+    share_clock(os.environ["CHECK_CLOCK"])
 
 
 def sleep(seconds):

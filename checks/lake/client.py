@@ -2,9 +2,13 @@
 
 import secrets
 from contextlib import contextmanager
+from functools import reduce
+from time import monotonic
 
 import ledgerline as ll
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 
 from ..record import now, sleep
 from . import rows
@@ -26,8 +30,7 @@ def send(target, tag, step, **token):
         case ["append", lane, count]:
             return target.append(rows.appended(tag, lane, count), **token)
         case ["drop", lane, earlier]:
-            first = rows.appended(earlier, lane, 1)["id"][0]
-            return target.delete(f"{rows.in_range(first, 1 << 20)} and tag = {earlier}")
+            return target.delete(rows.of_append(earlier, lane))
         case ["put", low, count, n]:
             return target.upsert(rows.keyed(tag, low, count, n))
         case ["bump", low, count]:
@@ -42,8 +45,12 @@ def send(target, tag, step, **token):
 
 
 def digest_of(scan):
-    table = scan.to_arrow()
-    return rows.digest({column: table[column].to_numpy() for column in rows.COLUMNS})
+    return digest_of_rows(scan.to_arrow())
+
+
+def digest_of_rows(table):
+    parts = ({c: batch[c].to_numpy() for c in rows.COLUMNS} for batch in table.to_batches(1 << 16))
+    return reduce(rows.plus, map(rows.digest, parts), rows.EMPTY)
 
 
 def condition(part):
@@ -51,13 +58,22 @@ def condition(part):
     return part and (f"lane = {part['lane']}" if "lane" in part else rows.in_range(**part))
 
 
+def receipt(commit):
+    """SQL tells only the version."""
+    if isinstance(commit, int):
+        return {"version": commit}
+    return {"version": commit.version, "time": commit.timestamp.timestamp(), "id": commit.id}
+
+
 class Client:
-    def __init__(self, place, recorder, via="auto", timeout=None, read_only=False):
+    face = "python"
+
+    def __init__(self, place, recorder, via="auto", timeout=None, read_only=False, role=None):
         prefix = "read_only_" if read_only else ""
         options = {key: place.keys[prefix + key] for key in ("access_key_id", "secret_access_key")}
         options |= {"endpoint": place.endpoints, "region": "us-east-1"}
         self.lake = ll.open(place.uri, options, via=via, timeout=timeout)
-        self.note, self.via, self._tables = recorder.note, via, {}
+        self.note, self.via, self.role, self._tables = recorder.note, via, role, {}
 
     def table(self, name):
         if name not in self._tables:
@@ -82,7 +98,15 @@ class Client:
         facts = {"tag": tag, "steps": {name: [step]}, "token": token, "stale": stale}
         return self._attempt(lambda: {name: send(table, tag, step, **token)}, now(), facts)
 
-    def transact(self, steps, tag=None, tx=None, began=None, work=0.0, tokens=None):
+    def stage_and_commit(self, name, step, work):
+        """An append whose files are uploaded some time before they are committed."""
+        tag, table, began = new_tag(), self.table(name), now()
+        staged = table.stage(rows.appended(tag, *step[1:]))
+        sleep(work)
+        facts = {"tag": tag, "steps": {name: [step]}, "token": {}}
+        return self._attempt(lambda: {name: table.commit(staged)}, began, facts)
+
+    def transact(self, steps, tag=None, tx=None, began=None, work=0.0, tokens=None, **more):
         """Steps on several tables as one transaction, which may have read something already."""
         tag, began, tx = tag or new_tag(), began or now(), tx or self.lake.transaction()
         saw, tokens = {}, tokens or {}
@@ -91,7 +115,7 @@ class Client:
             if any(step[0] != "append" for step in table_steps):
                 saw[name] = target.version()
             for step in table_steps:
-                send(target, tag, step, **tokens.get(name, {}))
+                self._step(tx, name, tag, step, **tokens.get(name, {}))
                 if step[0] == "put" and step[2] == 1:
                     self._read_own_write(target, rows.keyed(tag, *step[1:]))
         sleep(work)
@@ -101,16 +125,23 @@ class Client:
             return tx.commits
 
         token = next(iter(tokens.values()), {})
-        facts = {"tag": tag, "steps": steps, "token": token, "saw": saw}
+        facts = {"tag": tag, "steps": steps, "token": token, "saw": saw, **more}
         return self._attempt(commit, began, facts)
+
+    def _step(self, tx, name, tag, step, **token):
+        send(tx.table(self.table(name)), tag, step, **token)
 
     def _read_own_write(self, target, written):
         seen = digest_of(target.scan(where=f"id = {written['id'][0]}"))
         self.note("own write", wrote=rows.digest(written), digest=seen)
 
+    def _sending(self, began, facts):
+        attempt, sender = secrets.token_hex(8), {"face": self.face, "role": self.role}
+        self.note("send", attempt=attempt, began=began, via=self.via, **sender, **facts)
+        return attempt
+
     def _attempt(self, commit, began, facts):
-        attempt = secrets.token_hex(8)
-        self.note("send", attempt=attempt, began=began, via=self.via, **facts)
+        attempt = self._sending(began, facts)
         try:
             return self._saved(attempt, commit())
         except ll.CommitUnknownError as error:
@@ -121,18 +152,15 @@ class Client:
             return "refused"
 
     def _saved(self, attempt, commits, **facts):
-        described = {
-            name: {"version": c.version, "time": c.timestamp.timestamp(), "id": c.id}
-            for name, c in commits.items()
-        }
-        replayed = any(commit.replayed for commit in commits.values())
+        described = {name: receipt(commit) for name, commit in commits.items()}
+        replayed = any(getattr(commit, "replayed", False) for commit in commits.values())
         facts |= {"outcome": "saved", "commits": described, "replayed": replayed}
         self.note("reply", attempt=attempt, **facts)
         return "saved"
 
     def _resolve(self, attempt, commit_id, facts):
-        deadline = now() + RESOLVE_SECONDS
-        while now() < deadline:
+        deadline = monotonic() + RESOLVE_SECONDS
+        while monotonic() < deadline:
             try:
                 commit = self.lake.resolve(commit_id)
             except (ll.UnavailableError, ll.CommitUnknownError):
@@ -151,8 +179,14 @@ class Client:
         found = scan(where=condition(part))
         digest = digest_of(found)
         facts |= {"version": found.version, "part": part, "digest": digest, "count": found.count()}
-        self.note("read", table=name, began=began, **facts)
+        self.note("read", table=name, began=began, face=self.face, **facts)
         return digest
+
+    def count(self, name, scan, began, **facts):
+        """Opens a table and plans a scan, but fetches no row."""
+        found = scan()
+        facts |= {"version": found.version, "part": None, "digest": None, "count": found.count()}
+        self.note("read", table=name, began=began, **facts)
 
     def read_snapshot(self, snapshot, parts, began, **facts):
         self.note("snapshot", versions=snapshot.versions, began=began, **facts)
@@ -190,7 +224,7 @@ def _by_version(changes):
     """For each version: the tags of rows that came and went, and the digest of the difference."""
     changes = changes.sort_by("_commit_version")
     columns = {column: changes[column].to_numpy() for column in rows.COLUMNS}
-    came = np.isin(changes["_change_type"].to_numpy(), ["insert", "update_postimage"])
+    came = pc.is_in(changes["_change_type"], pa.array(["insert", "update_postimage"])).to_numpy()
     versions, starts = np.unique(changes["_commit_version"].to_numpy(), return_index=True)
     found = {}
     for version, places in zip(versions, np.split(np.arange(len(came)), starts[1:]), strict=False):
@@ -198,9 +232,11 @@ def _by_version(changes):
             {column: values[chosen] for column, values in columns.items()}
             for chosen in (places[came[places]], places[~came[places]])
         )
+        new, old = np.unique(added["tag"]), np.unique(removed["tag"])
         found[int(version)] = {
-            "added": np.unique(added["tag"])[:4].tolist(),
-            "removed": np.unique(removed["tag"])[:4].tolist(),
+            "added": new[:4].tolist(),
+            "removed": old[:4].tolist(),
+            "only added": np.setdiff1d(new, old, assume_unique=True)[:4].tolist(),
             "change": rows.minus(rows.digest(added), rows.digest(removed)),
         }
     return found

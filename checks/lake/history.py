@@ -21,6 +21,9 @@ class Write:
     def outcomes(self):
         return {attempt["reply"]["outcome"] for attempt in self.attempts}
 
+    def rewrites_files(self):
+        return self.attempts[0].get("face") == "iceberg" and "saw" in self.attempts[0]
+
     def __str__(self):
         replies = [(a["via"], a["began"], a["reply"]) for a in self.attempts]
         return f"write {self.tag} {self.steps} at {dict(self.versions)}, sent as {replies}"
@@ -61,6 +64,7 @@ class History:
             self.pin_ends[event["pin"]] = min(event["at"], self.pin_ends[event["pin"]])
         self._pair_attempts()
         self._place_writes()
+        self._time_acknowledgements()
 
     def _pair_attempts(self):
         # A reply from `resolve` comes later, and replaces the unknown.
@@ -77,9 +81,16 @@ class History:
             for table, commit in attempt["reply"].get("commits", {}).items()
         ]
         self._receipts = {(table, commit["version"]): commit for _, table, commit in self.acks}
+
+    def _time_acknowledgements(self):
+        """A writer that was told "saved" but no version has acknowledged those that hold it."""
         times = defaultdict(list)
         for attempt, table, commit in self.acks:
             times[table].append((attempt["reply"]["at"] + self.clock_error, commit["version"]))
+        for attempt in self.attempts:
+            if attempt["reply"].get("commits") == {}:
+                for table, versions in self.writes[attempt["tag"]].versions.items():
+                    times[table].append((attempt["reply"]["at"] + self.clock_error, min(versions)))
         self.acknowledged = {table: Highest(times[table]) for table in self.tables}
 
     def _place_writes(self):
@@ -99,6 +110,10 @@ class History:
 
     def _authors(self, table, entry, untagged):
         if entry["operation"] != "restore":
+            # An engine rewrites whole files, so the other rows in them go and come back.
+            new = entry.get("only added", [])
+            if any(tag in self.writes and self.writes[tag].rewrites_files() for tag in new):
+                return new
             gone = [] if entry["added"] else entry["removed"]
             return entry["added"] + [w.tag for tag in gone for w in untagged[table, "drop", tag]]
         if self.placed[table][entry["version"]]:

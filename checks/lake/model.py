@@ -30,7 +30,7 @@ class Model:
             return False
         verb, low, count = step[:3]
         touched = (self._range(low, count)[TOUCHED] > saw) | (self._restored > saw)
-        if verb in ("bump", "delete"):
+        if verb in ("bump", "add", "delete"):
             touched &= self._at(saw, low, count)[TAG] != 0
         return bool(touched.any())
 
@@ -45,8 +45,10 @@ class Model:
             case ["put", low, count, n]:
                 self._set(version, low, np.full(count, True), tag, n)
             case ["bump", low, count]:
+                self.apply(version, tag, ["add", low, count, 1], saw)
+            case ["add", low, count, amount]:
                 then = self._at(saw, low, count)
-                self._set(version, low, then[TAG] != 0, tag, then[N] + 1)
+                self._set(version, low, then[TAG] != 0, tag, then[N] + amount)
             case ["delete", low, count]:
                 self._set(version, low, self._at(saw, low, count)[TAG] != 0, 0, 0)
             case ["overwrite", low, count]:

@@ -6,6 +6,7 @@ that are changed by key, and lanes 1 and up hold appended ones. A write is a lis
     ["append", lane, count]          ["drop", lane, tag]        removes the rows of an append
     ["put", low, count, n]           ["bump", low, count]       upserts keys; adds 1 to their n
     ["delete", low, count]           ["overwrite", low, count]  leaves the range's first half
+    ["add", low, count, amount]      adds an amount to their n
     ["restore", version]             ["read", low, count]       a serializable transaction's read
 """
 
@@ -35,6 +36,10 @@ def kept_by_overwrite(count):
 
 def in_range(low, count):
     return f"id >= {low} and id < {low + count}"
+
+
+def of_append(tag, lane):
+    return f"{in_range(appended(tag, lane, 1)['id'][0], 1 << 20)} and tag = {tag}"
 
 
 def digest(rows):

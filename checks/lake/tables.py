@@ -11,6 +11,7 @@ import ledgerline as ll
 import pyarrow as pa
 
 from ..record import now
+from ..store.s3 import S3
 from . import rows
 from .client import Client
 
@@ -23,6 +24,9 @@ ACCOUNTS, OPENING_BALANCE = 12, 1000
 COUNTERS = 4  # the keys from 0 that are only ever bumped
 LONG = 3600
 OLD_VERSIONS_TO_READ = 40
+FEW_TABLES = 50  # with more, nobody vacuums the whole lake
+# The record holds one attempt at each commit, so PyIceberg must not make another by itself.
+PROPERTIES = {"commit.retry.num-retries": "0"}
 
 
 @dataclass
@@ -30,6 +34,7 @@ class Place:
     uri: str
     endpoints: str
     keys: dict
+    catalogs: str = ""
 
 
 def streams(count):
@@ -49,7 +54,8 @@ def set_up(place, recorder, options):
         spans = {"retention": options.retention, "grace": options.grace}
         spans = spans if short else {"retention": LONG, "grace": LONG}
         partition = ["lane"] if name in HOT else None
-        client.lake.create_table(name, SCHEMA, key=["id"], partition_by=partition, **spans)
+        layout = {"key": ["id"], "partition_by": partition, "properties": PROPERTIES}
+        client.lake.create_table(name, SCHEMA, **layout, **spans)
         total = ACCOUNTS * OPENING_BALANCE if name in BANKS else None
         client.note("table", table=name, total=total, **spans)
         if name in BANKS + HOT + YARDS:
@@ -105,3 +111,15 @@ def finish(place, recorder):
         snapshot = _patiently(lambda: client.lake.snapshot(names))
         client.note("snapshot", versions=snapshot.versions, began=began, how="last")
         _each(names, recorded(read_everything))
+    _note_trimming(place, recorder)
+
+
+def _note_trimming(place, recorder):
+    """Looks in the bucket, at keys that docs/format.md names, for signs of a trimmed log."""
+    credentials = place.keys["access_key_id"], place.keys["secret_access_key"]
+    s3 = S3(place.endpoints.split(",")[0], *credentials, timeout=30)
+    home, floors = f"{place.uri.removeprefix('s3:/')}/lake", 0
+    while s3.request("GET", f"{home}/floor/{floors}")[0] == 200:
+        floors += 1
+    gone = s3.request("GET", f"{home}/log/1/{1:020}")[0] == 404
+    recorder.note("trimming", floors=floors, start_is_gone=gone)

@@ -8,6 +8,7 @@ from ..record import Report
 from . import rows
 from .history import Highest, History
 from .model import Model
+from .rate import WINDOW, Rate
 
 PASSING_ERRORS = {"UnavailableError", "CommitUnknownError"}
 
@@ -37,10 +38,9 @@ def saved(history):
 
 def receipts(history):
     """The history shows a commit with the id and the time that its writer was given."""
-    for attempt, table, commit in history.acks:
+    for _, table, commit in history.acks:
         entry = history.entries[table].get(commit["version"], commit)
-        facts = ["time"] if attempt["reply"]["replayed"] else ["time", "id"]
-        if any(entry[fact] != commit[fact] for fact in facts):
+        if any(entry[fact] != commit[fact] for fact in commit.keys() & {"time", "id"}):
             yield f"a writer was given {commit}, for {entry}"
 
 
@@ -52,6 +52,8 @@ def once(history):
             yield f"applied twice: {write}"
         if write.versions and write.outcomes() == {"refused"}:
             yield f"refused, yet applied: {write}"
+        if write.attempts[0].get("doomed") and (write.versions or "saved" in write.outcomes()):
+            yield f"rolled back or spoiled, yet saved: {write}"
     for table, entries in history.entries.items():
         for version, entry in entries.items():
             authors = [history.writes.get(tag) for tag in history.placed[table][version]]
@@ -78,7 +80,7 @@ def named_writers(history):
 
 def _replay(history, table):
     """Yields ("exact" or "conflicts", evidence). It stops where the model loses track."""
-    model, reads = Model(), history.reads[table]
+    model, reads, last_with = Model(), history.reads[table], {}
     for version in range(history.last.get(table, -1) + 1):
         entry, tags = history.entries[table].get(version), history.placed[table][version]
         if version and not entry and not tags:
@@ -95,8 +97,10 @@ def _replay(history, table):
             yield "exact", f"the changes should be {change}: {entry}"
         for read in reads[version]:
             expected = model.digest(read["part"])
-            if tuple(read["digest"]) != expected or read["count"] != expected[0]:
+            if tuple(read["digest"] or expected) != expected or read["count"] != expected[0]:
                 yield "exact", f"the rows should be {expected}: {read}"
+        last_with[model.digest()] = version
+    history.last_with[table] = last_with
 
 
 def exact(history):
@@ -121,6 +125,40 @@ def conflicts(history):
         lost = attempt["reply"].get("error") == "ConflictError"
         if lost and verbs == {"append"} and not attempt["token"]:
             yield f"an append lost a conflict: {history.writes[attempt['tag']]}"
+
+
+def serializable(history):
+    """Of two serializable transactions that each read what the other wrote, one saw the other."""
+    sentries = defaultdict(list)
+    for write in history.writes.values():
+        if read := write.attempts[0].get("only_read"):
+            for table, versions in write.versions.items():
+                sentries[read["table"], table, read["key"]].append((read["saw"], min(versions)))
+    for (watched, written, key), ours in sentries.items():
+        for saw, version in ours:
+            for their_saw, their_version in sentries.get((written, watched, key), []):
+                if saw < their_version and their_saw < version:
+                    yield f"{written} {version} and {watched} {their_version} missed each other"
+
+
+def statements(history):
+    """One SQL statement reads whole, fresh versions of its tables, from one cut."""
+    for event in history.events["statement"]:
+        for table, digest in event["digests"].items():
+            due = history.acknowledged[table].before(event["began"])
+            known = history.last_with.get(table)
+            if known and known.get(tuple(digest), -1) < max(due, 0):
+                yield f"no version of {table} from {due} on has the rows of {event}"
+        total = sum(history.tables[table]["total"] for table in event["digests"])
+        if sum(n for _, n, _ in event["digests"].values()) != total:
+            yield f"the total is not {total}: {event}"
+
+
+def lifecycles(history):
+    """A create, an alteration, a rename or a drop happens whole, and as its caller was told."""
+    for event in history.events["lifecycle"]:
+        if event["found"] not in event["allowed"]:
+            yield str(event)
 
 
 def all_or_none(history):
@@ -164,12 +202,11 @@ def fresh(history):
                 yield f"{table} {due} had been acknowledged before {event}"
             elif version < (due := seen[table].before(event["began"])):
                 yield f"{table} {due} had been read before {event}"
-    for attempt, table, commit in history.acks:
-        due = history.acknowledged[table].before(
-            history.writes[attempt["tag"]].attempts[0]["began"]
-        )
-        if commit["version"] <= due:
-            yield f"{table} {due} had been acknowledged before {history.writes[attempt['tag']]}"
+    for write in history.writes.values():
+        for table, versions in write.versions.items() if "saved" in write.outcomes() else ():
+            due = history.acknowledged[table].before(write.attempts[0]["began"])
+            if min(versions) <= due:
+                yield f"{table} {due} had been acknowledged before {write}"
 
 
 def times(history):
@@ -263,6 +300,9 @@ def kept(history):
     for snapshot in history.events["snapshot"]:
         if "pin" in snapshot and snapshot["versions"] != pinned.get(snapshot["pin"]):
             yield f"the pin was of {pinned.get(snapshot['pin'])}: {snapshot}"
+    for event in history.events["pin loaded"]:
+        if not event["versions"].items() <= pinned.get(event["pin"], {}).items():
+            yield f"the pin was of {pinned.get(event['pin'])}: {event}"
 
 
 def sound(history):
@@ -275,17 +315,36 @@ def sound(history):
             yield str(event)
     for attempt in history.attempts:
         error = attempt["reply"].get("error")
+        if attempt.get("doomed") and error in ("InvalidInputError", "NotFoundError"):
+            continue
         if error and error not in PASSING_ERRORS | {"ConflictError", "ExpiredError"}:
             yield str(history.writes[attempt["tag"]])
 
 
+def sustained(history):
+    """Where a load asks for it, the streams' rate is saved whenever no fault is under way."""
+    yield from history.rate.shortfalls()
+
+
 CHECKERS = [
-    saved, receipts, once, named_writers, exact, conflicts, all_or_none, bank, fresh, times, kept,
-    sound,
+    saved, receipts, once, named_writers, exact, conflicts, serializable, statements, lifecycles,
+    all_or_none, bank, fresh, times, kept, sound, sustained,
 ]  # fmt: skip
 
 
-def _doubts(history):
+def faces_that_saved(events):
+    acknowledged = {event["attempt"] for event in events if event.get("outcome") == "saved"}
+    return {e.get("face") for e in events if e["event"] == "send" and e["attempt"] in acknowledged}
+
+
+def _doubts(history, trimmed):
+    if history.rate.demanded and history.rate.calm_seconds < WINDOW:
+        yield "there was too little calm between the faults to judge the rate"
+    if trimmed and not any(event["start_is_gone"] for event in history.events["trimming"]):
+        yield "the lake log was never trimmed"
+    wanted = {face for load in history.events["load"] for face in load.get("faces", [])}
+    for face in wanted - faces_that_saved(history.events["send"] + history.events["reply"]):
+        yield f"nothing was saved through {face}"
     if not history.last or not history.acks:
         yield "the record has no commits, or lacks `lake-setup` or `lake-finish`"
     for table, last in history.last.items():
@@ -302,6 +361,7 @@ def _figures(history):
             " ".join(filter(None, ["writes", reply["outcome"], how or reply.get("error")]))
         ] += 1
         figures[f"saved via {attempt['via']}"] += reply["outcome"] == "saved"
+        figures[f"saved in {attempt.get('face', 'python')}"] += reply["outcome"] == "saved"
     for write in history.writes.values():
         figures["transactions over several tables"] += len(write.versions) > 1
         figures["saved unbeknown"] += bool(write.versions) and "saved" not in write.outcomes()
@@ -312,16 +372,22 @@ def _figures(history):
     figures.update(f"{e['error']} in {e['what']}" for e in history.events["failed"])
     for event in history.events["vacuumed"]:
         figures.update({f"vacuumed {what}": count for what, count in event["counts"].items()})
-    figures["reads"] = len(history.events["read"])
-    figures["rows read"] = sum(read["count"] for read in history.events["read"])
+    for read in history.events["read"]:
+        figures[f"reads in {read.get('face', 'python')}" if read["digest"] else "counts"] += 1
+        figures["rows read"] += read["count"] if read["digest"] else 0
+    figures["statements over several tables"] = len(history.events["statement"])
+    figures["floors of the lake log"] = sum(e["floors"] for e in history.events["trimming"][-1:])
+    figures.update(history.rate.figures())
+    figures["steps in tables' lives"] = len(history.events["lifecycle"])
     figures["verified"] = len(history.events["verified"])
     return figures
 
 
-def verify(events, clock_error=0.0):
+def verify(events, clock_error=0.0, spells=(), trimmed=False):
     history = History(events, clock_error)
+    history.rate, history.last_with = Rate(history, spells), {}
     history.replayed = [found for table in history.tables for found in _replay(history, table)]
-    report = Report(_figures(history), doubts=list(_doubts(history)))
+    report = Report(_figures(history), doubts=list(_doubts(history, trimmed)))
     report.count_faults(events)
     for checker in CHECKERS:
         for evidence in checker(history):

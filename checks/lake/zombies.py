@@ -10,13 +10,15 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import threading
 import time
 from dataclasses import replace
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
 
-from . import actors
+from . import actors, marks, readers, sql, upkeep
 
 # A call that retries a lot, or deletes many files, has more. It is frozen at its first ones only.
 MOMENTS = 32
@@ -24,6 +26,7 @@ CALLS = [
     "direct", "inbox", "relay", "steady", "merge", "transaction", "transfer", "restore",
     "pin", "compact", "vacuum",
 ]  # fmt: skip
+MORE_CALLS = ["sql", "trim"]
 
 
 class Gate(ThreadingHTTPServer):
@@ -31,14 +34,16 @@ class Gate(ThreadingHTTPServer):
 
     request_queue_size = 256
 
-    def __init__(self, endpoints, recorder, pause):
+    def __init__(self, endpoints, recorder, options):
         super().__init__(("127.0.0.1", 0), _Forward)
         self.upstream = [urlsplit(endpoint).netloc for endpoint in endpoints.split(",")]
-        self._recorder, self._pause, self._lock = recorder, pause, threading.Lock()
+        self._recorder, self._options, self._lock = recorder, options, threading.Lock()
         self.disarm()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
-    def arm(self, moment, case):
+    def arm(self, moment, case, cleaning=(), only=""):
+        """Counts the requests whose paths contain `only`. A cleaner names its tables."""
+        self._cleaning, self._only = cleaning, only
         self._left, self._case, self._seen, self._wrote = moment, case, set(), True
 
     def disarm(self):
@@ -47,7 +52,7 @@ class Gate(ThreadingHTTPServer):
     def passing(self, when, method, path):
         with self._lock:
             reading = method in ("GET", "HEAD")
-            if reading and (when == "before" or not self._wrote):
+            if self._only not in path or (reading and (when == "before" or not self._wrote)):
                 return
             if not reading and (when, path) in self._seen:  # a hedged copy
                 return
@@ -58,7 +63,8 @@ class Gate(ThreadingHTTPServer):
 
     def _freeze(self, where):
         self._recorder.note("fault", name=f"zombie {self._case}", where=where)
-        alarm = subprocess.Popen(["sh", "-c", f"sleep {self._pause}; kill -CONT {os.getpid()}"])
+        orders = [self._options.freeze, os.getpid(), self._options.out, *self._cleaning]
+        alarm = subprocess.Popen([sys.executable, "-I", marks.__file__, *map(str, orders)])
         signal.pthread_kill(threading.get_ident(), signal.SIGSTOP)
         alarm.wait()
 
@@ -96,7 +102,7 @@ class _Forward(BaseHTTPRequestHandler):
 
 def cases(options):
     """Each call, at each moment, on tables with a short (0) and a long (1) retention and grace."""
-    grid = list(itertools.product(range(options.moments), CALLS, (0, 1)))
+    grid = list(itertools.product(range(options.moments), options.calls.split(","), (0, 1)))
     return random.Random(0).sample(grid, min(options.zombie_cases, len(grid)))
 
 
@@ -113,12 +119,17 @@ def _call(call, long, make, arm):
         writer.client.write(name, writer.append())
         writer.client.write(name, writer.append())
         return
-    kinds = {"pin": actors.Pinner, "compact": actors.Compactor, "vacuum": actors.Cleaner}
-    actor = make(kinds.get(call, actors.Teller if call == "transfer" else actors.Tinkerer))
+    kinds = {"pin": readers.Pinner, "compact": upkeep.Compactor, "transfer": actors.Teller}
+    kinds |= {"vacuum": upkeep.Cleaner, "trim": upkeep.Cleaner, "sql": sql.SqlWriter}
+    actor = make(kinds.get(call, actors.Tinkerer))
     actor.client.write(hot, actor.append())
     if call == "vacuum":
-        name = random.choice([f"stream{2 + long}", f"yard{long}"])
-        any(actor.vacuum(name, starting=arm) for _ in range(5))
+        name = random.choice([hot, hot, f"stream{2 + long}", f"yard{long}"])
+        any(actor.vacuum(name, starting=lambda: arm([name])) for _ in range(5))
+        return
+    if call == "trim":
+        lake_log = f"{actor.options.lake.removeprefix('s3:/')}/lake/"
+        any(actor.vacuum_lake(lambda: arm(actor.everything, lake_log)) for _ in range(5))
         return
     arm()
     {
@@ -127,6 +138,7 @@ def _call(call, long, make, arm):
             {name: [actor.append()] for name in (hot, f"stream{2 + long}")}
         ),
         "transfer": lambda: actor.turn(),
+        "sql": lambda: actor.transfer(),
         "restore": lambda: actor.restore(f"yard{long}"),
         "pin": lambda: actor.pin(ttl=actor.options.freeze + 60),
         "compact": lambda: actor.compact(f"stream{2 + long}"),
@@ -134,7 +146,7 @@ def _call(call, long, make, arm):
 
 
 def run(place, recorder, options, share):
-    gate = Gate(place.endpoints, recorder, options.freeze)
+    gate = Gate(place.endpoints, recorder, options)
     gated = replace(place, endpoints=f"http://127.0.0.1:{gate.server_port}")
     witness = actors.Actor(place, recorder, options).client
 
@@ -144,5 +156,5 @@ def run(place, recorder, options, share):
     time.sleep(random.uniform(0, options.freeze / 4))
     for moment, call, long in share:
         with witness.doing("zombie"):
-            _call(call, long, make, lambda moment=moment, call=call: gate.arm(moment, call))
+            _call(call, long, make, partial(gate.arm, moment, call))
         gate.disarm()

@@ -78,9 +78,9 @@ class Disk:
 
 
 class Cluster(ExitStack):
-    def __init__(self, binary, folder, size, profile):
+    def __init__(self, binary, folder, size, profile, behind=0):
         super().__init__()
-        self.binary, self.folder = binary, Path(folder)
+        self.binary, self.folder, self._behind = binary, Path(folder), behind
         self.addresses = free_addresses()
         self._size, self._profile = size, profile
         self._env = {"LEDGERLINE_STORE_SECRET": secrets.token_hex(16)}
@@ -109,7 +109,8 @@ class Cluster(ExitStack):
         self.callback(disk.close)
         command = [self.binary, "store", "serve", "--dir", disk.data, "--listen", address, *flags]
         command += ["--peers", ",".join(peers), "--id", len(self.nodes) + 1, "--scrub-every", "3s"]
-        node = Process(name, command, self.folder, self._env, address, len(self.nodes) % 3 == 1)
+        skewable = len(self.nodes) % 3 == 1 or self._behind
+        node = Process(name, command, self.folder, self._env, address, skewable, self._behind)
         self.callback(node.kill)
         self.nodes.append(node.start())
 

@@ -1,9 +1,11 @@
 """The faults. Each is a method that does its harm, waits, and undoes it."""
 
 import random
+import signal
 import time
+from time import monotonic
 
-from ..record import now
+from .. import record
 from .cluster import DISK_BYTES
 from .process import FAKETIME
 
@@ -17,21 +19,25 @@ LAKE = [
     "kill_client", "freeze_client", "kill_relay", "freeze_relay", "kill_all_but_the_store",
     "cut_off_relay", "cut_off_clients", "skew_client", "lagging_listing", "frozen_listing",
 ]  # fmt: skip
+SERVERS = ["kill_server", "freeze_server", "stop_server"]
+LEAP_SECONDS = 570
+DRAIN_SECONDS = 60  # three times what docs/operations.md asks for
 
 
 class Faults:
-    def __init__(self, cluster, recorder, options, relays=(), clients=(), sites=()):
+    def __init__(self, cluster, recorder, options, relays=(), clients=(), sites=(), servers=()):
         self.cluster, self.network, self.nodes = cluster, cluster.network, cluster.nodes
         self.relays, self.clients, self.sites = list(relays), list(clients), list(sites)
         self.recorder, self.options = recorder, options
         self.random = random.Random(options.seed)
-        self._frozen = {}
+        self.servers, self._frozen = list(servers), {}
 
-    def run(self, names, until):
+    def run(self, names, seconds):
         """Deals the faults in shuffled rounds: the first round whole, and more until the time."""
+        until = monotonic() + seconds
         names = [name for name in names if self._possible(name)]
         deck = self.random.sample(names, len(names))
-        while deck or now() < until:
+        while deck or monotonic() < until:
             self._wait(self.options.calm)
             if names:
                 name = deck.pop() if deck else self.random.choice(names)
@@ -40,10 +46,15 @@ class Faults:
                 getattr(self, name)()
             if not self._recover():
                 break
+            self.recorder.note("healed", thaw=max(self._frozen.values(), default=0) - monotonic())
+
+    def thaw_all(self):
         while self._frozen:
             self._wait(0.1)
 
     def _possible(self, name):
+        if name in SERVERS and name != "stop_server" and not self.servers:
+            return False
         lacking = {"skew_node": not FAKETIME, "skew_client": not FAKETIME}
         lacking["full_disk"] = not all(disk.can_fill for disk in self.cluster.disks.values())
         if lacking.get(name):
@@ -51,7 +62,7 @@ class Faults:
         return not lacking.get(name)
 
     def _recover(self):
-        for process in self.nodes + self.relays + self.clients:
+        for process in self.nodes + self.relays + self.clients + self.servers:
             if process.exit_code():
                 self.recorder.note("trouble", checker="no crash", evidence=process.last_words())
                 process.start()
@@ -62,10 +73,10 @@ class Faults:
         return False
 
     def _wait(self, seconds=None):
-        end = now() + (seconds or self.random.uniform(0.5, 1.5) * self.options.spell)
-        while now() < end:
+        end = monotonic() + (seconds or self.random.uniform(0.5, 1.5) * self.options.spell)
+        while monotonic() < end:
             time.sleep(0.05)
-            for process in [process for process, due in self._frozen.items() if due < now()]:
+            for process in [process for process, due in self._frozen.items() if due < monotonic()]:
                 del self._frozen[process]
                 process.thaw()
 
@@ -220,7 +231,7 @@ class Faults:
     def _freeze_through_other_faults(self, processes):
         for process in processes:
             process.freeze()
-            self._frozen[process] = now() + self.options.freeze
+            self._frozen[process] = monotonic() + self.options.freeze
 
     def kill_client(self):
         self._restart(self._some_clients())
@@ -235,7 +246,43 @@ class Faults:
         self._freeze_through_other_faults([self.random.choice(self.relays)])
 
     def kill_all_but_the_store(self):
-        self._restart(self.relays + self.clients)
+        self._restart(self.relays + self.clients + self.servers)
+
+    def kill_server(self):
+        self._restart([self.random.choice(self.servers)], self._wait)
+
+    def freeze_server(self):
+        self._freeze_through_other_faults([self.random.choice(self.servers)])
+
+    def stop_server(self):
+        server = self.random.choice(self.relays + self.servers)
+        if not server.stop(DRAIN_SECONDS):
+            self.recorder.note("trouble", checker="no hang", evidence=f"{server.name} ignored TERM")
+        elif server.exit_code() == -signal.SIGTERM:  # too young to have a handler
+            server.kill()
+        self._restart([server])
+
+    def leap(self):
+        """Nine and a half minutes pass at once, for a store whose clocks began that far behind.
+
+        Clients die with their transactions open. To relays and zombies it is as if their machines
+        had been suspended. One relay, and most zombies, sleep on while the lake log is trimmed.
+        """
+        self.recorder.note("fault", name="leap")
+        self.freeze_relay()
+
+        def meanwhile():
+            self._wait(5)  # for the auditors, since all short-lived versions are about to expire
+            for node in self.nodes:
+                node.freeze()
+                node.behind = 0
+                node.skew(0)
+            record.set_behind(0)
+            time.sleep(1.5)  # libfaketime's cache
+            for node in self.nodes:
+                node.thaw()
+
+        self._restart(self.clients + self.servers, meanwhile)
 
     def _cut_off(self, party, others):
         sides = self.random.sample([[party], others], 2)

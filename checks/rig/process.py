@@ -18,8 +18,8 @@ _prctl = ctypes.CDLL(None).prctl
 
 
 class Process:
-    def __init__(self, name, command, folder, env=None, address=None, skewable=False):
-        self.name, self.address = name, address
+    def __init__(self, name, command, folder, env=None, address=None, skewable=False, behind=0):
+        self.name, self.address, self.behind = name, address, behind
         self.command = [str(word) for word in command]
         self.log = Path(folder) / f"{name}.log"
         self.env = {**os.environ, **(env or {})}
@@ -56,6 +56,12 @@ class Process:
             self._child.wait()
             self._child = None
 
+    def stop(self, patience):
+        """Asks it to end, and says whether it did."""
+        self._child.terminate()
+        self.thaw()
+        return wait_until(lambda: self.exit_code() is not None, patience)
+
     def freeze(self):
         self._child.send_signal(signal.SIGSTOP)
 
@@ -64,7 +70,7 @@ class Process:
 
     def skew(self, seconds):
         draft = self.clock.with_suffix(".draft")
-        draft.write_text(f"{seconds:+d}\n")
+        draft.write_text(f"{seconds - self.behind:+d}\n")
         draft.replace(self.clock)
 
     def exit_code(self):

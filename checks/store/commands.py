@@ -40,7 +40,7 @@ def run_whole(options):
                 for n in range(options.processes)
             ]
             dealer = faults.Faults(cluster, recorder, options, clients=clients)
-            dealer.run(options.faults.replace(",", " ").split(), record.now() + options.seconds)
+            dealer.run(options.faults.replace(",", " ").split(), options.seconds)
             for client in clients:
                 client.kill()
             load.read_back(endpoints, cluster.keys, folder, record.load([folder]))

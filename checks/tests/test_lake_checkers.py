@@ -46,6 +46,7 @@ class Record:
         self.note("pinning", 28, pin="p", versions={"a": 2, "b": 2}, until=500)
         self.note("pinned", 29, pin="p")
         self.note("snapshot", 301, began=300, how="pin", pin="p", versions={"a": 2, "b": 2})
+        self.note("statement", 26, began=25, digests=after)
         self.fail(200, "ExpiredError", table="a", asked=2)
         self.note("snapshot", 901, began=900, how="last", versions={"a": 5, "b": 2})
 
@@ -96,6 +97,52 @@ def refuse_append(error):
     return doctor
 
 
+def watch_each_other(saw):
+    """Two transactions write one bank each, having read the other's."""
+
+    def doctor(record):
+        record.find("send", tag=SEED_A)["only_read"] = {"table": "b", "key": 0, "saw": 0}
+        record.find("send", tag=SEED_B)["only_read"] = {"table": "a", "key": 0, "saw": saw}
+
+    return doctor
+
+
+def stream(seconds, faults=()):
+    """A load of 80 s that offers a commit a second, and has one saved in each of `seconds`."""
+
+    def doctor(record):
+        record.note("load", 100, site="here", rate=1, sustain=True)
+        for start, end in faults:
+            record.note("fault", 100 + start, name="outage")
+            record.note("healed", 100 + end, thaw=0)
+        for version, second in enumerate(seconds, 6):
+            tag = 100 + second
+            record.commit(tag - 0.9, tag, a=(version, ["append", 1, 2], record.batch(tag)))
+            record.find("send", tag=tag)["role"] = "Stream"
+            record.find("snapshot", how="last")["versions"]["a"] = version
+        record.note("load ended", 180)
+
+    return doctor
+
+
+def rewrite(face):
+    """The transfer's version of a bank also has the rows of another write go and come back."""
+
+    def doctor(record):
+        record.find("send", tag=TRANSFER)["face"] = face
+        entry = record.find("version", table="a", version=2)
+        entry |= {"added": [SEED_A, TRANSFER], "only added": [TRANSFER]}
+
+    return doctor
+
+
+def unversioned_reply(record):
+    """The catalog says "saved" and no more, and a later read lacks the commit."""
+    record.find("reply", attempt=APPEND)["commits"] = {}
+    record.find("read", how="latest").update(began=32, at=33)
+
+
+OPENING = {"a": digest((0, SEED_A, 10)), "b": digest((0, SEED_B, 10))}
 LAST, LATEST = {"how": "last"}, {"how": "latest"}
 DOCTORED = {
     "saved": {
@@ -109,11 +156,21 @@ DOCTORED = {
             "reply", {"attempt": LOSER}, outcome="saved", commits={}, replayed=False
         ),
     },
-    "receipts": {"another id": change("version", {"version": 3}, id="other")},
+    "receipts": {
+        "another id": change("version", {"version": 3}, id="other"),
+        "a replay with another id": change(
+            "reply",
+            {"attempt": NAMED},
+            replayed=True,
+            commits={"a": {"version": 4, "id": "other", "time": 40.5}},
+        ),
+    },
     "once": {
         "applied twice": change("version", {"version": 5}, added=[NAMED]),
         "refused, yet applied": change("reply", {"attempt": APPEND}, outcome="refused"),
         "rows from nowhere": change("version", {"version": 5}, added=[99]),
+        "rolled back, yet saved": change("send", {"tag": APPEND}, doomed=True),
+        "only an engine may write old rows again": rewrite("python"),
     },
     "named writers": {
         "a claim forgets": change("claim", {}, sequence=3),
@@ -123,6 +180,7 @@ DOCTORED = {
         "one value is wrong": change("read", LATEST, digest=digest((0, TRANSFER, 8))),
         "an old row": change("read", LATEST, digest=digest((0, SEED_A, 7))),
         "the count is wrong": change("read", LATEST, count=2),
+        "a count alone is wrong": change("read", LATEST, count=2, digest=None),
         "another version": change("read", LATEST, asked=1),
         "half a commit": change(
             "version", {"version": 3}, change=rows.digest(rows.appended(APPEND, 1, 1))
@@ -134,6 +192,25 @@ DOCTORED = {
         "an append loses": refuse_append("ConflictError"),
         "created twice": lambda record: [record.note("created", 5, table="t") for _ in range(2)],
     },
+    "serializable": {"write skew": watch_each_other(saw=0)},
+    "statements": {
+        "stale": change("statement", {}, digests=OPENING),
+        "torn": change(
+            "statement", {}, began=15, digests=OPENING | {"b": digest((0, TRANSFER, 13))}
+        ),
+        "rows of no version": change(
+            "statement", {}, began=15, digests=OPENING | {"a": digest((0, LOSER, 10))}
+        ),
+    },
+    "lifecycles": {
+        "both names": lambda record: record.note(
+            "lifecycle", 5, found={"old": [], "new": []}, allowed=[{"old": []}, {"new": []}]
+        ),
+    },
+    "sustained": {
+        "a stall": stream([*range(40), *range(50, 80)]),
+        "no recovery": stream(range(40), faults=[(40, 45)]),
+    },
     "all or none": {
         "a torn snapshot": change("snapshot", LATEST, versions={"a": 2, "b": 1}),
         "a part is missing": change(
@@ -143,6 +220,7 @@ DOCTORED = {
     "bank": {"money is lost": change("totals", {}, n={"a": 7, "b": 10})},
     "fresh": {
         "a stale read": change("read", LATEST, began=32, at=33),
+        "stale after a reply with no version": unversioned_reply,
         "a stale snapshot": change("snapshot", LATEST, versions={"a": 1, "b": 1}),
         "a commit slips in below": change("send", {"tag": APPEND}, began=42),
     },
@@ -158,6 +236,7 @@ DOCTORED = {
         "the latest expires": lambda record: record.fail(850, "ExpiredError", table="b", asked=2),
         "a pin expires": lambda record: record.fail(400, "ExpiredError", pin="p"),
         "a pin moves": change("snapshot", {"how": "pin"}, versions={"a": 3, "b": 2}),
+        "a loaded pin moves": lambda r: r.note("pin loaded", 60, pin="p", versions={"a": 3}),
         "history is cut short": lambda r: r.note("history", 60, table="a", oldest=2, wanted=0),
         "a short job expires": change("failed", {}, what="compact"),
         "within grace": refuse_append("ExpiredError"),
@@ -169,9 +248,30 @@ DOCTORED = {
 }
 
 
-def test_an_honest_record_passes():
-    report = verify(Record().events)
+HONEST = {
+    "as it is": lambda record: None,
+    "one saw the other": watch_each_other(saw=1),
+    "an engine's rewrite": rewrite("iceberg"),
+    "a stall within a fault": stream([*range(40), *range(50, 80)], faults=[(40, 45)]),
+}
+
+
+@pytest.mark.parametrize("case", HONEST)
+def test_an_honest_record_passes(case):
+    record = Record()
+    HONEST[case](record)
+    report = verify(record.events)
     assert (report.violations, report.doubts) == ([], [])
+
+
+def test_a_run_that_missed_its_aim_does_not_pass():
+    assert verify(Record().events, trimmed=True).show() == 2
+    record = Record()
+    record.note("load", 5, site="here", rate=1, sustain=False, faces=["sql"])
+    assert verify(record.events).show() == 2
+    record = Record()
+    stream([], faults=[(0, 80)])(record)
+    assert verify(record.events).show() == 2
 
 
 def test_every_checker_has_a_doctored_record():

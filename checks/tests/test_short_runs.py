@@ -13,9 +13,12 @@ SMALL += " --mergers 1 --compactors 1 --cleaners 2 --tellers 2 --retention 8 --g
 STORE_FAULTS = "kill_node,one_way_partition,old_disk_without_witness,empty_disk,late_puts"
 LAKE_FAULTS = "kill_node,lost_replies,freeze_client,kill_relay,kill_all_but_the_store,skew_client"
 ZOMBIES = "--freeze 15 --zombies 4 --zombie-cases 8 --moments 5"
+FACES = "--sql 1 --engines 1 --movers 1 --maintainers 1 --retention 600"
+FACE_FAULTS = "kill_node,lost_replies,kill_client,kill_server,stop_server"
 RUNS = {
     "store": f"{QUICK} --processes 2 --faults {STORE_FAULTS}",
     "lake": f"{QUICK} {SMALL} --faults {LAKE_FAULTS} {ZOMBIES}",
+    "faces": f"{QUICK} {SMALL} {FACES} --faults {FACE_FAULTS}",
     "sequences": "--sequences 2 --steps 40",
 }
 
@@ -23,5 +26,6 @@ RUNS = {
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("check", RUNS)
 def test_short_run(check):
-    command = [sys.executable, "-m", "checks", check, *RUNS[check].split()]
+    verb = "lake" if check == "faces" else check
+    command = [sys.executable, "-m", "checks", verb, *RUNS[check].split()]
     assert subprocess.run(command, cwd=ROOT).returncode == 0

@@ -1,0 +1,206 @@
+"""Clients that reach the same tables through the Iceberg REST catalog, with PyIceberg."""
+
+import random
+from contextlib import contextmanager
+from functools import partial
+
+import ledgerline as ll
+import pyarrow as pa
+import requests
+from pyiceberg import exceptions as theirs
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.table import CommitTableRequest, TableIdentifier
+
+from ..record import now
+from . import rows
+from .actors import Actor
+from .client import Client, failure, new_tag
+from .readers import Analyst
+from .tables import BANKS, BUSY, COUNTERS, YARDS
+
+TIMEOUT = 30
+
+
+@contextmanager
+def translated():
+    """Gives an engine's errors our names. One that has none here is a violation."""
+    try:
+        yield
+    except FileNotFoundError as error:
+        raise ll.ExpiredError(str(error)) from error
+    except (OSError, theirs.ServiceUnavailableError) as error:
+        raise ll.UnavailableError(str(error)) from error
+    except theirs.NoSuchTableError as error:
+        raise ll.NotFoundError(str(error)) from error
+    except theirs.BadRequestError as error:
+        if "has expired" in str(error):
+            raise ll.ExpiredError(str(error)) from error
+        raise
+
+
+class Scan:
+    def __init__(self, table, where=None):
+        self.version, self._scan = version_of(table), table.scan(where or "true")
+
+    def to_arrow(self):
+        with translated():
+            self._rows = self._scan.to_arrow()
+        return self._rows
+
+    def count(self):
+        return len(self._rows)
+
+
+def version_of(table):
+    return table.metadata.current_snapshot_id or 0
+
+
+class Catalog(RestCatalog):
+    """Gives up on a server that is frozen."""
+
+    def _create_session(self):
+        session = super()._create_session()
+        session.request = partial(session.request, timeout=TIMEOUT)
+        return session
+
+
+class EngineClient(Client):
+    face = "iceberg"
+
+    def __init__(self, place, recorder, via, timeout, read_only, role):
+        super().__init__(place, recorder, via, timeout, read_only, role)
+        self.via, self._place, self._prefix = "catalog", place, "read_only_" if read_only else ""
+
+    def connect(self):
+        """To any of the servers, and any node of the store."""
+        place = self._place
+        properties = {
+            "uri": random.choice(place.catalogs.split(",")),
+            "token": place.keys[f"{self._prefix}secret_access_key"],
+            "s3.endpoint": random.choice(place.endpoints.split(",")),
+            "s3.region": "us-east-1",
+            "s3.access-key-id": place.keys[f"{self._prefix}access_key_id"],
+            "s3.secret-access-key": place.keys[f"{self._prefix}secret_access_key"],
+        }
+        with translated():
+            self._catalog = Catalog("lake", **properties)
+
+    def load(self, name, suffix=""):
+        with translated():
+            return self._catalog.load_table(("default", name + suffix))
+
+    def append(self, steps):
+        tag, began, drafts = new_tag(), now(), {}
+        for name, [(_, lane, count)] in steps.items():
+            table = self.load(name)
+            with translated():
+                drafts[name] = table.transaction()
+                drafts[name].append(_frame(table, rows.appended(tag, lane, count)))
+        self._commit(drafts, began, {"tag": tag, "steps": steps, "token": {}})
+
+    def add(self, amounts):
+        """Adds to one row in each table, by rewriting its file."""
+        tag, began, drafts, saw = new_tag(), now(), {}, {}
+        for name, (key, amount) in amounts.items():
+            table = self.load(name)
+            saw[name], drafts[name] = version_of(table), table.transaction()
+            [n] = Scan(table, f"id = {key}").to_arrow()["n"].to_pylist()
+            with translated():
+                new = _frame(table, rows.keyed(tag, key, 1, n + amount))
+                drafts[name].overwrite(new, f"id = {key}")
+        steps = {name: [["add", key, 1, amount]] for name, (key, amount) in amounts.items()}
+        self._commit(drafts, began, {"tag": tag, "steps": steps, "token": {}, "saw": saw})
+
+    def _commit(self, drafts, began, facts):
+        """PyIceberg has no call for several tables, so its drafts are posted by hand."""
+        changes = [
+            CommitTableRequest(
+                identifier=TableIdentifier(namespace=["default"], name=name),
+                requirements=draft._requirements,
+                updates=draft._updates,
+            ).model_dump_json()
+            for name, draft in drafts.items()
+        ]
+        path, body = f"namespaces/default/tables/{next(iter(drafts))}", changes[0]
+        if changes[1:]:
+            path, body = "transactions/commit", f'{{"table-changes": [{",".join(changes)}]}}'
+        attempt = self._sending(began, facts)
+        try:
+            reply = self._catalog._session.post(self._catalog.url(path), body.encode())
+        except requests.RequestException as error:
+            facts = failure(error) | {"error": "CommitUnknownError"}
+            return self.note("reply", attempt=attempt, outcome="unknown", **facts)
+        if reply.ok:
+            return self._saved(attempt, {})
+        self.note("reply", attempt=attempt, message=reply.text[:400], **_outcome(reply))
+
+
+def _outcome(reply):
+    if reply.status_code >= 500:
+        return {"outcome": "unknown", "error": "CommitUnknownError"}
+    error = "ConflictError" if reply.status_code == 409 else f"HTTP {reply.status_code}"
+    return {"outcome": "refused", "error": error}
+
+
+def _frame(table, columns):
+    return pa.table(columns).cast(table.schema().as_arrow())
+
+
+class EngineWriter(Actor):
+    speaks = EngineClient
+
+    def turn(self):
+        self.client.connect()
+        draw, amount = random.random(), random.randint(1, 50)
+        if draw < 0.3:
+            self.client.append({self.some_stream(): [self.append()]})
+        elif draw < 0.5:
+            self.client.append({name: [self.append()] for name in random.sample(BUSY[:6], 2)})
+        elif draw < 0.8:
+            self.client.add({random.choice(YARDS): (random.randrange(COUNTERS), 1)})
+        else:
+            one, other = random.sample(BANKS, 2)
+            self.client.add({one: (random.randrange(4), -amount), other: (0, amount)})
+
+
+class EngineAnalyst(Analyst):
+    speaks = EngineClient
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.pace = 1.0
+
+    def turn(self):
+        self.client.connect()
+        random.choice([self.latest, self.latest, self.old, self.at_one_time, self.pinned])()
+
+    def _read(self, name, table, began, **facts):
+        version, part = version_of(table), self._part(name)
+        with self.client.doing("read", table=name, asked=version):
+            self.client.read(name, partial(Scan, table), part, began, **facts)
+
+    def latest(self):
+        name, began = self._table(), now()
+        with self.client.doing("read", table=name):
+            self._read(name, self.client.load(name), began, how="latest")
+
+    def old(self):
+        name = self._table()
+        version = max(0, self.client.table(name).version() - random.randrange(100))
+        with self.client.doing("read", table=name, asked=version):
+            began, table = now(), self.client.load(name, f"@v{version}")
+            self._read(name, table, began, how="version", asked=version)
+
+    def at_one_time(self):
+        name, moment = self._table(), self._moment()
+        with self.client.doing("read", table=name, as_of=moment.timestamp()):
+            began, table = now(), self.client.load(name, f"@{moment:%Y-%m-%dT%H:%M:%S.%fZ}")
+            self._read(name, table, began, how="time", as_of=moment.timestamp())
+
+    def read_pin(self, pin):
+        with self.client.doing("read", pin=pin):
+            began, loaded = now(), {name: self.client.load(name, f"@pin-{pin}") for name in BANKS}
+            versions = {name: version_of(table) for name, table in loaded.items()}
+            self.client.note("pin loaded", pin=pin, versions=versions)
+            for name, table in loaded.items():
+                self.client.read(name, partial(Scan, table), None, began, how="snapshot")

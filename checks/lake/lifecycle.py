@@ -1,0 +1,53 @@
+"""Tables that are created, altered, renamed and dropped while the faults go on."""
+
+import secrets
+
+import ledgerline as ll
+
+from .actors import Actor
+from .tables import SCHEMA
+
+ROW = {"id": 1, "tag": 2, "n": 3, "lane": 4}
+RENAMED = {"id": 1, "tag": 2, "amount": 3, "lane": 4}
+
+
+class Mover(Actor):
+    """Nobody else touches its tables, so it knows what a new handle may find after each step."""
+
+    def turn(self):
+        lake, old = self.client.lake, f"race-{secrets.token_hex(6)}"
+        new, spans = f"{old}-moved", {"retention": self.options.retention, "grace": 3600}
+        steps = [
+            (lambda: lake.create_table(old, SCHEMA, **spans), {old: []}),
+            (lambda: lake.table(old).append([ROW]), {old: [ROW]}),
+            (lambda: lake.rename_table(old, new), {new: [ROW]}),
+            (lambda: lake.table(new).rename_column("n", "amount"), {new: [RENAMED]}),
+            (lambda: lake.create_table(old, SCHEMA, **spans), {old: [], new: [RENAMED]}),
+            (lambda: lake.drop_table(new), {old: []}),
+            (lambda: lake.drop_table(old), {}),
+        ]
+        before = {}
+        for step, after in steps:
+            try:
+                step()
+                allowed = [after]
+            except ll.CommitUnknownError:
+                allowed = [before, after]
+            except ll.UnavailableError:
+                allowed = [before]
+            self.client.note("lifecycle", found=self._look({old, new}), allowed=allowed)
+            if allowed != [after]:
+                return
+            before = after
+
+    def _look(self, names):
+        """The rows under each name. A step of unknown outcome may land meanwhile, but only once."""
+        lake = self.connect().lake
+        for last_try in (False, True):
+            try:
+                snapshot = lake.snapshot(sorted(names.intersection(lake.tables())))
+                scans = {name: snapshot.table(name).scan() for name in snapshot.versions}
+                return {name: scan.to_arrow().to_pylist() for name, scan in scans.items()}
+            except ll.NotFoundError:
+                if last_try:
+                    raise

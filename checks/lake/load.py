@@ -1,0 +1,113 @@
+"""How much load there is, who makes it, and in which process."""
+
+from . import actors, lifecycle, readers, sql, upkeep, zombies
+
+# Each has a small value, one for --corvid, and a meaning.
+SIZES = {
+    "processes": (8, 16, "client processes"),
+    "tables": (12, 2000, "tables that streams write to"),
+    "streams": (40, 400, "streaming writers, a quarter of them named"),
+    "rate": (40, 300, "their commits a second"),
+    "rows": (20, 1000, "mean rows in a stream's commit"),
+    "mergers": (4, 60, "batch merges"),
+    "merge_keys": (2000, 1_000_000, "the most keys in a merge"),
+    "merge_seconds": (1, 10, "mean seconds that a merge works before it commits"),
+    "merge_every": (1, 60, "mean seconds from one of a merger's merges to its next"),
+    "compactors": (3, 40, "compactors"),
+    "compact_every": (1, 10, "likewise"),
+    "effort": ("normal", "background", "the compactors' effort"),
+    "cleaners": (3, 6, "cleaners"),
+    "clean_every": (0.4, 4.0, "likewise"),
+    "tellers": (3, 2, "bank tellers, and as many writers of small colliding changes"),
+    "analysts": (16, 32, "readers' handles, with the read-only key"),
+    "reads": (16, 100, "their reads a second"),
+    "thorough": (1.0, 0.03, "the share of reads that fetch rows, and of other costly calls"),
+    "sql": (0, 0, "writers in SQL, and as many readers and seekers of write skew"),
+    "movers": (0, 0, "clients that rename and drop tables, and as many that stage their appends"),
+    "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
+    "retention": (15, 40, "seconds, for half of the tables; the others have an hour"),
+    "grace": (10, 30, "seconds, likewise"),
+    "via": ("auto:3,inbox:1,direct:1", "auto:48,inbox:1,direct:1", "how clients commit, by weight"),
+}
+# As many of each as Corvid has, but none ever rests, and every read fetches rows.
+OVERLOAD = {"processes": 32, "tellers": 6, "analysts": 3000} | {
+    name: SIZES[name][0]
+    for name in ("merge_every", "compact_every", "effort", "clean_every", "thorough", "via")
+}
+
+
+def add_flags(parser):
+    flag = parser.add_argument
+    flag("--seconds", type=float, default=60)
+    flag("--site", default="here", help="a name that no other machine's load has")
+    flag("--share", default="1/1", help="I/N: run the Ith of N equal shares of the load")
+    flag("--corvid", action="store_true", help="the full load, except for the sizes given")
+    flag("--overload", action="store_true", help="far more than --corvid, with no --sustain")
+    flag("--sustain", action="store_true", help="demand that the rate is saved, as --corvid does")
+    for name, (small, full, meaning) in SIZES.items():
+        explained = f"{meaning}: {small}, or {full} in full"
+        flag(f"--{name.replace('_', '-')}", type=type(small), help=explained)
+    flag("--multi-table", type=float, default=0.05, help="the share of commits in transactions")
+    flag("--zombies", type=int, default=0, help="processes that freeze at each step of a call")
+    flag("--calls", default=",".join(zombies.CALLS), help=f"theirs; also {zombies.MORE_CALLS}")
+    flag("--zombie-cases", type=int, default=10**6, help="try only so many calls and steps")
+    flag("--moments", type=int, default=zombies.MOMENTS, help="how many steps of each call")
+
+
+def settle(options):
+    for name, (small, full, _) in SIZES.items():
+        if getattr(options, name) is None:
+            size = full if options.corvid or options.overload else small
+            setattr(options, name, OVERLOAD.get(name, size) if options.overload else size)
+    options.sustain |= options.corvid and not options.overload
+    return options
+
+
+def _mine(options, count):
+    share, shares = map(int, options.share.split("/"))
+    return range(share - 1, count, shares)
+
+
+def _streams(options):
+    named = options.streams // 4
+    return {actors.Stream: options.streams - named, actors.NamedStream: named}
+
+
+def offered(options):
+    """This site's share of the streams' commits a second."""
+    mine = sum(len(_mine(options, count)) for count in _streams(options).values())
+    return options.rate * mine / options.streams
+
+
+def faces(options):
+    return ["python"] + ["sql"] * bool(options.sql) + ["iceberg"] * bool(options.engines)
+
+
+def keeps_notes(options):
+    """Notes cost a read of every commit, so only two sites take them, and only those clean."""
+    return int(options.share.split("/")[0]) <= 2
+
+
+def cast(options, kind):
+    """Everyone in this site's processes of one kind, as (class, number)."""
+    if kind == "auditor":
+        return [(upkeep.Auditor, number) for number in range(len(upkeep.audited(options)))]
+    if kind == "engine":
+        from . import iceberg  # only these need PyIceberg
+
+        counts = dict.fromkeys([iceberg.EngineWriter, iceberg.EngineAnalyst], options.engines)
+        return [(who, number) for who, count in counts.items() for number in range(count)]
+    counts = _streams(options) | {
+        actors.Merger: options.mergers,
+        upkeep.Compactor: options.compactors,
+        readers.Analyst: options.analysts,
+        actors.Teller: options.tellers,
+        actors.Tinkerer: options.tellers,
+        readers.Pinner: 2,
+        actors.Namer: 2,
+    }
+    counts |= dict.fromkeys([sql.SqlWriter, sql.SqlAnalyst, sql.Sentry], options.sql)
+    counts |= dict.fromkeys([lifecycle.Mover, actors.Stager], options.movers)
+    everyone = [(who, number) for who, count in counts.items() for number in _mine(options, count)]
+    cleaners = options.cleaners // min(2, int(options.share.split("/")[1])) * keeps_notes(options)
+    return everyone + [(upkeep.Cleaner, number) for number in range(cleaners)]
