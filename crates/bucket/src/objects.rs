@@ -114,6 +114,11 @@ impl Objects {
         self.writes.usual()
     }
 
+    /// Whether the bucket has answered any small request in the last `span`.
+    pub fn answered_within(&self, span: Duration) -> bool {
+        self.reads.answered_within(span) || self.writes.answered_within(span)
+    }
+
     /// The time by the store's clock, to within a second once [`Self::prepare_to_write`] has run.
     pub fn now(&self) -> Time {
         self.calibration.lock().map_or_else(|| self.env.now(), |calibration| calibration.now())

@@ -16,20 +16,28 @@ const MOST_IN_FLIGHT: usize = 5;
 
 /// A running estimate of the time within which two requests in three finish.
 #[derive(Debug)]
-pub struct Latency(Mutex<Duration>);
+pub struct Latency {
+    usual: Mutex<Duration>,
+    last_answer: Mutex<Option<Instant>>,
+}
 
 impl Latency {
     pub fn new(guess: Duration) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(guess)))
+        Arc::new(Self { usual: Mutex::new(guess), last_answer: Mutex::default() })
     }
 
     pub fn usual(&self) -> Duration {
-        *self.0.lock()
+        *self.usual.lock()
+    }
+
+    pub fn answered_within(&self, span: Duration) -> bool {
+        self.last_answer.lock().is_some_and(|at| at.elapsed() < span)
     }
 
     /// Steps up twice as far as down, so it rests where a third of the samples lie above.
     fn observe(&self, sample: Duration) {
-        let mut usual = self.0.lock();
+        *self.last_answer.lock() = Some(Instant::now());
+        let mut usual = self.usual.lock();
         let step = if sample > *usual { 1.06 } else { 0.971 };
         *usual = usual.mul_f64(step).clamp(Duration::from_millis(2), Duration::from_secs(2));
     }

@@ -9,10 +9,10 @@ use futures::future::{BoxFuture, Shared};
 use ledgerline_bucket::Objects;
 use ledgerline_log::relay::{Network, Unreachable};
 use parking_lot::Mutex;
-use reqwest::{Client, StatusCode};
+use reqwest::{Client, Response, StatusCode};
 use tokio::time::Instant;
 
-use crate::{CALL, pass};
+use crate::{CALL, READ, pass};
 
 /// A pass's secret, once its object is written.
 type Pass = Shared<BoxFuture<'static, Option<Arc<str>>>>;
@@ -69,13 +69,27 @@ impl Network for Http {
         response.bytes().await.ok().map(|_| is_healthy)
     }
 
+    async fn call_as_reader(
+        &self,
+        address: &str,
+        key: &str,
+        call: Bytes,
+    ) -> Result<Option<Bytes>, Unreachable> {
+        let client = self.client(address).map_err(|why| unsent(why))?;
+        let response = client
+            .post(format!("{address}{READ}"))
+            .bearer_auth(key)
+            .body(call)
+            .send()
+            .await
+            .map_err(failed)?;
+        match response.status() {
+            StatusCode::UNAUTHORIZED => Ok(None),
+            _ => body(response).await.map(Some),
+        }
+    }
+
     async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
-        let unsent =
-            |reason: &str| Unreachable { reason: reason.to_owned(), may_have_arrived: false };
-        let failed = |error: reqwest::Error| Unreachable {
-            may_have_arrived: !error.is_connect() && !error.is_builder(),
-            reason: error.to_string(),
-        };
         let secret = self.pass().await.ok_or_else(|| unsent("a pass could not be written"))?;
         let client = self.client(address).map_err(|why| unsent(why))?;
         let request = client.post(format!("{address}{CALL}")).bearer_auth(&secret).body(call);
@@ -85,9 +99,22 @@ impl Network for Http {
                 self.passes.lock().retain(|(_, pass)| pass.peek() != Some(&Some(secret.clone())));
                 Err(unsent("the relay does not know this pass; it may serve another lake"))
             }
-            _ => response.error_for_status().map_err(failed)?.bytes().await.map_err(failed),
+            _ => body(response).await,
         }
     }
+}
+
+async fn body(response: Response) -> Result<Bytes, Unreachable> {
+    response.error_for_status().map_err(failed)?.bytes().await.map_err(failed)
+}
+
+fn unsent(reason: &str) -> Unreachable {
+    Unreachable { reason: reason.to_owned(), may_have_arrived: false }
+}
+
+fn failed(error: reqwest::Error) -> Unreachable {
+    let may_have_arrived = !error.is_connect() && !error.is_builder();
+    Unreachable { may_have_arrived, reason: error.to_string() }
 }
 
 /// Shows no secret.

@@ -11,3 +11,5 @@ pub use server::{Args, serve};
 
 /// The path that calls are posted to.
 const CALL: &str = "/v1/call";
+/// The path for calls that need no pass, and only read.
+const READ: &str = "/v1/read";

@@ -13,16 +13,18 @@ use ledgerline_format::Result;
 use ledgerline_log::Options;
 use ledgerline_log::relay::Relay;
 use ledgerline_serve::{Listen, bearer};
+use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use crate::metrics::Metrics;
 use crate::pass::{self, Gate};
-use crate::{CALL, Http};
+use crate::{CALL, Http, READ};
 
 const LARGEST_CALL: usize = 64 << 20;
 /// Larger calls queue for a few places of their own, so they never hold up ordinary commits.
 const ORDINARY_CALL: u64 = 256 << 10;
+const LARGEST_READ: usize = 1024;
 const LARGE_CALLS_AT_ONCE: usize = 4;
 const CALLS_AT_ONCE: usize = 32_768;
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,6 +49,8 @@ struct Service {
     metrics: Metrics,
     calls: Semaphore,
     large_calls: Semaphore,
+    /// Apart, so that readers cannot crowd out commits.
+    reads: Semaphore,
 }
 
 /// Runs a relay until `stop` is done, then leaves the roster and finishes what it has begun.
@@ -64,9 +68,11 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         metrics,
         calls: Semaphore::new(CALLS_AT_ONCE),
         large_calls: Semaphore::new(LARGE_CALLS_AT_ONCE),
+        reads: Semaphore::new(CALLS_AT_ONCE / 4),
     });
     let routes = Router::new()
         .route(CALL, post(call))
+        .route(READ, post(read))
         .route("/health", get(health))
         .route("/metrics", ledgerline_serve::metrics(registry))
         .with_state(service.clone());
@@ -103,32 +109,50 @@ async fn call(
     body: Body,
 ) -> Result<Bytes, StatusCode> {
     let began = Instant::now();
-    let Ok(_place) = service.calls.try_acquire() else {
-        service.metrics.overloaded.inc();
-        return Err(StatusCode::SERVICE_UNAVAILABLE);
-    };
-    service.authorize(&headers).await?;
+    let Ok(_place) = service.calls.try_acquire() else { return Ok(service.turn_away()) };
+    let secret = bearer(&headers).ok_or_else(|| service.refuse())?;
+    match service.gate.admits(secret).await {
+        Ok(true) => {}
+        Ok(false) => return Err(service.refuse()),
+        Err(_) => return Ok(service.turn_away()),
+    }
     let _large_place = match body.size_hint().upper() {
         Some(bytes) if bytes <= ORDINARY_CALL => None,
         _ => Some(service.large_calls.acquire().await),
     };
-    let call = timeout(UPLOAD_TIMEOUT, to_bytes(body, LARGEST_CALL)).await;
-    let call = call.map_err(|_| StatusCode::REQUEST_TIMEOUT)?;
-    let reply = service.relay.serve(&call.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?).await;
+    let reply = service.relay.serve(&receive(body, LARGEST_CALL).await?).await;
     service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());
     Ok(reply)
 }
 
+async fn read(
+    State(service): State<Arc<Service>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Bytes, StatusCode> {
+    // Comparing hashes takes no longer for a nearer guess.
+    let keys = bearer(&headers).zip(service.relay.reader_key());
+    if keys.is_none_or(|(shown, key)| Sha256::digest(shown) != Sha256::digest(key)) {
+        return Err(service.refuse());
+    }
+    let Ok(_place) = service.reads.try_acquire() else { return Ok(service.turn_away()) };
+    let call = receive(body, LARGEST_READ).await?;
+    service.relay.serve_reader(&call).await.ok_or(StatusCode::FORBIDDEN)
+}
+
+async fn receive(body: Body, largest: usize) -> Result<Bytes, StatusCode> {
+    let call = timeout(UPLOAD_TIMEOUT, to_bytes(body, largest)).await;
+    call.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)
+}
+
 impl Service {
-    async fn authorize(&self, headers: &HeaderMap) -> Result<(), StatusCode> {
-        let is_admitted = match bearer(headers) {
-            Some(secret) => self.gate.admits(secret).await,
-            None => Ok(false),
-        };
-        if is_admitted.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)? {
-            return Ok(());
-        }
+    fn refuse(&self) -> StatusCode {
         self.metrics.unauthorized.inc();
-        Err(StatusCode::UNAUTHORIZED)
+        StatusCode::UNAUTHORIZED
+    }
+
+    fn turn_away(&self) -> Bytes {
+        self.metrics.overloaded.inc();
+        Relay::busy()
     }
 }

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Bucket, Env, Memory, Objects, Policy};
+use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::{LogId, layout};
 use ledgerline_log::relay::{Network, roster};
 use ledgerline_log::{Logs, Options, Via};
 use ledgerline_relay::{Args, Http, serve};
@@ -99,4 +101,41 @@ async fn junk_and_giant_calls_do_no_harm() {
     http.call(&relay.url, "junk".into()).await.unwrap();
     http.call(&relay.url, vec![0; 65 << 20].into()).await.unwrap_err();
     writer(&relay.memory).create("t").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn someone_who_can_only_read_the_lake_may_look_up_names_and_no_more() {
+    let relay = start().await;
+    let table = writer(&relay.memory).create("t").await;
+    let reader = writer(&relay.memory);
+    reader.bucket.script(|_, key| (key != layout::ROSTER).then_some(Fault::Rejected));
+    assert_eq!(reader.logs.table_id("t").await, Ok(table));
+
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Roster {
+        key: String,
+    }
+    impl Framed for Roster {
+        const KIND: u8 = b'L';
+    }
+    #[derive(serde::Serialize, serde::Deserialize)]
+    #[serde(rename_all = "snake_case")]
+    enum Call {
+        Find(String),
+        Announce(LogId),
+    }
+    impl Framed for Call {
+        const KIND: u8 = b'c';
+    }
+    let Roster { key } = objects(relay.memory.clone()).read_named(layout::ROSTER).await.unwrap();
+    for (path, key, call, status) in [
+        ("read", key.as_str(), Call::Find("t".into()), StatusCode::OK),
+        ("read", "guess", Call::Find("t".into()), StatusCode::UNAUTHORIZED),
+        ("read", &key, Call::Announce(LogId::Lake), StatusCode::FORBIDDEN),
+        ("call", &key, Call::Announce(LogId::Lake), StatusCode::UNAUTHORIZED),
+    ] {
+        let post = reqwest::Client::new().post(format!("{}/v1/{path}", relay.url));
+        let response = post.bearer_auth(key).body(codec::encode(&call)).send().await.unwrap();
+        assert_eq!(response.status(), status, "{path}");
+    }
 }

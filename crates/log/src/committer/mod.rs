@@ -186,7 +186,13 @@ impl Committer {
             return;
         }
         self.waiters.retain(Waiter::is_wanted);
-        match self.next_move() {
+        let next = self.next_move();
+        if !matches!(next, Move::Wait) {
+            let (position, waiters) =
+                (self.tip.as_ref().map(|tip| tip.state.position), self.waiters.len());
+            tracing::debug!(log = ?self.log.id, ?next, position, waiters, "moving");
+        }
+        match next {
             Move::Wait => {}
             Move::Read => self.read(),
             Move::Peek => self.peek(),

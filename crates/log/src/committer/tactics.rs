@@ -22,6 +22,7 @@ const OWN_LANE_FOR: Duration = Duration::from_secs(3);
 const MOST_KEPT: usize = 1024;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
+#[derive(Debug)]
 pub(super) enum Move {
     Wait,
     /// Read to the head.

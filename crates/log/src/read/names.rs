@@ -27,12 +27,29 @@ impl Logs {
     /// The table that has this name now.
     pub async fn table_id(&self, name: &str) -> Result<TableId> {
         check_name(name)?;
+        if let Some((table, description)) = self.find_by_relay(name).await {
+            *self.log(table).told_definition.lock() = Some(description.definition);
+            return Ok(table);
+        }
         if let Some(table) = self.guess_table(name).await?
             && self.describe(table, false).await.is_ok_and(|it| it.name.as_deref() == Some(name))
         {
             return Ok(table);
         }
         self.table_id_in_lake(name).await
+    }
+
+    /// In a relay: the table that has this name now. The table's own relay confirms the guess.
+    pub(crate) async fn find_for_others(&self, name: &str) -> Result<(TableId, Description)> {
+        let lake = self.lake().recent(Duration::MAX / 2).await?;
+        if let Some(&table) = lake.state.catalog.names.get(name)
+            && let Ok(description) = self.describe(table, true).await
+            && description.name.as_deref() == Some(name)
+        {
+            return Ok((table, description));
+        }
+        let table = self.table_id_in_lake(name).await?;
+        Ok((table, self.describe(table, true).await?))
     }
 
     /// The table that has this name now, at one version. Reads its log only once.

@@ -4,6 +4,7 @@
 //! So everything here, from the roster to the choice of a relay, may be wrong at no cost but time.
 //! This module has the logic; a [`Network`] carries its bytes.
 
+mod known;
 mod roster;
 mod route;
 mod server;
@@ -16,8 +17,8 @@ use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Answer, LogId, Request, TableId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::known::Relays;
 pub use self::roster::{Member, roster};
-pub(crate) use self::route::Relays;
 pub use self::server::Relay;
 use crate::read::Description;
 use crate::write::{Ending, Transaction};
@@ -27,6 +28,17 @@ use crate::write::{Ending, Transaction};
 pub trait Network: Debug + Send + Sync + 'static {
     /// Hands `call` to [`Relay::serve`] at `address`, and returns its reply. May hang for ever.
     async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable>;
+
+    /// The same, to [`Relay::serve_reader`], for a caller who may be unable to write to the lake and
+    /// shows the roster's key. None if the key is refused.
+    async fn call_as_reader(
+        &self,
+        address: &str,
+        _key: &str,
+        call: Bytes,
+    ) -> Result<Option<Bytes>, Unreachable> {
+        self.call(address, call).await.map(Some)
+    }
 
     /// What [`Relay::is_healthy`] says at `address`, unless it cannot be asked. May hang for ever.
     ///
@@ -57,6 +69,8 @@ enum Call {
     Announce(LogId),
     /// What are this table's name and definition?
     Describe(TableId),
+    /// Which table has this name? The only call that a reader may make.
+    Find(String),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
     Submit {
         log: LogId,
@@ -73,6 +87,9 @@ enum Reply {
     Answer(Answer),
     Ending(Ending),
     Description(Description),
+    Found(TableId, Description),
+    /// Come back soon.
+    Busy,
     /// The table is gone, files and all.
     Gone,
     /// Try elsewhere.

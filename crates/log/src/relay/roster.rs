@@ -1,6 +1,6 @@
 //! The list of running relays, and which of them a log belongs to.
 
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Env, Haste, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Error, LogId, Result, layout};
 use serde::{Deserialize, Serialize};
@@ -24,25 +24,48 @@ impl Member {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct Roster {
-    relays: Vec<Member>,
+/// Known to whoever can read the roster, and so the lake.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Key(pub String);
+
+impl Key {
+    pub fn new(env: &Env) -> Self {
+        Self(format!("{:016x}{:016x}", env.random(), env.random()))
+    }
+}
+
+impl std::fmt::Debug for Key {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Key(..)")
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Roster {
+    pub relays: Vec<Member>,
+    #[serde(default)]
+    pub key: Option<Key>,
 }
 
 impl Framed for Roster {
     const KIND: u8 = b'L';
 }
 
-/// The relays that were running a moment ago.
-pub async fn roster(objects: &Objects) -> Result<Vec<Member>> {
-    match objects.read::<Roster>(layout::ROSTER, Haste::Normal).await {
-        Ok(Some(roster)) => Ok(roster.relays),
-        Ok(None) | Err(Error::Corrupt { .. }) => Ok(Vec::new()),
-        Err(error) => Err(error),
+impl Roster {
+    pub async fn read(objects: &Objects) -> Result<Self> {
+        match objects.read(layout::ROSTER, Haste::Normal).await {
+            Err(Error::Corrupt { .. }) => Ok(Self::default()),
+            roster => Ok(roster?.unwrap_or_default()),
+        }
+    }
+
+    /// Relays overwrite each other's edits freely: each puts itself back when it finds itself missing.
+    pub async fn write(&self, objects: &Objects) -> Result<()> {
+        objects.put(layout::ROSTER, codec::encode(self), Haste::Normal).await
     }
 }
 
-/// Relays overwrite each other's edits freely: each puts itself back when it finds itself missing.
-pub(super) async fn write(objects: &Objects, relays: Vec<Member>) -> Result<()> {
-    objects.put(layout::ROSTER, codec::encode(&Roster { relays }), Haste::Normal).await
+/// The relays that were running a moment ago.
+pub async fn roster(objects: &Objects) -> Result<Vec<Member>> {
+    Ok(Roster::read(objects).await?.relays)
 }

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{Error, Result, codec};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Call, Member, Network, Relays, Reply, roster};
+use super::roster::{Key, Roster};
+use super::{Call, Member, Network, Relays, Reply};
 use crate::committer::Delivery;
 use crate::{Logs, Options, Via};
 
@@ -20,6 +22,8 @@ const BEAT: Duration = Duration::from_millis(300);
 const STRIKE_AFTER: Duration = Duration::from_secs(2);
 /// A relay that has not reached the bucket for this long sends writers elsewhere.
 const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
+/// Well within the time that writers give a ping.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A transaction whose writer has gone is driven on for this long.
 const DRIVE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -29,8 +33,8 @@ pub struct Relay {
     logs: Logs,
     relays: Arc<Relays>,
     me: Member,
-    /// When it last reached the bucket. None before the first time, and once it is leaving.
-    reached: Mutex<Option<Instant>>,
+    /// Whether it has put itself on the roster, and is not leaving.
+    is_listed: AtomicBool,
 }
 
 impl Relay {
@@ -45,7 +49,7 @@ impl Relay {
         let relays = Relays::new(objects.clone(), network, Some(me.clone()));
         let options = Options { via: Via::Auto, ..options };
         let logs = Logs::with_relays(objects, options, Some(relays.clone()));
-        Self { logs, relays, me, reached: Mutex::default() }
+        Self { logs, relays, me, is_listed: AtomicBool::new(false) }
     }
 
     /// Its logs.
@@ -55,13 +59,13 @@ impl Relay {
 
     /// Whether it is on the roster and in touch with the bucket.
     pub fn is_ready(&self) -> bool {
-        self.reached.lock().is_some_and(|at| at.elapsed() < CUT_OFF_AFTER)
+        self.is_listed.load(Relaxed) && self.logs.objects().answered_within(CUT_OFF_AFTER)
     }
 
     /// Whether it has started, is not leaving, and can reach the bucket.
     pub async fn is_healthy(&self) -> bool {
-        let has_started = self.reached.lock().is_some();
-        self.is_ready() || has_started && self.relays.reaches_bucket().await
+        self.is_ready()
+            || self.is_listed.load(Relaxed) && self.relays.reaches_bucket(PROBE_TIMEOUT).await
     }
 
     /// Keeps itself on the roster and dead peers off it. Returns only if the bucket rejects it.
@@ -84,13 +88,16 @@ impl Relay {
         let is_kept =
             |peer: &&Member| silent.get(peer).is_none_or(|at| at.elapsed() < STRIKE_AFTER);
         let mut members: Vec<_> =
-            listed.iter().filter(is_kept).chain([&self.me]).cloned().collect();
+            listed.relays.iter().filter(is_kept).chain([&self.me]).cloned().collect();
         members.sort();
         members.dedup();
-        if members != listed {
-            roster::write(objects, members.clone()).await?;
+        let key = listed.key.clone().or_else(|| Some(Key::new(objects.env())));
+        let roster = Roster { relays: members.clone(), key };
+        if roster != listed {
+            roster.write(objects).await?;
+            self.relays.read_roster().await?;
         }
-        *self.reached.lock() = Some(Instant::now());
+        self.is_listed.store(true, Relaxed);
 
         let peers = members.iter().filter(|peer| **peer != self.me);
         join_all(peers.map(|peer| self.relays.ping(peer))).await;
@@ -108,10 +115,10 @@ impl Relay {
 
     /// Takes itself off the roster. Stop [`Self::run`] first.
     pub async fn leave(&self) -> Result<()> {
-        *self.reached.lock() = None;
-        let mut members = self.relays.read_roster().await?;
-        members.retain(|member| *member != self.me);
-        roster::write(self.logs.objects(), members).await
+        self.is_listed.store(false, Relaxed);
+        let mut roster = self.relays.read_roster().await?;
+        roster.relays.retain(|member| *member != self.me);
+        roster.write(self.logs.objects()).await
     }
 
     /// Answers a call from someone who has shown that they may write to the lake.
@@ -122,8 +129,25 @@ impl Relay {
         };
         codec::encode(&reply.unwrap_or_else(|error| match error {
             Error::NotFound(_) => Reply::Gone,
+            Error::Unavailable(_) => Reply::Busy,
             error => Reply::Failed(error.to_string()),
         }))
+    }
+
+    /// The roster's key. Whoever knows it can read the lake.
+    pub fn reader_key(&self) -> Option<String> {
+        self.relays.key().map(|key| key.0)
+    }
+
+    /// Answers a call from someone who has shown that key, unless it needs the right to write.
+    pub async fn serve_reader(&self, call: &[u8]) -> Option<Bytes> {
+        let Ok(Call::Find(_)) = codec::decode(call) else { return None };
+        Some(self.serve(call).await)
+    }
+
+    /// The reply that has a writer wait and call again.
+    pub fn busy() -> Bytes {
+        codec::encode(&Reply::Busy)
     }
 
     async fn answer(&self, call: Call) -> Result<Reply> {
@@ -138,6 +162,10 @@ impl Relay {
             }
             Call::Describe(table) => {
                 logs.describe_here(&logs.log(table)).await.map(Reply::Description)
+            }
+            Call::Find(name) => {
+                let (table, description) = logs.find_for_others(&name).await?;
+                Ok(Reply::Found(table, description))
             }
             Call::Submit { log, request, forwarded } => {
                 logs.objects().prepare_to_write().await?;

@@ -169,9 +169,15 @@ struct Host {
 #[derive(Default)]
 pub struct Wires {
     hosts: Mutex<BTreeMap<String, Host>>,
+    extra_delay: Mutex<Duration>,
 }
 
 impl Wires {
+    /// Adds this to each way of the calls to come.
+    pub fn delay(&self, extra: Duration) {
+        *self.extra_delay.lock() = extra;
+    }
+
     /// From now on the relay answers nothing, and none of its requests reaches the bucket.
     pub fn freeze(&self, address: &str) {
         let host = self.hosts.lock().remove(address).unwrap();
@@ -184,10 +190,11 @@ impl Wires {
 impl Network for Wires {
     async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
         let relay = || self.hosts.lock().get(address).map(|host| host.relay.clone());
-        sleep(Duration::from_millis(1)).await;
+        let delay = Duration::from_millis(1) + *self.extra_delay.lock();
+        sleep(delay).await;
         let Some(serving) = relay() else { return std::future::pending().await };
         let reply = serving.serve(&call).await;
-        sleep(Duration::from_millis(1)).await;
+        sleep(delay).await;
         if relay().is_some() { Ok(reply) } else { std::future::pending().await }
     }
 }
