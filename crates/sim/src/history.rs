@@ -1,10 +1,11 @@
 //! What clients asked for and what they were told.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use ledgerline_format::{
-    CommitId, Error, FileId, Mark, Operation, Position, RequestId, TableId, Time, Token, Version,
+    CommitId, Error, FileId, Mark, Operation, Position, RequestId, Reservation, TableId, Time,
+    Token, Version,
 };
 use ledgerline_log::Target;
 
@@ -22,7 +23,8 @@ pub struct History {
     pub reads: Vec<Read>,
     pub lookups: Vec<Lookup>,
     pub pins: Vec<Pin>,
-    /// The key of each data file, and when it truly began.
+    pub reservings: Vec<Reserving>,
+    /// The key of each data file and set, and when it truly began.
     pub uploads: Vec<(TableId, String, Time)>,
     /// Versions as a table's history listed them.
     pub listed: Vec<(TableId, Mark, RequestId)>,
@@ -90,6 +92,15 @@ pub struct Lookup {
     /// A lake position that someone had been told of when it began.
     pub known: Position,
     pub table: Option<TableId>,
+}
+
+/// One call that makes, renews or gives up a reservation, and was answered.
+#[derive(Debug)]
+pub struct Reserving {
+    pub table: TableId,
+    pub wanted: Reservation,
+    pub during: RangeInclusive<Time>,
+    pub is_granted: bool,
 }
 
 /// A pin that was acknowledged.

@@ -52,6 +52,9 @@ pub struct Plan {
     pub tables: u64,
     /// Each writer process's way to a committer, and how many callers share it.
     pub writers: Vec<(Via, u64)>,
+    /// The ways of the processes that do only long merges, and of those that only compact.
+    pub mergers: Vec<Via>,
+    pub compactors: Vec<Via>,
     pub readers: u64,
     pub relays: u64,
     pub cleaners: u64,
@@ -123,9 +126,11 @@ impl Plan {
         let lull = age.unwrap_or(seconds(dice.one_of([0, 3, 20, 20])));
         let round =
             |_| (millis(dice.within(400..2500)), lull.mul_f64(dice.one_of([0.0, 0.2, 0.9, 1.0])));
-        Self {
+        let mut plan = Self {
             tables: dice.one_of([1, 2, 2, 3]),
             writers: (0..dice.one_of([1, 2, 2, 3, 3, 4, 6])).map(writer).collect(),
+            mergers: Vec::new(),
+            compactors: Vec::new(),
             readers: dice.within(1..3),
             relays,
             neglects_tables: age.is_some() && dice.chance(0.35),
@@ -139,7 +144,31 @@ impl Plan {
             foreign_files: dice.one_of([0.0, 0.0, 0.3]),
             settings: Settings::new(dice),
             hazards: Hazards::new(dice, age),
+        };
+        let ways = |count| Vec::from_iter((0..count).map(|_| shared.unwrap_or_else(via)));
+        plan.mergers = ways(dice.one_of([0, 0, 0, 2, 3]));
+        plan.compactors = ways(dice.one_of([0, 0, 0, 1, 2, 3]));
+        if age.is_none() && dice.chance(0.04) {
+            plan.mergers = ways(4);
+            plan.lengthen(dice);
         }
+        plan
+    }
+
+    /// Adds a burst that takes one table past its 64th checkpoint, where a stretch of traces ends.
+    fn lengthen(&mut self, dice: &Dice) {
+        self.rounds.push((seconds(45), seconds(0)));
+        self.writers.truncate(2);
+        (self.tables, self.readers, self.think) = (1, 1, millis(1500));
+        self.hazards.longest = self.hazards.longest.min(seconds(2));
+        self.hazards.bucket.late_by = self.hazards.bucket.late_by.min(seconds(4));
+        self.settings.checkpoint_every = 2;
+        self.settings.retention = seconds(dice.one_of([10, 60]));
+    }
+
+    /// How long the storm lasts.
+    pub fn storm(&self) -> Duration {
+        self.rounds.iter().map(|(burst, lull)| *burst + *lull).sum()
     }
 
     /// Whether the accounts must always add up. A restore puts back old balances.

@@ -17,6 +17,8 @@ const LABEL: ColumnId = 99;
 
 /// The keys of bank accounts, which only transfers touch.
 pub const ACCOUNTS: Range<i64> = 0..3;
+/// The keys that only long merges touch.
+pub const ARCHIVE: Range<i64> = 40..80;
 /// The keys of everything else.
 pub const GOODS: Range<i64> = 10..26;
 pub const EVERY_KEY: Range<i64> = 0..100;

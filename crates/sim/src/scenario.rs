@@ -21,6 +21,16 @@ const PROGRESS: Duration = seconds(120);
 /// How many of a table's last versions the audit reads, beside one in each four before them.
 const AUDITED: u64 = 4;
 
+/// What a client does all its life.
+#[derive(Clone, Copy)]
+enum Job {
+    Write { callers: u64 },
+    Merge,
+    Compact,
+    Read,
+    Clean,
+}
+
 pub async fn play(world: &Arc<World>) {
     let founder = Process::start(world, Role::Writer(Via::Direct));
     if let Err(error) = Client::new(&founder).found_banks().await {
@@ -33,10 +43,13 @@ pub async fn play(world: &Arc<World>) {
     // Now and then two relays believe that they have the same address.
     let addresses = (0..plan.relays).map(|at| if world.dice.chance(0.1) { 0 } else { at });
     let relays: Vec<_> = addresses.map(|at| spawn_local(keep_relay(world.clone(), at))).collect();
-    let writers = plan.writers.iter().map(|&(via, callers)| (Role::Writer(via), callers));
-    let clients = writers.chain((0..plan.readers).map(|_| (Role::Reader, 1)));
-    let clients = clients.chain((0..plan.cleaners).map(|_| (Role::Cleaner, 1)));
-    let clients = clients.map(|(role, callers)| spawn_local(keep(world.clone(), role, callers)));
+    let clients = (plan.writers.iter())
+        .map(|&(via, callers)| (Role::Writer(via), Job::Write { callers }))
+        .chain(plan.mergers.iter().map(|&via| (Role::Writer(via), Job::Merge)))
+        .chain(plan.compactors.iter().map(|&via| (Role::Writer(via), Job::Compact)))
+        .chain((0..plan.readers).map(|_| (Role::Reader, Job::Read)))
+        .chain((0..plan.cleaners).map(|_| (Role::Cleaner, Job::Clean)));
+    let clients = clients.map(|(role, job)| spawn_local(keep(world.clone(), role, job)));
     let mut clients: Vec<_> = clients.collect();
     nemesis::rage(world).await;
 
@@ -67,7 +80,7 @@ impl Drop for Meter {
 }
 
 /// Restarts a client until one lives to see the calm, and does its work there.
-async fn keep(world: Arc<World>, role: Role, callers: u64) {
+async fn keep(world: Arc<World>, role: Role, job: Job) {
     loop {
         let process = Process::start(&world, role);
         let client = Client::new(&process);
@@ -75,23 +88,25 @@ async fn keep(world: Arc<World>, role: Role, callers: u64) {
         tokio::select! {
             biased;
             () = process.crashed.cancelled() => {}
-            () = live(&client, callers) => return process.stop(),
+            () = live(&client, job) => return process.stop(),
         }
         sleep(world.dice.span(seconds(2))).await;
     }
 }
 
-async fn live(client: &Client, callers: u64) {
-    match client.process.role {
-        Role::Reader => {
+async fn live(client: &Client, job: Job) {
+    match job {
+        Job::Merge => client.keep_merging().await,
+        Job::Compact => client.keep_compacting().await,
+        Job::Read => {
             client.read().await;
             insist(client, || client.read_cut(client.banks(), Target::Latest)).await;
         }
-        Role::Cleaner => {
+        Job::Clean => {
             client.clean().await;
             insist(client, || client.clean_lake(ledgerline_cleanup::Options::default())).await;
         }
-        Role::Writer(_) | Role::Relay(_) => {
+        Job::Write { callers } => {
             join_all((0..callers).map(|_| client.write())).await;
             insist(client, || client.write_everywhere()).await;
         }

@@ -1,16 +1,17 @@
 //! A change under construction, beside what it means in terms of rows.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use ledgerline_bucket::Haste;
-use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::codec::Framed;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Attached, Basis, Change, DataFile, Error, IdSet, Location, Operation, Result, RowId, TableId,
     Time,
 };
 use ledgerline_log::{Edit, View};
+use ledgerline_manifest::attach_file;
 
 use super::Client;
 use crate::history::Intent;
@@ -83,8 +84,12 @@ impl Client {
     }
 
     pub(super) fn some_goods(&self) -> Range<i64> {
-        let start = GOODS.start + self.world.dice.within(0..GOODS.count() as u64) as i64;
-        start..GOODS.end.min(start + self.world.dice.one_of([2, 4, 12]))
+        self.some_of(GOODS)
+    }
+
+    pub(super) fn some_of(&self, keys: Range<i64>) -> Range<i64> {
+        let start = keys.start + self.world.dice.within(0..keys.clone().count() as u64) as i64;
+        start..keys.end.min(start + self.world.dice.one_of([2, 4, 12]))
     }
 
     /// Writes new rows to one file or to several.
@@ -145,10 +150,14 @@ impl Client {
             return Ok(Attached::Inline(set));
         }
         let objects = self.logs.objects();
+        // Its grace runs from when it is named, which is after any look at the store's clock.
         objects.prepare_to_write().await?;
-        let name = objects.unique_name();
-        let key = layout::file(table.into(), Area::Sets, name);
-        objects.put(&key, codec::encode(&set), Haste::Normal).await?;
-        Ok(Attached::File { name, fetched: Arc::new(OnceLock::from(set)) })
+        let began = self.world.now();
+        let attached = attach_file(objects, table, set).await?;
+        if let Attached::File { name, .. } = attached {
+            let key = layout::file(table.into(), Area::Sets, name);
+            self.world.history().uploads.push((table, key, began));
+        }
+        Ok(attached)
     }
 }

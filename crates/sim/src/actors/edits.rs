@@ -24,8 +24,12 @@ impl Client {
     }
 
     pub(super) async fn append(&self, table: TableId) -> Result<Draft> {
+        self.append_within(table, GOODS).await
+    }
+
+    pub(super) async fn append_within(&self, table: TableId, keys: Range<i64>) -> Result<Draft> {
         let mut draft = Draft::blind(table, Operation::Append);
-        self.insert(&mut draft, self.new_rows(GOODS)).await?;
+        self.insert(&mut draft, self.new_rows(keys)).await?;
         Ok(draft)
     }
 
@@ -35,8 +39,8 @@ impl Client {
         Ok(draft)
     }
 
-    pub(super) async fn upsert(&self, view: &View) -> Result<Draft> {
-        let (draft, scan) = self.begin(view, Operation::Upsert, self.some_goods()).await?;
+    pub(super) async fn upsert(&self, view: &View, keys: Range<i64>) -> Result<Draft> {
+        let (draft, scan) = self.begin(view, Operation::Upsert, keys).await?;
         self.put_rows(draft, &scan, self.new_rows(scan.keys.clone())).await
     }
 
@@ -59,8 +63,8 @@ impl Client {
         Ok(draft)
     }
 
-    pub(super) async fn delete(&self, view: &View) -> Result<Draft> {
-        let (mut draft, scan) = self.begin(view, Operation::Delete, self.some_goods()).await?;
+    pub(super) async fn delete(&self, view: &View, keys: Range<i64>) -> Result<Draft> {
+        let (mut draft, scan) = self.begin(view, Operation::Delete, keys).await?;
         self.kill(&mut draft, self.world.dice.some(scan.live().collect(), 3)).await?;
         Ok(draft)
     }
@@ -73,9 +77,8 @@ impl Client {
     }
 
     /// Removes the files that lie wholly in a range, and kills the range's other rows.
-    pub(super) async fn overwrite(&self, view: &View) -> Result<Draft> {
-        let (mut draft, mut scan) =
-            self.begin(view, Operation::Overwrite, self.some_goods()).await?;
+    pub(super) async fn overwrite(&self, view: &View, keys: Range<i64>) -> Result<Draft> {
+        let (mut draft, mut scan) = self.begin(view, Operation::Overwrite, keys).await?;
         let (keys, dead) = (scan.keys.clone(), scan.dead.clone());
         let is_inside = |rows: &[(_, Row)]| rows.iter().all(|(_, row)| keys.contains(&row.key));
         let files = scan.files.extract_if(.., |(_, rows)| is_inside(rows)).collect();
@@ -91,9 +94,16 @@ impl Client {
     }
 
     pub(super) async fn compact(&self, view: &View) -> Result<Draft> {
+        self.rewrite(view, &self.some_files(Scan::read(&self.world, view, EVERY_KEY).await?)).await
+    }
+
+    pub(super) fn some_files(&self, scan: Scan) -> Scan {
+        Scan { files: self.world.dice.some(scan.files, self.world.dice.one_of([2, 4, 20])), ..scan }
+    }
+
+    /// Puts the live rows of these files into one.
+    pub(super) async fn rewrite(&self, view: &View, scan: &Scan) -> Result<Draft> {
         let mut draft = Draft::after(view, Operation::Compact, None);
-        let mut scan = Scan::read(&self.world, view, EVERY_KEY).await?;
-        scan.files = self.world.dice.some(scan.files, self.world.dice.one_of([2, 4, 20]));
         scan.files.iter().for_each(|(live, _)| draft.remove_file(live.id));
         draft.change.retire = self.attach_ids(view.table, scan.dead_in_files()).await?;
         let mut kept: Vec<_> = scan.live().collect();

@@ -1,7 +1,9 @@
 //! The clients. They use only public interfaces, and write down what they are told.
 
+mod compactor;
 mod draft;
 mod edits;
+mod merger;
 mod names;
 mod reader;
 mod stream;

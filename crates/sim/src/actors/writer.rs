@@ -101,9 +101,9 @@ impl Client {
 
     async fn draft(&self, work: Work, view: &View) -> Result<Draft> {
         match work {
-            Work::Upsert => self.upsert(view).await,
-            Work::Delete => self.delete(view).await,
-            Work::Overwrite => self.overwrite(view).await,
+            Work::Upsert => self.upsert(view, self.some_goods()).await,
+            Work::Delete => self.delete(view, self.some_goods()).await,
+            Work::Overwrite => self.overwrite(view, self.some_goods()).await,
             Work::Restore => self.restore(view).await,
             Work::Compact => self.compact(view).await,
             Work::Alter => Ok(self.alter(view)),

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ledgerline_format::{Operation, TableId};
+use ledgerline_format::conflict::Reason;
+use ledgerline_format::{Error, Operation, TableId};
 
 use super::truth::{Commit, Table};
 use super::{Evidence, Finding, require};
-use crate::history::Intent;
+use crate::history::{Intent, Reply};
 
 pub fn commits(Evidence { truth, history, .. }: &Evidence) -> Finding {
     for (id, commit) in truth.commits() {
@@ -63,6 +64,31 @@ fn touches(intent: &Intent, keys: &Range<i64>) -> bool {
 fn replaces(replacer: &Intent, other: &Intent) -> bool {
     other.operation != Some(Operation::Append)
         && replacer.replaces.as_ref().is_some_and(|keys| touches(other, keys))
+}
+
+/// "Range" and "read" go by bounds, and may refuse a write that would have been safe.
+pub fn refusals(evidence: &Evidence) -> Finding {
+    for (write, reply) in evidence.replies() {
+        let Reply::NotSaved(Some(Error::Conflict { table, version, reason })) = reply else {
+            continue;
+        };
+        let mut intents = evidence.history.writes[write].intents.iter();
+        let mine = intents.find(|intent| intent.table.to_string() == *table);
+        let mine = mine.ok_or_else(|| format!("write {write} was refused by another's table"))?;
+        let theirs = evidence.truth.commit(mine.table, *version).and_then(|c| c.intent.as_ref());
+        let unseen = theirs.filter(|_| mine.basis.is_some_and(|basis| basis < *version));
+        let is_fair = match reason {
+            Reason::SameRow => unseen.is_some_and(|it| share(&mine.removed, &it.removed)),
+            Reason::SameKey => unseen.is_some_and(|it| share(&mine.keys, &it.keys)),
+            Reason::SameFile => {
+                unseen.is_some_and(|it| share(&mine.removed_files, &it.removed_files))
+            }
+            Reason::Replaced | Reason::ReadChanged => unseen.is_some(),
+            Reason::Definition | Reason::Epoch | Reason::Sequence => true,
+        };
+        require!(is_fair, "write {write} was refused for version {version} of {table}: {reason}");
+    }
+    Ok(())
 }
 
 fn check_epoch(id: TableId, table: &Table, commit: &Commit) -> Finding {

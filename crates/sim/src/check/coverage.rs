@@ -1,7 +1,9 @@
 //! Counts the rare things that a run reached, so that a quiet run is known to have tried.
 
 use ledgerline_format::conflict::Reason;
-use ledgerline_format::{Action, Error, Operation, Record, Refusal, Ruling};
+use ledgerline_format::{
+    Action, Checkpoint, Error, Operation, Record, Refusal, Ruling, STRETCH, Segment,
+};
 
 use super::Evidence;
 use crate::history::Reply;
@@ -28,6 +30,15 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
         let has_lapsed = ruling.is_some() && !truth.verdicts.has(*txn);
         world.add("log: part that lapsed with no verdict", u64::from(has_lapsed));
     }
+    for (table, commit) in truth.commits() {
+        let Some(basis) = commit.intent.as_ref().and_then(|intent| intent.basis) else { continue };
+        let missed = checkpoints(&truth.tables[&table].segments)
+            .filter(|it| (basis + 1..commit.mark.version).contains(&it.mark.version));
+        let numbers = Vec::from_iter(missed.map(|checkpoint| checkpoint.number));
+        world.add("merge: saved past three checkpoints", u64::from(numbers.len() >= 3));
+        let has_crossed = numbers.iter().any(|number| number % STRETCH == 0);
+        world.add("merge: saved past the end of a stretch", u64::from(has_crossed));
+    }
     for write in &history.writes {
         world.count(outcome(&write.replies));
     }
@@ -52,6 +63,13 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
     }
 }
 
+fn checkpoints(segments: &[Segment]) -> impl Iterator<Item = &Checkpoint> {
+    segments.iter().flat_map(|segment| &segment.records).filter_map(|record| match record {
+        Record::Accepted { action: Action::Checkpoint(checkpoint), .. } => Some(checkpoint),
+        _ => None,
+    })
+}
+
 fn operation(operation: Operation) -> &'static str {
     match operation {
         Operation::Create => "commit: create",
@@ -69,6 +87,9 @@ fn operation(operation: Operation) -> &'static str {
 fn record(record: &Record) -> Option<&'static str> {
     Some(match record {
         Record::Accepted { action: Action::Nothing, .. } => "log: part that changes nothing",
+        Record::Accepted { action: Action::Checkpoint(checkpoint), .. } => {
+            return (checkpoint.number % STRETCH == 0).then_some("trace: a stretch ended");
+        }
         Record::Accepted { .. } | Record::Note(_) => return None,
         Record::Refused { refusal: why, .. } => return refusal(why),
         Record::Proposal(_) => "log: proposal that had to wait",
@@ -96,6 +117,7 @@ fn refusal(refusal: &Refusal) -> Option<&'static str> {
         Refusal::NotRetained(_) => "refused: version not retained",
         Refusal::NoTable => "refused: table dropped",
         Refusal::Outrun => "refused: checkpoint outrun",
+        Refusal::Taken => "refused: files reserved",
         Refusal::Withdrawn => "refused: withdrawn",
         Refusal::ClockAhead => "refused: clock ahead",
         _ => return None,

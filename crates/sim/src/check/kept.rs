@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledgerline_format::{Action, Error, Record, TableId, Time, Version, layout};
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{Action, Error, Record, TableId, Time, Version};
 use ledgerline_log::Target;
 
 use super::{Evidence, Finding, require};
@@ -43,11 +44,14 @@ impl Evidence<'_> {
 
 pub fn files(evidence: &Evidence, past: &Past) -> Finding {
     let Evidence { truth, history, plan } = evidence;
-    let mut committed = BTreeSet::new();
+    let (mut committed, mut sets) = (BTreeSet::new(), BTreeSet::new());
     for &table in truth.tables.keys() {
         let (fences, is_dropped) = (evidence.fences(table, past), truth.dropped(table).is_some());
         for commit in truth.commits_of(table) {
             let version = commit.mark.version;
+            sets.extend(
+                commit.change.set_files().map(|set| layout::file(table.into(), Area::Sets, set)),
+            );
             for key in commit.files.values() {
                 committed.insert(&**key);
                 let Some(deleted) = past.lives.get(&**key).and_then(|life| life.deleted) else {
@@ -69,6 +73,7 @@ pub fn files(evidence: &Evidence, past: &Past) -> Finding {
         let Some(deleted) = past.lives.get(key).and_then(|life| life.deleted) else { continue };
         require!(
             committed.contains(key.as_str())
+                || sets.contains(key)
                 || truth.dropped(*table).is_some()
                 || *began + plan.settings.grace <= deleted,
             "{key} was deleted {:?} after it began, within its grace period",

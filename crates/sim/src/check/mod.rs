@@ -4,6 +4,7 @@ mod conflicts;
 mod coverage;
 mod kept;
 mod reads;
+mod reservations;
 mod truth;
 mod verdicts;
 mod writes;
@@ -34,6 +35,10 @@ pub enum Checker {
     Once,
     /// A write that was said not to be saved never is.
     NotSaved,
+    /// A write is refused only for a commit that it did not see, and for the reason given.
+    Refusals,
+    /// No file is reserved twice at once, and none is refused to a compactor without cause.
+    Reservations,
     /// Only cleanup lists, and readers only get.
     Access,
     /// Once the faults stop, every process finishes its work.
@@ -55,6 +60,8 @@ impl fmt::Display for Checker {
             Self::Kept => "P6 kept",
             Self::Once => "once",
             Self::NotSaved => "not saved",
+            Self::Refusals => "fair refusals",
+            Self::Reservations => "reservations",
             Self::Access => "access",
             Self::Progress => "progress",
             Self::Alarm => "no false alarm",
@@ -111,6 +118,8 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::Kept, kept::versions(&evidence)),
         (Checker::Once, writes::once(&evidence)),
         (Checker::NotSaved, writes::not_saved(&evidence)),
+        (Checker::Refusals, conflicts::refusals(&evidence)),
+        (Checker::Reservations, reservations::kept_apart(world, &evidence, &past)),
     ];
     let found = findings
         .into_iter()

@@ -202,7 +202,15 @@ impl Process {
 #[async_trait]
 impl Bucket for Process {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
-        self.pass(Verb::Get, key, self.world.bucket.get(key, range)).await
+        let found = self.pass(Verb::Get, key, self.world.bucket.get(key, range)).await?;
+        // Of all that lies beside the roots, only a trace has the number 1.
+        if matches!(self.role, Role::Writer(_))
+            && key.contains("/checkpoints/")
+            && key.ends_with("-1")
+        {
+            self.world.count(if found.is_some() { "trace: read" } else { "trace: gone" });
+        }
+        Ok(found)
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
