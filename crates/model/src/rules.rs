@@ -9,18 +9,18 @@ use ledgerline_format::{Action, Catalog, Position, Request, State, Time, Write};
 use serde::Serialize;
 
 macro_rules! rules {
-    ($($number:literal { $($(#[doc = $doc:literal])+ $rule:ident,)* })*) => {
-        /// One clause of R1 to R8.
+    ($($group:ident { $($(#[doc = $doc:literal])+ $rule:ident,)* })*) => {
+        /// One clause of R1 to R8, or of the conflict check.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
         pub enum Rule {
             $($($(#[doc = $doc])+ $rule,)*)*
         }
 
         impl Rule {
-            /// Which of R1 to R8 it belongs to.
-            pub fn number(self) -> u8 {
+            /// Which of R1 to R8 it belongs to, or P3 for the conflict check.
+            pub fn group(self) -> &'static str {
                 match self {
-                    $($(Self::$rule)|* => $number,)*
+                    $($(Self::$rule)|* => stringify!($group),)*
                 }
             }
         }
@@ -28,7 +28,7 @@ macro_rules! rules {
 }
 
 rules! {
-    1 {
+    R1 {
         /// A won put counts only after a later floor read.
         FloorAfterPut,
         /// A 404 counts only after a later floor read.
@@ -54,7 +54,7 @@ rules! {
         /// A hold covers only the first claim of its position.
         HoldOneClaim,
     }
-    2 {
+    R2 {
         /// The log accepts no new file that began before the fence.
         FenceRefusesFiles,
         /// A cleaner's fence is in the log before it deletes.
@@ -84,7 +84,7 @@ rules! {
         /// A checkpoint is refused unless its parent is the newest.
         CheckpointFollowsNewest,
     }
-    3 {
+    R3 {
         /// A table remembers each client's last outcome.
         RememberOutcomes,
         /// A sequence number lower than the client's last is never applied.
@@ -98,7 +98,7 @@ rules! {
         /// Each request in a batch is checked against those ahead of it.
         BatchInOrder,
     }
-    4 {
+    R4 {
         /// A transaction that has a verdict gets no other.
         FirstVerdictWins,
         /// For conflicts, an undecided part counts as committed.
@@ -118,7 +118,7 @@ rules! {
         /// The next attempt waits for the last one's abort.
         RetryAfterAbort,
     }
-    5 {
+    R5 {
         /// A commit verdict needs all its parts saved.
         AllPartsSaved,
         /// A commit verdict waits for the verdicts of the parts ahead of its own.
@@ -126,11 +126,11 @@ rules! {
         /// The lake's committer aborts one transaction of each cycle.
         BreakCycles,
     }
-    6 {
+    R6 {
         /// A commit is acknowledged only when every part ahead of it has a verdict.
         AcknowledgeInOrder,
     }
-    7 {
+    R7 {
         /// A snapshot reads the lake log once, before any table.
         LakeFirst,
         /// A snapshot leaves out commits that rest on a verdict past its lake position.
@@ -142,11 +142,23 @@ rules! {
         /// The lake log is trimmed only past commit verdicts that all their tables have noted.
         TrimOnlyNoted,
     }
-    8 {
+    R8 {
         /// A verdict's time is later than that of each of its tables.
         TimeAfterTables,
         /// A verdict's time leaves room for the commits ahead that have no time yet.
         RoomForUntimed,
+    }
+    P3 {
+        /// A late write checks each stretch that it missed.
+        CheckEveryStretch,
+        /// It also checks the commits after the newest checkpoint.
+        CheckPastCheckpoint,
+        /// It reads the log where a trace is gone.
+        LogWhenTraceIsGone,
+        /// A serializable write reads the log where an append may meet what it read.
+        LogWhenAppendsMatter,
+        /// A write that removes files also reads the traces that hold only compactions.
+        TraceCompactions,
     }
 }
 
@@ -159,7 +171,7 @@ impl Rule {
 
 impl fmt::Display for Rule {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("R{} {self:?}", self.number()))
+        f.pad(&format!("{} {self:?}", self.group()))
     }
 }
 

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use ledgerline_format::{
     Action, Attached, Basis, Bounds, Change, ClientId, DataFile, Filter, IdSet, Location,
-    Operation, Part, Position, Request, RequestId, Segment, Time, Token, Write,
+    Operation, Part, Position, Request, RequestId, Reservation, Segment, Time, Token, Write,
 };
 
 use crate::ledger::Ledger;
 use crate::rules::Rules;
 
 /// What a write does to a table that it read at version 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Work {
     Create,
     Drop,
@@ -22,6 +22,8 @@ pub enum Work {
     Upsert(u64),
     /// Rewrites the file with this id.
     Compact(u64),
+    /// Reserves the file with this id, and never rewrites it.
+    Reserve(u64),
     /// Appends a named writer's first batch, as the instance with this epoch.
     FirstBatch(u64),
     /// Reads every row, and changes none.
@@ -42,7 +44,16 @@ impl Work {
     }
 
     pub fn request(self, id: RequestId, part: Option<Part>) -> Request {
-        let action = self.change().map_or(Action::Nothing, |change| Action::Change(change.into()));
+        Request::Write(self.write(id, part))
+    }
+
+    pub fn write(self, id: RequestId, part: Option<Part>) -> Write {
+        let action = match self {
+            Self::Reserve(file) => {
+                Action::Reserve(Reservation { id: 1, files: [file].into(), seen: 0 })
+            }
+            _ => self.change().map_or(Action::Nothing, |change| Action::Change(change.into())),
+        };
         let basis = match self {
             Self::Read => Some(Basis { version: 0, read: Some(Filter::ALL) }),
             Self::Delete(_) | Self::Upsert(_) | Self::Compact(_) => {
@@ -50,7 +61,7 @@ impl Work {
             }
             _ => None,
         };
-        Request::Write(Write { id, action, basis, part })
+        Write { id, action, basis, part }
     }
 
     fn change(self) -> Option<Change> {

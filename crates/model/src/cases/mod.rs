@@ -2,16 +2,19 @@
 
 mod cleanup;
 mod log;
+mod merges;
 mod removals;
 mod requests;
 mod transactions;
 
 use crate::cleanup::{Cleanup, Job};
 use crate::log::{Log, Size};
+use crate::merges::Merges;
 use crate::requests::{Requests, Sent};
 use crate::rules::{Rule, Rules};
 use crate::search::{Order, Report, search};
 use crate::transactions::{Cast, Transactions};
+use crate::work::Work;
 
 /// One exhaustive search.
 pub struct Case {
@@ -26,6 +29,7 @@ pub struct Case {
 enum Setup {
     Log(Size),
     Cleanup { first: &'static [Job], racing: &'static [Job] },
+    Merges { rivals: &'static [Work], late: &'static [Work] },
     Requests(&'static [Sent]),
     Transactions(Cast),
 }
@@ -33,7 +37,9 @@ enum Setup {
 impl Case {
     /// Every search.
     pub fn all() -> impl Iterator<Item = &'static Self> {
-        [log::CASES, requests::CASES, transactions::CASES, cleanup::CASES].into_iter().flatten()
+        [log::CASES, requests::CASES, transactions::CASES, cleanup::CASES, merges::CASES]
+            .into_iter()
+            .flatten()
     }
 
     /// The search with this name.
@@ -49,6 +55,9 @@ impl Case {
             Setup::Log(size) => search(Log { size, rules }, self.branches, order),
             Setup::Cleanup { first, racing } => {
                 search(Cleanup::new(first, racing, rules), self.branches, order)
+            }
+            Setup::Merges { rivals, late } => {
+                search(Merges { rivals, late, rules }, self.branches, order)
             }
             Setup::Requests(sent) => search(Requests::new(sent, rules), self.branches, order),
             Setup::Transactions(cast) => search(Transactions { cast, rules }, self.branches, order),

@@ -58,6 +58,11 @@ impl Rule {
             | Self::TrimOnlyNoted => ("transactions/forgetting", Saved),
             Self::SinceBeforeVerdict => ("transactions/forgetting", Progress),
             Self::VerdictAfterSince => ("transactions/forgetting", Exact),
+            Self::CheckEveryStretch
+            | Self::CheckPastCheckpoint
+            | Self::LogWhenTraceIsGone
+            | Self::LogWhenAppendsMatter
+            | Self::TraceCompactions => ("merges/traces", Conflicts),
             Self::RereadTable => ("transactions/forgetting", Fresh),
         };
         (search, Some(promise))
