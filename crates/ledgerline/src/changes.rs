@@ -6,10 +6,12 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array};
+use arrow::array::{
+    ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array, new_null_array,
+};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::{Batches, Reader, evolve, key_hashes};
+use ledgerline_data::{Batches, Reader, Shape, evolve, key_hashes};
 use ledgerline_format::{Attached, Bounds, Change, ColumnBounds, Commit, Filter, IdSet, Mark};
 use ledgerline_manifest::fetch;
 use tokio_util::task::AbortOnDropHandle;
@@ -22,8 +24,8 @@ const COMMITS_AT_ONCE: usize = 8;
 ///
 /// Three more columns follow: `_change_type`, `_commit_version` and `_commit_timestamp`. The type
 /// is `insert`, `delete`, `update_preimage` or `update_postimage`. Commits come in order, and each
-/// gives its old rows before its new ones. Where a restore brought back a dropped column, rows from
-/// the time without it may show null there, or what they held before the drop.
+/// gives its old rows before its new ones. An old row shows null in any column that the table lacked
+/// just before its commit, even if a restore has since brought that column back.
 #[derive(Clone, Debug)]
 pub struct Changes {
     after: Version,
@@ -157,9 +159,24 @@ impl Changes {
         for (rows, is_old) in [(gone, true), (back, false), (new, false)] {
             let (this, updated) = (self.clone(), updated.clone());
             let batches = self.read(&before, &columns, rows)?;
-            parts.push(batches.map(move |batch| this.label(batch?, mark, &updated, is_old)));
+            let before = before.shape().clone();
+            parts.push(batches.map(move |batch| {
+                let batch = if is_old { this.as_it_was(batch?, &before)? } else { batch? };
+                this.label(batch, mark, &updated, is_old)
+            }));
         }
         Ok(stream::iter(parts).flatten().boxed())
+    }
+
+    /// A file keeps the values of a dropped column, but only until it is compacted.
+    fn as_it_was(&self, batch: RecordBatch, before: &Shape) -> Result<RecordBatch> {
+        let (schema, mut columns, rows) = batch.into_parts();
+        for (column, field) in columns.iter_mut().zip(&self.through.definition().fields) {
+            if before.column_by_id(field.id).is_none() {
+                *column = new_null_array(column.data_type(), rows);
+            }
+        }
+        RecordBatch::try_new(schema, columns).map_err(invalid)
     }
 
     fn reader(&self, columns: &[String]) -> Result<Reader> {

@@ -73,10 +73,10 @@ async fn changes(table: &Table, version: u64, before: &Plain, after: &Plain) {
         }
     }
     let mut expected = [after.show(before.without(after)), after.show(after.without(before))];
-    // A restore can bring back a column in which the rows that it deletes had no value to speak of.
+    // A restore can bring back a column that the rows which it deletes did not have.
     for (at, column) in after.columns.iter().enumerate() {
         if before.columns.iter().all(|other| other.place != column.place) {
-            sides[0].iter_mut().chain(&mut expected[0]).for_each(|row| row[at] = None);
+            expected[0].iter_mut().for_each(|row| row[at] = None);
         }
     }
     sides.iter_mut().chain(&mut expected).for_each(|side| side.sort());
