@@ -65,14 +65,14 @@ async fn a_quiet_table_gets_all_its_space_back_as_a_dry_run_foretold() {
         }
         world.assert_no_garbage(table).await;
         assert_eq!(world.keys(table, "sets/").await, [""; 0]);
-        assert!(world.keys(table, "log/").await.len() <= 5, "only the records of this run");
+        let log = world.keys(table, "log/").await;
+        assert!(log.len() <= 5 && !log.iter().any(|key| before.contains(key)), "{log:?}");
         let base = cleaner.logs.view(table, Target::Latest).await.unwrap().base.clone();
         for key in world.keys(table, "checkpoints/").await.iter().filter(|key| before.contains(key))
         {
             assert!(base.manifest.pieces().any(|piece| key.ends_with(&piece.to_string())), "{key}");
         }
-        let again = cleaner.vacuum(table).await;
-        assert_eq!(Report { metadata_files: 0, bytes: 0, ..again }, Report::default());
+        assert_eq!(cleaner.vacuum(table).await, Report::default());
     }
 }
 

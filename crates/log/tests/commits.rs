@@ -61,17 +61,23 @@ async fn a_quiet_writer_pays_one_put_and_an_idle_one_nothing() {
     let mut world = World::new(Profile::S3, 3);
     world.hedge = false;
     let me = world.process(Via::Inbox);
-    let table = me.create("t").await;
-    for _ in 0..5 {
-        me.append(&[table]).await.unwrap();
-    }
-    world.take_counts();
-    for _ in 0..10 {
-        sleep(Duration::from_millis(50)).await;
-        me.append(&[table]).await.unwrap();
-    }
-    let counts = world.take_counts();
-    assert_eq!((counts.creates, counts.puts, counts.gets), (10, 0, 0));
+    let warm_up_and_write_quietly = async |name, idle| {
+        let table = me.create(name).await;
+        for _ in 0..5 {
+            me.append(&[table]).await.unwrap();
+        }
+        world.take_counts();
+        for _ in 0..10 {
+            sleep(Duration::from_millis(50)).await;
+            me.append(&[table]).await.unwrap();
+        }
+        sleep(idle).await;
+        let counts = world.take_counts();
+        assert_eq!((counts.creates, counts.puts, counts.gets), (10, 0, 0));
+        table
+    };
+    warm_up_and_write_quietly("idle", Duration::from_secs(600)).await;
+    let table = warm_up_and_write_quietly("t", Duration::ZERO).await;
 
     // With no gap between its claims no rival could win one, so it also listens for the bell.
     let began = Instant::now();

@@ -62,6 +62,22 @@ async fn a_transaction_that_only_adds_staged_rows_reads_nothing_before_its_commi
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_transaction_that_only_appends_reads_the_table_s_head_once() {
+    let world = World::new(1);
+    let table = warm(&world, "t").await;
+    let look = trace(&world, table.definition()).await;
+    let transaction = table.lake().transaction(Isolation::Serializable);
+    let joined = transaction.join(&table).unwrap();
+    let first = trace(&world, joined.append(rows(&[(1, 10)]))).await;
+    let home = format!("tables/{}/", table.id());
+    let reads = ["log/", "floor/"].map(|folder| count(&first, Verb::Get, &(home.clone() + folder)));
+    assert!(reads[0] + reads[1] <= look.len(), "{first:?}");
+    assert_eq!((first.len() - reads[0] - reads[1], count(&first, Verb::Put, "/data/")), (1, 1));
+    let second = trace(&world, joined.append(rows(&[(2, 20)]))).await;
+    assert_eq!((second.len(), count(&second, Verb::Put, "/data/")), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_files_that_may_matter_are_read_and_each_with_one_request() {
     let world = World::new(1);
     let table = warm(&world, "t").await;
