@@ -69,7 +69,7 @@ impl Work {
         // Imported files have no names for the table to remember, so only R3 stops a repeat.
         let add = || vec![data_file(Location::Imported(String::new()))];
         Some(match self {
-            Self::Read | Self::Nothing => return None,
+            Self::Read | Self::Nothing | Self::Reserve(_) => return None,
             Self::Create => Change { definition: Some(Arc::default()), ..of(Operation::Create) },
             Self::Drop => of(Operation::Drop),
             Self::Append => Change { add: add(), ..of(Operation::Append) },
