@@ -145,3 +145,15 @@ async fn datafusion_can_query_a_view() {
         assert_eq!(answer[0].column(0).as_primitive::<Int64Type>().value(0), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_row_shows_null_in_a_column_that_the_restore_brought_back() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(1, 10)], &[(2, 20)]]).await;
+    table.drop_column(crate::schema().field(1).name()).await.unwrap();
+    table.restore(1).await.unwrap();
+    let batches = table.changes(3, None).await.unwrap().collect().await.unwrap();
+    let [gone] = batches.as_slice() else { panic!("{batches:?}") };
+    assert_eq!(gone.column(0).as_primitive::<Int64Type>().values(), &[2]);
+    assert!(gone.column(1).is_null(0));
+}
