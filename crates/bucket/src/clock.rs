@@ -13,6 +13,10 @@ const QUICK: Duration = Duration::from_secs(1);
 const JUMP: Duration = Duration::from_millis(500);
 const LIFETIME: Duration = Duration::from_secs(3600);
 const ROUGH_LIFETIME: Duration = Duration::from_secs(30);
+/// Two good readings of the store's clock are never further apart.
+const DISAGREEMENT: Duration = Duration::from_secs(4);
+/// So that whoever keeps giving a wrong time causes few looks.
+const DISPUTED_LIFETIME: Duration = Duration::from_secs(5);
 
 /// What one look at the store's clock showed.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +26,7 @@ pub struct Calibration {
     store: Time,
     /// How much later than `store` it may really be, after a slow look.
     doubt: Duration,
+    is_disputed: bool,
 }
 
 impl Calibration {
@@ -32,7 +37,7 @@ impl Calibration {
         // slow look it errs towards the past, since cleanup by a fast clock would delete too soon.
         let store = wall.clamp(modified, modified + ROUNDING + QUICK.min(steady - sent));
         let doubt = (steady - sent).saturating_sub(QUICK);
-        Self { steady, wall, store, doubt }
+        Self { steady, wall, store, doubt, is_disputed: false }
     }
 
     /// Whether it may be more than two seconds slow. It is never more than that fast.
@@ -50,10 +55,17 @@ impl Calibration {
         self.now() + self.doubt
     }
 
+    /// Takes note of a time that has passed by someone else's reading. Nothing else shows that both
+    /// of this machine's clocks stood still, as they may while it is suspended.
+    pub fn hear_of(&mut self, time: Time) {
+        self.is_disputed |= time.since(self.now_or_later()) > DISAGREEMENT;
+    }
+
     /// Whether it is time for another look.
     pub fn is_stale(&self, wall: Time) -> bool {
         let (age, expected) = (self.steady.elapsed(), self.wall + self.steady.elapsed());
         let lifetime = if self.is_rough() { ROUGH_LIFETIME } else { LIFETIME };
+        let lifetime = if self.is_disputed { DISPUTED_LIFETIME } else { lifetime };
         wall.since(expected).max(expected.since(wall)) > JUMP || age > lifetime
     }
 }

@@ -129,6 +129,13 @@ impl Objects {
         self.calibration.lock().map_or_else(|| self.env.now(), |it| it.now_or_later())
     }
 
+    /// If `time` is well ahead, the next write first looks at the store's clock again.
+    pub fn hear_of(&self, time: Time) {
+        if let Some(calibration) = &mut *self.calibration.lock() {
+            calibration.hear_of(time);
+        }
+    }
+
     /// A new name for a file that a commit will bring. Its grace runs from this stamp.
     pub fn upload_name(&self) -> FileName {
         FileName { stamp: self.now_or_later(), origin: self.env.random(), number: 0 }
@@ -159,7 +166,8 @@ impl Objects {
             let (bucket, key, range) = (self.bucket.clone(), key.to_owned(), range.clone());
             async move { bucket.get(&key, range).await }
         };
-        Ok(race(&self.env, self.plan(&self.reads, haste, bytes), attempt).await?)
+        let found = race(&self.env, self.plan(&self.reads, haste, bytes), attempt).await?;
+        Ok(found.inspect(|object| self.hear_of(object.modified)))
     }
 
     /// Reads and decodes an object.

@@ -9,12 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::Objects;
-use ledgerline_format::{Error, Result, codec};
+use ledgerline_format::{Error, Request, Result, Write, codec};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::roster::{Key, Roster};
 use super::{Call, Member, Network, Relays, Reply};
 use crate::committer::Delivery;
+use crate::write::Transaction;
 use crate::{Logs, Options, Via};
 
 const BEAT: Duration = Duration::from_millis(300);
@@ -152,6 +153,11 @@ impl Relay {
 
     async fn answer(&self, call: Call) -> Result<Reply> {
         let logs = &self.logs;
+        if let Call::Drive(Transaction { id, .. })
+        | Call::Submit { request: Request::Write(Write { id, .. }), .. } = &call
+        {
+            logs.objects().hear_of(id.stamp);
+        }
         match call {
             Call::Ping if self.is_healthy().await => Ok(Reply::Ready),
             Call::Ping => Err(Error::Unavailable("the relay cannot reach the bucket".to_owned())),
