@@ -11,6 +11,8 @@ use crate::map::ShardId;
 const MOST_REQUESTS: usize = 1024;
 /// So many bytes of a body count as one more request.
 const REQUEST_BYTES: usize = 32 << 10;
+/// A large upload is slowed by its own connection, and a few dozen of them are no overload.
+const HEAVIEST: usize = 8;
 const SMALLEST_SHARE: usize = 16;
 
 pub struct Backlog {
@@ -32,7 +34,7 @@ impl Backlog {
     /// Counts a request until the result is dropped.
     pub fn enter(&self, shard: ShardId, bytes: usize) -> impl Sized {
         let counts = [&self.total, &self.shards[shard as usize]];
-        let weight = 1 + bytes / REQUEST_BYTES;
+        let weight = (1 + bytes / REQUEST_BYTES).min(HEAVIEST);
         counts.iter().for_each(|count| _ = count.fetch_add(weight, Relaxed));
         scopeguard::guard(counts, move |counts| {
             counts.iter().for_each(|count| _ = count.fetch_sub(weight, Relaxed));
@@ -54,7 +56,7 @@ mod tests {
         let stuck = fill(0);
         assert_eq!((stuck.len(), fill(1).len()), (MOST_REQUESTS, MOST_REQUESTS / 8));
         drop(stuck);
-        let _half = backlog.enter(0, MOST_REQUESTS / 2 * REQUEST_BYTES - 1);
-        assert_eq!(fill(1).len(), MOST_REQUESTS / 2);
+        let _bodies = [backlog.enter(0, 2 * REQUEST_BYTES), backlog.enter(0, 1 << 30)];
+        assert_eq!(fill(1).len(), MOST_REQUESTS - 3 - HEAVIEST);
     }
 }

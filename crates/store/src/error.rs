@@ -15,7 +15,7 @@ pub enum Error {
     Io(#[from] std::io::Error),
     /// The engine that holds the objects failed.
     #[error("object storage: {0}")]
-    Objects(#[from] fjall::Error),
+    Objects(#[from] lsm_tree::Error),
     /// The engine that holds the Raft logs failed.
     #[error("log storage: {0}")]
     Log(#[from] raft_engine::Error),
@@ -75,11 +75,8 @@ impl Error {
             matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
         };
         match self {
-            Self::Objects(fjall::Error::Io(error))
-            | Self::Objects(fjall::Error::Storage(fjall::LsmError::Io(error)))
+            Self::Objects(lsm_tree::Error::Io(error))
             | Self::Log(raft_engine::Error::Io(error)) => garbled(error),
-            Self::Objects(fjall::Error::Poisoned | fjall::Error::Locked)
-            | Self::Objects(fjall::Error::KeyspaceDeleted) => false,
             Self::Log(raft_engine::Error::TryAgain(_) | raft_engine::Error::Full) => false,
             Self::Log(_) | Self::Objects(_) | Self::Decode(_) | Self::Corrupt => true,
             _ => false,

@@ -7,6 +7,7 @@
 //! router       any node takes any key to the leader of its shard
 //! replica      a Raft group of three for each shard
 //! shard        the state machine: objects, chunks and uploads
+//! keyspace     where one replica keeps them
 //! ```
 
 mod backlog;
@@ -17,6 +18,7 @@ mod disk;
 mod error;
 mod gossip;
 mod keys;
+mod keyspace;
 mod map;
 mod node;
 mod peer;

@@ -21,8 +21,8 @@ use crate::shard::{self, Command, Proposal, Query, Ticket};
 use crate::{Error, Result};
 
 const PROPOSED_BYTES: u64 = 48 << 20;
-/// For a while a byte is in the log, the journal and a value file, and a node follows twice as
-/// much as it leads.
+/// For a while a byte is in the log, in the log's rewritten part and in a value file, and a node
+/// follows twice as much as it leads.
 const DISK_BYTES_PER_BYTE: u64 = 9;
 
 pub struct Node {
@@ -160,8 +160,8 @@ impl Node {
         let current = self.replicas.view_through(shard, index).await?;
         let generation = current.generation;
         let answer = match query {
-            // A point read is cheaper than the trip to another thread.
-            Query::Object { .. } => current.answer(&query),
+            // A point read is cheaper than the trip to another thread, unless it has to wait.
+            Query::Object { .. } if !current.keyspace().is_busy() => current.answer(&query),
             _ => spawn_blocking(move || current.answer(&query))
                 .await
                 .unwrap_or(Err(Error::ThreadDied)),

@@ -91,7 +91,9 @@ impl Node {
         shard: ShardId,
         command: Command,
     ) -> Result<Outcome, Failure> {
-        let _counted = self.routes.writes.enter(shard, command.payload().unwrap_or(0));
+        // A body that is still arriving counts already.
+        let bytes = command.payload().filter(|_| !matches!(command, Command::Stage { .. }));
+        let _counted = self.routes.writes.enter(shard, bytes.unwrap_or(0));
         let awaited = self.routes.ticket(shard);
         match self.route(shard, Request::Write { shard, ticket: awaited.1, command }).await {
             Some(Response::Written(outcome)) => Ok(outcome),

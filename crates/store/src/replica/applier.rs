@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use raft::eraftpb::Entry;
 
-use super::{Current, Reply};
+use super::{Current, Reply, janitor};
 use crate::Result;
 use crate::codec::decode;
 use crate::disk::Generation;
@@ -99,12 +99,13 @@ impl Worker {
             }
             Task::Apply(entries) => {
                 let bytes = bytes(&entries);
+                janitor::wait_for_flushes(&self.node);
                 self.apply(shard, entries)?;
                 self.backlog.fetch_sub(bytes, Relaxed);
             }
             Task::Discard(generation) => {
                 self.machines.retain(|_, (open, _)| *open != generation);
-                self.node.disk.drop_keyspace(shard, generation)?;
+                self.node.disk.drop_keyspace(shard, generation);
             }
         }
         self.publish(shard);
@@ -133,7 +134,8 @@ impl Worker {
 
 fn apply_one(machine: &mut Machine, Committed { entry, members, reply }: Committed) -> Result<()> {
     if members.is_some() || entry.data.is_empty() {
-        return machine.skip(entry.index, entry.term, members);
+        machine.skip(entry.index, entry.term, members);
+        return Ok(());
     }
     let outcome = machine.apply(entry.index, entry.term, decode(&entry.data)?)?;
     reply.map(|reply| reply.send(Ok(outcome)));

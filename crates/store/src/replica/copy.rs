@@ -7,14 +7,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fjall::Keyspace;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::Input;
+use super::{Input, janitor};
 use crate::Result;
 use crate::disk::Generation;
+use crate::keyspace::Keyspace;
 use crate::map::{NodeId, ShardId};
 use crate::node::Node;
 use crate::peer::{Request, Response};
@@ -52,7 +52,7 @@ async fn send_pages(node: &Node, shard: ShardId, to: NodeId, term: u64) -> Optio
 /// The copies that this node is receiving, one for each shard at most. Kept in memory, so a
 /// restart makes the sender start again.
 #[derive(Default)]
-pub struct Arrivals(Mutex<HashMap<ShardId, (Generation, Keyspace)>>);
+pub struct Arrivals(Mutex<HashMap<ShardId, (Generation, Arc<Keyspace>)>>);
 
 impl Arrivals {
     /// Returns whether the page was taken. Blocks.
@@ -68,7 +68,7 @@ impl Arrivals {
         if (first || node.is_disk_full())
             && let Some((abandoned, _)) = arrivals.remove(&shard)
         {
-            node.disk.drop_keyspace(shard, abandoned)?;
+            node.disk.drop_keyspace(shard, abandoned);
         }
         if first && !node.is_disk_full() {
             arrivals.insert(shard, (generation, node.disk.create_keyspace(shard, generation)?));
@@ -77,9 +77,9 @@ impl Arrivals {
         else {
             return Ok(false);
         };
-        let mut batch = node.disk.objects.batch();
-        pairs.iter().for_each(|(key, value)| batch.insert(keyspace, &key[..], &value[..]));
-        batch.commit()?;
+        let batch = pairs.iter().map(|(key, value)| (key[..].into(), Some(value[..].into())));
+        janitor::wait_for_flushes(node);
+        keyspace.write(batch.collect(), 0);
         Ok(true)
     }
 
@@ -94,8 +94,8 @@ impl Arrivals {
     ) -> Result<bool> {
         let arrived = self.0.lock().extract_if(|_, (open, _)| *open == generation).next();
         let Some((_, (_, keyspace))) = arrived else { return Ok(false) };
-        node.disk.sync_objects()?;
-        let machine = Box::new(Machine::open(node.disk.objects.clone(), keyspace)?);
+        keyspace.flush()?;
+        let machine = Box::new(Machine::open(keyspace)?);
         node.replicas.tell(shard, Input::Install { machine, generation, leader, term });
         Ok(true)
     }

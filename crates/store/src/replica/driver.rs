@@ -70,7 +70,6 @@ impl Driver {
             .filter_map(|(shard, record)| Some((*shard, record.generation?)))
             .collect();
         node.disk.keep_only(&used)?;
-        node.disk.sync_objects()?;
         for (shard, record) in records {
             // Also syncs entries that a killed process wrote but never synced.
             record.save(shard, &mut batch)?;
@@ -84,7 +83,7 @@ impl Driver {
     fn found(&self, shard: ShardId, members: Members) -> Result<Record> {
         let (disk, generation) = (&self.node.disk, rand::random());
         let keyspace = disk.create_keyspace(shard, generation)?;
-        let base = Mark::of(Machine::found(disk.objects.clone(), keyspace, members)?.applied());
+        let base = Mark::of(Machine::found(keyspace, members)?.applied());
         Ok(Record {
             term: base.term,
             vote: 0,
@@ -100,7 +99,7 @@ impl Driver {
             return Ok(());
         };
         let disk = &self.node.disk;
-        let machine = Machine::open(disk.objects.clone(), disk.keyspace(shard, generation)?)?;
+        let machine = Machine::open(disk.keyspace(shard, generation)?)?;
         let applied = Mark::of(machine.applied());
         let mut log =
             Log::open(self.node.clone(), shard, record, machine.applied().members.clone())?;

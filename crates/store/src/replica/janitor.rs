@@ -1,17 +1,21 @@
-//! Slow background work: trimming logs, freeing space, and reading everything to find rot.
+//! Slow background work: flushing, trimming logs, freeing space, and reading everything to find rot.
 
 use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use super::Input;
 use crate::disk::{self, Generation};
+use crate::keyspace::Keyspace;
 use crate::map::ShardId;
 use crate::node::Node;
 use crate::shard::{self, Applied, Command};
 use crate::{Error, Result};
 
+/// For all of a node's shards together.
+const MEMTABLE_BYTES: u64 = 40 << 20;
 const TRIM_EVERY: Duration = Duration::from_secs(4);
 const LARGE_LOG_BYTES: usize = 64 << 20;
 /// Freeing space rewrites the shard, so it waits until there is this much, and a quarter, to gain.
@@ -19,14 +23,15 @@ const WORTH_FREEING_BYTES: u64 = 1 << 20;
 
 pub fn start(node: &Arc<Node>, scrub_every: Duration) -> Result<()> {
     node.spawn_thread("flusher", flush_memtables)?;
+    node.spawn_thread("compactor", compact_keyspaces)?;
     node.spawn_thread("trimmer", trim_logs)?;
     node.spawn_thread("reclaimer", reclaim_space)?;
     node.spawn_thread("scrubber", move |node| scrub(node, scrub_every))
 }
 
-/// Entries are dropped one round after the keyspace is synced, so a brief absence needs no copy.
+/// Entries are dropped one round after they are flushed, so a brief absence needs no copy.
 fn trim_logs(node: &Arc<Node>) -> Result<()> {
-    let mut synced: Vec<(ShardId, Generation, u64)> = Vec::new();
+    let mut flushed = Vec::new();
     loop {
         for _ in 0..4 {
             sleep(TRIM_EVERY / 4);
@@ -34,16 +39,11 @@ fn trim_logs(node: &Arc<Node>) -> Result<()> {
                 break;
             }
         }
-        for &(shard, generation, through) in &synced {
+        for ((shard, generation), through) in flushed {
             node.replicas.tell(shard, Input::Compact { generation, through });
         }
-        let applied =
-            node.replicas.views().map(|(shard, at)| (shard, at.generation, at.applied.index));
-        let applied: Vec<_> = applied.collect();
-        if applied != synced {
-            node.disk.sync_objects()?;
-            synced = applied;
-        }
+        let keyspaces = node.disk.keyspaces().into_iter();
+        flushed = keyspaces.map(|(name, keyspace)| (name, keyspace.flushed_index())).collect();
         node.disk.log.purge_expired_files()?;
         for (shard, _) in node.replicas.views().filter(|(_, view)| view.needs_sweep(shard::now())) {
             let node = node.clone();
@@ -54,18 +54,52 @@ fn trim_logs(node: &Arc<Node>) -> Result<()> {
     }
 }
 
-fn flush_memtables(node: &Arc<Node>) -> Result<()> {
-    let mut pause = Duration::ZERO;
-    loop {
-        sleep(pause);
-        let keyspaces = node.replicas.views().map(|(_, view)| view.keyspace.clone()).collect();
-        let busy = node.disk.flush_fullest(keyspaces)?;
-        pause = if busy {
-            Duration::from_millis(5)
-        } else {
-            (2 * pause).clamp(Duration::from_millis(5), Duration::from_millis(250))
-        };
+/// Holds up a writer that has got too far ahead of the disk.
+pub fn wait_for_flushes(node: &Node) {
+    while node.disk.unflushed_bytes() > 2 * MEMTABLE_BYTES {
+        sleep(Duration::from_millis(2));
     }
+}
+
+/// Flushes one keyspace at a time: the fullest of those that are due, or of all if memory is short.
+fn flush_memtables(node: &Arc<Node>) -> Result<()> {
+    loop {
+        let unflushed = node.disk.unflushed_bytes();
+        let mut due = node.disk.keyspaces();
+        due.retain(|(_, keyspace)| unflushed > MEMTABLE_BYTES || keyspace.is_flush_due());
+        match due.into_iter().max_by_key(|(_, keyspace)| keyspace.unflushed_bytes()) {
+            Some((_, keyspace)) if has_room_to_flush(node, &keyspace)? => keyspace.flush()?,
+            _ => sleep(Duration::from_millis(if unflushed > 0 { 20 } else { 250 })),
+        }
+    }
+}
+
+/// A flush that fails stops the node, which could have gone on serving gets.
+fn has_room_to_flush(node: &Node, keyspace: &Keyspace) -> Result<bool> {
+    Ok(disk::space(&node.disk.folder)?.0 > keyspace.unflushed_bytes() + (1 << 20))
+}
+
+fn compact_keyspaces(node: &Arc<Node>) -> Result<()> {
+    loop {
+        sleep(Duration::from_millis(if node.disk.unflushed_bytes() > 0 { 50 } else { 500 }));
+        for (name, keyspace) in node.disk.keyspaces() {
+            tend(node, name, || keyspace.compact().and_then(|()| keyspace.release()))?;
+        }
+    }
+}
+
+/// Runs work that reads a keyspace's files, and so may find them damaged.
+fn tend(
+    node: &Node,
+    (shard, generation): (ShardId, Generation),
+    work: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    // The engine panics on some garbled files, and is then of no further use.
+    match catch_unwind(AssertUnwindSafe(work)).map_err(|_| Error::Corrupt)? {
+        Err(error) if error.is_corruption() => node.replicas.damaged(shard, generation, &error),
+        result => result?,
+    }
+    Ok(())
 }
 
 fn reclaim_space(node: &Arc<Node>) -> Result<()> {
@@ -83,29 +117,15 @@ fn reclaim_space(node: &Arc<Node>) -> Result<()> {
             let garbage = deleted_bytes - *freed;
             let worth = WORTH_FREEING_BYTES.max(if node.is_disk_full() { 0 } else { live / 3 });
             // Files that are a quarter garbage are rewritten, which needs room for the rest.
-            if let Some(left) = free.checked_sub(live.min(3 * garbage)).filter(|_| garbage >= worth)
-            {
+            let needed = live.min(3 * garbage) + current.keyspace().unflushed_bytes();
+            if let Some(left) = free.checked_sub(needed).filter(|_| garbage >= worth) {
                 free = left;
                 *freed = deleted_bytes;
-                due.push((shard, current.generation, current.keyspace.clone()));
+                due.push(((shard, current.generation), current.keyspace().clone()));
             }
         }
-        // The first pass finds the dead values, and the second rewrites the files that hold them.
-        // The old files go once views that could see them have been renewed, two flushes later.
-        for pass in (0..4).filter(|_| !due.is_empty()) {
-            for (shard, generation, keyspace) in &due {
-                let compact = || {
-                    if pass < 2 { keyspace.major_compact().map_err(Error::from) } else { Ok(()) }
-                };
-                match node.disk.flush(keyspace).and_then(|()| compact()) {
-                    Err(Error::Objects(fjall::Error::KeyspaceDeleted)) => {}
-                    Err(error) if error.is_corruption() => {
-                        node.replicas.damaged(*shard, *generation, &error)
-                    }
-                    result => result?,
-                }
-            }
-            sleep(Duration::from_millis(1200));
+        for (name, keyspace) in due {
+            tend(node, name, || keyspace.rewrite())?;
         }
     }
 }

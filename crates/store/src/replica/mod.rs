@@ -105,7 +105,7 @@ enum Input {
         to: NodeId,
         sent: bool,
     },
-    /// The keyspace is synced up to this entry.
+    /// The keyspace is flushed up to this entry.
     Compact {
         generation: Generation,
         through: u64,

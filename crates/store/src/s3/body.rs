@@ -8,7 +8,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Bytes, BytesMut};
 use futures::{SinkExt, StreamExt, stream};
-use hyper::HeaderMap;
+use hyper::header::{CONTENT_LENGTH, HeaderMap};
 use md5::{Digest, Md5};
 use s3s::checksum::ChecksumHasher;
 use s3s::dto::StreamingBlob;
@@ -48,6 +48,11 @@ impl Digests {
             sha256: sent("x-amz-checksum-sha256").then(Default::default),
         };
         Self { headers, trailers: request.trailing_headers.take(), md5: Md5::new(), others }
+    }
+
+    fn announced_bytes(&self) -> usize {
+        let length = self.headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok());
+        length.and_then(|length| length.parse().ok()).unwrap_or(0)
     }
 
     /// Returns the body's ETag.
@@ -127,7 +132,10 @@ pub async fn store(
     publish: impl FnOnce(Body) -> Command,
 ) -> S3Result<String> {
     let (node, shard) = (call.node.clone(), call.shard);
-    let mut staging = Staging { node, shard, blob: Id::fresh(), sent: 0, writes: JoinSet::new() };
+    let expected = digests.announced_bytes();
+    let receiving = node.routes.writes.enter(shard, expected);
+    let mut staging =
+        Staging { node: node.clone(), shard, blob: Id::fresh(), sent: 0, writes: JoinSet::new() };
     let (mut frames, mut buffer, mut size) = (stream::iter(body).flatten(), BytesMut::new(), 0);
     while let Some(frame) =
         timeout(CLIENT_PATIENCE, frames.next()).await.map_err(|_| s3_error!(RequestTimeout))?
@@ -146,6 +154,7 @@ pub async fn store(
     }
     let etag = digests.verify()?;
     staging.settle(0).await?;
+    drop(receiving);
     call.carried(size);
     call.transfer(size);
     if !(call.fate.refused || conditional && call.fate.conflicts) {

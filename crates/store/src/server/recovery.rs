@@ -28,7 +28,7 @@ pub async fn restart(folder: &Path, error: Error) -> Result<()> {
         while is_full()? {
             sleep(Duration::from_millis(200)).await;
         }
-    } else if error.is_corruption() || matches!(error, Error::Objects(fjall::Error::Poisoned)) {
+    } else if error.is_corruption() {
         tracing::error!(%error, "the data folder is damaged");
         std::fs::write(folder.join(MARKER), error.to_string())?;
     } else if is_storage {

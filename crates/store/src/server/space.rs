@@ -19,7 +19,7 @@ pub fn watch(node: &Arc<Node>, reserve_mib: Option<u32>) -> Result<()> {
     loop {
         let (free, total) = disk::space(&node.disk.folder)?;
         let reserve = reserve_mib.map_or((total / 4).min(1 << 30), |mib| u64::from(mib) << 20);
-        let unflushed = node.disk.objects.write_buffer_size();
+        let unflushed = node.disk.unflushed_bytes();
         node.set_room(free.saturating_sub(reserve + unflushed));
         let is_tight = free < 8 * reserve;
         if is_tight && free > 2 * reserve && !ballast.exists() {

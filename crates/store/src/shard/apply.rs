@@ -2,12 +2,13 @@
 //! and its effect depends on nothing but the entry and the keyspace.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use fjall::{Database, Keyspace, OwnedWriteBatch};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Attributes, Blob, Body, Command, Id, Millis, Object, Outcome, Proposal, View, keys};
 use crate::codec::{decode, encode};
+use crate::keyspace::{Batch, Keyspace, Snapshot};
 use crate::map::Members;
 use crate::{Error, Result};
 
@@ -57,22 +58,22 @@ enum Leftover {
 
 /// The only writer of a shard's keyspace.
 pub struct Machine {
-    db: Database,
-    keyspace: Keyspace,
+    keyspace: Arc<Keyspace>,
     applied: Applied,
 }
 
 impl Machine {
     /// Starts an empty shard at the entry that every founding replica pretends to have.
-    pub fn found(db: Database, keyspace: Keyspace, members: Members) -> Result<Self> {
-        let applied = Applied { index: 1, term: 1, members, ..Applied::default() };
-        keyspace.insert(keys::APPLIED, encode(&applied))?;
-        Ok(Self { db, keyspace, applied })
+    pub fn found(keyspace: Arc<Keyspace>, members: Members) -> Result<Self> {
+        let mut machine = Self { keyspace, applied: Applied::default() };
+        machine.skip(1, 1, Some(members));
+        machine.keyspace.flush()?;
+        Ok(machine)
     }
 
-    pub fn open(db: Database, keyspace: Keyspace) -> Result<Self> {
-        let applied = decode(&keyspace.get(keys::APPLIED)?.ok_or(Error::Corrupt)?)?;
-        Ok(Self { db, keyspace, applied })
+    pub fn open(keyspace: Arc<Keyspace>) -> Result<Self> {
+        let applied = decode(&keyspace.snapshot().get(keys::APPLIED)?.ok_or(Error::Corrupt)?)?;
+        Ok(Self { keyspace, applied })
     }
 
     pub fn applied(&self) -> &Applied {
@@ -81,21 +82,21 @@ impl Machine {
 
     /// The shard as it is now. Taken between entries, so it never shows half of one.
     pub fn view(&self) -> View {
-        View::new(self.db.snapshot(), self.keyspace.clone(), self.applied.clone())
+        View::new(self.keyspace.snapshot(), self.applied.clone())
     }
 
     /// Passes an entry that holds no command.
-    pub fn skip(&mut self, index: u64, term: u64, members: Option<Members>) -> Result<()> {
+    pub fn skip(&mut self, index: u64, term: u64, members: Option<Members>) {
         if let Some(members) = members {
             self.applied.members = members;
         }
-        self.commit(self.db.batch(), index, term)
+        self.commit(Batch::new(), index, term);
     }
 
     pub fn apply(&mut self, index: u64, term: u64, proposal: Proposal) -> Result<Outcome> {
         let Proposal { ticket, time, command } = proposal;
-        let (batch, keyspace) = (self.db.batch(), &self.keyspace);
-        let mut change = Change { batch, keyspace, applied: &mut self.applied, time };
+        let (batch, before) = (Batch::new(), self.keyspace.snapshot());
+        let mut change = Change { batch, before, applied: &mut self.applied, time };
         let session_key = keys::session(ticket.session);
         let mut session: Session = change.get(&session_key)?.unwrap_or_default();
         let outcome = match session.outcomes.get(&ticket.number) {
@@ -108,21 +109,21 @@ impl Machine {
         session.outcomes.retain(|number, _| *number >= session.settled_below);
         change.set(session_key, &session);
         let batch = change.batch;
-        self.commit(batch, index, term)?;
+        self.commit(batch, index, term);
         Ok(outcome)
     }
 
-    fn commit(&mut self, mut batch: OwnedWriteBatch, index: u64, term: u64) -> Result<()> {
+    fn commit(&mut self, mut batch: Batch, index: u64, term: u64) {
         (self.applied.index, self.applied.term) = (index, term);
-        batch.insert(&self.keyspace, keys::APPLIED, encode(&self.applied));
-        Ok(batch.commit()?)
+        batch.push((keys::APPLIED.into(), Some(encode(&self.applied).into())));
+        self.keyspace.write(batch, index);
     }
 }
 
 /// One command's writes. Reads see the state before the command, and no key is written twice.
 struct Change<'a> {
-    batch: OwnedWriteBatch,
-    keyspace: &'a Keyspace,
+    batch: Batch,
+    before: Snapshot,
     applied: &'a mut Applied,
     time: Millis,
 }
@@ -146,7 +147,7 @@ impl Change<'_> {
                 self.set(deadline_of(blob), &Leftover::Staged(blob));
             }
             // Without its deadline the blob belongs to an object, and must stay.
-            Command::Discard { blob } if !self.keyspace.contains_key(deadline_of(blob))? => {}
+            Command::Discard { blob } if !self.before.contains(&deadline_of(blob))? => {}
             Command::Discard { blob } => self.discard(blob)?,
             Command::BeginUpload { key, upload, attributes } => {
                 self.set(keys::upload(upload), &Upload { key, attributes });
@@ -255,9 +256,8 @@ impl Change<'_> {
     }
 
     fn end_upload(&mut self, upload: Id, keep: &[Blob]) -> Result<()> {
-        for item in self.keyspace.prefix(keys::parts(upload)) {
-            let (key, part) = item.into_inner()?;
-            let Part { blob, .. } = decode(&part)?;
+        for key in self.before.keys_under(&keys::parts(upload))? {
+            let Part { blob, .. } = self.get(&key)?.ok_or(Error::Corrupt)?;
             if !keep.contains(&blob) {
                 self.free(blob);
             }
@@ -270,8 +270,8 @@ impl Change<'_> {
 
     fn sweep(&mut self) -> Result<()> {
         let due = keys::DEADLINES.to_vec()..keys::deadline(self.time, &[]);
-        for item in self.keyspace.range(due).take(SWEEP_BATCH) {
-            let (deadline, leftover) = item.into_inner()?;
+        for item in self.before.range(due).take(SWEEP_BATCH) {
+            let (deadline, leftover) = item?;
             match decode(&leftover)? {
                 Leftover::Staged(blob) => self.discard(blob)?,
                 Leftover::Upload(upload) => self.end_upload(upload, &[])?,
@@ -291,7 +291,7 @@ impl Change<'_> {
     fn adopt(&mut self, body: &Body) -> Result<bool> {
         let (blob, staged) = (body.blob.id, body.blob.chunks() - 1);
         for number in 0..staged {
-            if !self.keyspace.contains_key(keys::chunk(blob, number))? {
+            if !self.before.contains(&keys::chunk(blob, number))? {
                 return Ok(false);
             }
         }
@@ -308,9 +308,9 @@ impl Change<'_> {
     }
 
     fn discard(&mut self, blob: Id) -> Result<()> {
-        for item in self.keyspace.prefix(keys::chunks(blob)) {
+        for key in self.before.keys_under(&keys::chunks(blob))? {
             self.applied.deleted_bytes += super::CHUNK_BYTES;
-            self.remove(item.key()?.to_vec());
+            self.remove(key.to_vec());
         }
         self.remove(deadline_of(blob));
         Ok(())
@@ -330,15 +330,15 @@ impl Change<'_> {
     }
 
     fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
-        self.keyspace.get(key)?.map(|bytes| decode(&bytes)).transpose()
+        self.before.get(key)?.map(|bytes| decode(&bytes)).transpose()
     }
 
     fn set(&mut self, key: Vec<u8>, value: &impl Serialize) {
-        self.batch.insert(self.keyspace, key, encode(value));
+        self.batch.push((key.into(), Some(encode(value).into())));
     }
 
     fn remove(&mut self, key: Vec<u8>) {
-        self.batch.remove(self.keyspace, key);
+        self.batch.push((key.into(), None));
     }
 }
 

@@ -1,14 +1,14 @@
 //! Reading a shard.
 
-use std::ops::{Bound, Range};
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use fjall::{AbstractTree, Keyspace, Readable, Snapshot};
-use lsm_tree::Guard as _;
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, CHUNK_BYTES, Chunk, Id, Millis, Object, keys};
 use crate::codec::decode;
+use crate::keyspace::{Keyspace, Snapshot};
 use crate::{Error, Result};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,13 +101,16 @@ pub type Page = Vec<(Bytes, Bytes)>;
 /// A shard as of one log entry.
 pub struct View {
     snapshot: Snapshot,
-    pub keyspace: Keyspace,
     pub applied: Applied,
 }
 
 impl View {
-    pub(super) fn new(snapshot: Snapshot, keyspace: Keyspace, applied: Applied) -> Self {
-        Self { snapshot, keyspace, applied }
+    pub(super) fn new(snapshot: Snapshot, applied: Applied) -> Self {
+        Self { snapshot, applied }
+    }
+
+    pub fn keyspace(&self) -> &Arc<Keyspace> {
+        &self.snapshot.keyspace
     }
 
     pub fn answer(&self, query: &Query) -> Result<Answer> {
@@ -119,7 +122,7 @@ impl View {
     }
 
     fn object(&self, key: &str, span: Option<Span>) -> Result<Answer> {
-        let stored = self.snapshot.get(&self.keyspace, keys::object(key))?;
+        let stored = self.snapshot.get(&keys::object(key))?;
         let stored = stored.map(|bytes| decode::<Object>(&bytes)).transpose()?;
         let Some(object) = stored.filter(|object| object.deleted.is_none()) else {
             return Ok(Answer::Missing);
@@ -133,7 +136,7 @@ impl View {
 
     fn piece(&self, piece: &Piece) -> Result<Option<Bytes>> {
         let key = keys::chunk(piece.blob, piece.number);
-        let Some(stored) = self.snapshot.get(&self.keyspace, key)? else { return Ok(None) };
+        let Some(stored) = self.snapshot.get(&key)? else { return Ok(None) };
         let chunk: Chunk = decode(&stored)?;
         if !chunk.is_intact() || chunk.bytes.len() < piece.range.end {
             return Err(Error::Corrupt);
@@ -145,15 +148,11 @@ impl View {
         // No UTF-8 string holds this byte, so it sorts after every key with the prefix.
         let past = |prefix: &str| [keys::object(prefix), vec![0xff]].concat();
         let end = past(&listing.prefix);
-        let scan = |start: Vec<u8>| {
-            let start = start.min(end.clone());
-            self.snapshot
-                .range(&self.keyspace, (Bound::Included(start), Bound::Included(end.clone())))
-        };
+        let scan = |start: Vec<u8>| self.snapshot.range(start.min(end.clone())..=end.clone());
         let mut items = scan(keys::object(listing.prefix.as_str().max(&listing.after)));
         let mut found = Vec::new();
         while let Some(item) = items.next().filter(|_| found.len() < listing.limit) {
-            let (key, object) = item.into_inner()?;
+            let (key, object) = item?;
             let key = std::str::from_utf8(&key[1..]).map_err(|_| Error::Corrupt)?;
             let object: Object = decode(&object)?;
             if !object.is_listed(listing.as_of) {
@@ -174,21 +173,21 @@ impl View {
 
     pub fn needs_sweep(&self, now: Millis) -> bool {
         let due = keys::DEADLINES.to_vec()..keys::deadline(now, &[]);
-        self.snapshot.range(&self.keyspace, due).next().is_some()
+        self.snapshot.range(due).next().is_some()
     }
 
     /// Every stored pair, checked, about a chunk's worth at a time.
     ///
-    /// This reads the tree directly and so needs no view. A view that is kept for long would hold
-    /// in memory everything written meanwhile.
+    /// This outlives the view, which if kept for long would hold in memory everything written
+    /// meanwhile.
     pub fn pages(&self) -> impl Iterator<Item = Result<Page>> + Send + use<> {
-        let mut items = self.keyspace.tree.iter(self.snapshot.seqno(), None);
+        let mut items = self.snapshot.range(..);
         let mut next_page = move || {
             let (mut page, mut bytes) = (Vec::new(), 0);
             while bytes < CHUNK_BYTES
                 && let Some(item) = items.next()
             {
-                let (key, value) = item.into_inner().map_err(fjall::Error::from)?;
+                let (key, value) = item?;
                 if key.first() == Some(&keys::CHUNKS) && !decode::<Chunk>(&value)?.is_intact() {
                     return Err(Error::Corrupt);
                 }

@@ -15,7 +15,7 @@ impl Shard {
         let folder = tempfile::tempdir().unwrap();
         let disk = Disk::open(folder.path()).unwrap();
         let keyspace = disk.create_keyspace(0, 0).unwrap();
-        let machine = Machine::found(disk.objects.clone(), keyspace, Members::default()).unwrap();
+        let machine = Machine::found(keyspace, Members::default()).unwrap();
         Self { machine, time: 1000, _disk: (disk, folder) }
     }
 
@@ -37,7 +37,7 @@ impl Shard {
 
     /// Everything stored but the applied index and the session.
     fn pairs(&self) -> usize {
-        self.machine.view().keyspace.len().unwrap() - 2
+        self.machine.view().pages().map(|page| page.unwrap().len()).sum::<usize>() - 2
     }
 }
 

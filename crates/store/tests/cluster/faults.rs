@@ -167,15 +167,15 @@ async fn a_node_that_cannot_keep_up_turns_puts_away_and_they_do_nothing() {
     let client = cluster.client(1);
     [2, 3].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
     let (refused, mut refusals) = tokio::sync::mpsc::unbounded_channel();
-    for number in 0..60 {
+    for number in 0..200 {
         let (client, refused) = (client.clone(), refused.clone());
         tokio::spawn(async move {
             let key = Objects::key(number);
-            if let Err(error) = create(&client, &key, vec![0; 1 << 20]).await {
+            if let Err(error) = create(&client, &key, vec![0; 256 << 10]).await {
                 refused.send((key, error.to_string())).ok();
             }
         });
-        sleep(Duration::from_millis(50)).await;
+        sleep(Duration::from_millis(15)).await;
     }
     let (key, error) = refusals.recv().await.unwrap();
     assert!(error.contains("SlowDown"), "{error}");

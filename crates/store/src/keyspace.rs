@@ -1,0 +1,282 @@
+//! One copy of one shard: an LSM tree with no journal, as the Raft log is its journal.
+//!
+//! Batches reach the disk whole and in order. After a crash the tree is as it was at its last
+//! flush, and the log is kept from there on.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use lsm_tree::compaction::Leveled;
+use lsm_tree::config::{BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry};
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, Config, DescriptorTable, Guard, KvSeparationOptions, SeqNo,
+    SequenceNumberCounter, Slice,
+};
+use parking_lot::Mutex;
+
+use crate::Result;
+
+/// Drawn anew each time, so that evenly loaded shards do not all flush at once.
+const FLUSH_AFTER_MS: std::ops::Range<u64> = 2000..8000;
+const TABLE_BYTES: u64 = 64 << 20;
+
+/// Keys and their new values. No value means a removal.
+pub type Batch = Vec<(Slice, Option<Slice>)>;
+
+pub struct Keyspace {
+    tree: AnyTree,
+    seqno: SequenceNumberCounter,
+    /// Held for a whole batch, so that no memtable ends in the middle of one.
+    unflushed: Mutex<Unflushed>,
+    unflushed_bytes: AtomicU64,
+    flushed_index: AtomicU64,
+    /// How many are open at each sequence number.
+    snapshots: Mutex<BTreeMap<SeqNo, usize>>,
+    chores: AtomicUsize,
+    wants_compaction: AtomicBool,
+    is_doomed: AtomicBool,
+}
+
+/// What the active memtable holds.
+#[derive(Default)]
+struct Unflushed {
+    index: u64,
+    bytes: u64,
+    due: Option<Instant>,
+}
+
+impl Keyspace {
+    /// Makes an empty one if the folder holds none.
+    pub fn open(folder: &Path, cache: Arc<Cache>, files: Arc<DescriptorTable>) -> Result<Self> {
+        let seqno = SequenceNumberCounter::default();
+        let values = KvSeparationOptions::default().separation_threshold(512).age_cutoff(1.0);
+        // Most reads are of keys that do not exist, and so pass every filter.
+        let filter = FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(14.0));
+        let tree = Config::new(folder, seqno.clone(), SequenceNumberCounter::default())
+            .use_cache(cache)
+            .use_descriptor_table(Some(files))
+            .filter_policy(FilterPolicy::all(filter))
+            .with_kv_separation(Some(values))
+            .open()?;
+        seqno.set(tree.get_highest_seqno().unwrap_or(0) + 1);
+        Ok(Self {
+            tree,
+            seqno,
+            unflushed: Mutex::default(),
+            unflushed_bytes: 0.into(),
+            flushed_index: 0.into(),
+            snapshots: Mutex::default(),
+            chores: 0.into(),
+            wants_compaction: true.into(),
+            is_doomed: false.into(),
+        })
+    }
+
+    /// Writes the effect of the log entry at `index`.
+    pub fn write(&self, batch: Batch, index: u64) {
+        let mut unflushed = self.unflushed.lock();
+        let seqno = self.seqno.next();
+        for (key, value) in batch {
+            let (bytes, _) = match value {
+                Some(value) => self.tree.insert(key, value, seqno),
+                None => self.tree.remove(key, seqno),
+            };
+            unflushed.bytes += bytes;
+            self.unflushed_bytes.fetch_add(bytes, SeqCst);
+        }
+        unflushed.index = index;
+        unflushed.due.get_or_insert_with(|| {
+            Instant::now() + Duration::from_millis(rand::random_range(FLUSH_AFTER_MS))
+        });
+    }
+
+    /// Only for the writer, between its batches.
+    pub fn snapshot(self: &Arc<Self>) -> Snapshot {
+        let mut open = self.snapshots.lock();
+        let seqno = self.seqno.get();
+        *open.entry(seqno).or_default() += 1;
+        Snapshot { keyspace: self.clone(), seqno }
+    }
+
+    /// Makes every batch written so far durable.
+    pub fn flush(&self) -> Result<()> {
+        let (_chore, flushing) = (self.chore(), self.tree.get_flush_lock());
+        let sealed = {
+            let mut unflushed = self.unflushed.lock();
+            self.tree.rotate_memtable();
+            std::mem::take(&mut *unflushed)
+        };
+        self.tree.flush(&flushing, self.oldest_needed())?;
+        self.flushed_index.fetch_max(sealed.index, SeqCst);
+        self.unflushed_bytes.fetch_sub(sealed.bytes, SeqCst);
+        self.wants_compaction.store(true, SeqCst);
+        Ok(())
+    }
+
+    /// Does one step of what flushes have left to do.
+    pub fn compact(&self) -> Result<()> {
+        if self.wants_compaction.swap(false, SeqCst) {
+            let (_chore, before) = (self.chore(), self.tree.current_version().id());
+            self.tree.compact(Arc::new(Leveled::default()), self.oldest_needed())?;
+            self.wants_compaction.fetch_or(self.tree.current_version().id() != before, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// One pass finds the dead values, and another rewrites the files that hold them.
+    pub fn rewrite(&self) -> Result<()> {
+        self.flush()?;
+        let _chore = self.chore();
+        (0..2).try_for_each(|_| Ok(self.tree.major_compact(TABLE_BYTES, self.oldest_needed())?))
+    }
+
+    /// Frees the memtables and files that no snapshot can see any more.
+    pub fn release(&self) -> Result<()> {
+        if self.tree.version_free_list_len() > 0 {
+            let (_chore, oldest) = (self.chore(), self.oldest_needed());
+            self.tree.get_version_history_lock().maintenance(self.folder(), oldest)?;
+        }
+        Ok(())
+    }
+
+    /// Has its files removed once nobody uses it.
+    pub fn doom(&self) {
+        self.is_doomed.store(true, SeqCst);
+    }
+
+    /// Whether a read may have to wait: the tree is locked while a new list of its files is synced.
+    pub fn is_busy(&self) -> bool {
+        self.chores.load(SeqCst) > 0
+    }
+
+    pub fn is_flush_due(&self) -> bool {
+        self.unflushed.try_lock().and_then(|it| it.due).is_some_and(|due| due <= Instant::now())
+    }
+
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.unflushed_bytes.load(SeqCst)
+    }
+
+    /// The log is not needed up to here.
+    pub fn flushed_index(&self) -> u64 {
+        self.flushed_index.load(SeqCst)
+    }
+
+    fn chore(&self) -> impl Sized {
+        self.chores.fetch_add(1, SeqCst);
+        scopeguard::guard(&self.chores, |chores| _ = chores.fetch_sub(1, SeqCst))
+    }
+
+    fn oldest_needed(&self) -> SeqNo {
+        let open = self.snapshots.lock();
+        open.keys().next().copied().unwrap_or_else(|| self.seqno.get())
+    }
+
+    fn folder(&self) -> &Path {
+        &self.tree.tree_config().path
+    }
+}
+
+impl Drop for Keyspace {
+    fn drop(&mut self) {
+        if *self.is_doomed.get_mut() {
+            fs::remove_dir_all(self.folder()).ok(); // Or else the next start does.
+        }
+    }
+}
+
+/// A keyspace as it was. While it is open, no memtable flushed since is freed.
+pub struct Snapshot {
+    pub keyspace: Arc<Keyspace>,
+    seqno: SeqNo,
+}
+
+impl Snapshot {
+    pub fn get(&self, key: &[u8]) -> Result<Option<Slice>> {
+        Ok(self.keyspace.tree.get(key, self.seqno)?)
+    }
+
+    pub fn contains(&self, key: &[u8]) -> Result<bool> {
+        Ok(self.keyspace.tree.contains_key(key, self.seqno)?)
+    }
+
+    /// Stays right after the snapshot is dropped, and holds back only what it will read.
+    pub fn range<R: RangeBounds<Vec<u8>>>(
+        &self,
+        range: R,
+    ) -> impl Iterator<Item = Result<(Slice, Slice)>> + Send + use<R> {
+        let keyspace = self.keyspace.clone();
+        self.keyspace.tree.range(range, self.seqno, None).map(move |item| {
+            let _files_stay = &keyspace;
+            Ok(item.into_inner()?)
+        })
+    }
+
+    /// Does not read their values.
+    pub fn keys_under(&self, prefix: &[u8]) -> Result<Vec<Slice>> {
+        self.keyspace.tree.prefix(prefix, self.seqno, None).map(|item| Ok(item.key()?)).collect()
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        let mut open = self.keyspace.snapshots.lock();
+        match open.get_mut(&self.seqno) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => _ = open.remove(&self.seqno),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Disk;
+
+    fn write(keyspace: &Keyspace, index: u64) {
+        let set = |key: u8| ([key].into(), Some(index.to_be_bytes().repeat(100).into()));
+        keyspace.write((0..20).map(set).collect(), index);
+    }
+
+    /// The one batch that a snapshot shows.
+    fn index_in(snapshot: &Snapshot) -> u64 {
+        let values: Vec<_> = snapshot.range(..).map(|pair| pair.unwrap().1).collect();
+        assert!(values.len() == 20 && values.iter().all(|value| *value == values[0]));
+        u64::from_be_bytes(values[0][..8].try_into().unwrap())
+    }
+
+    #[test]
+    fn a_crash_leaves_whole_batches_up_to_the_flushed_index() {
+        let folder = tempfile::tempdir().unwrap();
+        for _life in 0..10 {
+            let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
+            write(&keyspace, 1);
+            std::thread::scope(|scope| {
+                let flusher = scope.spawn(|| keyspace.flush().unwrap());
+                (2..).take_while(|_| !flusher.is_finished()).for_each(|n| write(&keyspace, n));
+            });
+            let flushed = keyspace.flushed_index();
+            drop(keyspace);
+            let keyspace = Disk::open(folder.path()).unwrap().keyspace(0, 0).unwrap();
+            assert_eq!(index_in(&keyspace.snapshot()), flushed);
+        }
+    }
+
+    #[test]
+    fn a_snapshot_outlasts_the_files_that_replace_its_own() {
+        let folder = tempfile::tempdir().unwrap();
+        let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
+        let mut snapshots = Vec::new();
+        for index in 0..4 {
+            write(&keyspace, index);
+            snapshots.push(keyspace.snapshot());
+            keyspace.rewrite().and_then(|()| keyspace.release()).unwrap();
+        }
+        assert_eq!(snapshots.iter().map(index_in).collect::<Vec<_>>(), [0, 1, 2, 3]);
+    }
+}
