@@ -3,8 +3,8 @@
 //! The server is named by the `AWS_*` variables; `AWS_ENDPOINT_URL` may list several nodes.
 
 use std::error::Error;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +13,8 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use rand::RngCore;
 use tokio::time::{Instant, sleep, sleep_until};
+
+static FIRST_FAILURE: Once = Once::new();
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum Verb {
@@ -76,7 +78,10 @@ impl Run {
                     self.shed.fetch_add(1, Relaxed);
                     sleep(Duration::from_millis(rand::random_range(100..500))).await;
                 }
-                _ => waits.push(Duration::MAX),
+                failure => {
+                    FIRST_FAILURE.call_once(|| eprintln!("first failure: {failure:?}"));
+                    waits.push(Duration::MAX);
+                }
             }
         }
     }

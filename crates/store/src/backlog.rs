@@ -10,9 +10,9 @@ use crate::map::ShardId;
 /// Some tens of milliseconds' work for a node.
 const MOST_REQUESTS: usize = 1024;
 /// So many bytes of a body count as one more request.
-const REQUEST_BYTES: usize = 32 << 10;
+const REQUEST_BYTES: usize = 16 << 10;
 /// A large upload is slowed by its own connection, and a few dozen of them are no overload.
-const HEAVIEST: usize = 8;
+const HEAVIEST: usize = 16;
 const SMALLEST_SHARE: usize = 16;
 
 pub struct Backlog {

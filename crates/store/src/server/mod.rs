@@ -86,6 +86,7 @@ impl Serve {
         std::fs::create_dir_all(&self.dir)?;
         let claim = self.claim_folder()?;
         http::make_room_for_connections(&claim);
+        std::mem::forget(claim); // Our threads write to the folder until the process ends.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(4), usize::from);
         let runtime = tokio::runtime::Builder::new_multi_thread()
