@@ -19,6 +19,9 @@ blindfolding: `admit` gets a state with no fence, or a proposal with nothing ahe
 
 The choice paid at once: the first two bugs below were in the shipped `State` and `Catalog`.
 
+Traces came later, and got a fifth model, `merges`. It runs the shipped `Stretch` and `conflict::check`, and numbers its checkpoints from 63,
+so that three of them cross the end of a stretch. It found nothing wrong, and each of its five rules proved needed.
+
 ## Rules that were wrong
 
 Only the second came as a surprise. I suspected the others while working out what to model, and the search confirmed them.

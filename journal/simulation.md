@@ -23,7 +23,7 @@ go stale, but the shipped code has nothing in it that could be turned off.
 
 ## What it found
 
-Each has a scripted test. Those of 3, 4, 5, 7, 8, 9, 10 and 13 were also seen to fail with the fix taken out.
+Each has a scripted test. Those of 3, 4, 5, 7, 8, 9, 10, 13 and 15 were also seen to fail with the fix taken out.
 
 | | Found by | What happened | Fix |
 |---|---|---|---|
@@ -40,9 +40,35 @@ Each has a scripted test. Those of 3, 4, 5, 7, 8, 9, 10 and 13 were also seen to
 | 11 | no false alarm, 1 in 300 | A cleaner's checkpoint needed a set that a rival had just deleted, before raising the floor. It reported corruption. | If another checkpoint has come since, this one was only outrun. |
 | 12 | P6, 1 in 2,000 | An upload was deleted a third of a second inside its grace. Its writer's clock was 1 s slow and the cleaner's 1.3 s fast, and the allowance was for one error, not two. | The allowance is 4 s. |
 | 13 | P6, 1 in 100,000 | A pinned version was called expired. The reader froze between reading the head and the floor, so its state lacked the fence that would have sent it to the pin. | The floor sends it there too. |
+| 14 | P6, 2 in 100,000 | A writer froze during both of its looks at the store's clock. A slow look errs towards the past, so it dated its files early, and they were deleted within their grace. | Date a file by the latest time that the look allows (5a677a1). |
+| 15 | no false alarm, 1 in 100,000 | A dry run noted that a pin had lapsed, and froze. Another cleaner released and swept that pin. The dry run read a new head, looked for the pin's snapshot, and called it corrupt: nothing had moved since that head. | A round takes lapsed pins from its own head (c93a8d6). |
+
+The first guess at 15 was that the test for "another cleaner has got further" was too narrow. It was right: the round mixed two heads.
+Widening the test would have passed the seed, and excused real damage too.
+
+**The fix for 14 was too narrow.** Reading every use of the clock showed that sets and the lifetimes of pins had the same fault, which no
+seed had met: the simulation named its sets by itself, and did not watch their grace. It now does both through the shipped code, and each
+has a scripted test that failed before (d7d0325). Roots, pieces and requests stay dated early. The log refuses one that is a minute ahead, and a
+look can be in doubt by an hour. Dated early, the worst that they meet is a refusal.
 
 No seed found a hole in R1 to R8 themselves. Every bug lay beside them: in what a caller is told afterwards, in a
 retry, or in the reading of the clock.
+
+## Reservations and traces
+
+Traces were already written in every run, but a write needs them only if its basis is older than its own process's tail. And with
+sixteen keys, a write that misses many commits conflicts with several, so a check that skipped one would still refuse it. Mergers therefore
+have forty keys of their own, and mostly commit from a new handle. Their outcomes are judged by the rows that were meant, as all others are: a
+checker that compared traces with the log would only restate `footprint`.
+
+P3 sees a conflict that was missed, but not one that was made up. Reading a trace from its start, and not from the basis, broke no
+promise that was checked, so there is now a checker for refusals too.
+
+A stretch ends at the 64th checkpoint, which no run reached. Making that number a setting would have changed the format for a test's sake.
+Instead one seed in thirty runs long. About half of those get there, and the patch that checks only the last stretch fails one seed in 300.
+
+A reservation is advice, and every promise would hold if the log granted all or none. So their checker rebuilds from the log who holds
+what, and asks a cause for each refusal. None of this found a bug in reservations or traces.
 
 ## What went wrong with the simulation
 
