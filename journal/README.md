@@ -1,7 +1,8 @@
 # The journal
 
 One file for each design decision: the problem, the options and their figures, and what went wrong.
-[docs/](../docs/) says what the system does. This says why.
+[docs/](../docs/) says what the system does. This says why. The *starting design*, which some entries mention, is the sketch that was
+made before any code. Its rules, as corrected since, are R1 to R8 of [the format](../docs/format.md#writing).
 
 ## The log
 

@@ -1,6 +1,8 @@
 """The `ledgerline` command."""
 
 import json
+import os
+import pty
 import subprocess
 from decimal import Decimal
 
@@ -112,6 +114,28 @@ def test_a_reader_that_stops_early_is_no_error(run, table, format):
         scan.stdout.read(10)
         scan.stdout.close()
         assert (scan.stderr.read(), scan.wait()) == (b"", 0)
+
+
+@pytest.mark.parametrize(
+    ("doing", "words"),
+    [
+        ("reading files", ["append", "shipments", "first.parquet"]),
+        ("importing", ["import", "old", "first.parquet"]),
+        ("compacting", ["compact", "shipments"]),
+        ("vacuuming", ["vacuum"]),
+        ("verifying", ["verify"]),
+        ("maintaining", ["maintain", "--once"]),
+    ],
+)
+def test_long_commands_show_progress_on_a_terminal(run, table, monkeypatch, doing, words):
+    monkeypatch.setenv("TERM", "xterm")
+    screen, terminal = pty.openpty()
+    subprocess.run([command(), *words], stderr=terminal, check=True)
+    os.write(terminal, b"end")
+    shown = b""
+    while not shown.endswith(b"end"):
+        shown += os.read(screen, 1 << 16)
+    assert doing in shown.decode()
 
 
 def test_the_demo(folder, lake):

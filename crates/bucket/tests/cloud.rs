@@ -59,6 +59,16 @@ async fn each_reply_is_understood_and_nothing_is_resent() {
     assert_eq!(requests.load(Ordering::SeqCst), 11);
 }
 
+/// A forged segment can name any path, and cleanup would hand it to the bucket.
+#[tokio::test]
+async fn a_key_that_climbs_is_never_sent() {
+    let (endpoint, requests) = scripted().await;
+    let (bucket, key) = (s3(&endpoint), "tables/../404/NoSuchKey".to_owned());
+    assert!(matches!(bucket.get(&key, None).await, Err(Failure::Rejected(_))));
+    assert!(matches!(bucket.delete(&[key]).await, Err(Failure::Rejected(_))));
+    assert_eq!(requests.load(Ordering::SeqCst), 0);
+}
+
 #[tokio::test]
 async fn dead_and_frozen_endpoints_are_passed_over() {
     let ((_frozen, frozen), (_, dead)) = (listen().await, listen().await);
