@@ -6,6 +6,7 @@ megabytes, and a machine may run hundreds of writers.
 
 from __future__ import annotations
 
+import numbers
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, timedelta, timezone
@@ -75,6 +76,12 @@ def _to_arrow(rows: Any) -> Any:
         # A named index is data. An unnamed one is only what filtering left behind.
         return pa.Table.from_pandas(rows, preserve_index=any(rows.index.names))
     if isinstance(rows, Mapping):
+        for name, values in rows.items():
+            # pyarrow would make a row of each letter of a text.
+            if isinstance(values, str | bytes | Mapping | numbers.Number | None):
+                raise InvalidInputError(
+                    f"the column {name!r} must be a list of values: put a single row in a list"
+                )
         return pa.table(dict(rows))
     if _is_row_list(rows):
         columns = dict.fromkeys(name for row in rows for name in row)
@@ -138,8 +145,11 @@ def assignments(values: Assignments) -> list[tuple[str, str]]:
     """Text is SQL already. Numbers, booleans and None stand for themselves."""
 
     def sql(value: object) -> str:
-        if value is None or isinstance(value, str | int | float):
-            return "NULL" if value is None else str(value)
+        if value is None or isinstance(value, str):
+            return "NULL" if value is None else value
+        if isinstance(value, numbers.Number):
+            # Bare, `inf` and `nan` would be the names of columns.
+            return f"'{value}'::DOUBLE" if str(value).lstrip("-") in ("inf", "nan") else str(value)
         raise InvalidInputError(f'expected a SQL expression such as "kg * 2", not {value!r}')
 
     return [(column, sql(value)) for column, value in values.items()]

@@ -48,7 +48,7 @@ def open(
         allow_imports = [allow_imports]
     places = None if allow_imports is None else [os.fspath(place) for place in allow_imports]
     patience = _convert.optional_span("timeout", timeout)
-    return Lake(os.fspath(uri), options, via, patience, hedge, places)
+    return Lake(os.path.expanduser(uri), options, via, patience, hedge, places)
 
 
 class Lake:

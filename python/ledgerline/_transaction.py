@@ -74,7 +74,8 @@ class TransactionTable(RowWrites[None]):
     """A table within a transaction. Its methods mean what those of `Table` do.
 
     Reads see one version, with the transaction's own writes laid over it. A `writer` and
-    `sequence` on any write make the whole transaction apply exactly once.
+    `sequence` on any write make the whole transaction apply exactly once. If several tables have
+    them, they must all be new or all be repeats.
     """
 
     def __init__(self, transaction: _native.Transaction, table: Table) -> None:

@@ -3,13 +3,13 @@
 import json
 import subprocess
 import sys
-import time
 
 import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
 import requests
 from conftest import Server, ids, rows, run_json, wait_until
+from pyarrow.fs import FileSelector, S3FileSystem
 
 COMPACTOR = """
 import dataclasses, json, sys
@@ -73,18 +73,25 @@ def test_import_in_place(lake, folder, tmp_path):
 
 
 def test_import_from_another_prefix_of_a_bucket(cluster):
-    bucket = cluster("status")["bucket"]
-    first = ll.open(f"s3://{bucket}/first").create_table("t", rows(1).schema)
-    first.append(rows(1, 2))
-    second = ll.open(f"s3://{bucket}/second")
-    deadline = time.monotonic() + 60
-    while not second.tables():
-        try:
-            second.import_files("t", f"s3://{bucket}/first/tables")
-        except ll.NotFoundError:
-            assert time.monotonic() < deadline, "listings lag, but not for this long"
-            time.sleep(0.2)
-    assert ids(second.table("t").scan()) == [1, 2]
+    status = cluster("status")
+    store = S3FileSystem(endpoint_override=status["nodes"][0]["endpoint"], region="us-east-1")
+    pq.write_table(rows(1, 2), f"{status['bucket']}/old/a.parquet", filesystem=store)
+    wait_until(lambda: store.get_file_info(FileSelector(f"{status['bucket']}/old", True)))
+    lake = ll.open(f"s3://{status['bucket']}/lake")
+    lake.import_files("t", f"s3://{status['bucket']}/old")
+    assert ids(lake.table("t").scan()) == [1, 2]
+
+
+def test_no_file_of_any_lake_is_imported(table, folder, tmp_path):
+    """It may hold deleted rows, and that lake's cleanup may delete it."""
+    table.append(rows(1, 2))
+    table.delete("id = 1")
+    (file,) = table.scan().files()
+    itself = ll.open(folder.as_uri().replace("/lake", "/%6cake"))
+    for lake in itself, ll.open(tmp_path / "other"):
+        for place in folder, file:
+            with pytest.raises(ll.InvalidInputError, match="cleanup may delete"):
+                lake.import_files("copy", place)
 
 
 def test_maintain_once(table, folder):

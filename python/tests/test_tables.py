@@ -5,6 +5,7 @@ from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 
 import ledgerline as ll
+import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -165,3 +166,15 @@ def test_staged_rows_show_only_once_committed_and_only_once(table):
     with pytest.raises(ll.AlreadyExistsError):
         table.commit(staged[0])
     assert ids(table.scan()) == [1, 2]
+
+
+@pytest.mark.parametrize("value", [np.float32(2.5), np.int64(3), Decimal("0.25"), float("-inf")])
+def test_an_update_takes_any_plain_number(table, value):
+    table.append(rows(1))
+    table.update({"kg": value})
+    assert table.scan().to_arrow()["kg"].to_pylist() == [value]
+
+
+def test_a_tilde_is_the_home_folder(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    assert ll.open("~/lake").uri == f"{tmp_path}/lake/"

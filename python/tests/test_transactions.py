@@ -67,3 +67,17 @@ def test_a_named_writer_makes_a_transaction_exactly_once(lake, table, invoices):
             tx.table("invoices").append(rows(1))
             tx.table("shipments").append(rows(1), writer="billing", sequence=1)
     assert lake.snapshot().versions == {"invoices": 1, "shipments": 1}
+
+
+def test_a_new_batch_is_not_taken_for_saved_beside_a_replayed_one(lake, table, invoices):
+    def bill(**sequences):
+        with lake.transaction() as tx:
+            for name, sequence in sequences.items():
+                tx.table(name).append(rows(sequence), writer="billing", sequence=sequence)
+        return [commit.replayed for commit in tx.commits.values()]
+
+    assert [bill(invoices=1, shipments=1) for _ in range(2)] == [[False] * 2, [True] * 2]
+    for mixed in {"invoices": 1, "shipments": 2}, {"invoices": 2, "shipments": 1}:
+        with pytest.raises(ll.InvalidInputError, match="batch 2"):
+            bill(**mixed)
+    assert lake.snapshot().versions == {"invoices": 1, "shipments": 1}

@@ -21,7 +21,6 @@ function h(selector, ...children) {
 
 const count = (n) => n.toLocaleString("en");
 const rate = (n) => n.toFixed(n === 0 || n >= 10 ? 0 : n >= 1 ? 1 : 2);
-const brief = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 }).format;
 const date = (time) => new Date(time / 1000).toLocaleString("sv", { timeZone: "UTC" });
 const ago = (time, now) => (now - time < 2e6 ? "just now" : `${span((now - time) / 1e6)} ago`);
 
@@ -108,7 +107,7 @@ function drawTables({ lake, now, total, matching, page_size, tables }) {
   const row = (table) => [
     h("a", { href: href(table.name) }, table.name),
     ...(table.error ? [h("span.error", { title: table.error }, table.error)] : [
-      ago(table.time, now), rate(table.commits_per_second), count(table.version), brief(table.rows),
+      ago(table.time, now), rate(table.commits_per_second), count(table.version), count(table.rows),
       count(table.files), bytes(table.bytes), lag(table.checkpoint_lag), count(table.pin_count),
     ]),
   ];
@@ -132,7 +131,7 @@ function drawTable(table) {
     figures([
       ["Version", count(table.version)],
       ["Commits/s", rate(per_second.reduce((a, b) => a + b) / seconds)],
-      ["Stored rows", brief(table.rows)],
+      ["Stored rows", count(table.rows)],
       ["Files", count(table.files)],
       ["Size", bytes(table.bytes)],
       ["Checkpoint lag", [lag(table.checkpoint_lag), h("small", " positions")]],
@@ -181,8 +180,9 @@ function drawHistory({ commits, has_older }) {
   const sibling = (name) => (name === null ? h("span.tag", "dropped") : h("a.tag", { href: href(name) }, name));
   const row = (commit) => [
     count(commit.version), h("span.faint", date(commit.time)), spell(commit.operation),
-    h("span", { title: commit.author }, commit.author), change(commit.rows_added, commit.rows_deleted),
-    change(commit.files_added, commit.files_removed), commit.siblings.map(sibling),
+    h("span", { title: commit.author }, commit.author),
+    commit.operation === "compact" ? "" : change(commit.rows_added, commit.rows_deleted),
+    change(commit.files_added, commit.files_removed), h("div.tags", commit.siblings.map(sibling)),
   ];
   fill("history", title("History", state.until === null ? "live" : `up to version ${count(state.until)}`),
     grid(["Version", "UTC", "Operation", "By", ">Rows", ">Files", "Together with"], commits.map(row)),

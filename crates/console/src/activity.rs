@@ -74,9 +74,9 @@ impl Activity {
     }
 }
 
-/// A named writer's name, or else the random id of the client.
+/// A named writer's name, or else the start of the random id of the client.
 pub fn author(commit: &Digest) -> String {
-    let unnamed = || format!("client {:016x}", commit.request.client.0);
+    let unnamed = || format!("client {:08x}", commit.request.client.0 >> 32);
     commit.token.as_ref().map_or_else(unnamed, |token| token.name.clone())
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
+use itertools::Itertools;
 use ledgerline_data::Reader;
 use ledgerline_format::{Basis, Change, DataFile, Filter, IdSet};
 use ledgerline_log::Edit;
@@ -102,6 +103,9 @@ impl Draft {
     async fn change(&self) -> Result<Option<Change>> {
         let Some(operation) = self.operation else { return Ok(None) };
         self.token.iter().try_for_each(|token| writers::check_name(&token.name))?;
+        if !self.overlay.added.iter().map(|live| &live.file.location).all_unique() {
+            return Err(invalid("the same staged rows are given twice"));
+        }
         let (objects, table) = (self.table.lake.logs().objects(), self.table.id);
         let (kill, retire, keys) = futures::try_join!(
             attach_ids(objects, table, self.overlay.killed.clone()),

@@ -36,8 +36,6 @@ pub async fn find(lake: &Lake, place: &str) -> Result<Folder> {
         _ => (format!("{}/", place.trim_end_matches('/')), None),
     };
     let source = lake.source(TableId(0), &Location::Imported(uri.clone()))?;
-    let home = absolute(lake.uri()).unwrap_or_else(|_| lake.uri().to_owned());
-    let managed = format!("{}/tables/", home.trim_end_matches('/'));
 
     let (mut folder, mut after) = (Folder::default(), None);
     loop {
@@ -48,7 +46,7 @@ pub async fn find(lake: &Lake, place: &str) -> Result<Folder> {
             let path = listed.key.strip_prefix(&source.key).unwrap_or(&listed.key);
             let found = Found { uri: format!("{uri}{path}"), bytes: listed.bytes };
             if only.is_none_or(|name| name == path) {
-                folder.consider(path, found, &managed)?;
+                folder.consider(path, found)?;
             }
         }
     }
@@ -59,7 +57,7 @@ pub async fn find(lake: &Lake, place: &str) -> Result<Folder> {
 }
 
 impl Folder {
-    fn consider(&mut self, path: &str, found: Found, managed: &str) -> Result<()> {
+    fn consider(&mut self, path: &str, found: Found) -> Result<()> {
         let parts: Vec<_> = path.split('/').collect();
         if parts.contains(&"_delta_log") || path.ends_with(".metadata.json") {
             return Err(invalid(format!(
@@ -72,8 +70,12 @@ impl Folder {
         if !is_parquet(path) || parts.iter().any(|part| part.starts_with(['_', '.'])) {
             return Ok(());
         }
-        if found.uri.starts_with(managed) {
-            return Err(invalid(format!("cleanup may delete {}: append its rows", found.uri)));
+        if is_in_a_lake(&found.uri) {
+            return Err(invalid(format!(
+                "{} belongs to a lake: it may hold deleted rows, and cleanup may delete it. Scan \
+                 its table, and append the rows",
+                found.uri
+            )));
         }
         if self.files.len() >= MOST_FILES {
             return Err(invalid(format!(
@@ -85,6 +87,15 @@ impl Folder {
         self.files.push(found);
         Ok(())
     }
+}
+
+/// Goes by the layout, which holds for every lake, however its address is spelt.
+fn is_in_a_lake(uri: &str) -> bool {
+    let is_id = |id: &str| id.len() == 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
+    let parts = Vec::from_iter(uri.split('/'));
+    parts
+        .windows(3)
+        .any(|run| matches!(run, ["tables", id, "data" | "foreign" | "iceberg"] if is_id(id)))
 }
 
 fn is_parquet(name: &str) -> bool {

@@ -89,6 +89,8 @@ impl Logs {
     ) -> Result<Saved> {
         let edit = edits.get(index).ok_or_else(timed_out)?;
         let token = edit.change.as_ref().and_then(|c| c.token.as_ref()).ok_or_else(timed_out)?;
+        let others = edits.iter().filter(|other| other.table != edit.table);
+        try_join_all(others.map(|other| self.check_replayed(other, &edit.name))).await?;
         let search = async {
             let log = self.log(edit.table);
             let Some((request, mark)) =
@@ -108,6 +110,23 @@ impl Logs {
             )),
             error => error,
         })
+    }
+
+    /// A replay saves nothing, so a new batch in another of its tables must not pass for saved.
+    async fn check_replayed(&self, edit: &Edit, replayed: &str) -> Result<()> {
+        let Some(token) = edit.change.as_ref().and_then(|change| change.token.as_ref()) else {
+            return Ok(());
+        };
+        let head = self.settled(&self.log(edit.table)).await?;
+        let saved = head.state.table.streams.get(&token.name).and_then(|stream| stream.saved);
+        if saved.is_some_and(|(last, _)| last >= token.sequence) {
+            return Ok(());
+        }
+        Err(Error::InvalidInput(format!(
+            "nothing was added: the batch for {replayed:?} was saved before, but batch {} of {:?} \
+             for {:?} was not. Repeat a transaction whole, or give every table a new sequence",
+            token.sequence, token.name, edit.name
+        )))
     }
 
     /// A commit's mark in each of its tables, found by the one time that they share (R8).
