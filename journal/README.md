@@ -42,5 +42,6 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [model.md](model.md): the rules that an exhaustive search showed to be wrong, or needless.
 - [simulation.md](simulation.md): the shipped code under seeded faults, and what that found.
 - [fuzzing.md](fuzzing.md): damaging objects behind their checksums.
+- [bad-input.md](bad-input.md): a newcomer's mistakes, which no check of the log would make, and what they found.
 - [black-box-check.md](black-box-check.md): checking the promises from outside, while cleanup destroys the evidence.
 - [benchmark.md](benchmark.md): a runner that neither measures itself nor flatters the system.

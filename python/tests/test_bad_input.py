@@ -130,3 +130,9 @@ def test_errors_cross_between_processes():
     for error in ll.CommitUnknownError("why", "id"), ll.CorruptError("why", "key"), Missing("why"):
         copy = pickle.loads(pickle.dumps(error))
         assert (type(copy), str(copy), vars(copy)) == (type(error), "why", vars(error))
+
+
+def test_changes_do_not_hide_a_column_of_the_table(table):
+    table.add_column(pa.field("_change_type", pa.string()))
+    with pytest.raises(Invalid, match="_change_type"):
+        table.changes(after=0)

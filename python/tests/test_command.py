@@ -98,6 +98,10 @@ def test_no_number_in_a_text_file_is_cut_to_fit(run, lake, tmp_path, name, fits,
     assert table.scan(list(expected)).to_arrow().to_pylist() == [expected]
 
 
+def test_a_timeout_may_be_endless(run, table):
+    assert run("--timeout", "1e19", "append", "shipments", "first.parquet").returncode == 0
+
+
 def test_corruption_has_its_code_and_names_the_object(run, table, folder):
     table.append(rows(1))
     (file,) = folder.glob("tables/*/data/*/*")

@@ -3,8 +3,10 @@
 import json
 import subprocess
 import sys
+from datetime import datetime
 
 import ledgerline as ll
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import requests
@@ -70,6 +72,23 @@ def test_import_in_place(lake, folder, tmp_path):
     assert (report.files, report.skipped, report.version) == (1, 1, 2)
     lake.table("t").upsert(rows(3, 4))
     assert ids(lake.table("t").scan()) == [1, 2, 3, 4]
+
+
+def test_sparks_old_timestamps_keep_their_dates(lake, tmp_path):
+    first, last = datetime(1, 1, 1), datetime(9999, 12, 31, 23, 59, 59, 999_999)
+    nested = {"stops": [{"n": 1, "at": first}], "due": [("a", last)]}
+    expected = [{"id": 1, **nested, "until": last}]
+    at = pa.timestamp("us")
+    kinds = {"stops": pa.list_(pa.struct({"n": pa.int8(), "at": at})), "due": pa.map_("string", at)}
+    old = pa.Table.from_pylist(expected, pa.schema({"id": pa.int8(), **kinds, "until": at}))
+    path = tmp_path / "old.parquet"
+    pq.write_table(old, path, use_deprecated_int96_timestamps=True, store_schema=False)
+
+    lake.import_files("imported", path)
+    run_json("--lake", lake.uri, "create", "copied", "--from", path)
+    for name in "imported", "copied":
+        scan = lake.table(name).scan(where="until > '9000-01-01'::timestamp(6)")
+        assert scan.to_arrow().to_pylist() == expected
 
 
 def test_import_from_another_prefix_of_a_bucket(cluster):

@@ -11,8 +11,10 @@ use arrow::error::ArrowError;
 use arrow::{csv, ipc, json};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Error, Result, Rows, TableOptions};
-use ledgerline_data::{Shape, define};
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use ledgerline_data::{Shape, define, int96_as_microseconds};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
 
 use crate::Progress;
 
@@ -50,7 +52,10 @@ fn open(path: &Path, table: Option<&SchemaRef>) -> Result<Reader, ArrowError> {
     let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
     Ok(match extension.to_str().unwrap_or_default() {
         "parquet" | "pq" => {
-            let builder = ParquetRecordBatchReaderBuilder::try_new(file.into_inner())?;
+            let file = file.into_inner();
+            let metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+            let metadata = int96_as_microseconds(metadata)?;
+            let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
             Box::new(builder.with_batch_size(BATCH_ROWS).build()?)
         }
         "arrow" | "feather" => Box::new(ipc::reader::FileReader::try_new(file, None)?),

@@ -18,7 +18,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use crate::conform::{Conform, Origin};
 use crate::types::Form;
 use crate::work::decode;
-use crate::{Shape, WriteOptions, checksums, invalid, stats};
+use crate::{Shape, WriteOptions, checksums, int96_as_microseconds, invalid, stats};
 
 /// A file up to this long is read with one request, whatever is wanted of it.
 const SMALL_FILE_BYTES: u64 = 2 << 20;
@@ -135,7 +135,10 @@ impl Footer {
         let metadata = decode(&source.key, || {
             let thrift = &footer[..footer_bytes - FOOTER_SIZE];
             let metadata = Arc::new(ParquetMetaDataReader::decode_metadata(thrift)?);
-            ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new())
+            int96_as_microseconds(ArrowReaderMetadata::try_new(
+                metadata,
+                ArrowReaderOptions::new(),
+            )?)
         })?;
         let tail = Fetched { length, parts: vec![(length - tail.len() as u64, tail)] };
         Ok(Self { source, metadata, tail, has_checksums })

@@ -49,6 +49,12 @@ impl Table {
             ("_commit_version", DataType::UInt64),
             ("_commit_timestamp", time),
         ];
+        if let Some((name, _)) = added.iter().find(|(name, _)| through.shape().column(name).is_ok())
+        {
+            return Err(invalid(format!(
+                "changes have a column {name:?} of their own: rename the table's"
+            )));
+        }
         let added = added.map(|(name, kind)| Arc::new(Field::new(name, kind, false)));
         let fields: Vec<_> = through.schema().fields().iter().cloned().chain(added).collect();
         Ok(Changes { after, through, schema: Arc::new(Schema::new(fields)) })

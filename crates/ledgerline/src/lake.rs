@@ -15,6 +15,9 @@ use crate::import::Outside;
 use crate::stage::Stager;
 use crate::{Commit, CommitId, Error, Result, Rows, Table, TableId, TableOptions, Via};
 
+/// As good as for ever, and still safe to add to a clock.
+const LONGEST_TIMEOUT: Duration = Duration::from_hours(24 * 365);
+
 /// How to reach a lake. Nothing here bears on the safety of commits.
 #[derive(Clone)]
 pub struct Options {
@@ -94,6 +97,7 @@ impl Lake {
 
     fn at(uri: String, objects: Objects, options: Options) -> Self {
         let Options { via, timeout, checkpoint_every, manifest_shape, network, .. } = options;
+        let timeout = timeout.min(LONGEST_TIMEOUT);
         let outside = Outside::new(options.allow_imports, options.storage_options);
         let options =
             ledgerline_log::Options { via, timeout, checkpoint_every, manifest_shape, network };

@@ -1,0 +1,21 @@
+# Inputs that were taken, and should have been refused
+
+**The problem.** The model, the simulation and the fault checks all give the system well-formed rows, and then attack the log. None of them makes
+a newcomer's mistakes. So we spent a while making those by hand, about a hundred of them, against the Python package and the command. The log held.
+The edges did not: each of these was acknowledged, and stored or returned something wrong.
+
+| Given | What happened | Now |
+|---|---|---|
+| `append({"depot": "oslo"})`, meant as one row | Four rows of one letter each: pyarrow takes a text for a list | Refused |
+| `2.7` in a JSON file, for an integer column; `1.239` in a CSV file, for two decimals | Stored as 2 and 1.24: Arrow's parsers cut to fit | Read with spare digits, so the table's own exactness check refuses them |
+| An import of Spark's 96-bit timestamps, with 1500 or 2500 among them | Read as dates in 2084 and 1915: nanoseconds wrap around | Read as microseconds. Digits below that are lost, which Spark never writes |
+| An import of another lake's folder, or of this one's under another spelling | Deleted rows came back, and that lake's cleanup could delete the files | Refused by the layout of the path, and no longer by comparing addresses |
+| A transaction with a batch that was saved before in one table, and a new one in another | Reported as a replay, so the new batch passed for saved | Refused |
+| `changes()` of a table with its own `_change_type` | Two columns of one name, of which a dict keeps one | Refused |
+
+Each has a test that failed first. The first three share a cause: we had one strict check, `Shape::conform`, and took it that all rows
+passed through it whole. They do pass through it, but a library had changed them on the way.
+
+**Left as they are.** A time in a text file is cut to its column's unit. `create --from` guesses a text file's types, so `007` becomes 7.
+An update casts as SQL does, so a float too large for 32 bits becomes infinity. `overwrite` of a reader that has been read already empties the table,
+as there is no telling it from no rows. `restore` undoes any of these.
