@@ -1,7 +1,7 @@
 # Inputs that were taken, and should have been refused
 
 **The problem.** The model, the simulation and the fault checks all give the system well-formed rows, and then attack the log. None of them makes
-a newcomer's mistakes. So we spent a while making those by hand, about a hundred of them, against the Python package and the command. The log held.
+a newcomer's mistakes. So we made some dozens of those by hand, against the Python package and the command. The log held.
 The edges did not: each of these was acknowledged, and stored or returned something wrong.
 
 | Given | What happened | Now |
@@ -9,7 +9,7 @@ The edges did not: each of these was acknowledged, and stored or returned someth
 | `append({"depot": "oslo"})`, meant as one row | Four rows of one letter each: pyarrow takes a text for a list | Refused |
 | `2.7` in a JSON file, for an integer column; `1.239` in a CSV file, for two decimals | Stored as 2 and 1.24: Arrow's parsers cut to fit | Read with spare digits, so the table's own exactness check refuses them |
 | An import of Spark's 96-bit timestamps, with 1500 or 2500 among them | Read as dates in 2084 and 1915: nanoseconds wrap around | Read as microseconds. Digits below that are lost, which Spark never writes |
-| An import of another lake's folder, or of this one's under another spelling | Deleted rows came back, and that lake's cleanup could delete the files | Refused by the layout of the path, and no longer by comparing addresses |
+| An import of another lake's folder, or of this one's under another spelling | Accepted, though such files hold deleted rows, and that lake's cleanup may delete them | Refused by the layout of the path, and no longer by comparing addresses |
 | A transaction with a batch that was saved before in one table, and a new one in another | Reported as a replay, so the new batch passed for saved | Refused |
 | `changes()` of a table with its own `_change_type` | Two columns of one name, of which a dict keeps one | Refused |
 

@@ -25,7 +25,18 @@ Tests hold it to this. With 2,000 tables, a page reads nothing of any table that
 | The largest table: summary; latest history; file sizes | 25; 13; 33 |
 | Its history at version 500,000 | 75 |
 
-Under S3's delays each round of requests adds its own, and that was not timed.
+The same lake was timed again, twice, with the store on its `s3` profile: a debug build, with a load average over 100 on 32 cores.
+
+| | ms |
+|---|---|
+| The first page of tables, cold; again | 843, 947; 135, 225 |
+| The page at table 1,000, cold | 362, 525 |
+| The largest table: summary; latest history; file sizes | 56, 94; 46, 77; 97, 186 |
+| Its history at version 500,000 | 234, 311 |
+| Chromium, from opening that table's page until its history is drawn | 720, 590 |
+
+Looking at that page showed what the tests had not: seven-digit versions pushed a transaction's other tables out of sight, a billion rows
+read "1B" beside sizes in B, and a compaction seemed to add a million rows.
 
 **Escaping.** Column names and writers' names are any text. Rather than escape at each use, the page has one function that makes elements,
 and it puts strings only in text nodes and properties. The token travels in a header and not in a cookie, which every other port of the host would get.
