@@ -4,11 +4,11 @@ PYTHON ?= python3
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 LIBRARY := lib_native.$(if $(filter Darwin,$(shell uname)),dylib,so)
 BENCH := $(TARGET)/release/ledgerline-bench
-PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/bin/python bench/peers/run.py
+PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/bin/python bench/peers
 WORKLOAD ?= storm
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: build demo bench bench-peers tpch $(BENCH) test lint test-rust test-python test-engines engines browser develop format clean
+.PHONY: build demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines browser develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .PHONY: check-faces check-trim check-corvid
 .NOTPARALLEL:
@@ -28,9 +28,18 @@ bench: $(BENCH)
 
 ## Other table formats on the same store. Two of them need Postgres.
 bench-peers: $(BENCH) bench/peers/.venv/ready
-	$(BENCH) cold-plan
-	$(PEERS) plan $(ARGS)
-	$(PEERS) commits $(ARGS)
+	$(BENCH) scale files --plans-only
+	$(PEERS)/run.py plan $(ARGS)
+	$(PEERS)/run.py commits $(ARGS)
+
+## Bulk append and full scan of TPC-H lineitem, beside deltalake and plain Parquet.
+bench-lineitem: $(BENCH) bench/peers/.venv/ready
+	bench/peers/.venv/bin/pip install .
+	$(PEERS)/lineitem.py $(ARGS)
+
+## What long histories, many files and many tables cost: make bench-scale ARGS="history --versions 10000"
+bench-scale: $(BENCH)
+	$(BENCH) scale $(ARGS)
 
 ## The TPC-H queries through `lake.sql`, beside DataFusion: make tpch ARGS="--scale 0.1"
 tpch: build

@@ -8,7 +8,6 @@
 
 mod actors;
 mod check;
-mod cold_plan;
 mod commands;
 mod meter;
 mod past;
@@ -17,6 +16,7 @@ mod preload;
 mod record;
 mod report;
 mod rows;
+mod scale;
 mod schedule;
 mod stage;
 mod workload;
@@ -30,6 +30,10 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::actors::{Part, Role};
 use crate::commands::{Choice, Share};
+
+/// As in the shipped command, whose relays and store nodes this program stands in for.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Ledgerline's benchmark. A store that is already running is found through the AWS_* variables.
 #[derive(Parser)]
@@ -77,8 +81,8 @@ enum Command {
         #[arg(long)]
         brief: bool,
     },
-    /// Time new processes that open a table of many files and plan a scan.
-    ColdPlan(cold_plan::Args),
+    /// Measure what long histories, many files and many tables cost.
+    Scale(scale::Args),
     /// Run a command beside a new store, which the AWS_* variables and LEDGERLINE_LAKE then name.
     WithStore {
         /// Overrides a setting of the store, such as store.nodes=3.
@@ -94,7 +98,11 @@ enum Command {
         part: Part,
     },
     #[command(hide = true)]
-    PlanOnce { lake: String, filter: String },
+    Job {
+        lake: String,
+        #[arg(value_parser = |text: &str| serde_json::from_str::<scale::Job>(text))]
+        job: scale::Job,
+    },
     #[command(hide = true, subcommand)]
     Cluster(ledgerline_store::ClusterCommand),
     #[command(hide = true, subcommand)]
@@ -116,7 +124,7 @@ fn main() -> Result<ExitCode> {
         _ => Runtime::new()?,
     };
     let code = runtime.block_on(async {
-        let owns_store = matches!(command, Command::Run { .. } | Command::ColdPlan(_));
+        let owns_store = matches!(command, Command::Run { .. } | Command::Scale(_));
         tokio::select! {
             code = command.execute() => code,
             () = ledgerline_serve::terminated(), if owns_store => Ok(ExitCode::FAILURE),
@@ -158,9 +166,12 @@ impl Command {
             }
             Self::Prepare { choice, lake } => commands::prepare(choice, &lake).await?,
             Self::Work { choice, share } => commands::work(choice, share).await?,
-            Self::ColdPlan(args) => cold_plan::compare(args).await?,
+            Self::Scale(args) => scale::run(args).await?,
             Self::Act { folder, part } => actors::act(&folder, part).await?,
-            Self::PlanOnce { lake, filter } => cold_plan::once(&lake, &filter).await?,
+            Self::Job { lake, job } => {
+                stage::end_with_parent();
+                job.run(&lake).await?;
+            }
             Self::Cluster(command) => command.run(true).await?,
             Self::Store(command) => command.run().await?,
         }

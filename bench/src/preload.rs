@@ -13,14 +13,15 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Lake, Options, Table, TableOptions, Time, VacuumOptions, Via};
 use ledgerline_bucket::{Bucket, Env, Haste, Memory, Objects, Policy};
 use ledgerline_format::{
-    Basis, Bounds, Change, ColumnBounds, DataFile, Definition, FileName, Location, Operation, Value,
+    Attached, Basis, Bounds, Change, ColumnBounds, DataFile, Definition, FileName, KeySet,
+    Location, Operation, Value,
 };
 use ledgerline_log::Edit;
 use parking_lot::Mutex;
 
 use crate::past::{PIN, PINNED_TICK, Past, ROWS, TICKS};
 use crate::rows::{SCHEMA, table_name};
-use crate::workload::Workload;
+use crate::workload::{History, Workload};
 
 /// Holds the time of the first tick, and marks the lake as ready.
 const DAWN: &str = "bench/dawn";
@@ -30,6 +31,7 @@ pub const FIRST_DAY: i64 = -(1 << 30);
 const SMALL_BYTES: u64 = 12_000;
 /// Large enough for compaction to leave alone.
 const LARGE_BYTES: u64 = 256 << 20;
+const UPSERT_KEYS: u64 = 100;
 const AT_ONCE: usize = 512;
 
 /// When a prepared lake's history began.
@@ -63,8 +65,9 @@ pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time
         let spells = |rank| past.spells(rank, tick)..past.spells(rank, tick + 1);
         let busy = tables.iter().enumerate().take_while(|(rank, _)| past.spells(*rank, TICKS) > 0);
         let busy = busy.filter(|(rank, _)| !spells(*rank).is_empty()).map(|(rank, table)| {
-            let (per_segment, compacts) = (workload.history.per_segment, past.compacts);
-            let scribe = Scribe { table: table.clone(), spell: past.spell, per_segment, compacts };
+            let History { per_segment, upsert_every, .. } = workload.history;
+            let (table, spell, compacts) = (table.clone(), past.spell, past.compacts);
+            let scribe = Scribe { table, spell, per_segment, upsert_every, compacts };
             tokio::spawn(scribe.write(spells(rank)))
         });
         try_join_all(busy).await?.into_iter().collect::<Result<()>>()?;
@@ -152,22 +155,20 @@ struct Scribe {
     table: Table,
     spell: u64,
     per_segment: usize,
+    upsert_every: u64,
     compacts: bool,
 }
 
 impl Scribe {
     async fn write(self, spells: std::ops::Range<u64>) -> Result<()> {
-        let logs = self.table.lake().logs();
-        let definition = logs.definition(self.table.id()).await?;
-        let names = logs.data_names(self.table.id()).await?;
+        let phantoms = Phantoms::of(&self.table).await?;
         let bytes = if self.compacts { SMALL_BYTES } else { LARGE_BYTES };
         for spell in spells {
             let rows = spell * self.spell * ROWS..(spell + 1) * self.spell * ROWS;
             let starts: Vec<_> = rows.clone().step_by(ROWS as usize).collect();
             for segment in starts.chunks(self.per_segment) {
                 let append = |first: &u64| {
-                    let file = describe(&definition, names(), spell, *first..first + ROWS, bytes);
-                    self.commit(Change { add: vec![file], ..Change::default() }, None)
+                    self.append(phantoms.file(spell, *first..first + ROWS, bytes), first / ROWS)
                 };
                 try_join_all(segment.iter().map(append)).await?;
                 self.let_checkpoints_keep_up().await?;
@@ -175,7 +176,7 @@ impl Scribe {
             if self.compacts {
                 // Each commit adds one file, so versions and files count up together.
                 let first = spell * (self.spell + 1);
-                let file = describe(&definition, names(), spell, rows.clone(), LARGE_BYTES);
+                let file = phantoms.file(spell, rows.clone(), LARGE_BYTES);
                 let change = Change {
                     operation: Operation::Compact,
                     add: vec![DataFile { stored_ids: Some((rows.start, rows.end - 1)), ..file }],
@@ -187,6 +188,18 @@ impl Scribe {
             }
         }
         Ok(())
+    }
+
+    async fn append(&self, file: DataFile, number: u64) -> ledgerline::Result<()> {
+        let change = Change { add: vec![file], ..Change::default() };
+        if number.checked_rem(self.upsert_every) != Some(0) {
+            return self.commit(change, None).await;
+        }
+        let keys = key_hashes(number * UPSERT_KEYS..(number + 1) * UPSERT_KEYS);
+        let keys = Some(Attached::Inline(keys));
+        let head = self.table.lake().logs().log(self.table.id()).recent(Duration::MAX).await?;
+        let basis = Basis { version: head.state.table.mark.version, read: None };
+        self.commit(Change { operation: Operation::Upsert, keys, ..change }, Some(basis)).await
     }
 
     async fn commit(&self, change: Change, basis: Option<Basis>) -> ledgerline::Result<()> {
@@ -208,15 +221,48 @@ impl Scribe {
     }
 }
 
-/// A file of these rows, as its writer would describe it. Each spell has a partition of its own.
+/// The hashes of these made-up keys.
+pub fn key_hashes(keys: std::ops::Range<u64>) -> KeySet {
+    keys.map(|key| xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes())).collect()
+}
+
+/// Describes files that are never written, as their writer would.
+pub struct Phantoms {
+    definition: Arc<Definition>,
+    names: Arc<dyn Fn() -> FileName + Send + Sync>,
+}
+
+impl Phantoms {
+    pub async fn of(table: &Table) -> Result<Self> {
+        let definition = table.lake().logs().definition(table.id()).await?;
+        Ok(Self { definition, names: table.lake().folder(table.id()).await?.names })
+    }
+
+    /// The large file with this place in load order. Its length and two of its columns' bounds are
+    /// random, so that a list of them packs no better than a real one.
+    pub fn numbered(&self, number: u64, day: u64) -> DataFile {
+        let bytes = LARGE_BYTES + rand::random_range(0..LARGE_BYTES / 8);
+        let mut file = self.file(day, number * ROWS..(number + 1) * ROWS, bytes);
+        for bounds in &mut file.bounds.0[2..4] {
+            let [low, span] = rand::random::<[u32; 2]>().map(i64::from);
+            (bounds.min, bounds.max) = (Some(Value::Int(low)), Some(Value::Int(low + span)));
+        }
+        file
+    }
+
+    fn file(&self, day: u64, rows: std::ops::Range<u64>, bytes: u64) -> DataFile {
+        describe(&self.definition, (self.names)(), day, rows, bytes)
+    }
+}
+
 fn describe(
     definition: &Definition,
     name: FileName,
-    spell: u64,
+    day: u64,
     rows: std::ops::Range<u64>,
     bytes: u64,
 ) -> DataFile {
-    let day = FIRST_DAY + spell as i64;
+    let day = FIRST_DAY + day as i64;
     let ids = (FIRST_ID + rows.start as i64, FIRST_ID + rows.end as i64 - 1);
     let numbers =
         [ids, (day, day), (0, 0), (0, 39_999)].map(|(a, b)| (Value::Int(a), Value::Int(b)));

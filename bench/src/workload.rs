@@ -64,6 +64,7 @@ pub struct Lake {
 pub struct History {
     pub commits: u64,
     pub compact_every: u64,
+    pub upsert_every: u64,
     pub per_segment: usize,
     pub days: u64,
 }

@@ -113,10 +113,24 @@ fn cpu_seconds(process: u32) -> Option<f64> {
     Some(ticks.sum::<Option<f64>>()? / rustix::param::clock_ticks_per_second() as f64)
 }
 
+/// The processor time that this process has used.
+pub fn my_cpu_seconds() -> f64 {
+    cpu_seconds(std::process::id()).unwrap_or_default()
+}
+
 /// A process's own memory, without the program's code.
 pub fn resident_megabytes(process: u32) -> Option<f64> {
+    megabytes(process, "RssAnon:")
+}
+
+/// The most memory that this process has held, with the program's code.
+pub fn peak_megabytes() -> Option<f64> {
+    megabytes(std::process::id(), "VmHWM:")
+}
+
+fn megabytes(process: u32, field: &str) -> Option<f64> {
     let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
+    let line = status.lines().find_map(|line| line.strip_prefix(field))?;
     Some(line.split_whitespace().next()?.parse::<f64>().ok()? / 1024.0)
 }
 

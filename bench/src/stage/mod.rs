@@ -6,5 +6,8 @@ mod progress;
 mod store;
 
 pub use drive::drive;
-pub use flock::{allow_many_sockets, end_with_parent, myself, resident_megabytes, signal};
+pub use flock::{
+    allow_many_sockets, end_with_parent, my_cpu_seconds, myself, peak_megabytes,
+    resident_megabytes, signal,
+};
 pub use store::{Counts, Store, end_with_owner};
