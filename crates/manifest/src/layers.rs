@@ -9,9 +9,13 @@ use ledgerline_format::codec::Framed;
 use ledgerline_format::{IdSet, Layer, Layers, Result, SetEdit};
 use serde::{Deserialize, Serialize};
 
+use crate::bridge::{Chunk, bridge};
 use crate::pieces::{Draft, Pieces, Span};
 use crate::plan::absorbs;
 use crate::ranges::{Ids, Ranges, extent, stretches};
+
+/// Every reader of a layer fetches its index, so the chunks of a large one grow instead.
+const MOST_CHUNKS: usize = 8192;
 
 /// The last frame of a layer of several chunks: the ids that each covers, and its place.
 #[derive(Serialize, Deserialize)]
@@ -62,21 +66,27 @@ impl Pieces<'_> {
 
     /// What some layers together do within `ranges`.
     async fn flatten(self, layers: &[Layer], ranges: &Ranges) -> Result<SetEdit> {
-        let layers = layers.iter().filter(|layer| ranges.overlap(&layer.ids));
+        let layers = Vec::from_iter(layers.iter().filter(|layer| ranges.overlap(&layer.ids)));
+        let indexes = try_join_all(layers.iter().map(|layer| self.chunks(layer, ranges))).await?;
+        let reads = layers.iter().zip(bridge(&indexes));
+        let reads = reads.map(async |(layer, spans)| self.read_layer(layer, &spans, ranges).await);
         let mut whole = SetEdit::default();
-        for layer in try_join_all(layers.map(|layer| self.read_layer(layer, ranges))).await? {
+        for layer in try_join_all(Vec::from_iter(reads)).await? {
             follow(&mut whole, &layer.cleared, &layer.added);
         }
         Ok(whole)
     }
 
-    async fn read_layer(self, layer: &Layer, ranges: &Ranges) -> Result<SetEdit> {
+    async fn chunks(self, layer: &Layer, ranges: &Ranges) -> Result<Vec<Chunk>> {
         let only = || Index(vec![(layer.ids.clone(), 0..layer.piece.bytes)]);
         let Index(chunks) = self.index(&layer.piece).await?.unwrap_or_else(only);
-        let chunks = chunks.into_iter().filter(|(ids, _)| ranges.overlap(ids));
-        let spans = Vec::from_iter(chunks.map(|(_, span)| span));
+        let chunk = |(ids, span)| Chunk { span, is_needed: ranges.overlap(&ids) };
+        Ok(chunks.into_iter().map(chunk).collect())
+    }
+
+    async fn read_layer(self, layer: &Layer, spans: &[Span], ranges: &Ranges) -> Result<SetEdit> {
         let mut whole = SetEdit::default();
-        for chunk in self.read(&layer.piece, &spans, &|edit| Ok(select(ranges, &edit))).await? {
+        for chunk in self.read(&layer.piece, spans, &|edit| Ok(select(ranges, &edit))).await? {
             whole.cleared |= &chunk.cleared;
             whole.added |= &chunk.added;
         }
@@ -107,8 +117,9 @@ impl Pieces<'_> {
     async fn write_layer(self, edit: &SetEdit) -> Result<Option<Layer>> {
         let Some(ids) = reach(edit) else { return Ok(None) };
         let starts = |set| stretches(set, ids.clone()).map(|stretch| *stretch.start());
-        let starts = starts(&edit.cleared).merge(starts(&edit.added));
-        let cuts = Vec::from_iter(starts.step_by(self.shared.shape.chunk_stretches).dedup());
+        let starts = || starts(&edit.cleared).merge(starts(&edit.added));
+        let step = self.shared.shape.chunk_stretches.max(starts().count().div_ceil(MOST_CHUNKS));
+        let cuts = Vec::from_iter(starts().step_by(step).dedup());
         let ends = cuts.iter().skip(1).map(|next| next - 1).chain([*ids.end()]);
         let ranges = Vec::from_iter(cuts.iter().zip(ends).map(|(start, end)| *start..=end));
 

@@ -9,6 +9,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod block;
+mod bridge;
 mod columns;
 mod extend;
 mod layers;
@@ -48,7 +49,7 @@ pub struct Shape {
     loose_cells: usize,
     /// The root holds the newest edit of a set until it is this long.
     top_bytes: u64,
-    /// How many stretches of consecutive ids go into one frame of a layer.
+    /// How many stretches of consecutive ids go into one frame of a layer, at least.
     chunk_stretches: usize,
 }
 
@@ -59,7 +60,7 @@ impl Shape {
         run_files: 256 << 10,
         loose_cells: 512,
         top_bytes: 8 << 10,
-        chunk_stretches: 16 << 10,
+        chunk_stretches: 256,
     };
 
     /// For tests: a few dozen files make every kind of piece.

@@ -19,7 +19,8 @@ const CACHE_BYTES: usize = 64 << 20;
 const YOUNG_BYTES: usize = 2 << 20;
 /// Neighbouring frames are read together, up to this length.
 const READ_BYTES: u64 = 1 << 20;
-const READS_PER_PIECE: usize = 32;
+/// Bounds the memory that reading a piece takes.
+const BYTES_PER_PIECE: u64 = 32 << 20;
 const READS: usize = 256;
 
 /// Where a frame lies in its piece.
@@ -103,7 +104,10 @@ impl Pieces<'_> {
             extracted
         };
         let reads = Vec::from_iter(neighbours(spans).map(read));
-        stream::iter(reads).buffered(READS_PER_PIECE).try_concat().await
+        let bytes = spans.iter().map(|span| span.end.saturating_sub(span.start));
+        let is_small = bytes.fold(0, u64::saturating_add) <= BYTES_PER_PIECE;
+        let at_once = if is_small { reads.len() } else { (BYTES_PER_PIECE / READ_BYTES) as usize };
+        stream::iter(reads).buffered(at_once.max(1)).try_concat().await
     }
 
     /// The frames at adjoining spans, by at most one request.

@@ -100,6 +100,22 @@ async fn a_few_more_dead_rows_leave_the_many_alone() {
 }
 
 #[tokio::test]
+async fn files_from_all_over_a_table_read_only_some_of_its_dead_rows() {
+    let mut table = Table::with_files(1).await;
+    let mut row = || table.freight.random.random_range(0..1 << 30);
+    let rows = IdSet::from_sorted_iter((0..3_000_000).map(|n| n * 350 + row() % 300)).unwrap();
+    let files = Vec::from_iter((0..500).map(|_| row()).map(|first| first..=first + 999));
+    let expected = files.iter().map(|ids| rows.range_cardinality(ids.clone())).sum::<u64>();
+    table.checkpoint(Change { kill: Some(Attached::Inline(rows)), ..Change::default() }).await;
+    let whole = table.bucket.bill().written;
+
+    let dead = table.cold().dead_rows(TABLE, &table.manifest, &[], &files).await.unwrap();
+    let bill = table.bucket.bill();
+    assert_eq!(dead.len(), expected);
+    assert!(bill.read < whole / 2 && bill.gets < 250, "{bill:?} of {whole}");
+}
+
+#[tokio::test]
 async fn a_damaged_piece_is_named() {
     let table = Table::with_files(5000).await;
     let key = layout::file(TABLE.into(), Area::Checkpoints, table.manifest.runs[0].piece.name);
