@@ -179,7 +179,8 @@ impl Scribe {
                 let file = phantoms.file(spell, rows.clone(), LARGE_BYTES);
                 let change = Change {
                     operation: Operation::Compact,
-                    add: vec![DataFile { stored_ids: Some((rows.start, rows.end - 1)), ..file }],
+                    add: vec![DataFile { stored_ids: Some((rows.start, rows.end - 1)), ..file }]
+                        .into(),
                     remove: (first..first + self.spell).collect(),
                     ..Change::default()
                 };
@@ -191,7 +192,7 @@ impl Scribe {
     }
 
     async fn append(&self, file: DataFile, number: u64) -> ledgerline::Result<()> {
-        let change = Change { add: vec![file], ..Change::default() };
+        let change = Change { add: vec![file].into(), ..Change::default() };
         if number.checked_rem(self.upsert_every) != Some(0) {
             return self.commit(change, None).await;
         }

@@ -1,5 +1,6 @@
 //! Data files that no commit added. Only a listing can find them.
 
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
@@ -31,11 +32,10 @@ impl Sweep<'_> {
         let (log, state) = (self.log.id(), &round.head.state);
         let queued = Vec::from_iter(queued(state).flat_map(|change| &change.add));
         let queued =
-            Vec::from_iter(queued.iter().filter_map(|file| file.location.key(round.table)));
+            BTreeSet::from_iter(queued.iter().filter_map(|file| file.location.key(round.table)));
         let is_orphan = |key: &str, _| {
-            layout::file_name(log, Area::Data, key).is_some_and(|name| {
-                !state.table.has_committed(name) && !queued.iter().any(|queued| queued == key)
-            })
+            layout::file_name(log, Area::Data, key)
+                .is_some_and(|name| !state.table.has_committed(name) && !queued.contains(key))
         };
         let listing = Listing::stamped(log, Area::Data, state.swept.orphans..round.fence.stamp);
         self.delete_listed(Kind::Orphan, listing, is_orphan).await?;

@@ -1,5 +1,6 @@
 //! The committer's rules: what record a request gets.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -141,7 +142,13 @@ fn check_queue(
 
 fn may_repeat(mine: &Change, theirs: &Change) -> bool {
     matches!((&mine.token, &theirs.token), (Some(a), Some(b)) if a.name == b.name)
-        || mine.new_names().any(|name| theirs.new_names().any(|other| other == name))
+        || share_a_name(mine, theirs)
+}
+
+fn share_a_name(a: &Change, b: &Change) -> bool {
+    let (few, many) = if a.add.len() < b.add.len() { (a, b) } else { (b, a) };
+    let names = BTreeSet::from_iter(few.new_names());
+    many.new_names().any(|name| names.contains(&name))
 }
 
 fn check_change(state: &State, change: &Change) -> Result<(), Obstacle> {

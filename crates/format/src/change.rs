@@ -9,8 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{self, Area};
 use crate::{
-    Attached, Bounds, Definition, FileId, FileName, Filter, IdSet, KeySet, Position, RequestId,
-    RowId, TableId, Time, Version,
+    Attached, Bounds, Definition, FileId, FileName, Filter, IdSet, KeySet, List, Position,
+    RequestId, RowId, TableId, Time, Version,
 };
 
 /// Where a data file lies.
@@ -150,11 +150,11 @@ pub struct Change {
     /// What the user asked for.
     pub operation: Operation,
     /// New files. None is empty.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub add: Vec<DataFile>,
+    #[serde(skip_serializing_if = "List::is_empty")]
+    pub add: List<DataFile>,
     /// Files that a restore brings back, with the ids that they had.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub revive: Vec<LiveFile>,
+    #[serde(skip_serializing_if = "List::is_empty")]
+    pub revive: List<LiveFile>,
     /// The ids of files that leave the table.
     #[serde(skip_serializing_if = "IdSet::is_empty")]
     pub remove: IdSet,
@@ -197,6 +197,11 @@ impl Change {
         !self.is_blind() && self.operation != Operation::Compact
     }
 
+    /// How many files it lists.
+    pub fn listed(&self) -> usize {
+        self.add.len() + self.revive.len()
+    }
+
     /// The files that hold its large sets.
     pub fn set_files(&self) -> impl Iterator<Item = FileName> {
         let ids = [&self.kill, &self.retire].into_iter().flatten().filter_map(Attached::file);
@@ -224,7 +229,7 @@ impl Change {
     /// Whether a well-behaved writer could have made it.
     pub(crate) fn is_well_formed(&self) -> bool {
         let mut files = self.add.iter().chain(self.revive.iter().map(|live| &live.file));
-        let mut seen = HashSet::new();
+        let mut seen = HashSet::with_capacity(self.listed());
         files.all(|file| {
             (1..1 << 40).contains(&file.rows)
                 && file.location.stays_inside()

@@ -20,6 +20,7 @@ mod digest;
 mod error;
 mod ids;
 pub mod layout;
+mod list;
 mod manifest;
 mod pairs;
 mod record;
@@ -48,6 +49,7 @@ pub use ids::{
     ClientId, ColumnId, FileId, FileName, LogId, Position, RequestId, RowId, TableId, Time, TxnId,
     Version,
 };
+pub use list::List;
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
 pub use record::{Action, Fence, Lane, Part, Pin, Pinned, Record, Refusal, Segment, Swept};
 pub use request::{Answer, Basis, Post, Request, Ticket, Undecided, Write};

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use ledgerline_format::codec::{self, DecodeError, Framed};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    ClientId, CommitId, FileName, Floor, IdSet, KeySet, LogId, RequestId, Root, Segment, TableId,
-    Time,
+    ClientId, CommitId, FileName, Floor, IdSet, KeySet, List, LogId, RequestId, Root, Segment,
+    TableId, Time,
 };
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -105,5 +105,28 @@ fn a_large_key_set_meets_exactly_its_own_keys() {
     for hash in hashes {
         assert!(!KeySet::from_iter([hash ^ 1, hash]).is_disjoint(&many));
         assert!(many.is_disjoint(&KeySet::from_iter([hash ^ 1])));
+    }
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Listing<L>(L);
+
+impl<L: serde::Serialize + serde::de::DeserializeOwned> Framed for Listing<L> {
+    const KIND: u8 = 0;
+}
+
+#[test]
+fn a_list_is_read_back_in_either_form_and_as_last_changed() {
+    for length in [0, 2048, 2049, 10_000] {
+        let mut numbers = Vec::from_iter(0..length);
+        let read = |bytes: &[u8]| codec::decode::<Listing<List<u64>>>(bytes).unwrap();
+        let Listing(mut list) = read(&codec::encode(&Listing(List::from(numbers.clone()))));
+        assert_eq!((&*list, list.packed_bytes() > 0), (&numbers, length > 2048));
+        // Before there were parcels, a list of any length was plain.
+        assert_eq!(*read(&codec::encode(&Listing(numbers.clone()))).0, numbers);
+
+        list.push(7);
+        numbers.push(7);
+        assert_eq!(*read(&codec::encode(&Listing(list))).0, numbers);
     }
 }

@@ -35,7 +35,7 @@ impl Table {
         )?;
         let mut change = Change {
             operation: Operation::Restore(then.version()),
-            revive: files_then,
+            revive: files_then.into(),
             remove: ids_now - ids_then,
             kill,
             retire,

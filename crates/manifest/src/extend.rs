@@ -143,7 +143,12 @@ impl Pieces<'_> {
                 tokio::task::yield_now().await;
             }
         }
-        fresh.for_each(|live| stack.push(live));
+        while fresh.peek().is_some() {
+            fresh.by_ref().take(block_files).for_each(|live| stack.push(live));
+            if !is_small {
+                tokio::task::yield_now().await;
+            }
+        }
         self.write_run(stack, key).await
     }
 }

@@ -117,7 +117,7 @@ impl Model {
         };
         let (remove, revive) = (pick(&step.remove), pick(&step.revive));
         let commits = history.commit(Change {
-            add: step.add.clone(),
+            add: step.add.clone().into(),
             remove: remove.keys().collect(),
             revive: revive.values().cloned().collect(),
             kill: Some(Attached::Inline(step.kill.iter().collect())),

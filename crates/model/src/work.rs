@@ -67,7 +67,7 @@ impl Work {
     fn change(self) -> Option<Change> {
         let of = |operation| Change { operation, ..Change::default() };
         // Imported files have no names for the table to remember, so only R3 stops a repeat.
-        let add = || vec![data_file(Location::Imported(String::new()))];
+        let add = || vec![data_file(Location::Imported(String::new()))].into();
         Some(match self {
             Self::Read | Self::Nothing | Self::Reserve(_) => return None,
             Self::Create => Change { definition: Some(Arc::default()), ..of(Operation::Create) },

@@ -160,7 +160,7 @@ impl Process {
         revive.retain(|old| !live.contains(old));
         let change = Change {
             operation: Operation::Restore(version),
-            revive,
+            revive: revive.into(),
             remove,
             replaces: Some(Filter::ALL),
             ..Change::default()
@@ -220,7 +220,7 @@ pub fn described(location: Location) -> DataFile {
 }
 
 pub fn adding(file: DataFile) -> Change {
-    Change { add: vec![file], ..Change::default() }
+    Change { add: vec![file].into(), ..Change::default() }
 }
 
 pub fn edit(table: TableId, change: Change, saw: Option<Version>) -> Edit {

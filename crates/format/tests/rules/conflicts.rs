@@ -94,7 +94,7 @@ fn a_new_definition_refuses_its_rivals_and_files_that_it_cannot_read() {
     let lost = Err(Refusal::Conflict(1, Reason::Definition));
     assert_eq!(log.try_commit(alter), lost);
     assert_eq!(log.try_commit(append()), lost);
-    let add = vec![DataFile { revision: 1, ..append().add.remove(0) }];
+    let add = vec![DataFile { revision: 1, ..append().add.remove(0) }].into();
     assert_eq!(log.try_commit(Change { add, ..append() }), Ok(2));
 }
 
@@ -106,8 +106,8 @@ fn malformed_changes_are_refused() {
         foreign("../log/1"),
         foreign("/etc/passwd"),
         foreign("a\\b"),
-        Change { add: vec![DataFile { rows: 0, ..one.clone() }], ..append() },
-        Change { add: vec![one.clone(), one], ..append() },
+        Change { add: vec![DataFile { rows: 0, ..one.clone() }].into(), ..append() },
+        Change { add: vec![one.clone(), one].into(), ..append() },
         Change { operation: Operation::Create, ..Change::default() },
     ];
     let mut log = Log::table();

@@ -165,7 +165,7 @@ pub fn equal_to(value: i64) -> Filter {
 }
 
 pub fn adding(location: Location) -> Change {
-    Change { add: vec![file(location, 0)], ..Change::default() }
+    Change { add: vec![file(location, 0)].into(), ..Change::default() }
 }
 
 /// An append that can be committed any number of times.

@@ -111,7 +111,7 @@ fn new_rows_get_new_ids_and_rewritten_rows_keep_theirs() {
     log.commit(append());
     let rewritten = DataFile { stored_ids: Some((2, 9)), ..compact(0).add.remove(0) };
     let fresh = file(ledgerline_format::Location::Own(name(0)), 0);
-    log.commit(Change { add: vec![rewritten, fresh], ..compact(0) });
+    log.commit(Change { add: vec![rewritten, fresh].into(), ..compact(0) });
     log.commit(append());
     let files = log.tail.commits().iter().flat_map(Commit::added).map(|f| (f.id, f.row_ids()));
     let expected = [

@@ -102,7 +102,7 @@ impl Catalog {
             let shape = Shape::new(definition.as_ref().unwrap_or(now.definition()).clone());
             let folder = Folder { lake: &self.lake, table: table.id() };
             let files = folder.edit(&wish.snapshots).await?;
-            let add = folder.describe(&shape, &files).await?;
+            let add = folder.describe(&shape, &files).await?.into();
             let change = Change { add, definition, token: wish.token(), ..Change::default() };
             let intent = Intent::of(&wish, &files, &shape, self.lake.logs().objects().now())?;
             self.place(&now, &wish, &files, intent, change).await?

@@ -139,7 +139,7 @@ impl<'a> Job<'a> {
         };
         let change = Change {
             operation: Operation::Compact,
-            add,
+            add: add.into(),
             remove: self.reservation.files.clone(),
             retire: attach_ids(table.lake().logs().objects(), table.id(), dropped).await?,
             ..Change::default()

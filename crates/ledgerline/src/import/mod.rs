@@ -162,7 +162,8 @@ async fn add(
     };
     if !add.is_empty() {
         let keys = attach_keys(table.lake.logs().objects(), table.id, keys).await?;
-        let change = Change { operation: Operation::Import, add, keys, ..Change::default() };
+        let change =
+            Change { operation: Operation::Import, add: add.into(), keys, ..Change::default() };
         let basis = Basis { version: view.version(), read: None };
         report.version = table.commit_change(change, Some(basis)).await?.version;
     }

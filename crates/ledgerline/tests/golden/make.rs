@@ -117,7 +117,7 @@ async fn add_foreign(lake: &Lake, table: &Table) -> Result<()> {
     let [from, to] = [&file.location, &location].map(|at| at.key(table.id()).unwrap());
     let original = objects.get(&from, None, Haste::Normal).await?.unwrap();
     objects.put(&to, original.bytes, Haste::Normal).await?;
-    let change = Change { add: vec![DataFile { location, ..file }], ..Change::default() };
+    let change = Change { add: vec![DataFile { location, ..file }].into(), ..Change::default() };
     table.commit_change(change, None).await.map(drop)
 }
 

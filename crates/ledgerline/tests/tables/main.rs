@@ -107,7 +107,7 @@ async fn rewrite(view: &TableView) -> (Change, Option<Basis>) {
     while let Some(batch) = batches.try_next().await.unwrap() {
         writer.write_shaped(&batch).await.unwrap();
     }
-    let add = writer.finish().await.unwrap();
+    let add = writer.finish().await.unwrap().into();
     let retire = attach_ids(table.lake().logs().objects(), table.id(), dropped).await.unwrap();
     let change = Change { operation: Operation::Compact, add, remove, retire, ..Change::default() };
     (change, Some(Basis { version: view.version(), read: None }))

@@ -6,16 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::try_join_all;
 use ledgerline_bucket::{Claim, Failure};
 use ledgerline_format::{
-    Action, Admission, Change, Error, LogId, Record, Request, Result, Segment, admit, codec, layout,
+    Admission, Change, Error, LogId, Record, Request, Result, Segment, admit, codec, layout,
 };
 use ledgerline_manifest::fetch;
 
+use super::load::{Load, is_giant};
 use super::{Committer, Delivery, Event};
 use crate::Logs;
 use crate::read::Head;
-
-/// A segment takes no more requests once it names this many files or requests.
-const FULL: usize = 8192;
 
 /// A segment being built, and the head that it would make.
 struct Draft {
@@ -98,11 +96,11 @@ impl Committer {
     }
 
     fn admit_waiters(&mut self, draft: &mut Draft) {
-        let mut weight = 0;
+        let mut load = Load::default();
         for waiter in self.waiters.iter_mut().filter(|waiter| !waiter.is_fetching) {
             match admit(&draft.head.state, &draft.head.tail, &waiter.request) {
-                Admission::Append(record) if weight < FULL && waiter.delivery().send() => {
-                    weight += weight_of(&record);
+                Admission::Append(record) if load.has_room(&record) && waiter.delivery().send() => {
+                    load.add(&record);
                     draft.deliveries.push(waiter.delivery());
                     draft.push(record);
                     draft.push_due_verdicts();
@@ -161,6 +159,9 @@ impl Committer {
         let every = self.logs.0.options.checkpoint_every;
         let lag = segment.position - head.state.checkpoints.newest().map_or(0, |c| c.position);
         self.is_checkpoint_due |= lag >= every && lag % every.div_ceil(4) == 0;
+        // A giant commit counts from its own record, or from the note that lets it out of the queue.
+        let may_add_many = |record| is_giant(record) || matches!(record, Record::Note(_));
+        self.is_checkpoint_due |= segment.records.iter().any(may_add_many) && head.is_heavy();
         self.tip = Some(head.clone());
         self.hold = segment.holds.then_some(segment.id);
         let haste = self.tactics.won(&segment);
@@ -185,15 +186,6 @@ impl Committer {
             tip.apply(&winner);
         }
         self.start_read(async move { log.read_on(tip, staleness).await });
-    }
-}
-
-fn weight_of(record: &Record) -> usize {
-    match record {
-        Record::Accepted { action: Action::Change(change), .. } => {
-            1 + change.add.len() + change.revive.len()
-        }
-        _ => 1,
     }
 }
 

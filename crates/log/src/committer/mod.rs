@@ -11,6 +11,7 @@
 
 mod claim;
 mod inbox;
+mod load;
 mod parts;
 mod tactics;
 mod waiter;

@@ -26,6 +26,8 @@ const STALE: Duration = Duration::from_secs(2);
 /// Commits older than the newest checkpoint are kept within these limits, for conflict checks.
 const SPARE_COMMITS: usize = 4096;
 const SPARE_TIME: Duration = Duration::from_secs(30);
+/// Every reader decodes the files that follow the newest checkpoint. This many take it 50 ms.
+const HEAVY_FILES: usize = 16_384;
 
 /// A log's state, and the commits that led to it since at least its newest checkpoint.
 #[derive(Clone, Debug, Default)]
@@ -49,6 +51,14 @@ impl Head {
         if let Some(newest) = self.state.checkpoints.newest() {
             self.tail.trim(newest.mark.version, self.state.time - SPARE_TIME, SPARE_COMMITS);
         }
+    }
+
+    /// Whether so many files follow its newest checkpoint that another is due, however few commits.
+    pub fn is_heavy(&self) -> bool {
+        let covered = self.state.checkpoints.newest().map(|newest| newest.mark.version);
+        let commits = self.tail.commits().iter().rev();
+        let uncovered = commits.take_while(|commit| Some(commit.mark.version) > covered);
+        uncovered.map(|commit| commit.change.listed()).sum::<usize>() >= HEAVY_FILES
     }
 
     /// A guess at how many positions were written in the last `span`.

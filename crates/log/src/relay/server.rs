@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::Objects;
+use ledgerline_format::codec::DecodeError;
 use ledgerline_format::{Error, Request, Result, Write, codec};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -124,7 +125,7 @@ impl Relay {
 
     /// Answers a call from someone who has shown that they may write to the lake.
     pub async fn serve(&self, call: &[u8]) -> Bytes {
-        let reply = match codec::decode(call) {
+        let reply = match decode(call).await {
             Ok(call) => self.answer(call).await,
             Err(error) => Err(Error::InvalidInput(format!("the call is unreadable: {error}"))),
         };
@@ -196,4 +197,14 @@ impl Relay {
             }
         }
     }
+}
+
+/// A giant commit takes a second to decode, which must not hold up a thread that commits.
+async fn decode(call: &[u8]) -> Result<Call, DecodeError> {
+    if call.len() <= 64 << 10 {
+        return codec::decode(call);
+    }
+    let call = call.to_vec();
+    let decoded = tokio::task::spawn_blocking(move || codec::decode(&call)).await;
+    decoded.unwrap_or_else(|stopped| Err(DecodeError::Malformed(stopped.to_string())))
 }

@@ -98,15 +98,29 @@ impl Logs {
 
     pub(crate) fn checkpoint_in_background(&self, log: &Arc<Log>, head: Arc<Head>) {
         let lag = head.state.position - head.state.checkpoints.newest().map_or(0, |c| c.position);
-        if lag + 1 < self.0.options.checkpoint_every || log.is_checkpointing.swap(true, SeqCst) {
+        let is_due = lag + 1 >= self.0.options.checkpoint_every || head.is_heavy();
+        if !is_due || log.is_checkpointing.swap(true, SeqCst) {
             return;
         }
         let (logs, log) = (self.clone(), log.clone());
         self.0.tasks.spawn(async move {
-            if let Err(error) = logs.checkpoint(&log, &head).await {
+            if let Err(error) = logs.checkpoint_until_light(&log, head).await {
                 tracing::warn!(log = ?log.id, %error, "a checkpoint failed; a later one will cover it");
             }
             log.is_checkpointing.store(false, SeqCst);
         });
+    }
+
+    /// A giant commit may land meanwhile, with no other after it to set off the next checkpoint.
+    async fn checkpoint_until_light(&self, log: &Log, mut head: Arc<Head>) -> Result<()> {
+        while self.checkpoint(log, &head).await?.is_some()
+            && log.cached().is_some_and(|later| later.is_heavy())
+        {
+            head = log.refresh().await?;
+            if !head.is_heavy() {
+                break;
+            }
+        }
+        Ok(())
     }
 }

@@ -16,6 +16,8 @@ use crate::Logs;
 use crate::committer::Delivery;
 
 const MOST_TABLES: usize = 100;
+/// A table's other writers wait while a commit's list of files is stored. This is half a second.
+const MOST_LISTED_BYTES: usize = 40 << 20;
 /// How long past its timeout a commit may take to find out that it was not saved.
 const WITHDRAW_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -95,7 +97,7 @@ impl Logs {
             return self.commit_naming(only(create), naming(Some(name.to_owned()))).await;
         }
         self.commit(only(create)).await?;
-        let append = Change { add: files, ..Change::default() };
+        let append = Change { add: files.into(), ..Change::default() };
         let saved = self.commit_naming(only(append), naming(Some(name.to_owned()))).await;
         if let Err(Error::AlreadyExists(_)) = saved {
             // Cleanup takes a dropped table. If this fails too, only space is lost.
@@ -143,6 +145,7 @@ impl Logs {
 
     async fn commit_naming(&self, mut edits: Vec<Edit>, naming: Option<Naming>) -> Result<Saved> {
         check_tables(&edits)?;
+        check_size(&edits)?;
         if let (Some(relays), None) = (&self.0.relays, &naming) {
             edits.iter().for_each(|edit| relays.announce(edit.table.into()));
         }
@@ -229,6 +232,21 @@ fn check_tables(edits: &[Edit]) -> Result<()> {
         return Ok(());
     }
     Err(Error::InvalidInput(format!("a commit takes from 1 to {MOST_TABLES} different tables")))
+}
+
+/// This also packs any long list, so that no committer has to.
+fn check_size(edits: &[Edit]) -> Result<()> {
+    let changes = || edits.iter().filter_map(|edit| edit.change.as_ref());
+    let bytes: usize = changes().map(|c| c.add.packed_bytes() + c.revive.packed_bytes()).sum();
+    if bytes <= MOST_LISTED_BYTES {
+        return Ok(());
+    }
+    let files: usize = changes().map(|change| change.listed()).sum();
+    Err(Error::InvalidInput(format!(
+        "a commit has room for about {} files like these, and this one has {files}: \
+         commit them in several parts",
+        (files as u128 * MOST_LISTED_BYTES as u128 / bytes as u128)
+    )))
 }
 
 pub(super) fn timed_out() -> Error {

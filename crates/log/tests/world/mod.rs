@@ -117,7 +117,7 @@ impl Process {
         let name = self.logs.data_names(table).await.unwrap()();
         let (location, bounds) = (Location::Own(name), Bounds::default());
         let file = DataFile { location, bytes: 1, rows: 10, revision: 0, bounds, stored_ids: None };
-        Change { add: vec![file], ..Change::default() }
+        Change { add: vec![file].into(), ..Change::default() }
     }
 
     /// A write of these keys, which kills the rows with the same numbers.

@@ -110,7 +110,7 @@ impl Cleanup {
 
     fn change(&self, world: &World, job: usize) -> Change {
         let name = FileName { stamp: BEGAN, origin: job as u64, number: 0 };
-        let add = vec![work::data_file(Location::Own(name))];
+        let add = vec![work::data_file(Location::Own(name))].into();
         if self.jobs[job] == Job::Append {
             return Change { add, ..Change::default() };
         }
