@@ -106,6 +106,13 @@ pub struct Chunk {
     pub decoded_bytes: u64,
 }
 
+impl Chunk {
+    /// Its length in the file.
+    pub fn bytes(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+}
+
 /// A file whose footer has been read.
 #[derive(Debug)]
 pub struct Footer {

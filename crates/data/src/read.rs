@@ -1,6 +1,6 @@
 //! Streams the live rows of data files, in order and in bounded memory.
 //!
-//! Footers are fetched well ahead, and a few row groups are fetched and decoded at once.
+//! Footers are fetched far ahead, row groups less far, and a few of those are decoded at once.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
 
 use crate::conform::{Conform, Origin};
-use crate::footer::{Fetched, Footer, Source};
+use crate::footer::{Chunk, Fetched, Footer, Source};
 use crate::shape::{ROW_ID_FIELD, plain_schema};
 use crate::types::Form;
 use crate::work::{Task, compute, decode, parallelism};
@@ -26,6 +26,8 @@ use crate::{Keys, Predicate, ROW_ID, ROW_ID_COLUMN, Shape, expr, invalid};
 const BATCH_ROWS: usize = 64 << 10;
 /// A row group is decoded this much at a time, as another engine's may be huge.
 const BURST_BYTES: usize = 32 << 20;
+/// A row group up to this long is fetched early.
+const EARLY_BYTES: u64 = 8 << 20;
 
 /// Rows on their way from one place to another.
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
@@ -146,7 +148,10 @@ impl Reader {
         let opened =
             files.map_ok(move |(file, source)| Task::spawn(reader.clone().open(file, source)));
         let groups = opened.try_buffered(opening).map_ok(|groups| stream::iter(groups).map(Ok));
-        let started = groups.try_flatten().map_ok(|group: Group| Task::spawn(group.start()));
+        let fetched = groups.try_flatten().map_ok(|group: Group| Task::spawn(group.fetch_early()));
+        let started = fetched
+            .try_buffered(ahead * 2)
+            .map_ok(|(group, fetched)| Task::spawn(group.start(fetched)));
         started.try_buffered(ahead).try_flatten().boxed()
     }
 
@@ -228,12 +233,24 @@ struct Group {
 type Unfinished = (Group, ParquetRecordBatchReader);
 
 impl Group {
-    /// Fetches it and decodes its first rows. The rest are decoded as they are asked for.
-    async fn start(self) -> Result<FileBatches> {
+    /// A fetch takes longer than decoding does, so a small one goes well before its turn.
+    async fn fetch_early(self) -> Result<(Self, Option<Fetched>)> {
+        let OpenFile { footer, roots, .. } = &*self.open;
+        let chunks = footer.chunks(self.index, roots)?;
+        let is_small = chunks.iter().map(Chunk::bytes).fold(0, u64::saturating_add) <= EARLY_BYTES;
+        let fetched = if is_small { Some(footer.fetch(&chunks).await?) } else { None };
+        Ok((self, fetched))
+    }
+
+    /// Decodes its first rows. The rest are decoded as they are asked for.
+    async fn start(self, fetched: Option<Fetched>) -> Result<FileBatches> {
         let OpenFile { footer, roots, file: LiveFile { id, .. }, .. } = &*self.open;
         let id = *id;
         let chunks = footer.chunks(self.index, roots)?;
-        let fetched = footer.fetch(&chunks).await?;
+        let fetched = match fetched {
+            Some(fetched) => fetched,
+            None => footer.fetch(&chunks).await?,
+        };
         let rows = self.unread.end - self.unread.start;
         let bytes = chunks.iter().map(|chunk| chunk.decoded_bytes).fold(0, u64::saturating_add);
         let effort = bytes.max(rows.saturating_mul(roots.len() as u64));

@@ -68,5 +68,5 @@ pub fn decode<T, E: std::fmt::Display>(
 pub fn parallelism() -> usize {
     static CORES: std::sync::LazyLock<usize> =
         std::sync::LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
-    CORES.clamp(4, 16)
+    CORES.clamp(4, 32)
 }

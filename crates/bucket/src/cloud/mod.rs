@@ -23,9 +23,10 @@ use endpoints::Endpoints;
 use triage::{failure, is_past_the_end};
 
 const PAGE: usize = 1000;
-/// Anything larger is uploaded in parts of this size, several at a time.
-const PART_BYTES: usize = 64 << 20;
-const PARTS_AT_ONCE: usize = 4;
+/// One request carries about 80 MB a second, so anything larger than two parts goes in parts.
+const PART_BYTES: usize = 8 << 20;
+const MOST_PARTS: usize = 10_000;
+const PARTS_AT_ONCE: usize = 16;
 
 pub fn open(url: &Url, options: &[(String, String)]) -> ledgerline_format::Result<Arc<dyn Bucket>> {
     let root = Path::from_url_path(url.path()).map_err(|error| not_a_lake(url.as_str(), error))?;
@@ -72,7 +73,7 @@ impl Bucket for Cloud {
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
         let (path, store) = (self.path(key)?, self.endpoints.choose(key));
-        let written = if bytes.len() > PART_BYTES {
+        let written = if bytes.len() > 2 * PART_BYTES {
             write_in_parts(&*store, &path, bytes).await
         } else {
             store.put(&path, bytes.into()).await.map(drop)
@@ -143,7 +144,7 @@ async fn read(
 async fn write_in_parts(store: &impl ObjectStore, path: &Path, bytes: Bytes) -> Result<(), Error> {
     let mut upload = store.put_multipart(path).await?;
     let parts: Vec<_> = bytes
-        .chunks(PART_BYTES)
+        .chunks(PART_BYTES.max(bytes.len().div_ceil(MOST_PARTS)))
         .map(|part| upload.put_part(PutPayload::from_bytes(bytes.slice_ref(part))))
         .collect();
     if let Err(error) = stream::iter(parts).buffered(PARTS_AT_ONCE).try_collect::<()>().await {
