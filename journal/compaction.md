@@ -67,7 +67,7 @@ may be worn has its column of ids read. That column is delta-encoded, and a long
 ## The maintainer
 
 It keeps no schedule. A fence dates the last cleanup, the last commit says how active a table is, and reservations share the compaction, so a chore that one maintainer has
-done is no longer due for the rest. An idle table costs two GETs every five minutes, which a test counts.
+done is no longer due for the rest. An idle table costs one GET every five minutes or less, which a test counts.
 
 On 2,000 new tables of two files each, in a folder in memory, with a debug build on a busy machine: `--once` took 11 s. Left running, it made 9,009, 4,882 and 1,582 looks in
 its first three half-minutes, and held 169 MB. Most of that should be the logs' heads, which stay cached for as long as a table is looked at. 20,000 tables were not run.

@@ -12,7 +12,8 @@ use crate::compact::RIPE_AGE;
 use crate::{Definition, Time};
 
 pub const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
-const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+const IDLE_PAUSE: Duration = Duration::from_mins(5);
+const LONGEST_PAUSE: Duration = Duration::from_mins(30);
 /// Committers checkpoint by themselves every 32 positions, unless they stop before they can.
 const OVERDUE_POSITIONS: u64 = 96;
 /// A log this quiet is checkpointed early, so that it opens with fewer requests.
@@ -21,9 +22,17 @@ const QUIET_POSITIONS: u64 = 12;
 const MOST_BETWEEN_BUSY_VACUUMS: Duration = Duration::from_hours(6);
 const MOST_BETWEEN_VACUUMS: Duration = Duration::from_hours(7 * 24);
 
-/// How long to leave a table alone: half as long as it has been without a commit.
+/// How long to leave a table alone: half as long as it has been without a commit, up to five
+/// minutes. After some days without one that grows again, slowly.
 pub fn pause(last_commit: Time, now: Time) -> Duration {
-    (now.since(last_commit) / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+    let idle = now.since(last_commit);
+    (idle / 2).clamp(SHORTEST_PAUSE, IDLE_PAUSE).max(LONGEST_PAUSE.min(idle / 1000))
+}
+
+/// Whether to make sure that a log has not grown and been trimmed. That is rare for an idle table,
+/// and means that someone else is cleaning it.
+pub fn needs_floors(last_commit: Time, floors_read: Time, now: Time) -> bool {
+    now.since(floors_read) >= (now.since(last_commit) / 8).min(Duration::from_hours(3))
 }
 
 /// When a table whose chores were all done at `now` will have more, unless its log grows first.
@@ -36,10 +45,12 @@ pub fn chores_at(head: &Head, definition: &Definition, now: Time) -> Time {
     waits.fold(vacuum_at(head, definition), Time::min)
 }
 
-pub fn needs_checkpoint(state: &State, now: Time) -> bool {
+pub fn needs_checkpoint(head: &Head, now: Time) -> bool {
+    let state = &head.state;
     let newest = state.checkpoints.newest();
     let lag = state.position.saturating_sub(newest.map_or(0, |newest| newest.position));
-    lag >= OVERDUE_POSITIONS || lag >= QUIET_POSITIONS && now.since(state.table.mark.time) >= QUIET
+    let is_quiet = now.since(state.table.mark.time) >= QUIET;
+    lag >= OVERDUE_POSITIONS || is_quiet && (lag >= QUIET_POSITIONS || head.is_heavy())
 }
 
 /// Whether a transaction's driver seems to have died.

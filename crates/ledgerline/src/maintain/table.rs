@@ -15,9 +15,25 @@ use crate::{CompactOptions, Compactor, Error, Result, Table, Time, VacuumOptions
 struct Seen {
     position: Position,
     floors: Floors,
+    floors_read: Time,
     last_commit: Time,
     /// Until then, there is nothing to do unless the log grows.
     chores_at: Time,
+}
+
+impl Seen {
+    /// The next position is also empty if it has been written and then trimmed.
+    async fn if_unchanged(self, log: &Log, now: Time) -> Result<Option<Self>> {
+        let next = self.position + 1;
+        if log.segment(next, Haste::Idle).await?.is_some() {
+            return Ok(None);
+        }
+        if !schedule::needs_floors(self.last_commit, self.floors_read, now) {
+            return Ok(Some(self));
+        }
+        let floors = log.floors(self.floors, Haste::Idle).await?;
+        Ok((!floors.cover(next)).then_some(Self { floors_read: now, ..self }))
+    }
 }
 
 #[derive(Debug)]
@@ -43,7 +59,7 @@ impl TableState {
         Some(usual.min(seen.chores_at.since(now).max(schedule::SHORTEST_PAUSE)))
     }
 
-    /// Does what is due. A table to which nothing has happened costs two requests.
+    /// Does what is due. A table to which nothing has happened costs a request or two.
     pub async fn visit(
         &mut self,
         compactions: &Semaphore,
@@ -53,10 +69,8 @@ impl TableState {
         let (log, now) = (logs.log(self.table.id), logs.objects().now());
         report.looks += 1;
         if let Some(seen) = self.seen.take().filter(|seen| now < seen.chores_at) {
-            let next = log.segment(seen.position + 1, Haste::Idle);
-            let (next, floors) = futures::try_join!(next, log.floors(seen.floors, Haste::Idle))?;
-            if next.is_none() && !floors.cover(seen.position + 1) {
-                self.seen = Some(seen);
+            self.seen = seen.if_unchanged(&log, now).await?;
+            if self.seen.is_some() {
                 return Ok(());
             }
         }
@@ -84,6 +98,7 @@ impl TableState {
         self.seen = Some(Seen {
             position: head.state.position,
             floors: head.floors,
+            floors_read: now,
             last_commit: latest.state.table.mark.time,
             chores_at: schedule::chores_at(&head, &definition, now),
         });
@@ -103,7 +118,7 @@ pub async fn maintain_log(
         // Its committer gets the verdicts that this record waits behind.
         let _ = logs.record(log.id(), Action::Nothing).await?;
     }
-    if schedule::needs_checkpoint(&head.state, now) {
+    if schedule::needs_checkpoint(head, now) {
         match logs.checkpoint(log, head).await {
             Ok(checkpoint) => report.checkpoints += u64::from(checkpoint.is_some()),
             // Cleanup may have retired the parent since `head` was read.

@@ -48,27 +48,36 @@ async fn three_maintainers_leave_a_new_table_compact_and_clean() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn idle_tables_cost_two_reads_in_five_minutes_until_they_wake() {
+async fn idle_tables_cost_a_read_in_five_minutes_until_they_wake() {
+    idle_tables(1, MINUTE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn tables_that_have_been_idle_for_a_month_cost_a_sixth_of_that() {
+    idle_tables(30, 6 * MINUTE).await;
+}
+
+async fn idle_tables(days: u64, unit: Duration) {
     let world = World::new(2);
     let mut tables = Vec::new();
     for number in 0..50 {
         tables.push(world.table(&format!("t{number}"), &[&[(1, 1)]]).await);
     }
-    sleep(Duration::from_hours(24)).await;
+    sleep(Duration::from_hours(24 * days)).await;
     let maintainer = world.lake().maintainer();
     maintainer.once(|_, _| ()).await.unwrap();
-    let running = maintain(&world, 100 * MINUTE);
-    sleep(20 * MINUTE).await;
+    let running = maintain(&world, 100 * unit);
+    sleep(20 * unit).await;
     let counted = Arc::new(std::sync::Mutex::new(Vec::new()));
     let verbs = counted.clone();
     world.bucket.script(move |verb, key| {
         verbs.lock().unwrap().extend(key.starts_with("tables/").then_some(verb));
         None
     });
-    sleep(50 * MINUTE).await;
+    sleep(50 * unit).await;
     let verbs = counted.lock().unwrap().clone();
     assert!(verbs.iter().all(|verb| *verb == Verb::Get));
-    assert!((50 * 16..50 * 24).contains(&verbs.len()), "{}", verbs.len());
+    assert!((50 * 8..50 * 13).contains(&verbs.len()), "{}", verbs.len());
 
     for id in 2..20 {
         tables[7].append(rows(&[(id, id)])).await.unwrap();
