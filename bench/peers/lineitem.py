@@ -79,6 +79,7 @@ class Plain:
             region=store["region"],
             endpoint_override=store["endpoint"],
             allow_delayed_open=True,
+            retry_strategy=pa.fs.AwsDefaultS3RetryStrategy(max_attempts=30),
         )
 
     def append(self, rows: pa.Table) -> None:
@@ -135,7 +136,7 @@ def summary(runs: list[tuple]) -> dict:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scale", type=float, default=3)
+    parser.add_argument("--scale", type=float, default=2)
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--formats", nargs="+", choices=FORMATS, default=[*FORMATS])
     options = parser.parse_args()

@@ -202,7 +202,7 @@ fn scattered(count: u64, below: u64) -> IdSet {
 #[derive(Debug, clap::Args)]
 pub struct GiantArgs {
     /// The files of each giant commit.
-    #[arg(long, num_args = 1.., default_values_t = [30_000, 300_000, 300_000, 1_000_000])]
+    #[arg(long, num_args = 1.., default_values_t = [30_000, 300_000, 300_000, 750_000])]
     files: Vec<u64>,
 }
 

@@ -105,5 +105,4 @@ kinds! {
     b'I' => crate::IdSet,
     b'K' => crate::KeySet,
     b'P' => crate::Pinned,
-    b'E' => crate::SetEdit,
 }

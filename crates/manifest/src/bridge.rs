@@ -8,7 +8,7 @@ use itertools::Itertools;
 use crate::pieces::Span;
 
 /// The most that one question reads for nothing.
-const SPARE_BYTES: u64 = 2 << 20;
+const SPARE_BYTES: u64 = 3_000_000;
 /// A longer gap is worth a request.
 const LONGEST_GAP: u64 = 64 << 10;
 

@@ -10,6 +10,7 @@ use ledgerline_format::{IdSet, Layer, Layers, Result, SetEdit};
 use serde::{Deserialize, Serialize};
 
 use crate::bridge::{Chunk, bridge};
+use crate::gaps::Stored;
 use crate::pieces::{Draft, Pieces, Span};
 use crate::plan::absorbs;
 use crate::ranges::{Ids, Ranges, extent, stretches};
@@ -25,6 +26,17 @@ impl Framed for Index {
     const KIND: u8 = b'Y';
 }
 
+/// An edit as a layer stores it.
+#[derive(Serialize, Deserialize)]
+struct StoredEdit {
+    cleared: Stored,
+    added: Stored,
+}
+
+impl Framed for StoredEdit {
+    const KIND: u8 = b'E';
+}
+
 /// Makes `edit` do what it did and then what `cleared` and `added` do.
 pub fn follow(edit: &mut SetEdit, cleared: &IdSet, added: &IdSet) {
     if !cleared.is_empty() {
@@ -36,10 +48,6 @@ pub fn follow(edit: &mut SetEdit, cleared: &IdSet, added: &IdSet) {
 
 fn weight(edit: &SetEdit) -> u64 {
     (edit.cleared.serialized_size() + edit.added.serialized_size()) as u64
-}
-
-fn select(ranges: &Ranges, edit: &SetEdit) -> SetEdit {
-    SetEdit { cleared: ranges.select(&edit.cleared), added: ranges.select(&edit.added) }
 }
 
 fn reach(edit: &SetEdit) -> Option<Ids> {
@@ -85,10 +93,14 @@ impl Pieces<'_> {
     }
 
     async fn read_layer(self, layer: &Layer, spans: &[Span], ranges: &Ranges) -> Result<SetEdit> {
+        let select = |StoredEdit { cleared, added }| {
+            let both = cleared.select(ranges).zip(added.select(ranges));
+            both.ok_or_else(|| self.malformed(&layer.piece))
+        };
         let mut whole = SetEdit::default();
-        for chunk in self.read(&layer.piece, spans, &|edit| Ok(select(ranges, &edit))).await? {
-            whole.cleared |= &chunk.cleared;
-            whole.added |= &chunk.added;
+        for (cleared, added) in self.read(&layer.piece, spans, &select).await? {
+            whole.cleared |= &cleared;
+            whole.added |= &added;
         }
         Ok(whole)
     }
@@ -125,9 +137,8 @@ impl Pieces<'_> {
 
         let (mut draft, mut chunks) = (Draft::default(), Vec::new());
         for ids in ranges {
-            let mut chunk = select(&Ranges::one(ids.clone()), edit);
-            chunk.cleared.optimize();
-            chunk.added.optimize();
+            let store = |set| Stored::new(Ranges::one(ids.clone()).select(set));
+            let chunk = StoredEdit { cleared: store(&edit.cleared), added: store(&edit.added) };
             chunks.push((ids, draft.push(&chunk).await));
         }
         if chunks.len() > 1 {

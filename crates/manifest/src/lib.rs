@@ -12,6 +12,7 @@ mod block;
 mod bridge;
 mod columns;
 mod extend;
+mod gaps;
 mod layers;
 mod pieces;
 mod plan;
@@ -60,7 +61,7 @@ impl Shape {
         run_files: 256 << 10,
         loose_cells: 512,
         top_bytes: 8 << 10,
-        chunk_stretches: 256,
+        chunk_stretches: 1024,
     };
 
     /// For tests: a few dozen files make every kind of piece.

@@ -108,11 +108,16 @@ async fn files_from_all_over_a_table_read_only_some_of_its_dead_rows() {
     let expected = files.iter().map(|ids| rows.range_cardinality(ids.clone())).sum::<u64>();
     table.checkpoint(Change { kill: Some(Attached::Inline(rows)), ..Change::default() }).await;
     let whole = table.bucket.bill().written;
+    assert!(whole < 4_200_000, "{whole}");
 
     let dead = table.cold().dead_rows(TABLE, &table.manifest, &[], &files).await.unwrap();
     let bill = table.bucket.bill();
     assert_eq!(dead.len(), expected);
-    assert!(bill.read < whole / 2 && bill.gets < 250, "{bill:?} of {whole}");
+    assert!(bill.read < whole && bill.gets < 40, "{bill:?} of {whole}");
+
+    table.cold().dead_rows(TABLE, &table.manifest, &[], &files[..20]).await.unwrap();
+    let bill = table.bucket.bill();
+    assert!(bill.read < whole / 10, "{bill:?} of {whole}");
 }
 
 #[tokio::test]
