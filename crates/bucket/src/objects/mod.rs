@@ -1,14 +1,15 @@
 //! A bucket as the rest of the code uses it: patient, hedged, and with the store's clock.
 
+mod prepare;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{Error, FileName, Result, Time, layout};
+use ledgerline_format::{Error, Result, Time};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -119,41 +120,6 @@ impl Objects {
         self.reads.answered_within(span) || self.writes.answered_within(span)
     }
 
-    /// The time by the store's clock, to within a second once [`Self::prepare_to_write`] has run.
-    pub fn now(&self) -> Time {
-        self.calibration.lock().map_or_else(|| self.env.now(), |calibration| calibration.now())
-    }
-
-    /// As [`Self::now`], but never more than two seconds slow.
-    pub fn now_or_later(&self) -> Time {
-        self.calibration.lock().map_or_else(|| self.env.now(), |it| it.now_or_later())
-    }
-
-    /// If `time` is well ahead, the next write first looks at the store's clock again.
-    pub fn hear_of(&self, time: Time) {
-        if let Some(calibration) = &mut *self.calibration.lock() {
-            calibration.hear_of(time);
-        }
-    }
-
-    /// A new name for a file that a commit will bring. Its grace runs from this stamp.
-    pub fn upload_name(&self) -> FileName {
-        FileName { stamp: self.now_or_later(), origin: self.env.random(), number: 0 }
-    }
-
-    /// A new name for a root or a piece, which the log refuses if it is dated too far ahead.
-    /// Stamps rise, even if the clock is set back.
-    pub fn unique_name(&self) -> FileName {
-        self.unique_name_after(Time::default())
-    }
-
-    /// The same, with this and all later stamps after `earlier`, which a faster clock may have read.
-    pub fn unique_name_after(&self, earlier: Time) -> FileName {
-        let mut last = self.last_stamp.lock();
-        *last = self.now().max(earlier.max(*last).next());
-        FileName { stamp: *last, origin: self.env.random(), number: 0 }
-    }
-
     /// Reads an object, or a range of it.
     pub async fn get(
         &self,
@@ -239,50 +205,6 @@ impl Objects {
         Ok(race(&self.env, self.plan(&self.writes, Haste::Idle, 16 << 20), attempt).await?)
     }
 
-    /// Checks that the bucket honours put-if-absent, and reads its clock. Free after the first time.
-    pub async fn prepare_to_write(&self) -> Result<()> {
-        let is_ready = || self.calibration.lock().is_some_and(|c| !c.is_stale(self.env.now()));
-        if is_ready() {
-            return Ok(());
-        }
-        let _alone = self.calibrating.lock().await;
-        if is_ready() {
-            return Ok(());
-        }
-        let mut calibration = self.probe().await?;
-        if calibration.is_rough() {
-            calibration = self.probe().await?;
-        }
-        *self.calibration.lock() = Some(calibration);
-        Ok(())
-    }
-
-    async fn probe(&self) -> Result<Calibration> {
-        let key = layout::probe(self.env.random());
-        let sent = Instant::now();
-        self.put(&key, Bytes::new(), Haste::Normal).await?;
-        let read = async {
-            let probe = self.get(&key, None, Haste::Normal).await?;
-            // Another writer's probe may have replaced ours, so the window ends only now.
-            let modified = probe.ok_or_else(|| Error::missing(&key))?.modified;
-            Ok(Calibration::new(sent, self.env.now(), modified))
-        };
-        let (calibration, creation) = futures::try_join!(read, self.create(&key, Bytes::new()))?;
-        if creation == Creation::Created { Err(no_put_if_absent()) } else { Ok(calibration) }
-    }
-
-    /// Looks for a bucket that checks and then writes, in two steps. Worth doing once for a lake.
-    pub async fn test_racing_writes(&self) -> Result<()> {
-        let keys: Vec<_> =
-            (0..4).map(|_| format!("{}-{}", layout::probe(0), self.unique_name())).collect();
-        let rounds =
-            keys.iter().map(|key| try_join_all((0..8).map(|_| self.create(key, Bytes::new()))));
-        let rounds = try_join_all(rounds).await?;
-        self.delete(&keys).await?;
-        let winners = |round: &Vec<_>| round.iter().filter(|c| **c == Creation::Created).count();
-        if rounds.iter().any(|round| winners(round) > 1) { Err(no_put_if_absent()) } else { Ok(()) }
-    }
-
     /// Waits about `span`, at random, so that many who wait do not wake together.
     pub async fn pause(&self, span: Duration) {
         sleep(self.env.jitter(span)).await;
@@ -320,14 +242,6 @@ impl Objects {
             latency: is_small.then(|| latency.clone()),
         }
     }
-}
-
-fn no_put_if_absent() -> Error {
-    Error::Unsupported(
-        "this bucket does not honour put-if-absent, so writing to it could lose commits: \
-         use a store that supports If-None-Match"
-            .to_owned(),
-    )
 }
 
 impl From<Failure> for Error {
