@@ -52,6 +52,10 @@ class Actor:
         """Whether to do the kind of work that costs as much as its table is large."""
         return random.random() < self.options.thorough
 
+    def affordable(self, name):
+        """The table, or a small one in its place."""
+        return name if self.thorough() else random.choice(YARDS)
+
     def some_stream(self, source=random):
         """Zipf, with half of the load on the hottest."""
         return source.choices(self.streams, cum_weights=self._weights)[0]

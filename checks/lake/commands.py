@@ -2,6 +2,7 @@
 
 import json
 import os
+import shlex
 import threading
 import time
 from argparse import Namespace
@@ -44,6 +45,7 @@ def add_commands(command):
     )  # fmt: skip
     for parser in (whole, judge):
         parser.add_argument("--trimmed", action="store_true", help="demand a trimmed lake log")
+    shared.add_binary(command("keys", run_keys))
     sequences.add_command(command)
 
 
@@ -164,6 +166,19 @@ def run_whole(options):
         return verify(record.load([folder]), trimmed=options.trimmed or bool(options.leap))
 
     return shared.in_folder(options, check)
+
+
+def run_keys(options):
+    """Prints, for a shell, the credentials and tokens that relays and catalogs need."""
+    keys = shared.keys(options)
+    names = {
+        "AWS_ACCESS_KEY_ID": "access_key_id",
+        "AWS_SECRET_ACCESS_KEY": "secret_access_key",
+        "CHECK_TOKEN": "secret_access_key",
+        "CHECK_READ_TOKEN": "read_only_secret_access_key",
+    }
+    for variable, key in names.items():
+        print(f"export {variable}={shlex.quote(keys[key])}")
 
 
 def run_set_up(options):

@@ -174,6 +174,9 @@ class EngineAnalyst(Analyst):
         self.client.connect()
         random.choice([self.latest, self.latest, self.old, self.at_one_time, self.pinned])()
 
+    def _table(self):
+        return self.affordable(super()._table())
+
     def _read(self, name, table, began, **facts):
         version, part = version_of(table), self._part(name)
         with self.client.doing("read", table=name, asked=version):

@@ -85,11 +85,16 @@ class SqlWriter(Actor):
 
     def insert(self):
         name, step, tag = self.some_stream(), self.append(), new_tag()
-        if self.client.write(name, step, tag) == "saved" and random.random() < 0.3:
+        if (
+            self.client.write(name, step, tag) == "saved"
+            and random.random() < 0.3
+            and self.thorough()
+        ):
             self.client.write(name, ["drop", step[1], tag])
 
     def count_up(self):
-        self.client.write(random.choice(HOT + YARDS), ["add", random.randrange(COUNTERS), 1, 1])
+        name = self.affordable(random.choice(HOT + YARDS))
+        self.client.write(name, ["add", random.randrange(COUNTERS), 1, 1])
 
     def _moves(self):
         amount = random.randint(1, 50)
@@ -156,7 +161,7 @@ class SqlAnalyst(Analyst):
             self.client.note("statement", began=began, digests=digests)
 
     def by_version(self):
-        name = self._table()
+        name = self.affordable(self._table())
         version = max(0, self.client.table(name).version() - random.randrange(30))
         with self.client.doing("read", table=name, asked=version):
             scan = partial(Query, self.client.lake.sql, f"{name} VERSION AS OF {version}", version)
@@ -166,6 +171,6 @@ class SqlAnalyst(Analyst):
         with self.client.doing("read"):
             began, snapshot = now(), self.client.lake.snapshot(BUSY)
             self.client.note("snapshot", versions=snapshot.versions, began=began, how="latest")
-            for name in random.sample(BUSY, 2):
+            for name in map(self.affordable, random.sample(BUSY, 2)):
                 scan = partial(Query, snapshot.sql, name, snapshot.versions[name])
                 self.client.read(name, scan, self._part(name), began, how="snapshot")

@@ -39,7 +39,7 @@ class Cleaner(Actor):
         if draw < 0.02 and len(self.streams) <= FEW_TABLES:
             self.vacuum_lake()
         elif draw < 0.1:
-            name = random.choice(BUSY if self.thorough() else BANKS + YARDS)
+            name = self.affordable(random.choice(BUSY))
             with self.client.doing("verify", table=name):
                 self.client.note(
                     "verified", table=name, files=self.client.table(name).verify().files

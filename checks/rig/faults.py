@@ -12,7 +12,7 @@ from .process import FAKETIME
 STORE = [
     "kill_node", "freeze_node", "kill_all_nodes", "partition", "one_way_partition", "cut_one_link",
     "empty_disk", "old_disk", "old_disk_without_witness", "corrupt_disk", "full_disk",
-    "skew_node", "lost_replies", "late_puts", "refusals", "outage",
+    "skew_node", "lost_replies", "late_puts", "refusals", "slow_spell", "outage",
 ]  # fmt: skip
 SLOW = ["replace_dead_node", "add_node"]
 LAKE = [
@@ -213,6 +213,9 @@ class Faults:
 
     def refusals(self):
         self._cloud(conflicts=0.3, throttles=0.2)
+
+    def slow_spell(self):
+        self._cloud(extra_delay_ms=self.random.choice([300, 2500]))
 
     def outage(self):
         self._cloud(outage=True)
