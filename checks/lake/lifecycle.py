@@ -17,13 +17,14 @@ class Mover(Actor):
     def turn(self):
         lake, old = self.client.lake, f"race-{secrets.token_hex(6)}"
         new, spans = f"{old}-moved", {"retention": self.options.retention, "grace": 3600}
+        copy = f'CREATE TABLE "{old}" AS SELECT * FROM "{new}"'
         steps = [
             (lambda: lake.create_table(old, SCHEMA, **spans), {old: []}),
             (lambda: lake.table(old).append([ROW]), {old: [ROW]}),
             (lambda: lake.rename_table(old, new), {new: [ROW]}),
             (lambda: lake.table(new).rename_column("n", "amount"), {new: [RENAMED]}),
-            (lambda: lake.create_table(old, SCHEMA, **spans), {old: [], new: [RENAMED]}),
-            (lambda: lake.drop_table(new), {old: []}),
+            (lambda: lake.sql(copy), {old: [RENAMED], new: [RENAMED]}),
+            (lambda: lake.drop_table(new), {old: [RENAMED]}),
             (lambda: lake.drop_table(old), {}),
         ]
         before = {}

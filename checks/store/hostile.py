@@ -51,6 +51,18 @@ def probe(endpoint, keys, recorder):
         recorder.note("trouble", checker="turned away", evidence=f"a keyless admin call: {status}")
     if (body := reader.request("GET", KEY)[2]) != b"kept":
         recorder.note("trouble", checker="turned away", evidence=f"the object became {body}")
+    reuse_after_refusals(endpoint, keys, recorder)
+
+
+def reuse_after_refusals(endpoint, keys, recorder):
+    """A node that refuses a body must either keep the connection or say that it will not."""
+    credentials = keys["read_only_access_key_id"], keys["read_only_secret_access_key"]
+    reader = S3(endpoint, *credentials, timeout=60)
+    for size in [1, 1000, 40_000] * 10:
+        statuses = reader.request("PUT", KEY, b"x" * size)[0], reader.request("GET", KEY)[0]
+        if statuses != (403, 200):
+            evidence = f"a refused put of {size} bytes, and the get after it: {statuses}"
+            recorder.note("trouble", checker="turned away", evidence=evidence)
 
 
 def send_noise(endpoint):
