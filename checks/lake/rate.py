@@ -23,6 +23,7 @@ class Rate:
             if attempt.get("role") in STREAMS and attempt["reply"].get("replayed") is False
         )
         self._windows, self._span = [], (0, 0)
+        self._leapt = any(fault["name"] == "leap" for fault in history.events["fault"])
         if loads and ends:
             firsts = {load["site"]: load["at"] for load in reversed(loads)}
             self._span = max(firsts.values()), min(end["at"] for end in ends)
@@ -40,6 +41,8 @@ class Rate:
             "saved in the calm": self._saved(*self._windows),
             "saved in the worst calm window": min(map(self._saved, self._windows), default=0),
         }
+        if self._leapt:  # most of its time never passed
+            del rates["saved, faults included"]
         figures = {f"stream commits a second: {what}": round(n, 1) for what, n in rates.items()}
         return figures | {"seconds of calm": round(self.calm_seconds)}
 

@@ -305,6 +305,18 @@ def kept(history):
             yield f"the pin was of {pinned.get(event['pin'])}: {event}"
 
 
+def _replay_came_too_late(history, attempt):
+    """The batch is saved, so is its writer's next, and its own commit may have expired."""
+    token, versions = attempt["token"], history.writes[attempt["tag"]].versions
+    at, homes, overtaken = attempt["reply"]["at"], set(versions), False
+    for other in history.attempts:
+        if token and other["token"].get("writer") == token["writer"]:
+            homes &= other["steps"].keys()
+            later = other["token"]["sequence"] > token["sequence"] and other["at"] < at
+            overtaken |= later and bool(history.writes[other["tag"]].versions)
+    return overtaken and any(_may_expire(history, t, min(versions[t]), at) for t in homes)
+
+
 def sound(history):
     """No call meets corruption, a missing file, or an error that its documents do not name."""
     for event in history.events["failed"]:
@@ -316,6 +328,8 @@ def sound(history):
     for attempt in history.attempts:
         error = attempt["reply"].get("error")
         if attempt.get("doomed") and error in ("InvalidInputError", "NotFoundError"):
+            continue
+        if error == "AlreadyExistsError" and _replay_came_too_late(history, attempt):
             continue
         if error and error not in PASSING_ERRORS | {"ConflictError", "ExpiredError"}:
             yield str(history.writes[attempt["tag"]])

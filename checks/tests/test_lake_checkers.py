@@ -136,6 +136,18 @@ def rewrite(face):
     return doctor
 
 
+def replay(at, next_batch):
+    """The named writer sends its batch again, and is told only that it exists."""
+
+    def doctor(record):
+        if next_batch:
+            record.find("send", tag=UNHEARD)["token"] = {"writer": "w", "sequence": 5}
+        record.events.append(record.find("send", tag=NAMED) | {"attempt": 9, "at": at, "began": at})
+        record.note("reply", at + 1, attempt=9, outcome="refused", error="AlreadyExistsError")
+
+    return doctor
+
+
 def unversioned_reply(record):
     """The catalog says "saved" and no more, and a later read lacks the commit."""
     record.find("reply", attempt=APPEND)["commits"] = {}
@@ -243,6 +255,9 @@ DOCTORED = {
     },
     "sound": {
         "a missing file": lambda record: record.fail(70, "CorruptError", table="a"),
+        "a retained batch is forgotten": replay(at=70, next_batch=True),
+        "the last batch is forgotten": replay(at=700, next_batch=False),
+        "an unnamed append exists": refuse_append("AlreadyExistsError"),
         "a panic": refuse_append("PanicException"),
     },
 }
@@ -250,6 +265,7 @@ DOCTORED = {
 
 HONEST = {
     "as it is": lambda record: None,
+    "an old batch has expired": replay(at=700, next_batch=True),
     "one saw the other": watch_each_other(saw=1),
     "an engine's rewrite": rewrite("iceberg"),
     "a stall within a fault": stream([*range(40), *range(50, 80)], faults=[(40, 45)]),
