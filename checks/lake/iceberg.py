@@ -19,6 +19,7 @@ from .readers import Analyst
 from .tables import BANKS, BUSY, COUNTERS, YARDS
 
 TIMEOUT = 30
+CALM = ["stream4", "stream5"]  # PyIceberg is slow, and elsewhere its rewrites nearly always lose
 
 
 @contextmanager
@@ -149,18 +150,30 @@ def _frame(table, columns):
 class EngineWriter(Actor):
     speaks = EngineClient
 
+    def __init__(self, place, recorder, options, number):
+        super().__init__(place, recorder, options, number)
+        self._native, self._unfilled = Client(place, recorder), set(CALM)
+
     def turn(self):
         self.client.connect()
-        draw, amount = random.random(), random.randint(1, 50)
-        if draw < 0.3:
+        draw, amount, key = random.random(), random.randint(1, 50), random.randrange(COUNTERS)
+        for name in sorted(self._unfilled):
+            if self._native.write(name, ["put", 0, COUNTERS, 0]) != "saved":
+                return
+            self._unfilled.remove(name)
+        if draw < 0.2:
             self.client.append({self.some_stream(): [self.append()]})
-        elif draw < 0.5:
+        elif draw < 0.35:
             self.client.append({name: [self.append()] for name in random.sample(BUSY[:6], 2)})
+        elif draw < 0.7:
+            self.client.add({name: (key, 1) for name in random.sample(CALM, random.randint(1, 2))})
         elif draw < 0.8:
-            self.client.add({random.choice(YARDS): (random.randrange(COUNTERS), 1)})
+            self._native.write(random.choice(CALM), ["bump", key, 1])
+        elif draw < 0.92:
+            self.client.add({random.choice(YARDS): (key, 1)})
         else:
             one, other = random.sample(BANKS, 2)
-            self.client.add({one: (random.randrange(4), -amount), other: (0, amount)})
+            self.client.add({one: (key, -amount), other: (0, amount)})
 
 
 class EngineAnalyst(Analyst):

@@ -378,6 +378,7 @@ def _figures(history):
         figures[f"saved in {attempt.get('face', 'python')}"] += reply["outcome"] == "saved"
     for write in history.writes.values():
         figures["transactions over several tables"] += len(write.versions) > 1
+        figures["rewrites saved by engines"] += bool(write.versions) and write.rewrites_files()
         figures["saved unbeknown"] += bool(write.versions) and "saved" not in write.outcomes()
     figures.update(
         f"version by {e['operation']}" for t in history.entries.values() for e in t.values()
