@@ -23,13 +23,44 @@ digest of each version's changes usually names the commit.
 **Zombies freeze themselves.** A signal from outside lands between two given requests only by luck. A proxy inside the
 zombie's process counts its requests and stops the process at the chosen one, so a grid can cover each step of each call.
 
+**Deciding crowded keys.** With five client machines, Porcupine ran out of time on 58 of 1,515 keys. The guess was unanswered writes, but no key
+had more than eight. The cause was the 50 ms allowed for clocks, which made up to 34 *answered* calls overlap. On that record:
+
+| Search | Undecided | Time |
+|---|--:|--:|
+| Plain, a minute for each key | 58 | |
+| Keep only the outermost gets of a value, and serve like calls in order; 5 s a key | 12 | 34 s |
+| **Like calls in order; a get or a 412 as soon as it fits; no overwriting of a value still to be read** | 0 | 1.2 s |
+
+Dropping the unanswered writes that nobody read is not sound here, since one may be all that explains a 412. The chosen rules drop no call.
+On 50,000 random histories they give plain Porcupine's verdict, and with clocks trusted to 10 ms both name the same 821 keys.
+
+**Why Corvid's load was not saved.** The first form had Corvid's numbers of clients, but not their habits. With the new load as the base, each old habit was
+put back alone. These are single runs of 45 s on 200 tables, held to 12 cores of a busy machine:
+
+| Put back | Saved, of 300 a second |
+|---|--:|
+| Nothing | 298 |
+| Compactors at `normal` effort every second, and cleaners ten times as often | 294 |
+| Merges one after another, not one a minute | 274 |
+| Every read fetches rows, and every verification may be of a hot table | 266 |
+| **Two clients in five use no relay** | 88 |
+| 3,000 analysts with a handle each | It collapsed, perhaps in the rig's own proxies, and was stopped after 200 s |
+
+Whole-table reads were the suspect, and were the lesser cause. Of the 15,000 requests a second that remain, four in five are gets of log segments.
+
+**Reaching the lake log's trimming** takes ten minutes, which no routine run has. Faking steady clocks was not tried, as timed waits go to the kernel with
+the faked time. So the store starts 570 s behind and leaps. To a process that lives through it, that is a suspended machine, and it showed a relay that never looked at the clock again.
+
 **What went wrong.**
 
 - One proxy process for all links ran out of its 20,000 descriptors in seconds, under about 75 lake handles. Now each
   link has a process.
 - "Whatever stops the noting also stops the expiry" was not quite true. A cleaner frozen just after its notes thawed a
   minute later, and expired 42 versions that the other cleaners had not yet noted. The run was rightly left undecided.
-  Now each busy table has an auditor as well.
+  Now each busy table has an auditor as well, in a process that no fault hits, and a frozen cleaner sleeps on until its table's
+  notes are fresh. Before that last rule, frozen cleaners had to be kept off the hottest tables.
+- PyIceberg takes so long over a rewrite that on contested tables 2 of 46 were saved. It now has two calm tables too.
 - `time.sleep` fails with `EINVAL` under libfaketime 0.9.10, so clients sleep in `select`.
 - `kill -9` on every node, eight times, did not expose a store built without its sync: the page cache outlives the
   process. Only a loss of power can.
