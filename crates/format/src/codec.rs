@@ -102,6 +102,7 @@ kinds! {
     b'F' => crate::Floor,
     b'H' => crate::Hint,
     b'Q' => crate::Post,
+    b'B' => crate::Board,
     b'I' => crate::IdSet,
     b'K' => crate::KeySet,
     b'P' => crate::Pinned,

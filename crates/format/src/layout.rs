@@ -69,6 +69,11 @@ pub fn inbox_slot(log: LogId, lane: Lane, slot: u64) -> String {
     format!("{}/inbox/{lane}/{slot}", home(log))
 }
 
+/// The board, on which an inbox's sweeper shows its answers.
+pub fn board(log: LogId) -> String {
+    format!("{}/inbox/board", home(log))
+}
+
 /// The folder, within a table's home, of the Iceberg metadata that is derived from its log.
 pub const CACHE: &str = "iceberg/";
 

@@ -19,6 +19,7 @@ mod definition;
 mod digest;
 mod error;
 mod ids;
+mod inbox;
 pub mod layout;
 mod list;
 mod manifest;
@@ -50,9 +51,10 @@ pub use ids::{
     Version,
 };
 pub use list::List;
+pub use inbox::{Board, Post};
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
 pub use record::{Action, Fence, Lane, Part, Pin, Pinned, Record, Refusal, Segment, Swept};
-pub use request::{Answer, Basis, Post, Request, Ticket, Undecided, Write};
+pub use request::{Answer, Basis, Question, Request, Ticket, Undecided, Write};
 pub use reservation::{LEASE, Reservation, Reservations};
 pub use sets::{Attached, IdSet, KeySet};
 pub use state::{Entry, Outcome, State};

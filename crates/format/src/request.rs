@@ -26,13 +26,42 @@ pub enum Request {
     Abort(Undecided),
 }
 
-/// The requests in one slot of an inbox.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Post {
-    /// Random, so that its writer knows it after a lost reply.
-    pub id: u64,
-    /// The requests.
-    pub requests: Vec<Request>,
+/// What the sender of a request wants to know. Requests that ask the same have the same answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Question {
+    /// How did this request end, or this attempt at it?
+    Outcome(RequestId, Option<u32>),
+    /// Is this part in the log, if it has not ended?
+    Place(TxnId),
+    /// What is this part's verdict?
+    Verdict(Undecided),
+}
+
+impl Request {
+    /// What it asks.
+    pub fn question(&self) -> Question {
+        match self {
+            Self::Write(write) | Self::LastPart(write, _) => match &write.part {
+                None => Question::Outcome(write.id, None),
+                Some(part) => Question::Place(TxnId { request: write.id, attempt: part.attempt }),
+            },
+            Self::Withdraw(id) => Question::Outcome(*id, None),
+            Self::Outcome(txn, _) => Question::Outcome(txn.request, Some(txn.attempt)),
+            Self::Propose(proposal) => Question::Verdict(proposal.subject),
+            Self::Abort(part) => Question::Verdict(*part),
+        }
+    }
+}
+
+impl Question {
+    /// The request of this log that it is about. A verdict is about a request of other logs.
+    pub(crate) fn request(self) -> Option<RequestId> {
+        match self {
+            Self::Outcome(request, _) | Self::Place(TxnId { request, .. }) => Some(request),
+            Self::Verdict(_) => None,
+        }
+    }
 }
 
 /// A request for a record.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, Lane, Mark, Part, Position,
-    Record, Refusal, Request, RequestId, Ruling, Segment, Swept, Table, Ticket, Time, TxnId,
-    Undecided, Verdict, pairs,
+    Question, Record, Refusal, Request, RequestId, Ruling, Segment, Swept, Table, Ticket, Time,
+    TxnId, Undecided, Verdict, pairs,
 };
 
 /// The state of a log. Its size follows the number of writers, not the history or the files,
@@ -183,18 +183,12 @@ impl State {
 
     /// The reply to a request, once the log holds one. Every later state agrees with it.
     pub fn answer(&self, request: &Request) -> Option<Answer> {
-        match request {
-            Request::Write(write) | Request::LastPart(write, _) => match &write.part {
-                None => self.answer_attempt(write.id, None),
-                Some(part) => self.answer_attempt(write.id, Some(part.attempt)).or_else(|| {
-                    let txn = TxnId { request: write.id, attempt: part.attempt };
-                    self.ticket(txn).map(Answer::Placed)
-                }),
-            },
-            Request::Withdraw(id) => self.answer_attempt(*id, None),
-            Request::Outcome(txn, _) => self.answer_attempt(txn.request, Some(txn.attempt)),
-            Request::Propose(proposal) => self.catalog.answer(proposal.subject),
-            Request::Abort(part) => self.catalog.answer(*part),
+        match request.question() {
+            Question::Outcome(id, attempt) => self.answer_attempt(id, attempt),
+            Question::Place(txn) => self
+                .answer_attempt(txn.request, Some(txn.attempt))
+                .or_else(|| self.ticket(txn).map(Answer::Placed)),
+            Question::Verdict(part) => self.catalog.answer(part),
         }
     }
 

@@ -1,7 +1,7 @@
 //! One log, and what this process knows of it.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ pub struct Log {
     pub(crate) told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
     pub(crate) door: Mutex<Option<Door>>,
+    /// How widely its inbox is swept, by the last board that this process read.
+    pub(crate) inbox_lanes: AtomicU16,
     pub(crate) is_checkpointing: AtomicBool,
 }
 
@@ -73,6 +75,7 @@ impl Log {
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),
             door: Mutex::default(),
+            inbox_lanes: AtomicU16::default(),
             is_checkpointing: AtomicBool::default(),
         })
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use ledgerline_bucket::{Claim, Failure};
@@ -165,6 +166,7 @@ impl Committer {
         self.tip = Some(head.clone());
         self.hold = segment.holds.then_some(segment.id);
         let haste = self.tactics.won(&segment);
+        self.follower.saw(&head.state, 0, Duration::ZERO);
         let parent = self.confirmed.as_ref().map(|parent| parent.state.segment);
         if is_held && parent == Some(segment.parent) {
             self.accept(head);

@@ -9,10 +9,12 @@
 //! segment overlaps the put of the next. A steady committer skips even that, by holding the next
 //! position: see [`State::kept`](ledgerline_format::State::kept).
 
+mod board;
 mod claim;
-mod inbox;
 mod load;
+mod follower;
 mod parts;
+mod sweeper;
 mod tactics;
 mod waiter;
 
@@ -23,13 +25,17 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_bucket::Haste;
-use ledgerline_format::{Answer, Error, Position, Request, Result, Verdict, layout};
+use ledgerline_format::{
+    Answer, Error, Position, Question, Request, Result, State, Verdict, layout,
+};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use self::board::Notices;
 use self::claim::Claimed;
-use self::inbox::{Found, Posted, Sweeper};
+use self::follower::{Follower, Looked, Posted};
 use self::parts::Parts;
+use self::sweeper::{Found, Sweeper};
 use self::tactics::{Move, Tactics};
 pub(crate) use self::waiter::Delivery;
 use self::waiter::Waiter;
@@ -54,7 +60,9 @@ enum Event {
     Verdicts(Result<Vec<Verdict>>),
     Fetched(u64, Result<()>),
     Posted(Posted),
+    Looked(Box<Looked>),
     Swept(Found),
+    Published,
 }
 
 struct Committer {
@@ -76,6 +84,8 @@ struct Committer {
     next_waiter: u64,
     parts: Parts,
     sweeper: Sweeper,
+    notices: Notices,
+    follower: Follower,
     tactics: Tactics,
     is_checkpoint_due: bool,
     work: FuturesUnordered<BoxFuture<'static, Event>>,
@@ -111,6 +121,7 @@ impl Committer {
     fn new(logs: Logs, log: Arc<Log>) -> Self {
         Self {
             tactics: Tactics::new(&logs),
+            follower: Follower::new(logs.objects().clone()),
             logs,
             log,
             tip: None,
@@ -123,6 +134,7 @@ impl Committer {
             next_waiter: 0,
             parts: Parts::default(),
             sweeper: Sweeper::default(),
+            notices: Notices::default(),
             is_checkpoint_due: false,
             work: FuturesUnordered::new(),
         }
@@ -156,6 +168,7 @@ impl Committer {
         self.waiters.is_empty()
             && self.work.is_empty()
             && !self.sweeper.is_on()
+            && !self.notices.are_owed(0)
             && !self.owes_notes()
     }
 
@@ -169,7 +182,10 @@ impl Committer {
         // A new write nearly never has an answer yet, and looking costs a pass over all waiters.
         self.has_news |= !matches!(waiter.request, Request::Write(_)) || !self.is_moving;
         if self.waiters.is_empty() {
-            self.tactics.woke();
+            self.follower.woke();
+        }
+        if self.follower.expects_answer_to(&waiter.request) {
+            waiter.posted = Some((waiter.arrived, None));
         }
         waiter.number = self.next_waiter;
         self.next_waiter += 1;
@@ -183,6 +199,8 @@ impl Committer {
         }
         self.watch_parts();
         self.sweep_if_due();
+        self.publish_if_due();
+        self.follow();
         if self.is_moving {
             return;
         }
@@ -196,9 +214,7 @@ impl Committer {
         match next {
             Move::Wait => {}
             Move::Read => self.read(),
-            Move::Peek => self.peek(),
             Move::Claim => self.claim(),
-            Move::Post => self.post(),
         }
     }
 
@@ -212,7 +228,7 @@ impl Committer {
             tip.floors = tip.floors.or_later(floors);
         }
         if !self.is_moving && !floors.cover(shared.state.position) && is_ahead(self.tip.as_ref()) {
-            self.tactics.saw(&shared.state, self.log.staleness());
+            self.saw(&shared.state, self.log.staleness());
             self.tip = Some(Head::clone(&shared));
         }
         if is_ahead(self.confirmed.as_deref()) {
@@ -220,17 +236,33 @@ impl Committer {
         }
     }
 
+    /// It found the log at `state`, so long ago.
+    fn saw(&mut self, state: &State, age: Duration) {
+        self.tactics.saw(state, age);
+        self.follower.saw(state, if self.tactics.leads(state) { 0 } else { state.sweeping }, age);
+    }
+
     fn answer(&mut self) {
         let Some(confirmed) = &self.confirmed else { return };
         let state = self.parts.overlay(&confirmed.state);
-        let mut proposals = Vec::new();
-        for waiter in &mut self.waiters {
-            if let Some(answer) = state.answer(&waiter.request) {
-                proposals.extend(waiter.proposal(&answer));
-                waiter.finish(Ok(answer));
+        let (mut proposals, mut placed) = (Vec::new(), Vec::new());
+        for waiter in self.waiters.iter_mut().filter(|waiter| waiter.is_wanted()) {
+            let Some(answer) = state.answer(&waiter.request) else { continue };
+            proposals.extend(waiter.proposal(&answer));
+            if !waiter.is_own() {
+                let question = waiter.request.question();
+                if let (Question::Place(txn), Answer::Placed(_)) = (question, &answer) {
+                    placed.push(txn);
+                }
+                self.notices.add(question, answer.clone());
             }
+            waiter.finish(Ok(answer));
         }
         proposals.into_iter().for_each(|proposal| self.ask_lake(Request::Propose(proposal)));
+        // Their writers will want to know, and need not post again to ask.
+        placed
+            .into_iter()
+            .for_each(|txn| self.enter(Waiter::new(Request::Outcome(txn, None), None)));
         self.waiters.retain(Waiter::is_wanted);
         self.confirm_if_useful();
     }
@@ -243,7 +275,9 @@ impl Committer {
             Event::Verdicts(verdicts) => self.verdicts_read(verdicts),
             Event::Fetched(number, result) => self.fetched(number, result),
             Event::Posted(posted) => self.posted(posted),
+            Event::Looked(looked) => self.looked(*looked),
             Event::Swept(found) => self.swept(found),
+            Event::Published => self.notices.published(),
         }
     }
 
@@ -257,18 +291,6 @@ impl Committer {
         });
     }
 
-    fn peek(&mut self) {
-        let (log, Some(mut tip)) = (self.log.clone(), self.tip.clone()) else { return };
-        self.start_read(async move {
-            match log.segment(tip.state.position + 1, Haste::Normal).await {
-                Ok(None) => {}
-                Ok(Some(next)) if tip.state.precedes(&next) => tip.apply(&next),
-                _ => return log.read_on(tip, Duration::ZERO).await,
-            }
-            Ok(tip)
-        });
-    }
-
     fn start_read(&mut self, read: impl Future<Output = Result<Head>> + Send + 'static) {
         self.is_moving = true;
         self.work.push(Box::pin(async move { Event::Read(read.await.map(Box::new)) }));
@@ -278,7 +300,7 @@ impl Committer {
         self.is_moving = false;
         match head {
             Ok(head) => {
-                self.tactics.saw(&head.state, Duration::ZERO);
+                self.saw(&head.state, Duration::ZERO);
                 self.tip = Some(*head);
                 self.confirm_if_useful();
             }
@@ -351,7 +373,7 @@ impl Committer {
     fn stumble(&mut self, error: &Error) {
         tracing::warn!(log = ?self.log.id, %error, "the committer cannot go on");
         self.tactics.abandon_chores();
-        self.sweeper.stop();
+        self.stop_sweeping();
         if !matches!(error, Error::Unavailable(_)) {
             self.waiters.drain(..).for_each(|mut waiter| waiter.finish(Err(error.clone())));
         }

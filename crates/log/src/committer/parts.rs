@@ -8,12 +8,12 @@ use ledgerline_format::{Answer, Commit, LogId, Request, Result, State, TxnId, Un
 use tokio::time::Instant;
 
 use super::{Committer, Delivery, Event};
+use crate::read::Head;
 
 /// A first attempt that has no verdict after this long is taken for dead.
 const PATIENCE: Duration = Duration::from_millis(800);
 /// A relay is usually told verdicts by their drivers. It looks for itself only after this long.
 const RELAY_LOOKS_AFTER: Duration = Duration::from_millis(250);
-const FOLLOWER_WAITS: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(60);
 /// How far the log's times may be from this process's.
 const SKEW: Duration = Duration::from_secs(2);
@@ -69,8 +69,15 @@ impl Committer {
     }
 
     pub(super) fn watch_parts(&mut self) {
-        let is_needed = !self.waiters.is_empty() || self.sweeper.is_on();
-        let Some(tip) = self.tip.as_ref().filter(|_| is_needed) else { return };
+        // The sweeper looks and aborts for everyone. Were all its followers to join in when the
+        // store is slow, they would keep it slow.
+        let is_needed = !self.waiters.is_empty() && !self.is_following() || self.sweeper.is_on();
+        let is_current = |tip: &&Head| {
+            self.tactics.leads(&tip.state) || self.follower.position() <= tip.state.position
+        };
+        let Some(tip) = self.tip.as_ref().filter(|tip| is_needed && is_current(tip)) else {
+            return;
+        };
         if tip.state.queue.is_empty()
             && self.parts.watched.is_empty()
             && self.parts.verdicts.is_empty()
@@ -101,15 +108,9 @@ impl Committer {
         parts.watched = watched;
         parts.verdicts.retain(|_, (_, used)| now - *used < KEEP);
         parts.aborted.retain(|_, sent| now - *sent < KEEP);
-        // The sweeper looks and aborts for everyone. Were all its followers to join in when the
-        // store is slow, they would keep it slow.
-        let drives = self.waiters.iter().any(|it| matches!(it.request, Request::Outcome(..)));
-        let follows = !drives && !self.tactics.is_relay && self.tactics.trusts_sweeper(&tip.state);
         let longest = parts.watched.values().map(|(seen, _)| now - *seen).max().unwrap_or_default();
-        if !follows || longest > FOLLOWER_WAITS {
-            self.look_for_verdicts(now, longest);
-            self.abort_overdue(now);
-        }
+        self.look_for_verdicts(now, longest);
+        self.abort_overdue(now);
     }
 
     fn look_for_verdicts(&mut self, now: Instant, longest_wait: Duration) {

@@ -1,4 +1,4 @@
-//! What a committer does next: claim, post, read or wait. This decides speed and cost, never safety.
+//! What a committer does next: claim, read or wait. This decides speed and cost, never safety.
 
 use std::time::Duration;
 
@@ -6,19 +6,15 @@ use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::{Position, Record, Segment, State};
 use tokio::time::Instant;
 
-use super::Committer;
-use super::inbox::Slot;
+use super::sweeper::PROMISE;
+use super::{Committer, Waiter};
 use crate::read::Floors;
 use crate::{Logs, Via};
 
 /// A table left idle with verdicts to note gets a segment for them after this long.
 const NOTE_AFTER: Duration = Duration::from_millis(500);
-/// A sweeper that finds nothing resigns well within this time, so an older promise is void.
-const PROMISE: Duration = Duration::from_secs(4);
 /// After this many losses in a row, the winner is too quick to beat and is asked to sweep.
 const OUTPACED: u32 = 3;
-/// After this long, others have probably used the lane of its last post.
-const OWN_LANE_FOR: Duration = Duration::from_secs(3);
 const MOST_KEPT: usize = 1024;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -27,10 +23,12 @@ pub(super) enum Move {
     Wait,
     /// Read to the head.
     Read,
-    /// Read the next position only.
-    Peek,
     Claim,
-    Post,
+}
+
+/// The unit of a committer's timers: about one write.
+pub(super) fn beat(objects: &Objects) -> Duration {
+    objects.usual_write().max(Duration::from_millis(25))
 }
 
 /// What a committer has learned of its log's traffic.
@@ -44,8 +42,6 @@ pub(super) struct Tactics {
     position: Position,
     moved: Instant,
     checked: Instant,
-    /// Since when it has had reason to expect a segment from a sweeper.
-    hopeful: Instant,
     /// Whether the last look at the log found the work of others.
     is_shared: bool,
     /// Claims lost in a row, not counting those made on an old tip.
@@ -58,9 +54,6 @@ pub(super) struct Tactics {
     /// A running mean of the records in its segments.
     load: f64,
     not_before: Instant,
-    last_post: Option<(Slot, Instant)>,
-    /// How long this committer lets a sweeper be silent. Random, so that one of many steps in.
-    tolerance: f64,
     /// The number of the next waiter when the last draft came out empty, if nothing happened since.
     drafted_through: Option<u64>,
     next_waiter: u64,
@@ -76,7 +69,6 @@ impl Tactics {
             position: 0,
             moved: now,
             checked: now,
-            hopeful: now,
             is_shared: false,
             losses: 0,
             was_tip_fresh: false,
@@ -84,8 +76,6 @@ impl Tactics {
             streak: 0,
             load: 1.0,
             not_before: now,
-            last_post: None,
-            tolerance: objects.env().jitter(Duration::from_secs(1)).as_secs_f64() + 0.5,
             drafted_through: None,
             next_waiter: 0,
             objects,
@@ -116,14 +106,28 @@ impl Tactics {
         self.checked.elapsed()
     }
 
-    /// A posted request with no record after this long has gone astray.
-    pub fn overdue(&self) -> Duration {
-        self.beat() * 24
+    pub fn beat(&self) -> Duration {
+        beat(&self.objects)
     }
 
-    /// The unit of its timers: about one write.
-    pub fn beat(&self) -> Duration {
-        self.objects.usual_write().max(Duration::from_millis(25))
+    pub fn may_follow(&self) -> bool {
+        self.uses_inbox && !self.is_relay
+    }
+
+    pub fn has_lost(&self) -> bool {
+        self.losses > 0
+    }
+
+    /// Whether it should ask the winner to sweep.
+    pub fn is_outpaced(&self) -> bool {
+        self.uses_inbox && self.losses >= OUTPACED
+    }
+
+    /// A sweeper has answered it, so the races that it lost say nothing of the next.
+    pub fn was_served(&mut self) {
+        if !self.is_relay {
+            self.losses = 0;
+        }
     }
 
     /// It found the log at `state`, so long ago.
@@ -202,37 +206,6 @@ impl Tactics {
         self.uses_inbox && !self.leads(state) && self.objects.now().since(state.time) < PROMISE
     }
 
-    /// It has a request again, after having none.
-    pub fn woke(&mut self) {
-        self.hopeful = Instant::now();
-    }
-
-    pub fn posted(&mut self, slot: Option<Slot>) {
-        let now = Instant::now();
-        self.last_post = slot.map(|slot| (slot, now));
-        if slot.is_some() {
-            // The sweeper's silence counts from now, and its answer cannot come sooner than this.
-            (self.hopeful, self.not_before) = (now, now + self.beat() * 3 / 2);
-        } else {
-            // A bucket may refuse at once.
-            self.not_before = now + self.beat() / 8;
-        }
-    }
-
-    /// The slot after its last post. Writers that keep to their lanes soon stop colliding, and
-    /// need not read the cursors before they post.
-    fn own_slot(&self, state: &State) -> Option<Slot> {
-        let ((lane, slot), at) = self.last_post?;
-        (at.elapsed() < OWN_LANE_FOR && lane < state.sweeping)
-            .then(|| (lane, state.next_slot(lane).max(slot + 1)))
-    }
-
-    pub fn take_own_slot(&mut self, state: &State) -> Option<Slot> {
-        let slot = self.own_slot(state);
-        self.last_post = None;
-        slot
-    }
-
     pub fn had_nothing_to_write(&mut self) {
         self.drafted_through = Some(self.next_waiter);
     }
@@ -247,14 +220,6 @@ impl Tactics {
         self.mine = None;
         self.not_before = Instant::now() + self.beat();
     }
-
-    /// Whether another committer has promised to sweep, and has not fallen silent.
-    pub fn trusts_sweeper(&self, state: &State) -> bool {
-        let silence = self.moved.max(self.hopeful).elapsed();
-        state.sweeping > 0
-            && self.takes_over(state)
-            && silence < (self.beat() * 10).mul_f64(self.tolerance)
-    }
 }
 
 impl Committer {
@@ -266,63 +231,48 @@ impl Committer {
 
     pub(super) fn next_move(&mut self) -> Move {
         self.tactics.next_waiter = self.next_waiter;
+        let is_following = self.is_following();
+        let leads = self.tip.as_ref().is_some_and(|tip| self.tactics.leads(&tip.state));
+        if is_following || !leads && self.waiters.is_empty() {
+            self.stop_sweeping();
+            self.waiters.retain(Waiter::is_own);
+        }
+        if is_following || self.tactics.may_follow() && self.follower.should_look_first() {
+            return Move::Wait;
+        }
         let Some(tip) = &self.tip else {
-            return if self.waiters.is_empty() || Instant::now() < self.tactics.not_before {
-                Move::Wait
-            } else {
-                Move::Read
-            };
+            let is_ready = !self.waiters.is_empty() && Instant::now() >= self.tactics.not_before;
+            return if is_ready { Move::Read } else { Move::Wait };
         };
         if tip.floors.cover(tip.state.position) {
             self.reopen(tip.floors);
             return Move::Wait;
         }
-        if !self.tactics.leads(&tip.state) {
-            let is_ousted = self.tactics.trusts_sweeper(&tip.state) && !self.tactics.is_relay;
-            if is_ousted || self.waiters.is_empty() {
-                self.sweeper.stop();
-                self.waiters.retain(|waiter| waiter.is_own());
-            }
-        }
         if self.waiters.is_empty() {
             let has_chores = self.is_resigning() || self.owes_notes() && self.are_notes_due();
             return if has_chores { Move::Claim } else { Move::Wait };
         }
-        self.move_for_waiters()
+        self.move_for_waiters(&tip.state)
     }
 
-    fn move_for_waiters(&self) -> Move {
-        let (tactics, Some(tip)) = (&self.tactics, &self.tip) else { return Move::Wait };
+    fn move_for_waiters(&self, state: &State) -> Move {
+        let (tactics, beat) = (&self.tactics, self.tactics.beat());
         if Instant::now() < tactics.not_before {
             return Move::Wait;
         }
-        let (state, beat) = (&tip.state, tactics.beat());
-        let is_fresh = tactics.staleness() < beat;
-        let is_overdue = |waiter: &super::Waiter| waiter.arrived.elapsed() > tactics.overdue() * 2;
-        let follows = !tactics.is_relay
-            && tactics.trusts_sweeper(state)
-            && !(tactics.losses == 0 && self.waiters.iter().any(is_overdue));
-        let is_outpaced = tactics.uses_inbox && tactics.losses >= OUTPACED;
-        if (follows || is_outpaced) && self.unposted().next().is_some() {
-            return if is_fresh || tactics.own_slot(state).is_some() {
-                Move::Post
-            } else {
+        if tactics.drafted_through != Some(self.next_waiter) {
+            let may_be_behind = tactics.is_shared
+                || self.follower.position() > state.position
+                || state.sweeping > 0 && !tactics.leads(state);
+            return if may_be_behind && tactics.staleness() >= beat {
                 Move::Read
+            } else {
+                Move::Claim
             };
         }
-        let may_be_behind = tactics.is_shared || state.sweeping > 0 && !tactics.leads(state);
-        let can_write = tactics.drafted_through != Some(self.next_waiter);
-        if !follows && can_write {
-            return if may_be_behind && !is_fresh { Move::Read } else { Move::Claim };
-        }
         // The answer will come from another committer's segment, if from any.
-        match tactics.staleness() {
-            staleness if staleness > beat * 6 => Move::Read,
-            staleness if staleness <= beat / 2 || tactics.leads(state) => Move::Wait,
-            // One position at a time would never catch up with a relay.
-            _ if tip.positions_in(beat * 2, tactics.objects.now()) > 0 => Move::Read,
-            _ => Move::Peek,
-        }
+        let patience = if tactics.leads(state) { beat * 6 } else { beat };
+        if tactics.staleness() > patience { Move::Read } else { Move::Wait }
     }
 
     fn reopen(&mut self, floors: Floors) {

@@ -53,7 +53,7 @@ pub(crate) struct Waiter {
     pub(super) is_fetching: bool,
     /// When it was last posted to the inbox, and to which lane. No lane while the put is out.
     pub(super) posted: Option<(Instant, Option<Lane>)>,
-    /// None for a request from the inbox, whose writer reads its answer in the log.
+    /// None for a request from the inbox, whose writer looks for its answer on the board.
     caller: Option<Caller>,
     is_finished: bool,
 }
@@ -87,7 +87,7 @@ impl Waiter {
         self.caller.as_ref().map(|(_, delivery)| delivery.clone()).unwrap_or_default()
     }
 
-    /// The proposal that this answer completes, if its writer is not here to make it.
+    /// The proposal that this answer completes.
     pub(super) fn proposal(&self, answer: &Answer) -> Option<Proposal> {
         let (Request::LastPart(write, others), Answer::Placed(last)) = (&self.request, answer)
         else {
@@ -96,8 +96,7 @@ impl Waiter {
         let part = write.part.as_ref().filter(|part| part.tables.len() == others.len() + 1)?;
         let txn = TxnId { request: write.id, attempt: part.attempt };
         let tickets = [others.as_slice(), std::slice::from_ref(last)].concat();
-        (!self.is_own() && !self.is_finished)
-            .then(|| Proposal::new(txn, part.tables.clone(), &tickets, None))
+        Some(Proposal::new(txn, part.tables.clone(), &tickets, None))
     }
 
     pub(super) fn finish(&mut self, answer: Result<Answer>) {

@@ -3,6 +3,7 @@
 //! The driver holds nothing. Any number may drive the same transaction, and any may die at any step.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -152,8 +153,11 @@ impl Logs {
 
     /// Which of these tables another process is sweeping most widely, as far as this one knows.
     fn busiest_inbox(&self, tables: &[TableId]) -> Option<usize> {
-        let lanes =
-            |table: &TableId| self.log(*table).cached().map_or(0, |head| head.state.sweeping);
+        let lanes = |table: &TableId| {
+            let log = self.log(*table);
+            let logged = log.cached().map_or(0, |head| head.state.sweeping);
+            logged.max(log.inbox_lanes.load(Relaxed))
+        };
         let (index, lanes) =
             tables.iter().map(lanes).enumerate().max_by_key(|(_, lanes)| *lanes)?;
         let is_relay = self.0.relays.as_ref().is_some_and(|relays| relays.is_one());

@@ -2,40 +2,33 @@
 //!
 //! A writer puts its requests in the next free slot of a random lane. The committer that won the
 //! last position probes the next slot of every lane, and its segments carry the lanes' cursors.
-//! A request that goes astray is simply sent again, so nothing here bears on safety.
+//! It shows the answers on a board.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_bucket::{Creation, Haste, Objects};
-use ledgerline_format::{
-    Admission, Error, Lane, LogId, Post, Request, State, admit, codec, layout,
-};
+use ledgerline_bucket::{Haste, Objects};
+use ledgerline_format::{Error, Lane, LogId, Post, Request, State, layout};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Committer, Event, Waiter};
 
-const NARROWEST: Lane = 16;
-const WIDEST: Lane = 1024;
+pub(super) const NARROWEST: Lane = 16;
+pub(super) const WIDEST: Lane = 1024;
+/// A sweeper that finds nothing resigns well within this time, so an older promise is void.
+pub(super) const PROMISE: Duration = Duration::from_secs(4);
 /// With fewer posts than this in the time of a write, writers do better by claiming for themselves.
 const WORTH_SWEEPING: f64 = 0.3;
 /// The rate of posts is averaged over about this many writes.
 const MEMORY: f64 = 16.0;
 /// A committer too busy to be beaten probes this lane, where rivals ask it to start sweeping.
-const BELL: Lane = 0;
+pub(super) const BELL: Lane = 0;
 const BELL_EVERY: Duration = Duration::from_millis(200);
-const TRIES_PER_POST: u64 = 8;
 
 /// What a round of probes found: each slot's lane, number and requests.
 pub(super) type Found = Vec<(Lane, u64, Vec<Request>)>;
-
-/// A lane, and a slot of it.
-pub(super) type Slot = (Lane, u64);
-
-/// The end of a post: the waiters in it, and its slot unless it failed.
-pub(super) struct Posted(Vec<u64>, Option<Slot>);
 
 /// A committer's side of the inbox.
 #[derive(Default)]
@@ -81,14 +74,18 @@ impl Sweeper {
         cursors.filter(|&(lane, next)| next > state.next_slot(lane)).collect()
     }
 
-    /// Every writer reads every segment, so the more writers there are, the fewer rounds pay.
+    /// The next slot of every lane that has been used.
+    pub fn cursors(&self, state: &State) -> Vec<(Lane, u64)> {
+        let logged = state.lanes.iter().map(|(&lane, &next)| (lane, next));
+        Vec::from_iter(BTreeMap::from_iter(logged.chain(self.taken(state))))
+    }
+
+    /// A round costs a get for each lane.
     fn period(&self, beat: Duration) -> Duration {
         match self.width {
             _ if self.is_overflowing => Duration::ZERO,
             0 => BELL_EVERY,
-            1..=32 => beat * 3 / 2,
-            33..=128 => beat * 3,
-            _ => beat * 4,
+            _ => beat * 3 / 2,
         }
     }
 
@@ -114,6 +111,11 @@ impl Sweeper {
 }
 
 impl Committer {
+    pub(super) fn stop_sweeping(&mut self) {
+        self.sweeper.stop();
+        self.notices.abandon();
+    }
+
     /// Whether the tip promises a sweep that this committer has given up.
     pub(super) fn is_resigning(&self) -> bool {
         let promised = |state: &State| self.tactics.leads(state) && state.sweeping > 0;
@@ -160,80 +162,6 @@ impl Committer {
         }
         self.tactics.try_again();
     }
-
-    /// The waiters of this process that need a record, and are not on their way to one.
-    pub(super) fn unposted(&self) -> impl Iterator<Item = &Waiter> {
-        self.waiters.iter().filter(|waiter| {
-            self.tip.as_ref().is_some_and(|tip| {
-                let is_astray = |(at, lane): (Instant, Option<Lane>)| {
-                    let width = tip.state.sweeping;
-                    let is_unswept = width > 0 && lane >= Some(width);
-                    at.elapsed() > self.tactics.overdue() / if is_unswept { 5 } else { 1 }
-                };
-                waiter.is_own()
-                    && waiter.posted.is_none_or(is_astray)
-                    && !matches!(admit(&tip.state, &tip.tail, &waiter.request), Admission::Logged)
-            })
-        })
-    }
-
-    pub(super) fn post(&mut self) {
-        let Some(state) = self.tip.as_ref().map(|tip| tip.state.clone()) else { return };
-        let sendable = self.unposted().filter(|waiter| waiter.delivery().send());
-        let (numbers, requests): (Vec<_>, _) =
-            sendable.map(|w| (w.number, w.request.clone())).unzip();
-        self.mark_posted(&numbers, Some(None));
-        let (objects, log) = (self.log.objects.clone(), self.log.id);
-        self.logs.stats().posted.fetch_add(1, Relaxed);
-        let slots = match self.tactics.take_own_slot(&state) {
-            Some(slot) => vec![slot],
-            None => free_slots(&objects, &state),
-        };
-        self.work.push(Box::pin(async move {
-            Event::Posted(Posted(numbers, put_in_first(&objects, log, slots, requests).await))
-        }));
-    }
-
-    pub(super) fn posted(&mut self, Posted(numbers, slot): Posted) {
-        self.mark_posted(&numbers, slot.map(|(lane, _)| Some(lane)));
-        self.tactics.posted(slot);
-    }
-
-    fn mark_posted(&mut self, numbers: &[u64], lane: Option<Option<Lane>>) {
-        for waiter in self.waiters.iter_mut().filter(|waiter| numbers.contains(&waiter.number)) {
-            waiter.posted = lane.map(|lane| (Instant::now(), lane));
-        }
-    }
-}
-
-/// Slots to try in turn, each at its lane's cursor: the sweeper never looks past a gap.
-fn free_slots(objects: &Objects, state: &State) -> Vec<Slot> {
-    let width = state.sweeping.max(NARROWEST);
-    let lanes = (0..TRIES_PER_POST).map(|tries| {
-        // When lane after lane is taken, the sweeper is about to find the same, and widen.
-        let lanes = if tries < 3 { width } else { width.saturating_mul(16).min(WIDEST) };
-        match state.sweeping {
-            0 if tries == 0 => BELL,
-            _ => (objects.env().random() % u64::from(lanes)) as Lane,
-        }
-    });
-    lanes.map(|lane| (lane, state.next_slot(lane))).collect()
-}
-
-async fn put_in_first(
-    objects: &Objects,
-    log: LogId,
-    slots: Vec<Slot>,
-    requests: Vec<Request>,
-) -> Option<Slot> {
-    let bytes = codec::encode(&Post { id: objects.env().random(), requests });
-    for (lane, slot) in slots {
-        let key = layout::inbox_slot(log, lane, slot);
-        if objects.create(&key, bytes.clone()).await.ok()? == Creation::Created {
-            return Some((lane, slot));
-        }
-    }
-    None
 }
 
 /// Probes each lane until it is empty or time is up. A slow lane waits for the next round.

@@ -1,0 +1,46 @@
+//! What passes through a log's inbox: posts on the way in, and the board on the way out.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Answer, Lane, Position, Question, Request, Time};
+
+/// The requests in one slot of an inbox.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Post {
+    /// Random, so that its writer knows it after a lost reply.
+    pub id: u64,
+    /// The requests.
+    pub requests: Vec<Request>,
+}
+
+/// What a sweeper tells the writers who post to it, so that they need not read the log.
+///
+/// It is overwritten at will, so any copy may be old. Its answers are from confirmed states, and
+/// stay true.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Board {
+    /// The sweeper's last position.
+    pub position: Position,
+    /// Counts that sweeper's boards.
+    pub number: u64,
+    /// When it was written.
+    pub time: Time,
+    /// How many lanes are swept. None, if the sweeper has resigned.
+    pub sweeping: Lane,
+    /// The next slot of each lane that has been used.
+    pub lanes: Vec<(Lane, u64)>,
+    /// The answers of the last moments.
+    pub answers: Vec<(Question, Answer)>,
+}
+
+impl Board {
+    /// The answer to a question, if it is here.
+    pub fn answer(&self, question: Question) -> Option<&Answer> {
+        let fits = |(asked, answer): &&(Question, Answer)| {
+            // These end a request, whichever of its attempts is asked about.
+            let is_final = matches!(answer, Answer::Saved(_) | Answer::Refused(_));
+            *asked == question || is_final && asked.request() == question.request()
+        };
+        self.answers.iter().rev().find(fits).map(|(_, answer)| answer)
+    }
+}

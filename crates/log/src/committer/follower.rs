@@ -1,0 +1,301 @@
+//! The writer's side of the inbox: posting requests, and looking for their answers on the board.
+//!
+//! A follower reads no segment and keeps no state of the table, so it costs the same however busy
+//! the table is. A request that goes astray is sent again, so nothing here bears on safety.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ledgerline_bucket::{Creation, Haste, Objects};
+use ledgerline_format::{
+    Answer, Board, Error, Lane, LogId, Position, Post, Question, Request, Result, State, Time,
+    codec, layout,
+};
+use tokio::time::Instant;
+
+use super::sweeper::{BELL, NARROWEST, PROMISE, WIDEST};
+use super::tactics::beat;
+use super::{Committer, Event, Waiter};
+
+const TRIES_PER_POST: u64 = 8;
+/// After this long, others have probably used the lane of its last post.
+const OWN_LANE_FOR: Duration = Duration::from_secs(3);
+
+/// A lane, and a slot of it.
+type Slot = (Lane, u64);
+
+/// The end of a post: the waiters in it, and its slot unless it failed.
+pub(super) struct Posted(Vec<u64>, Option<Slot>);
+
+/// The end of a look at the board, and when it began.
+pub(super) struct Looked(Instant, Result<Option<Board>>);
+
+/// What a committer knows of another's sweeping.
+pub(super) struct Follower {
+    objects: Objects,
+    /// The newest board, or what the log said in place of one.
+    board: Board,
+    /// The next slot of each lane.
+    cursors: BTreeMap<Lane, u64>,
+    /// When it last looked for news, and since when it has been waiting for any.
+    checked: Option<Instant>,
+    expecting: Instant,
+    /// For how many beats it lets a sweeper be silent. Random, so that one of many steps in.
+    tolerance: f64,
+    is_looking: bool,
+    next_look: Instant,
+    next_post: Instant,
+    last_post: Option<(Slot, Instant)>,
+}
+
+impl Follower {
+    pub fn new(objects: Objects) -> Self {
+        let now = Instant::now();
+        Self {
+            board: Board::default(),
+            cursors: BTreeMap::new(),
+            checked: None,
+            expecting: now,
+            tolerance: 5.0 + objects.env().jitter(Duration::from_secs(10)).as_secs_f64(),
+            is_looking: false,
+            next_look: now,
+            next_post: now,
+            last_post: None,
+            objects,
+        }
+    }
+
+    /// The furthest position that it has heard of.
+    pub fn position(&self) -> Position {
+        self.board.position
+    }
+
+    /// It has a request again, after having none.
+    pub fn woke(&mut self) {
+        self.expecting = Instant::now();
+    }
+
+    /// The log was at `state` so long ago. `sweeping` leaves out this committer's own.
+    pub fn saw(&mut self, state: &State, sweeping: Lane, age: Duration) {
+        let now = Instant::now();
+        self.checked = self.checked.max(now.checked_sub(age));
+        if state.position <= self.board.position {
+            return;
+        }
+        // A sweeper that has died was likely a segment or two ahead of its board.
+        if state.position > self.board.position + 2 || self.board.sweeping == 0 {
+            self.expecting = now;
+        }
+        if sweeping > 0 || self.cursors.is_empty() {
+            self.move_cursors(state.lanes.iter().map(|(&lane, &next)| (lane, next)));
+        }
+        let (position, time) = (state.position, state.time);
+        self.board = Board { position, time, sweeping, ..Board::default() };
+    }
+
+    fn read(&mut self, board: Board) {
+        if (board.position, board.number) > (self.board.position, self.board.number) {
+            self.move_cursors(board.lanes.iter().copied());
+            (self.board, self.expecting) = (board, Instant::now());
+        }
+    }
+
+    fn move_cursors(&mut self, lanes: impl Iterator<Item = Slot>) {
+        for (lane, next) in lanes {
+            let cursor = self.cursors.entry(lane).or_default();
+            *cursor = next.max(*cursor);
+        }
+    }
+
+    fn cursor(&self, lane: Lane) -> u64 {
+        self.cursors.get(&lane).copied().unwrap_or(0)
+    }
+
+    fn is_promised(&self, now: Time) -> bool {
+        self.board.sweeping > 0 && now.since(self.board.time) < PROMISE
+    }
+
+    /// Whether another committer has promised to sweep, and has not been found silent.
+    pub fn trusts_sweeper(&self) -> bool {
+        let silence = self.checked.map_or(Duration::ZERO, |checked| checked - self.expecting);
+        self.is_promised(self.objects.now())
+            && silence < beat(&self.objects).mul_f64(self.tolerance)
+    }
+
+    fn is_fresh(&self) -> bool {
+        self.checked.is_some_and(|checked| checked.elapsed() < beat(&self.objects) * 2)
+    }
+
+    /// Whether there may be a sweeper that it knows nothing of. One get tells, where reading a
+    /// busy log takes dozens.
+    pub fn should_look_first(&self) -> bool {
+        let has_lapsed = self.board.sweeping > 0 && !self.is_promised(self.objects.now());
+        self.checked.is_none() || has_lapsed && self.checked < Some(self.expecting)
+    }
+
+    /// The slot after its last post. Writers that keep to their lanes soon stop colliding, and
+    /// need not read the cursors before they post.
+    fn own_slot(&self) -> Option<Slot> {
+        let ((lane, slot), at) = self.last_post?;
+        (at.elapsed() < OWN_LANE_FOR && lane < self.board.sweeping)
+            .then(|| (lane, self.cursor(lane).max(slot + 1)))
+    }
+
+    /// Slots to try in turn, each at its lane's cursor: the sweeper never looks past a gap.
+    fn free_slots(&self) -> Vec<Slot> {
+        let width = self.board.sweeping.max(NARROWEST);
+        let lanes = (0..TRIES_PER_POST).map(|tries| {
+            // When lane after lane is taken, the sweeper is about to find the same, and widen.
+            let lanes = if tries < 3 { width } else { width.saturating_mul(16).min(WIDEST) };
+            match self.board.sweeping {
+                0 if tries == 0 => BELL,
+                _ => (self.objects.env().random() % u64::from(lanes)) as Lane,
+            }
+        });
+        lanes.map(|lane| (lane, self.cursor(lane))).collect()
+    }
+
+    /// Whether a request has yet to be posted, or has had no answer for too long.
+    fn needs_post(&self, waiter: &Waiter) -> bool {
+        let is_astray = |(at, lane): (Instant, Option<Lane>)| {
+            let is_unswept = self.board.sweeping > 0 && lane >= Some(self.board.sweeping);
+            at.elapsed() > self.overdue() / if is_unswept { 5 } else { 1 }
+        };
+        waiter.is_own() && waiter.posted.is_none_or(is_astray)
+    }
+
+    /// A posted request with no answer after this long has gone astray.
+    pub fn overdue(&self) -> Duration {
+        beat(&self.objects) * 24
+    }
+
+    /// Whether the sweeper will answer this unasked, as it does the outcomes of the parts that it places.
+    pub fn expects_answer_to(&self, request: &Request) -> bool {
+        matches!(request, Request::Outcome(txn, _) if self.board.answer(Question::Place(*txn)).is_some())
+    }
+}
+
+impl Committer {
+    /// Whether it leaves its requests to a sweeper. A relay may post, but never stops claiming.
+    pub(super) fn is_following(&self) -> bool {
+        let is_stuck = |waiter: &Waiter| waiter.arrived.elapsed() > self.follower.overdue() * 2;
+        self.tactics.may_follow()
+            && self.follower.trusts_sweeper()
+            && (self.tactics.has_lost() || !self.waiters.iter().any(is_stuck))
+    }
+
+    /// Posts what needs posting, and looks at the board when there is reason to.
+    pub(super) fn follow(&mut self) {
+        let (follower, now) = (&self.follower, Instant::now());
+        let looks_first = self.tactics.may_follow() && follower.should_look_first();
+        let posts = self.is_following() || self.tactics.is_outpaced();
+        if !(posts || looks_first) || !self.waiters.iter().any(Waiter::is_own) {
+            return;
+        }
+        let must_post = posts
+            && now >= follower.next_post
+            && self.waiters.iter().any(|waiter| follower.needs_post(waiter));
+        let can_post = follower.is_fresh() || follower.own_slot().is_some();
+        let is_out = |waiter: &Waiter| waiter.posted.is_some();
+        let awaits_answer = now >= follower.next_look && self.waiters.iter().any(is_out);
+        if must_post && can_post {
+            self.post();
+        } else if (looks_first || must_post || awaits_answer) && !follower.is_looking {
+            self.look();
+        }
+    }
+
+    fn post(&mut self) {
+        let follower = &mut self.follower;
+        let sendable =
+            self.waiters.iter().filter(|w| follower.needs_post(w) && w.delivery().send());
+        let (numbers, requests): (Vec<_>, _) =
+            sendable.map(|waiter| (waiter.number, waiter.request.clone())).unzip();
+        let slots = follower.own_slot().map_or_else(|| follower.free_slots(), |slot| vec![slot]);
+        let (objects, log) = (self.log.objects.clone(), self.log.id);
+        let (now, beat) = (Instant::now(), beat(&objects));
+        if !self.waiters.iter().any(|waiter| waiter.posted.is_some()) {
+            // No answer can come sooner.
+            follower.next_look = now + beat * 3;
+        }
+        (follower.last_post, follower.next_post) = (None, now + beat / 2);
+        self.mark_posted(&numbers, Some(None));
+        self.logs.stats().posted.fetch_add(1, Relaxed);
+        self.work.push(Box::pin(async move {
+            Event::Posted(Posted(numbers, put_in_first(&objects, log, slots, requests).await))
+        }));
+    }
+
+    pub(super) fn posted(&mut self, Posted(numbers, slot): Posted) {
+        self.mark_posted(&numbers, slot.map(|(lane, _)| Some(lane)));
+        self.follower.last_post = slot.map(|slot| (slot, Instant::now()));
+    }
+
+    fn mark_posted(&mut self, numbers: &[u64], lane: Option<Option<Lane>>) {
+        // Waiters are numbered in order.
+        for waiter in self.waiters.iter_mut().filter(|w| numbers.binary_search(&w.number).is_ok()) {
+            waiter.posted = lane.map(|lane| (Instant::now(), lane));
+        }
+    }
+
+    fn look(&mut self) {
+        let (objects, key) = (self.log.objects.clone(), layout::board(self.log.id));
+        self.follower.is_looking = true;
+        self.work.push(Box::pin(async move {
+            let began = Instant::now();
+            let board = match objects.read(&key, Haste::Normal).await {
+                Err(Error::Corrupt { .. }) => Ok(None),
+                board => board,
+            };
+            Event::Looked(Box::new(Looked(began, board)))
+        }));
+    }
+
+    pub(super) fn looked(&mut self, Looked(began, board): Looked) {
+        let (follower, now) = (&mut self.follower, Instant::now());
+        let beat = beat(&follower.objects);
+        // Whatever held up this look held up the sweeper too.
+        if now - began > beat * 6 {
+            follower.expecting = now;
+        }
+        let waited = self.waiters.first().map_or(Duration::ZERO, |it| now - it.arrived);
+        follower.next_look = now + (waited / 16).clamp(beat / 2, beat * 4);
+        (follower.is_looking, follower.checked) = (false, Some(now));
+        match board {
+            Ok(Some(board)) => self.take_answers(board),
+            Ok(None) => {}
+            Err(error) => self.stumble(&error),
+        }
+    }
+
+    fn take_answers(&mut self, board: Board) {
+        for waiter in self.waiters.iter_mut().filter(|waiter| waiter.is_own()) {
+            if let Some(answer) = board.answer(waiter.request.question()) {
+                if let Answer::Decided(verdict) = answer {
+                    self.parts.learn([verdict.clone()]);
+                }
+                waiter.finish(Ok(answer.clone()));
+                self.tactics.was_served();
+            }
+        }
+        self.follower.read(board);
+        self.log.inbox_lanes.store(self.follower.board.sweeping, Relaxed);
+    }
+}
+
+async fn put_in_first(
+    objects: &Objects,
+    log: LogId,
+    slots: Vec<Slot>,
+    requests: Vec<Request>,
+) -> Option<Slot> {
+    let bytes = codec::encode(&Post { id: objects.env().random(), requests });
+    for (lane, slot) in slots {
+        let key = layout::inbox_slot(log, lane, slot);
+        if objects.create(&key, bytes.clone()).await.ok()? == Creation::Created {
+            return Some((lane, slot));
+        }
+    }
+    None
+}
