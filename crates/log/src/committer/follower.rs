@@ -3,27 +3,19 @@
 //! A follower reads no segment and keeps no state of the table, so it costs the same however busy
 //! the table is. A request that goes astray is sent again, so nothing here bears on safety.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_bucket::{Creation, Haste, Objects};
+use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::{
-    Answer, Board, Error, Lane, LogId, Position, Post, Question, Request, Result, State, Time,
-    codec, layout,
+    Answer, Board, Error, Lane, Position, Question, Request, Result, State, Time, layout,
 };
 use tokio::time::Instant;
 
-use super::sweeper::{BELL, NARROWEST, PROMISE, WIDEST};
+use super::lanes::{Lanes, Slot};
+use super::sweeper::PROMISE;
 use super::tactics::beat;
 use super::{Committer, Event, Waiter};
-
-const TRIES_PER_POST: u64 = 8;
-/// After this long, others have probably used the lane of its last post.
-const OWN_LANE_FOR: Duration = Duration::from_secs(3);
-
-/// A lane, and a slot of it.
-type Slot = (Lane, u64);
 
 /// The end of a post: the waiters in it, and its slot unless it failed.
 pub(super) struct Posted(Vec<u64>, Option<Slot>);
@@ -36,8 +28,7 @@ pub(super) struct Follower {
     objects: Objects,
     /// The newest board, or what the log said in place of one.
     board: Board,
-    /// The next slot of each lane.
-    cursors: BTreeMap<Lane, u64>,
+    lanes: Lanes,
     /// When it last looked for news, and since when it has been waiting for any.
     checked: Option<Instant>,
     expecting: Instant,
@@ -54,7 +45,7 @@ impl Follower {
         let now = Instant::now();
         Self {
             board: Board::default(),
-            cursors: BTreeMap::new(),
+            lanes: Lanes::default(),
             checked: None,
             expecting: now,
             tolerance: 5.0 + objects.env().jitter(Duration::from_secs(10)).as_secs_f64(),
@@ -87,29 +78,18 @@ impl Follower {
         if state.position > self.board.position + 2 || self.board.sweeping == 0 {
             self.expecting = now;
         }
-        if sweeping > 0 || self.cursors.is_empty() {
-            self.move_cursors(state.lanes.iter().map(|(&lane, &next)| (lane, next)));
-        }
+        self.lanes.advance(state.lanes.iter().map(|(&lane, &next)| (lane, next)));
+        self.lanes.width = sweeping;
         let (position, time) = (state.position, state.time);
         self.board = Board { position, time, sweeping, ..Board::default() };
     }
 
     fn read(&mut self, board: Board) {
         if (board.position, board.number) > (self.board.position, self.board.number) {
-            self.move_cursors(board.lanes.iter().copied());
+            self.lanes.advance(board.lanes.iter().copied());
+            self.lanes.width = board.sweeping;
             (self.board, self.expecting) = (board, Instant::now());
         }
-    }
-
-    fn move_cursors(&mut self, lanes: impl Iterator<Item = Slot>) {
-        for (lane, next) in lanes {
-            let cursor = self.cursors.entry(lane).or_default();
-            *cursor = next.max(*cursor);
-        }
-    }
-
-    fn cursor(&self, lane: Lane) -> u64 {
-        self.cursors.get(&lane).copied().unwrap_or(0)
     }
 
     fn is_promised(&self, now: Time) -> bool {
@@ -124,7 +104,7 @@ impl Follower {
     }
 
     fn is_fresh(&self) -> bool {
-        self.checked.is_some_and(|checked| checked.elapsed() < beat(&self.objects) * 2)
+        self.checked.is_some_and(|checked| checked.elapsed() < beat(&self.objects) * 6)
     }
 
     /// Whether there may be a sweeper that it knows nothing of. One get tells, where reading a
@@ -134,26 +114,11 @@ impl Follower {
         self.checked.is_none() || has_lapsed && self.checked < Some(self.expecting)
     }
 
-    /// The slot after its last post. Writers that keep to their lanes soon stop colliding, and
-    /// need not read the cursors before they post.
+    /// The slot after its last post, if that was too lately for another to be likely to have taken it.
     fn own_slot(&self) -> Option<Slot> {
-        let ((lane, slot), at) = self.last_post?;
-        (at.elapsed() < OWN_LANE_FOR && lane < self.board.sweeping)
-            .then(|| (lane, self.cursor(lane).max(slot + 1)))
-    }
-
-    /// Slots to try in turn, each at its lane's cursor: the sweeper never looks past a gap.
-    fn free_slots(&self) -> Vec<Slot> {
-        let width = self.board.sweeping.max(NARROWEST);
-        let lanes = (0..TRIES_PER_POST).map(|tries| {
-            // When lane after lane is taken, the sweeper is about to find the same, and widen.
-            let lanes = if tries < 3 { width } else { width.saturating_mul(16).min(WIDEST) };
-            match self.board.sweeping {
-                0 if tries == 0 => BELL,
-                _ => (self.objects.env().random() % u64::from(lanes)) as Lane,
-            }
-        });
-        lanes.map(|lane| (lane, self.cursor(lane))).collect()
+        let ((lane, _), at) = self.last_post?;
+        (at.elapsed() < beat(&self.objects) * 2 && lane < self.board.sweeping)
+            .then(|| self.lanes.next_slot(lane))
     }
 
     /// Whether a request has yet to be posted, or has had no answer for too long.
@@ -196,10 +161,10 @@ impl Committer {
         let must_post = posts
             && now >= follower.next_post
             && self.waiters.iter().any(|waiter| follower.needs_post(waiter));
-        let can_post = follower.is_fresh() || follower.own_slot().is_some();
+
         let is_out = |waiter: &Waiter| waiter.posted.is_some();
         let awaits_answer = now >= follower.next_look && self.waiters.iter().any(is_out);
-        if must_post && can_post {
+        if must_post && follower.is_fresh() {
             self.post();
         } else if (looks_first || must_post || awaits_answer) && !follower.is_looking {
             self.look();
@@ -212,7 +177,7 @@ impl Committer {
             self.waiters.iter().filter(|w| follower.needs_post(w) && w.delivery().send());
         let (numbers, requests): (Vec<_>, _) =
             sendable.map(|waiter| (waiter.number, waiter.request.clone())).unzip();
-        let slots = follower.own_slot().map_or_else(|| follower.free_slots(), |slot| vec![slot]);
+        let (lanes, first) = (follower.lanes.clone(), follower.own_slot());
         let (objects, log) = (self.log.objects.clone(), self.log.id);
         let (now, beat) = (Instant::now(), beat(&objects));
         if !self.waiters.iter().any(|waiter| waiter.posted.is_some()) {
@@ -223,12 +188,16 @@ impl Committer {
         self.mark_posted(&numbers, Some(None));
         self.logs.stats().posted.fetch_add(1, Relaxed);
         self.work.push(Box::pin(async move {
-            Event::Posted(Posted(numbers, put_in_first(&objects, log, slots, requests).await))
+            Event::Posted(Posted(
+                numbers,
+                lanes.post(&objects, log, first, requests).await.ok().flatten(),
+            ))
         }));
     }
 
     pub(super) fn posted(&mut self, Posted(numbers, slot): Posted) {
         self.mark_posted(&numbers, slot.map(|(lane, _)| Some(lane)));
+        self.follower.lanes.advance(slot.map(|(lane, slot)| (lane, slot + 1)));
         self.follower.last_post = slot.map(|slot| (slot, Instant::now()));
     }
 
@@ -282,20 +251,4 @@ impl Committer {
         self.follower.read(board);
         self.log.inbox_lanes.store(self.follower.board.sweeping, Relaxed);
     }
-}
-
-async fn put_in_first(
-    objects: &Objects,
-    log: LogId,
-    slots: Vec<Slot>,
-    requests: Vec<Request>,
-) -> Option<Slot> {
-    let bytes = codec::encode(&Post { id: objects.env().random(), requests });
-    for (lane, slot) in slots {
-        let key = layout::inbox_slot(log, lane, slot);
-        if objects.create(&key, bytes.clone()).await.ok()? == Creation::Created {
-            return Some((lane, slot));
-        }
-    }
-    None
 }

@@ -13,6 +13,7 @@ mod board;
 mod claim;
 mod load;
 mod follower;
+mod lanes;
 mod parts;
 mod sweeper;
 mod tactics;
