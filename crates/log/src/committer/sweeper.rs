@@ -4,15 +4,16 @@
 //! last position probes the next slot of every lane, and its segments carry the lanes' cursors.
 //! It shows the answers on a board.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_bucket::{Haste, Objects};
-use ledgerline_format::{Error, Lane, LogId, Post, Request, State, layout};
-use tokio::time::{Instant, timeout_at};
+use ledgerline_bucket::Haste;
+use ledgerline_format::{Error, Lane, Post, Request, State, layout};
+use tokio::time::Instant;
 
+use super::lanes::Slot;
 use super::{Committer, Event, Waiter};
 
 pub(super) const NARROWEST: Lane = 16;
@@ -21,14 +22,16 @@ pub(super) const WIDEST: Lane = 1024;
 pub(super) const PROMISE: Duration = Duration::from_secs(4);
 /// With fewer posts than this in the time of a write, writers do better by claiming for themselves.
 const WORTH_SWEEPING: f64 = 0.3;
+/// The fewest lanes for each post that comes in the time of a write. With fewer, posts collide.
+const LANES_PER_POST: f64 = 6.0;
 /// The rate of posts is averaged over about this many writes.
 const MEMORY: f64 = 16.0;
 /// A committer too busy to be beaten probes this lane, where rivals ask it to start sweeping.
 pub(super) const BELL: Lane = 0;
 const BELL_EVERY: Duration = Duration::from_millis(200);
 
-/// What a round of probes found: each slot's lane, number and requests.
-pub(super) type Found = Vec<(Lane, u64, Vec<Request>)>;
+/// What a probe of a slot found. A damaged post has no requests.
+pub(super) struct Found(Slot, Option<Vec<Request>>);
 
 /// A committer's side of the inbox.
 #[derive(Default)]
@@ -39,10 +42,11 @@ pub(super) struct Sweeper {
     rate: f64,
     /// The next slot of each lane that it has taken from.
     cursors: BTreeMap<Lane, u64>,
-    /// When the last round began, and how long after the one before.
-    last_round: Option<(Instant, Duration)>,
-    is_overflowing: bool,
-    is_probing: bool,
+    /// The lanes with a probe under way.
+    probing: BTreeSet<Lane>,
+    /// When the last round of probes began, and how many posts have been found since.
+    last_round: Option<Instant>,
+    found: usize,
 }
 
 impl Sweeper {
@@ -59,6 +63,7 @@ impl Sweeper {
         if !self.is_on() {
             self.width = inherited.clamp(NARROWEST, WIDEST);
             self.rate = f64::from(self.width) / 32.0;
+            self.found = 0;
             self.last_round = None;
         }
     }
@@ -80,31 +85,38 @@ impl Sweeper {
         Vec::from_iter(BTreeMap::from_iter(logged.chain(self.taken(state))))
     }
 
-    /// A round costs a get for each lane.
+    /// How long after the last round the next is due.
     fn period(&self, beat: Duration) -> Duration {
-        match self.width {
-            _ if self.is_overflowing => Duration::ZERO,
-            0 => BELL_EVERY,
-            _ => beat * 3 / 2,
-        }
+        if self.is_on() { beat * 3 / 2 } else { BELL_EVERY }
     }
 
-    /// Keeps most lanes free, and stops when few posts come.
-    fn adapt(&mut self, found: usize, beat: Duration) {
-        if found > 0 {
-            self.start(0);
+    /// Widens at once when lanes are crowded. Returns whether it did.
+    fn note_post(&mut self) -> bool {
+        self.start(0);
+        self.found += 1;
+        let is_crowded = self.found * 2 > usize::from(self.width) && self.width < WIDEST;
+        if is_crowded {
+            // Lanes that are full say little of how many writers have yet to find room.
+            self.width = WIDEST.min(self.width * 4);
+            self.rate = self.rate.max(f64::from(self.width) / LANES_PER_POST / 2.0);
         }
-        let beats = self.last_round.map_or(0.0, |(_, since)| since.div_duration_f64(beat));
+        is_crowded
+    }
+
+    /// Ends a round. Keeps most lanes free, and stops when few posts come.
+    fn adapt(&mut self, beat: Duration) {
+        let Some(last) = self.last_round.replace(Instant::now()).filter(|_| self.is_on()) else {
+            return;
+        };
+        let (beats, found) =
+            (last.elapsed().div_duration_f64(beat), std::mem::take(&mut self.found));
         self.rate = self.rate * (-beats / MEMORY).exp() + found as f64 / MEMORY;
-        let width = usize::from(self.width);
-        self.is_overflowing = found * 3 > width * 2 && self.width < WIDEST;
-        if found * 3 > width {
-            let wider = found * if self.is_overflowing { 12 } else { 4 };
-            self.width = wider.next_power_of_two().min(WIDEST.into()) as Lane;
-            self.rate = self.rate.max(f64::from(self.width) / 48.0);
-        } else if self.rate < WORTH_SWEEPING {
+        let width = f64::from(self.width);
+        if self.rate < WORTH_SWEEPING {
             self.width = 0;
-        } else if self.rate * 56.0 < width as f64 {
+        } else if self.rate * LANES_PER_POST > width {
+            self.width = WIDEST.min(self.width * 2);
+        } else if self.rate * LANES_PER_POST * 3.0 < width {
             self.width = NARROWEST.max(self.width / 2);
         }
     }
@@ -127,63 +139,50 @@ impl Committer {
             self.sweeper.width = 0;
             return;
         }
-        let Some(tip) = self.tip.as_ref().filter(|tip| self.tactics.leads(&tip.state)) else {
-            return;
-        };
-        let objects = self.log.objects.clone();
-        let lanes = match self.sweeper.width {
-            0 if self.tactics.is_unbeatable() => BELL + 1,
-            0 => return,
-            width => width,
-        };
-        let since = self.sweeper.last_round.map(|(began, _)| began.elapsed());
-        let period = self.sweeper.period(self.tactics.beat());
-        if self.sweeper.is_probing || since.is_some_and(|since| since < period) {
-            return;
+        let (beat, sweeper) = (self.tactics.beat(), &mut self.sweeper);
+        let leads = self.tip.as_ref().is_some_and(|tip| self.tactics.leads(&tip.state));
+        let listens = sweeper.is_on() || self.tactics.is_unbeatable();
+        let is_due = sweeper.last_round.is_none_or(|last| last.elapsed() >= sweeper.period(beat));
+        if leads && listens && is_due {
+            let was_on = sweeper.is_on();
+            sweeper.adapt(beat);
+            self.probe(0..if was_on { self.sweeper.width } else { BELL + 1 });
         }
-        self.sweeper.is_probing = true;
-        self.sweeper.last_round = Some((Instant::now(), since.unwrap_or_default()));
-        let taken = |lane| self.sweeper.cursors.get(&lane).copied().unwrap_or(0);
-        let cursors = (0..lanes).map(|lane| (lane, taken(lane).max(tip.state.next_slot(lane))));
-        let round = probe_lanes(objects, self.log.id, cursors.collect());
-        self.work.push(Box::pin(async move { Event::Swept(round.await) }));
     }
 
-    pub(super) fn swept(&mut self, found: Found) {
-        self.sweeper.is_probing = false;
-        if !self.tip.as_ref().is_some_and(|tip| self.tactics.leads(&tip.state)) {
-            return;
+    /// Probes the next slot of each of these lanes. One that is slow holds up no other.
+    fn probe(&mut self, lanes: Range<Lane>) {
+        let (Some(tip), sweeper) = (&self.tip, &mut self.sweeper) else { return };
+        for lane in lanes.filter(|lane| sweeper.probing.insert(*lane)) {
+            let taken = sweeper.cursors.get(&lane).copied().unwrap_or(0);
+            let slot = taken.max(tip.state.next_slot(lane));
+            let (objects, key) =
+                (self.log.objects.clone(), layout::inbox_slot(self.log.id, lane, slot));
+            self.work.push(Box::pin(async move {
+                let requests = match objects.read::<Post>(&key, Haste::Idle).await {
+                    Ok(post) => post.map(|post| post.requests),
+                    Err(Error::Corrupt { .. }) => Some(Vec::new()),
+                    Err(_) => None,
+                };
+                Event::Swept(Found((lane, slot), requests))
+            }));
         }
-        self.logs.stats().swept.fetch_add(found.len() as u64, Relaxed);
-        self.sweeper.adapt(found.len(), self.tactics.beat());
-        for (lane, slot, requests) in found {
-            self.sweeper.cursors.insert(lane, slot + 1);
-            requests.into_iter().for_each(|request| self.enter(Waiter::new(request, None)));
-        }
+    }
+
+    pub(super) fn swept(&mut self, Found((lane, slot), requests): Found) {
+        self.sweeper.probing.remove(&lane);
+        // While it is winning the log back, its last segment is not the tip.
+        let leads = self.tip.as_ref().is_some_and(|tip| self.tactics.leads(&tip.state));
+        let is_wanted = (leads || self.sweeper.is_on()) && !self.logs.0.closing.is_cancelled();
+        let Some(requests) = requests.filter(|_| is_wanted) else { return };
+        self.logs.stats().swept.fetch_add(1, Relaxed);
+        self.sweeper.cursors.insert(lane, slot + 1);
+        requests.into_iter().for_each(|request| self.enter(Waiter::new(request, None)));
         self.tactics.try_again();
-    }
-}
-
-/// Probes each lane until it is empty or time is up. A slow lane waits for the next round.
-async fn probe_lanes(objects: Objects, log: LogId, cursors: Vec<(Lane, u64)>) -> Found {
-    let objects = &objects;
-    let probe = |(lane, slot)| async move {
-        let key = layout::inbox_slot(log, lane, slot);
-        let requests = match objects.read::<Post>(&key, Haste::Idle).await {
-            Ok(post) => post?.requests,
-            Err(Error::Corrupt { .. }) => Vec::new(),
-            Err(_) => return None,
-        };
-        Some((lane, slot, requests))
-    };
-    let mut probes: FuturesUnordered<_> = cursors.into_iter().map(probe).collect();
-    let deadline = Instant::now() + (objects.usual_read() * 3).max(Duration::from_millis(30));
-    let mut found = Vec::new();
-    while let Ok(Some(slot)) = timeout_at(deadline, probes.next()).await {
-        if let Some((lane, slot, requests)) = slot {
-            found.push((lane, slot, requests));
-            probes.push(probe((lane, slot + 1)));
+        let width = self.sweeper.width;
+        if self.sweeper.note_post() {
+            self.probe(width..self.sweeper.width);
         }
+        self.probe(lane..lane + 1);
     }
-    found
 }
