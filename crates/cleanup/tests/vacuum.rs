@@ -354,6 +354,9 @@ async fn inbox_slots_go_with_the_segments_that_took_them() {
         }
     });
     futures::future::join_all(writers).await;
+    // Cleanup stops at the last commit, and a segment may have taken a repeated post after that.
+    sleep(MINUTE).await;
+    world.process().append(table).await.unwrap();
     sleep(HOUR).await;
     let state = world.process().logs.log(table).refresh().await.unwrap().state.clone();
     let (before, taken) = (world.keys(table, "inbox/").await, state.lanes.values().sum::<u64>());

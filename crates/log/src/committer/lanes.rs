@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_bucket::{Creation, Haste, Objects};
+use ledgerline_bucket::{Claim, Haste, Objects};
 use ledgerline_format::{Lane, LogId, Post, Request, Result, codec, layout};
 
 use super::sweeper::{BELL, NARROWEST, WIDEST};
@@ -53,7 +53,7 @@ impl Lanes {
             };
             let Some((lane, slot)) = slot else { break };
             let key = layout::inbox_slot(log, lane, slot);
-            if objects.create(&key, bytes.clone()).await? == Creation::Created {
+            if let Claim::Won = objects.claim(&key, bytes.clone(), Haste::Normal).await? {
                 return Ok(Some((lane, slot)));
             }
             self.advance([(lane, slot + 1)]);
