@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_format::{
-    Action, Checkpoint, Error, Fence, LogId, Record, Result, Ruling, Swept, TableId, Undecided,
+    Action, Checkpoint, Error, Fence, LogId, NamedPin, Record, Result, Ruling, Swept, TableId,
+    Undecided,
 };
 use ledgerline_log::{Head, Log, Logs};
 
@@ -58,6 +59,9 @@ pub async fn vacuum_lake_log(logs: &Logs, options: Options) -> Result<Report> {
     for (name, pin) in &catalog.pins {
         if pin.expires <= sweep.objects.now() {
             sweep.record(Action::ForgetPin(name.clone(), pin.id)).await?;
+            if !options.dry_run {
+                logs.relabel::<NamedPin>(name, None).await;
+            }
         }
     }
     let is_full = sweep.is_full(&head.state);

@@ -50,7 +50,10 @@ pub async fn pin(
         // After an error here the name may still land, so the pins have to stay.
         None => {
             match logs.record(LogId::Lake, Action::NamePin(name.to_owned(), named.clone())).await? {
-                Ok(_) => return Ok(named),
+                Ok(_) => {
+                    logs.relabel(name, Some(&named)).await;
+                    return Ok(named);
+                }
                 Err(Refusal::NameTaken(_)) => name_taken(name),
                 Err(refusal) => explain("the lake", refusal),
             }
@@ -137,6 +140,7 @@ async fn release(logs: &Logs, named: &NamedPin) -> Result<()> {
 
 async fn forget(logs: &Logs, name: &str, named: &NamedPin) -> Result<()> {
     let outcome = logs.record(LogId::Lake, Action::ForgetPin(name.to_owned(), named.id)).await?;
+    logs.relabel::<NamedPin>(name, None).await;
     outcome.map(drop).map_err(|refusal| explain("the lake", refusal))
 }
 

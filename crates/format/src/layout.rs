@@ -64,6 +64,12 @@ pub fn hint(log: LogId) -> String {
     format!("{}/hint", home(log))
 }
 
+/// The label that says which table, or which pin, had this name.
+pub fn label(kind: &str, name: &str) -> String {
+    let hash = xxhash_rust::xxh3::xxh3_64(name.as_bytes());
+    format!("lake/labels/{kind}/{:x}/{hash:016x}", hash % SHARDS)
+}
+
 /// A slot of an inbox lane. They count from 0.
 pub fn inbox_slot(log: LogId, lane: Lane, slot: u64) -> String {
     format!("{}/inbox/{lane}/{slot}", home(log))

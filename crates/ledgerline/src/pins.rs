@@ -54,11 +54,13 @@ impl Lake {
     /// The snapshot that was pinned under a name: these of its tables, or all of them.
     pub async fn pinned(&self, pin: &str, names: Option<&[String]>) -> Result<Snapshot> {
         // A name rarely moves to another pin, so the last one seen is opened while that is checked.
-        let guess = self.logs().last_catalog().and_then(|catalog| catalog.pins.get(pin).cloned());
-        let open_guess = async { Some(self.open_pin(pin, guess.clone()?, names).await) };
+        let open_guess = async {
+            let guess = self.logs().last_pin_named(pin).await?;
+            Some((guess.clone(), self.open_pin(pin, guess, names).await))
+        };
         let (named, guessed) = futures::join!(cleanup::pin_named(self.logs(), pin), open_guess);
         match (named?, guessed) {
-            (named, Some(opened)) if Some(&named) == guess.as_ref() => opened,
+            (named, Some((guess, opened))) if named == guess => opened,
             (named, _) => self.open_pin(pin, named, names).await,
         }
     }

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledgerline_bucket::Objects;
-use ledgerline_format::{Catalog, Error, FileName, LogId, Result, TableId};
+use ledgerline_format::{Error, FileName, LogId, Result, TableId};
 use ledgerline_manifest::{Manifests, Shape};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -112,8 +112,8 @@ pub(crate) struct Shared {
     pub options: Options,
     pub relays: Option<Arc<Relays>>,
     pub clients: Clients,
-    /// The names in some checkpoint of the lake log, for a process that has not read its head.
-    pub old_names: OnceLock<Catalog>,
+    /// The labels read by a process that has not read the lake log.
+    pub labels: Mutex<BTreeMap<String, TableId>>,
     pub stats: Stats,
     /// Work that `close` waits for.
     pub tasks: TaskTracker,
@@ -148,7 +148,7 @@ impl Logs {
             options,
             relays,
             clients: Clients::default(),
-            old_names: OnceLock::new(),
+            labels: Mutex::default(),
             stats: Stats::default(),
             tasks: TaskTracker::new(),
             closing: CancellationToken::new(),

@@ -2,6 +2,7 @@
 
 mod floors;
 mod head;
+mod labels;
 mod locate;
 mod names;
 mod pinned;

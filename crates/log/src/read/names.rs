@@ -1,13 +1,13 @@
 //! From a table's name to its id.
 //!
 //! The lake log has the names, but a lake with many transactions is costly to follow. A table's own
-//! log also notes its name, so there a guess from an old catalog can be checked instead, in a log
+//! log also notes its name, so there a guess from a label can be checked instead, in a log
 //! that the caller was about to read anyway.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::{Action, Catalog, Definition, Operation, Result, State, TableId};
+use ledgerline_format::{Action, Definition, NamedPin, Operation, Result, State, TableId};
 
 use crate::write::check_name;
 use crate::{Cut, Log, Logs, Target, View};
@@ -31,7 +31,7 @@ impl Logs {
             *self.log(table).told_definition.lock() = Some(description.definition);
             return Ok(table);
         }
-        if let Some(table) = self.guess_table(name).await?
+        if let Some(table) = self.guess_table(name).await
             && self.describe(table, false).await.is_ok_and(|it| it.name.as_deref() == Some(name))
         {
             return Ok(table);
@@ -55,7 +55,7 @@ impl Logs {
     /// The table that has this name now, at one version. Reads its log only once.
     pub async fn view_named(&self, name: &str, target: Target) -> Result<View> {
         check_name(name)?;
-        if let Some(table) = self.guess_table(name).await?
+        if let Some(table) = self.guess_table(name).await
             && let Ok((view, head)) = self.view_and_head(&self.log(table), target).await
             && head.state.table.name.as_deref() == Some(name)
         {
@@ -66,20 +66,35 @@ impl Logs {
 
     /// Begins a consistent read of these tables, and opens their logs while it reads the lake's.
     pub async fn cut_of(&self, names: &[String]) -> Result<Cut> {
-        let catalog = self.last_catalog().unwrap_or_default();
-        for &table in
-            names.iter().filter_map(|name| catalog.names.get(name)).take(MOST_OPENED_EARLY)
-        {
-            let log = self.log(table);
-            tokio::spawn(async move { log.recent(Duration::from_millis(500)).await });
+        for name in names.iter().take(MOST_OPENED_EARLY).cloned() {
+            let logs = self.clone();
+            tokio::spawn(async move {
+                let log = logs.log(logs.last_table_named(&name).await?);
+                log.recent(Duration::from_millis(500)).await.ok()
+            });
         }
         self.cut().await
     }
 
-    /// The newest catalog that this process has seen, which is good only for guessing.
-    pub fn last_catalog(&self) -> Option<Catalog> {
-        let followed = self.lake().cached().map(|head| head.state.catalog.clone());
-        followed.or_else(|| self.0.old_names.get().cloned())
+    /// The pin that had this name a while ago, which is good only as a guess.
+    pub async fn last_pin_named(&self, name: &str) -> Option<NamedPin> {
+        match self.lake().cached() {
+            Some(lake) => lake.state.catalog.pins.get(name).cloned(),
+            None => self.label(name).await,
+        }
+    }
+
+    /// The table that had this name a while ago, which is good only as a guess.
+    async fn last_table_named(&self, name: &str) -> Option<TableId> {
+        if let Some(lake) = self.lake().cached() {
+            return lake.state.catalog.names.get(name).copied();
+        }
+        if let Some(&table) = self.0.labels.lock().get(name) {
+            return Some(table);
+        }
+        let table = self.label(name).await?;
+        self.0.labels.lock().insert(name.to_owned(), table);
+        Some(table)
     }
 
     async fn table_id_in_lake(&self, name: &str) -> Result<TableId> {
@@ -100,19 +115,12 @@ impl Logs {
     }
 
     /// The table that had this name a while ago, unless the lake log is quiet enough to just read.
-    async fn guess_table(&self, name: &str) -> Result<Option<TableId>> {
+    async fn guess_table(&self, name: &str) -> Option<TableId> {
         let (lake, now) = (self.lake(), self.objects().now());
-        if let Some(head) = lake.cached() {
-            let is_busy = head.positions_in(lake.staleness(), now) > FEW;
-            return Ok(head.state.catalog.names.get(name).copied().filter(|_| is_busy));
+        if lake.cached().is_some_and(|head| head.positions_in(lake.staleness(), now) <= FEW) {
+            return None;
         }
-        if self.0.old_names.get().is_none()
-            && let Some(hint) = lake.hint().await?
-            && let Some(root) = lake.root(hint.checkpoint).await?
-        {
-            let _ = self.0.old_names.set(root.state.catalog);
-        }
-        Ok(self.0.old_names.get().and_then(|catalog| catalog.names.get(name).copied()))
+        self.last_table_named(name).await
     }
 
     /// A writer asks the table's relay, which has the log open and saves it dozens of requests.

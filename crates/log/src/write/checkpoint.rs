@@ -66,6 +66,12 @@ impl Logs {
         let floors = log.floors(head.floors, Haste::Idle).await?.count;
         let hint = Hint::new(checkpoint, &state.checkpoints, floors);
         objects.put(&layout::hint(log.id), codec::encode(&hint), Haste::Idle).await?;
+        // Now and then, in case whoever named the table died before labelling it.
+        if let (LogId::Table(table), Some(name)) = (log.id, &state.table.name)
+            && checkpoint.number.is_power_of_two()
+        {
+            self.relabel(name, Some(&table)).await;
+        }
         Ok(Some(checkpoint))
     }
 

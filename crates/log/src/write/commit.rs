@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
     Action, Answer, Basis, Change, CommitId, DataFile, Definition, Error, LogId, Mark, Naming,
     Operation, Refusal, Request, Result, TableId, Write, is_valid_name,
@@ -18,6 +18,8 @@ use crate::committer::Delivery;
 const MOST_TABLES: usize = 100;
 /// A table's other writers wait while a commit's list of files is stored. This is half a second.
 const MOST_LISTED_BYTES: usize = 40 << 20;
+/// A commit that is saved does not wait longer for its label.
+const LABEL_WITHIN: Duration = Duration::from_secs(2);
 /// How long past its timeout a commit may take to find out that it was not saved.
 const WITHDRAW_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -159,7 +161,10 @@ impl Logs {
             }
             let (id, ending) = self.send(&edits, naming.clone(), deadline).await?;
             match ending {
-                Ending::Saved(marks) => return Ok(Saved { id, marks, replayed: false }),
+                Ending::Saved(marks) => {
+                    self.move_label(naming.as_ref()).await;
+                    return Ok(Saved { id, marks, replayed: false });
+                }
                 Ending::Refused(_, Refusal::Behind) => is_behind = true,
                 Ending::Refused(index, Refusal::Replayed(_, last)) => {
                     return self.first_answer(&edits, index, last).await;
@@ -170,6 +175,14 @@ impl Logs {
                 Ending::Forgotten => return self.search_for(&edits, id).await,
             }
         }
+    }
+
+    async fn move_label(&self, naming: Option<&Naming>) {
+        let Some(Naming { table, from, to }) = naming else { return };
+        let labels = [(from, None), (to, Some(table))];
+        let changes =
+            labels.iter().filter_map(|(name, id)| Some(self.relabel(name.as_ref()?, *id)));
+        let _ = timeout(LABEL_WITHIN, join_all(changes)).await;
     }
 
     async fn send(

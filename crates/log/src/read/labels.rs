@@ -1,0 +1,43 @@
+//! Labels: a guess at what a name stands for, in one small object however large the lake is.
+//!
+//! A label is written after its name is given, and may be missing, old or wrong. Whoever reads one
+//! checks it, and asks the lake log if it does not hold.
+
+use ledgerline_bucket::Haste;
+use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::{NamedPin, TableId, layout};
+
+use crate::Logs;
+
+/// Something that has a name in the lake.
+pub trait Labelled: Framed {
+    /// The folder of its labels.
+    const FOLDER: &str;
+}
+
+impl Labelled for TableId {
+    const FOLDER: &str = "tables";
+}
+
+impl Labelled for NamedPin {
+    const FOLDER: &str = "pins";
+}
+
+impl Logs {
+    /// What a name's label says.
+    pub async fn label<T: Labelled>(&self, name: &str) -> Option<T> {
+        self.objects().read(&layout::label(T::FOLDER, name), Haste::Copies(2)).await.ok()?
+    }
+
+    /// Writes a name's label, or removes it. A failure costs readers only time.
+    pub async fn relabel<T: Labelled>(&self, name: &str, value: Option<&T>) {
+        let (objects, key) = (self.objects(), layout::label(T::FOLDER, name));
+        let written = match value {
+            Some(value) => objects.put(&key, codec::encode(value), Haste::Normal).await,
+            None => objects.delete(&[key]).await,
+        };
+        if let Err(error) = written {
+            tracing::warn!(name, %error, "a label could not be changed");
+        }
+    }
+}
