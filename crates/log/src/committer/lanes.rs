@@ -6,7 +6,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_bucket::{Claim, Haste, Objects};
 use ledgerline_format::{Lane, LogId, Post, Request, Result, codec, layout};
 
-use super::sweeper::{BELL, NARROWEST, WIDEST};
+use super::sweeper::{BELL, NARROWEST};
 
 const PUTS_PER_POST: u32 = 8;
 /// How many lanes are tried at once, and how far past its cursor each is followed.
@@ -65,9 +65,9 @@ impl Lanes {
         if self.width == 0 && tries == 0 {
             return vec![BELL];
         }
-        // When slot after slot is taken at the last moment, the sweeper is about to widen.
-        let lanes = self.width.max(NARROWEST).saturating_mul(if tries < 2 { 1 } else { 16 });
-        let any = || (objects.env().random() % u64::from(lanes.min(WIDEST))) as Lane;
+        // When a narrow inbox has slot after slot taken at the last moment, it is about to widen.
+        let lanes = self.width.max(if tries < 2 { NARROWEST } else { NARROWEST * 4 });
+        let any = || (objects.env().random() % u64::from(lanes)) as Lane;
         std::iter::repeat_with(any).take(CANDIDATES).collect()
     }
 

@@ -17,7 +17,7 @@ use super::lanes::Slot;
 use super::{Committer, Event, Waiter};
 
 pub(super) const NARROWEST: Lane = 16;
-pub(super) const WIDEST: Lane = 1024;
+const WIDEST: Lane = 1024;
 /// A sweeper that finds nothing resigns well within this time, so an older promise is void.
 pub(super) const PROMISE: Duration = Duration::from_secs(4);
 /// With fewer posts than this in the time of a write, writers do better by claiming for themselves.
