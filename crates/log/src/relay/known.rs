@@ -202,6 +202,21 @@ impl Relays {
         is_up
     }
 
+    /// A quicker judgement than [`Self::ping`], which is not remembered.
+    pub(super) async fn seems_out_of_reach(&self, relay: &Member) -> bool {
+        sleep(PING_AFTER / 2).await;
+        let outwait = async {
+            let began = Instant::now();
+            self.reaches_bucket(BUCKET_TIMEOUT).await;
+            sleep((began.elapsed() * 4).max(PING_AFTER / 2)).await;
+        };
+        tokio::select! {
+            biased;
+            health = self.network.health(&relay.address) => health.is_none(),
+            () = outwait => true,
+        }
+    }
+
     /// Whether a relay can reach the bucket, unless it is silent.
     async fn ask_health(&self, relay: &Member) -> Option<bool> {
         timeout(BUCKET_TIMEOUT, self.network.health(&relay.address)).await.ok()?

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use ledgerline_format::{Answer, Error, LogId, Request, Result, TableId};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::known::{CALL_TIMEOUT, PING_AFTER};
 use super::{Call, Reply};
@@ -13,8 +13,6 @@ use crate::read::Description;
 use crate::write::{Ending, Transaction};
 use crate::{Logs, Via};
 
-/// A process that may be only a reader, with no way to the relays, waits no longer for one.
-const READER_WAITS: Duration = Duration::from_millis(300);
 /// How long a request stays with the bucket before it goes back to a relay that answers again.
 /// It doubles each time, in case that relay only seems well.
 const FIRST_STAY: Duration = Duration::from_millis(800);
@@ -80,15 +78,16 @@ impl Logs {
         let relays = self.0.relays.as_ref()?;
         // Any relay can answer, and this spreads the names over them.
         let log = TableId(xxhash_rust::xxh3::xxh3_64(name.as_bytes())).into();
-        relays.owner(log).await?;
-        let call = Call::Find(name.to_owned());
-        let patience = match relays.is_in_use() {
-            true => self.0.options.timeout,
-            false => READER_WAITS.max(self.objects().usual_read() * 10),
-        };
-        match timeout(patience, self.ask(log, &call, &Delivery::default())).await {
-            Ok(Asked::Replied(Reply::Found(table, description))) => Some((table, description)),
-            _ => None,
+        let relay = relays.owner(log).await?;
+        let (call, delivery) = (Call::Find(name.to_owned()), Delivery::default());
+        tokio::select! {
+            biased;
+            asked = self.ask(log, &call, &delivery) => match asked {
+                Asked::Replied(Reply::Found(table, description)) => Some((table, description)),
+                _ => None,
+            },
+            // A reader may have no way to the relays, and should not spend long finding that out.
+            true = relays.seems_out_of_reach(&relay), if !relays.is_in_use() => None,
         }
     }
 
