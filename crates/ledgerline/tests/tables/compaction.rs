@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline::{CompactOptions, CompactReport, Effort, Error, Isolation};
-use ledgerline_bucket::testing::{Fault, Verb};
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -42,6 +42,8 @@ async fn forty_compactors_that_start_together_write_nothing_twice() {
         staged.push(table.stage(rows(&[(id, id)])).await.unwrap());
     }
     table.commit(staged).await.unwrap();
+    // In a bucket that takes no time, the first to get a turn would finish it all.
+    world.bucket.set(|faults| faults.profile = Profile::S3);
     let options = CompactOptions { target_bytes: Some(16 << 10), ..CompactOptions::default() };
     let runs = (0..40).map(|_| {
         let (table, options) = (world.lake().table_by_id(table.id(), "t"), options.clone());

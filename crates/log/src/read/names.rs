@@ -66,8 +66,8 @@ impl Logs {
 
     /// Begins a consistent read of these tables, and opens their logs while it reads the lake's.
     pub async fn cut_of(&self, names: &[String]) -> Result<Cut> {
-        for name in names.iter().take(MOST_OPENED_EARLY).cloned() {
-            let logs = self.clone();
+        for name in names.iter().take(MOST_OPENED_EARLY) {
+            let (logs, name) = (self.clone(), name.clone());
             tokio::spawn(async move {
                 let log = logs.log(logs.last_table_named(&name).await?);
                 log.recent(Duration::from_millis(500)).await.ok()
