@@ -50,8 +50,8 @@ pub use ids::{
     ClientId, ColumnId, FileId, FileName, LogId, Position, RequestId, RowId, TableId, Time, TxnId,
     Version,
 };
-pub use list::List;
 pub use inbox::{Board, Post};
+pub use list::List;
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
 pub use record::{Action, Fence, Lane, Part, Pin, Pinned, Record, Refusal, Segment, Swept};
 pub use request::{Answer, Basis, Question, Request, Ticket, Undecided, Write};

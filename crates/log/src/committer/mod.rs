@@ -11,9 +11,9 @@
 
 mod board;
 mod claim;
-mod load;
 mod follower;
 mod lanes;
+mod load;
 mod parts;
 mod sweeper;
 mod tactics;
