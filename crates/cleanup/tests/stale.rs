@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use common::{FULL, HOUR, MINUTE, Process, World, adding};
+use futures::TryStreamExt;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_bucket::{Bucket, Haste};
 use ledgerline_cleanup::{Options, vacuum_lake, vacuum_table};
@@ -231,4 +232,22 @@ async fn a_pin_keeps_its_lifetime_after_a_slow_look_at_the_clock() {
     assert_eq!(other.vacuum(table).await.pins_expired, 0);
     sleep(SECOND * 5).await;
     assert_eq!(other.vacuum(table).await.pins_expired, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_from_before_every_indexed_checkpoint_has_expired_and_is_not_damaged() {
+    let world = World::new(1);
+    let writer = world.process();
+    let table = writer.create("t", MINUTE, MINUTE).await;
+    let log = writer.logs.log(table);
+    for _ in 0..70 {
+        writer.append(table).await.unwrap();
+        writer.logs.checkpoint(&log, &log.refresh().await.unwrap()).await.unwrap();
+    }
+    sleep(HOUR).await;
+    writer.vacuum(table).await;
+
+    let log = world.process().logs.log(table);
+    let oldest = log.commits(&log.refresh().await.unwrap(), 1..=2).try_concat().await;
+    assert!(matches!(oldest, Err(Error::Expired(_))), "{oldest:?}");
 }

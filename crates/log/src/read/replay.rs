@@ -10,7 +10,7 @@ use ledgerline_format::{
 };
 
 use super::head::Gaps;
-use super::{Floors, Head};
+use super::{Floors, Head, trimmed};
 use crate::Log;
 
 const FIRST_RUN: u64 = 40;
@@ -57,7 +57,7 @@ impl Replay {
         let run = self.read(first).await;
         self.floors = self.log.floors(self.floors, Haste::Prompt).await?;
         if self.floors.cover(first) {
-            return Err(super::trimmed());
+            return Err(trimmed());
         }
         self.width = LONGEST_RUN.min(self.width * 2);
         run.map(Some)
@@ -89,6 +89,8 @@ impl Replay {
 
 impl Log {
     /// The newest checkpoint that is `early`, given that all before it are. None is the log's start.
+    ///
+    /// One that is under the floor may be found, or else the search fails with `Expired`.
     pub async fn checkpoint_where(
         &self,
         head: &Head,
@@ -100,7 +102,19 @@ impl Log {
                 Step::Found(found) => return Ok(found),
                 Step::Open(later) => later,
             };
-            step = self.base(Some(later)).await?.earlier.search(&early);
+            step = match self.base(Some(later)).await {
+                Ok(base) => base.earlier.search(&early),
+                // The index goes on naming checkpoints that are under the floor.
+                Err(Error::Corrupt { .. })
+                    if self
+                        .floors(head.floors, Haste::Prompt)
+                        .await?
+                        .cover(later.position.saturating_add(1)) =>
+                {
+                    return Err(trimmed());
+                }
+                Err(error) => return Err(error),
+            };
             if matches!(step, Step::Open(next) if next.number >= later.number) {
                 return Err(Error::corrupt(&self.root_key(later), "its index runs in a circle"));
             }
