@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::ErrorKind;
 use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::Arc;
@@ -18,8 +19,9 @@ use lsm_tree::{
     SequenceNumberCounter, Slice,
 };
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// Drawn anew each time, so that evenly loaded shards do not all flush at once.
 const FLUSH_AFTER_MS: std::ops::Range<u64> = 2000..8000;
@@ -53,6 +55,7 @@ struct Unflushed {
 impl Keyspace {
     /// Makes an empty one if the folder holds none.
     pub fn open(folder: &Path, cache: Arc<Cache>, files: Arc<DescriptorTable>) -> Result<Self> {
+        check_list_of_files(folder)?;
         let seqno = SequenceNumberCounter::default();
         let values = KvSeparationOptions::default().separation_threshold(512).age_cutoff(1.0);
         // Most reads are of keys that do not exist, and so pass every filter.
@@ -190,6 +193,19 @@ impl Drop for Keyspace {
     }
 }
 
+/// The engine notes a checksum of its list of files, and never looks at it. A flipped bit there can
+/// hide a whole table, and so turn its keys into 404s.
+fn check_list_of_files(folder: &Path) -> Result<()> {
+    let current = match fs::read(folder.join("current")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        current => current?,
+    };
+    let (version, checksum) = current.split_first_chunk().ok_or(Error::Corrupt)?;
+    let list = fs::read(folder.join(format!("v{}", u64::from_le_bytes(*version))));
+    let checksum_now = xxh3_128(&list.map_err(lsm_tree::Error::from)?).to_le_bytes();
+    if checksum.starts_with(&checksum_now) { Ok(()) } else { Err(Error::Corrupt) }
+}
+
 /// A keyspace as it was. While it is open, no memtable flushed since is freed.
 pub struct Snapshot {
     pub keyspace: Arc<Keyspace>,
@@ -234,49 +250,5 @@ impl Drop for Snapshot {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::disk::Disk;
-
-    fn write(keyspace: &Keyspace, index: u64) {
-        let set = |key: u8| ([key].into(), Some(index.to_be_bytes().repeat(100).into()));
-        keyspace.write((0..20).map(set).collect(), index);
-    }
-
-    /// The one batch that a snapshot shows.
-    fn index_in(snapshot: &Snapshot) -> u64 {
-        let values: Vec<_> = snapshot.range(..).map(|pair| pair.unwrap().1).collect();
-        assert!(values.len() == 20 && values.iter().all(|value| *value == values[0]));
-        u64::from_be_bytes(values[0][..8].try_into().unwrap())
-    }
-
-    #[test]
-    fn a_crash_leaves_whole_batches_up_to_the_flushed_index() {
-        let folder = tempfile::tempdir().unwrap();
-        for _life in 0..10 {
-            let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
-            write(&keyspace, 1);
-            std::thread::scope(|scope| {
-                let flusher = scope.spawn(|| keyspace.flush().unwrap());
-                (2..).take_while(|_| !flusher.is_finished()).for_each(|n| write(&keyspace, n));
-            });
-            let flushed = keyspace.flushed_index();
-            drop(keyspace);
-            let keyspace = Disk::open(folder.path()).unwrap().keyspace(0, 0).unwrap();
-            assert_eq!(index_in(&keyspace.snapshot()), flushed);
-        }
-    }
-
-    #[test]
-    fn a_snapshot_outlasts_the_files_that_replace_its_own() {
-        let folder = tempfile::tempdir().unwrap();
-        let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
-        let mut snapshots = Vec::new();
-        for index in 0..4 {
-            write(&keyspace, index);
-            snapshots.push(keyspace.snapshot());
-            keyspace.rewrite().and_then(|()| keyspace.release()).unwrap();
-        }
-        assert_eq!(snapshots.iter().map(index_in).collect::<Vec<_>>(), [0, 1, 2, 3]);
-    }
-}
+#[path = "keyspace_tests.rs"]
+mod tests;

@@ -162,6 +162,39 @@ async fn a_leader_that_is_cut_off_gives_no_stale_answer() {
 }
 
 #[tokio::test]
+async fn a_witness_in_a_later_term_gives_a_deposed_leader_away() {
+    let mut cluster = Cluster::up("--nodes 4 --shards 1").await;
+    let connected = watch::Sender::new(true);
+    cluster.kill(&[1, 2, 3]).await;
+    for from in 1..=3 {
+        let mut peers = Vec::new();
+        for to in 1..=4 {
+            let address = cluster.endpoint(to).replace("http://", "");
+            let crosses = to != 4 && (from == 1) != (to == 1);
+            peers.push(if crosses { proxy(address, connected.subscribe()).await } else { address });
+        }
+        let reroute = |words: &mut Vec<String>| {
+            let flag = words.iter().position(|word| word == "--peers").unwrap();
+            words[flag + 1] = peers.join(",");
+        };
+        cluster.start(from, reroute).await;
+    }
+    // Node 4 holds no replica, reaches everyone, and last heard that node 1 leads.
+    let (majority, outsider) = (cluster.client(2), cluster.client(4));
+    create(&majority, "key", "old").await.unwrap();
+    eventually("node 1 to lead", async || cluster.replicas(1).await[0]["leader"] == 1).await;
+    for _ in 0..3 {
+        assert_eq!(get(&outsider, "key").await.unwrap().unwrap(), "old");
+    }
+
+    connected.send_replace(false);
+    cluster.signal(1, Signal::STOP);
+    majority.put(&"key".into(), "new".into()).await.unwrap();
+    cluster.signal(1, Signal::CONT);
+    assert_eq!(get(&outsider, "key").await.unwrap().unwrap(), "new");
+}
+
+#[tokio::test]
 async fn a_node_that_cannot_keep_up_turns_puts_away_and_they_do_nothing() {
     let cluster = Cluster::up("--shards 1").await;
     let client = cluster.client(1);

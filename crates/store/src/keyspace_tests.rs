@@ -1,0 +1,64 @@
+use super::*;
+use crate::disk::Disk;
+
+fn write(keyspace: &Keyspace, index: u64) {
+    let set = |key: u8| ([key].into(), Some(index.to_be_bytes().repeat(100).into()));
+    keyspace.write((0..20).map(set).collect(), index);
+}
+
+/// The one batch that a snapshot shows.
+fn index_in(snapshot: &Snapshot) -> u64 {
+    let values: Vec<_> = snapshot.range(..).map(|pair| pair.unwrap().1).collect();
+    assert!(values.len() == 20 && values.iter().all(|value| *value == values[0]));
+    u64::from_be_bytes(values[0][..8].try_into().unwrap())
+}
+
+#[test]
+fn a_crash_leaves_whole_batches_up_to_the_flushed_index() {
+    let folder = tempfile::tempdir().unwrap();
+    for _life in 0..10 {
+        let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
+        write(&keyspace, 1);
+        std::thread::scope(|scope| {
+            let flusher = scope.spawn(|| keyspace.flush().unwrap());
+            (2..).take_while(|_| !flusher.is_finished()).for_each(|n| write(&keyspace, n));
+        });
+        let flushed = keyspace.flushed_index();
+        drop(keyspace);
+        let keyspace = Disk::open(folder.path()).unwrap().keyspace(0, 0).unwrap();
+        assert_eq!(index_in(&keyspace.snapshot()), flushed);
+    }
+}
+
+#[test]
+fn no_flipped_bit_in_the_list_of_files_goes_unnoticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || {
+        let (cache, files) = (Cache::with_capacity_bytes(0), DescriptorTable::new(9));
+        Keyspace::open(folder.path(), cache.into(), files.into())
+    };
+    let keyspace = open().unwrap();
+    write(&keyspace, 1);
+    keyspace.flush().unwrap();
+    let path = folder.path().join("v1");
+    let mut list = fs::read(&path).unwrap();
+    for at in 0..list.len() {
+        list[at] ^= 1;
+        fs::write(&path, &list).unwrap();
+        assert!(open().is_err_and(|error| error.is_corruption()), "byte {at}");
+        list[at] ^= 1;
+    }
+}
+
+#[test]
+fn a_snapshot_outlasts_the_files_that_replace_its_own() {
+    let folder = tempfile::tempdir().unwrap();
+    let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
+    let mut snapshots = Vec::new();
+    for index in 0..4 {
+        write(&keyspace, index);
+        snapshots.push(keyspace.snapshot());
+        keyspace.rewrite().and_then(|()| keyspace.release()).unwrap();
+    }
+    assert_eq!(snapshots.iter().map(index_in).collect::<Vec<_>>(), [0, 1, 2, 3]);
+}
