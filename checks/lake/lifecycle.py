@@ -1,6 +1,7 @@
 """Tables that are created, altered, renamed and dropped while the faults go on."""
 
 import secrets
+from contextlib import suppress
 
 import ledgerline as ll
 
@@ -11,8 +12,21 @@ ROW = {"id": 1, "tag": 2, "n": 3, "lane": 4}
 RENAMED = {"id": 1, "tag": 2, "amount": 3, "lane": 4}
 
 
+def _open(lake, names):
+    """The rows under each name, for someone who asks for it alone and may remember another."""
+    found = {}
+    for name in names:
+        with suppress(ll.NotFoundError):
+            found[name] = lake.table(name).scan().to_arrow().to_pylist()
+    return found
+
+
 class Mover(Actor):
     """Nobody else touches its tables, so it knows what a new handle may find after each step."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._neighbour = self.connect()
 
     def turn(self):
         lake, old = self.client.lake, f"race-{secrets.token_hex(6)}"
@@ -39,6 +53,8 @@ class Mover(Actor):
             self.client.note("lifecycle", found=self._look({old, new}), allowed=allowed)
             if allowed != [after]:
                 return
+            for handle in (self._neighbour, self.connect()):
+                self.client.note("lifecycle", found=_open(handle.lake, {old, new}), allowed=allowed)
             before = after
 
     def _look(self, names):
