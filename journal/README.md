@@ -35,6 +35,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [buckets.md](buckets.md): a folder that survives a power cut with no locks, S3's errors, and several endpoints.
 - [store-replication.md](store-replication.md): how the store keeps put-if-absent and 404 linearizable.
 - [store-disks.md](store-disks.md): the store's two engines, corruption, and full disks.
+- [store-speed.md](store-speed.md): a pause that was not in the store, reads with one witness, and shedding.
 - [store-old-disk.md](store-old-disk.md): a node that returns with an old copy of its disk, which Raft does not allow for.
 
 ## Evidence

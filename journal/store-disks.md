@@ -2,21 +2,42 @@
 
 ## Two engines
 
-Raft logs go to raft-engine, which appends all of a node's groups to one file with one sync. Objects go
-to fjall, one keyspace for each shard, with values kept apart from keys. Nothing waits for fjall to
-sync: a log is trimmed only after it has. Large objects go through the log too, in chunks of 1 MiB.
+Raft logs go to raft-engine, which appends all of a node's groups to one file with one sync. Objects first went
+to fjall, one keyspace for each shard, with values kept apart from keys. Nothing waits for them to
+sync: a log is trimmed only after they have. Large objects go through the log too, in chunks of 1 MiB.
 Sending them beside the log would save a copy, but needs its own repair, cleanup and re-replication.
-As built, a byte is written three times on each replica (log, journal, value file), and a 1 GiB object
+As first built, a byte was written three times on each replica (log, journal, value file), and a 1 GiB object
 passed through with no node above 176 MiB.
 
 ## What we had wrong about fjall
 
-| We assumed | What happens | What the store does |
+| We assumed | What happens | What the store did |
 |---|---|---|
 | A major compaction frees deleted values | Old files stay until a later flush finds that no snapshot needs them. 30 MB of deleted objects were not freed in 120 s | Two compactions, then two more flushes. The same test now takes 8 s |
 | Not syncing means not waiting | Every flush syncs the journal while holding up all writes | Syncs the journal from outside first, and flushes one shard at a time. At 2,000 puts/s of 40 KB a node's peak fell from 168-232 MiB to 75-91. The machine was too busy to show an effect on latency |
 | A snapshot is cheap to keep | It holds every memtable written since (from reading the source) | Copies and scrubs use an iterator, which holds only files |
 | A damaged journal fails to open | It is cut at the first bad record, even if a later journal follows, which leaves a hole (from the source, then a test) | Compares lengths before and after opening |
+
+## No second journal
+
+Those workarounds had one cause: fjall keeps a journal, and the Raft log already is one. The journal was a
+third of all bytes written, and [its syncs were the puts' tail](store-speed.md). A profile also showed one
+of fjall's two workers spinning, for 6% of the node's CPU, whenever the other was busy.
+
+| Option | Verdict |
+|---|---|
+| Sync the journal little and often | Would mend the tail, and still write everything three times |
+| A file for each large chunk | Deletes would be free, but each file needs its own sync |
+| **fjall's own tree, lsm-tree, with nothing on top** | Chosen (f4269d8) |
+
+We now decide when to flush, compact and free. A memtable ends only between entries, and holds the index
+of its last, so a tree on disk is always the shard as of one entry. A log is trimmed only up to that. Each
+kill now loses the last 2 to 8 s of every tree and replays them, so the fault tests walk the path that
+only a power cut took before. The price is a change of format, and some calls that lsm-tree leaves undocumented.
+
+Reading its recovery showed a hole that had been there under fjall too: the list of a tree's files has a
+checksum, which nothing compares. A flipped count there could hide a table. We compare it ourselves, and a
+test flips each byte of the list (c16272a). Sixty rounds of random damage, as below, had not found that.
 
 ## Corruption
 

@@ -53,3 +53,18 @@ With A down, a restart of B stops their shared shards until A returns, or until 
 A's number. Plain Raft would carry on, and be wrong if B's disk was old. The window closes once A's
 shards have been copied elsewhere, 30 s after it fell silent. Two old or empty disks in one group can
 still lose writes, and nothing detects that.
+
+## Can the price be lowered?
+
+We looked again, for a way to let B serve on C's word alone. None was built.
+
+| Idea | Why not |
+|---|---|
+| Trust C if it leads | C may be cut off and not know it. A and B elected A and took writes, and B has forgotten |
+| Trust C if it heard from B until B stopped | C cannot tell B's death from a partition, after which B went on with A |
+| Acknowledge only when all three hold a write, unless two agree to leave one out | B forgets that agreement like any other |
+| B stops cleanly, and leaves its last term and entry with exactly one peer, to be used once | Safe, but only for clean stops, where an operator can as well wait for `/health` |
+
+The first three fail alike. Whatever A and B did without C is known only to A and B, and they must be able to
+act without C, or C's death would stop the shard. An old disk is a fault that lies, and with three
+replicas there is room for one fault. Five would allow a dead node and a restart, at five thirds of the disk.

@@ -63,7 +63,8 @@ sending each round to the quickest follower only (d9e2f30), expecting to save a 
 | The quickest | 1 | 7.1, 7.5 | 8.6, 12.8 |
 
 Fewer segments, but no saving that we could see through the noise, and a follower's freeze would have
-delayed reads. It was taken out (4bd1003).
+delayed reads. It was taken out (4bd1003). What did work was
+[asking one witness](store-speed.md#one-witness-in-place-of-a-round-of-heartbeats), which left these rounds as the fallback.
 
 ## A bug that the tests missed
 

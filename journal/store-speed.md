@@ -1,0 +1,107 @@
+# The store's tails, its CPU, and overload
+
+At half load the store's p99 was 18.5 ms for puts and 149 ms for gets, against a limit of 10. A table
+benchmark with 5,000 writers saturated six machines, and its puts then queued for seconds.
+
+Figures are from `scripts/bench-store` on a quiet 32-core machine, one for each run, unless they say
+otherwise. "Before" is the store of `bad260a`, under the repaired load generator.
+
+## The pause of 0.2 s was not in the store
+
+We suspected compaction, or a blocked runtime. But gets of absent keys paused too, with nothing being
+written, and gets flat out had a shorter tail than paced ones. `strace -T` on the load generator showed
+`socket()` taking 13 to 27 ms, for descriptors just past 64, 128, 256 and 512. Linux doubles a
+process's table of descriptors as it fills, and in a process with threads waits for an RCU grace period
+each time. A paced load feeds that: each stall queues requests, which open connections, which bring
+the next stall.
+
+Opening one high descriptor at the start cures it (2f69eea). The unchanged store then had a p99 of 4.3
+to 6.3 ms for gets. That was on another processor than the 149 ms, so the two are no exact pair. Nodes
+do the same now, since `accept()` stalls alike when thousands of clients arrive.
+
+## One witness in place of a round of heartbeats
+
+A 404 cost six messages between nodes, and crossed to the Raft thread and back on three nodes. Nearly a third of
+its time went to putting threads to sleep and waking them.
+
+| Option | Verdict |
+|---|---|
+| Leases | Still no: they trust a clock |
+| Heartbeats to the quickest follower | [Tried before](store-replication.md#reads). It saved messages and no wake-ups |
+| Clients that know the leader | They are ordinary S3 clients |
+| **The node that takes the request asks the leader and one follower at once** | Chosen (bb85b58) |
+
+A round of heartbeats proves only that a majority was in no later term after the read began. Nothing
+says that the leader must collect that proof. So each replica shows its term where any thread can read
+it, and the leader its commit index too. A read is now four messages, or two if the node holds a
+replica, in one round trip, and the Raft thread takes no part. If the witness is late or in a later term,
+or the shard has four voters for a moment, the read falls back on heartbeats.
+
+The first draft had the leader show the last entry that it had given to its applier, since nothing later
+has been acknowledged. That is wrong, and we saw it on paper: a deposed leader can learn of a commit,
+apply it and serve it, before the new leader has applied it. It must be the commit index.
+
+With that came mimalloc, as a tenth of the profile was glibc's allocator, and a yield before a link is
+flushed, so that a busy node sends many frames in one call (f4ed0b8). The machine was too noisy to tell
+those two apart from nothing, so only the sum is known:
+
+| | Before | After |
+|---|---|---|
+| CPU for a 404, at 20,000 a second | 561, 581, 594 µs | 283, 314, 305 |
+| 404s a second, on six nodes of one core | 66,537, 56,774, 58,457 | 84,678, 87,530, 86,005 |
+
+A busy node spends about 65 µs on a 404. The rest, at half load, is the price of waking idle cores.
+
+## The puts' tail was the second journal
+
+On a new cluster, puts at 5,000 a second still had a p99 of 14 to 16 ms, while nine processes that only
+appended and synced had 1.1 ms. We first blamed the log's growing files, whose syncs also write metadata.
+Every node also synced four seconds' worth of fjall's journal at once, and all in step.
+
+| | p99 for 1 KB, ms | Max, ms |
+|---|---|---|
+| Before | 10.9, 14.1, 13.7 | 60, 63, 62 |
+| f4ed0b8 | 15.9, 14.1 | 62, 71 |
+| With log files filled ahead and reused (two flags, not kept) | 15.4, 13.7 | 67, 51 |
+| **[No journal](store-disks.md#no-second-journal), and flushes at random times** (f4269d8) | 5.9, 6.9 | 13, 19 |
+
+The same change lets a read know when its tree is syncing a new list of files, which it does under a
+lock. Such a read now goes to another thread, where before it held up one of the runtime's four.
+
+| Beside 1,000 puts a second of 100 KB | Before | After |
+|---|---|---|
+| p99 of 20,000 404s a second | 20, 59 ms | 6.5, 5.3 |
+| p99 of the puts | 48, 89 ms | 43, 24 |
+
+A put of 100 KB still costs 2.2 ms of CPU on a busy cluster, down from 2.5 to 2.8 (on another machine
+the old store had 2.2 too). Its profile is flat: 18% copying, 16% writing files, and 16% MD5, SHA-256 and
+checksums. The real gain is that it writes 600 KB where it wrote 900, and the disk is what runs out first.
+
+## Shedding
+
+A node counts the reads and the writes that it has under way, and past 1,024 of either answers 503
+before it checks a signature. Injected latency does not count, or a slow spell would look like overload.
+
+- One limit for the node would let a shard with no leader fill it. So each shard keeps a share.
+- The first version counted a put once its body was in (bb85b58). A burst all got through the door
+  before any was counted. A body now counts from its first byte, by its announced size (66fce34).
+- Counted by its whole size, eight large uploads would fill a node, and the aws command sends ten. They
+  pace themselves, so a body counts as 16 requests at most.
+- A semaphore for bytes would bound memory exactly. We did not build it: a few clients that freeze in
+  the middle of a body would hold it, and stop every put.
+
+| 5,000 connections putting 100 KB, six nodes of one core | Puts a second | p50 | p99 | Peak memory |
+|---|---|---|---|---|
+| Before | 1,075, 1,480 | 3.5, 2.1 s | 7.2, 7.0 s | 849, 956 MiB |
+| Counted when the body is in | 1,758, 1,599, 1,353 | 1.3, 1.6, 2.0 s | 3.3, 4.2, 4.2 s | 720, 786, 779 |
+| Counted from the first byte, and no journal | 2,049, 2,158 | 0.38, 0.38 s | 0.96, 0.66 s | 495, 475 |
+
+For small requests it does less. With 9,000 connections the p99 of a 404 is 0.3 s with shedding or without:
+a node that is short of CPU leaves most of its queue in the sockets, where nothing counts it.
+
+## A node that did not start
+
+`cluster up` failed twice on a busy machine, and the logs were gone. Starting 24 clusters of nine at
+once brought it back in 4 of 144, each time with "Address already in use". A port was tested, let go, and
+bound seconds later, by when another cluster had tested it too. Ports are now held by a socket that never
+listens, and 0 of 144 failed (1947c47). The error also quotes the log.
