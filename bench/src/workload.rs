@@ -45,6 +45,7 @@ pub struct Store {
 pub struct Commit {
     pub via: String,
     pub relays: usize,
+    pub relay_machines: usize,
     pub hedging: bool,
 }
 

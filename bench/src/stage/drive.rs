@@ -68,8 +68,14 @@ pub async fn drive(plan: &Plan, folder: &Path, store: &mut Store) -> Result<()> 
 
 fn events(plan: &Plan) -> Vec<(f64, Event)> {
     let workload = &plan.workload;
-    let parts = cast(plan).into_iter().skip(plan.machine).step_by(plan.machines);
-    let mut events: Vec<_> = parts.map(|part| (part.starts(), Event::Start(part))).collect();
+    let apart = workload.commit.relay_machines.min(plan.machines - 1);
+    let machine_of = |number: usize, part: &Part| match part.role {
+        Role::Relay if apart > 0 => number % apart,
+        _ => apart + number % (plan.machines - apart),
+    };
+    let parts = cast(plan).into_iter().enumerate();
+    let parts = parts.filter(|(number, part)| machine_of(*number, part) == plan.machine);
+    let mut events: Vec<_> = parts.map(|(_, part)| (part.starts(), Event::Start(part))).collect();
     for fault in &workload.faults {
         events.push((fault.at_s, Event::Strike(*fault)));
     }

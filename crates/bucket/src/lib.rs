@@ -28,6 +28,7 @@ pub use folder::Folder;
 pub use memory::Memory;
 pub use objects::{Claim, Haste, Objects, Policy};
 pub use open::{open, refuse_credentials};
+pub use race::Latency;
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
 ///

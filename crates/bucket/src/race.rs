@@ -22,20 +22,22 @@ pub struct Latency {
 }
 
 impl Latency {
+    /// An estimate that starts from a guess.
     pub fn new(guess: Duration) -> Arc<Self> {
         Arc::new(Self { usual: Mutex::new(guess), last_answer: Mutex::default() })
     }
 
+    /// The estimate.
     pub fn usual(&self) -> Duration {
         *self.usual.lock()
     }
 
-    pub fn answered_within(&self, span: Duration) -> bool {
+    pub(crate) fn answered_within(&self, span: Duration) -> bool {
         self.last_answer.lock().is_some_and(|at| at.elapsed() < span)
     }
 
     /// Steps up twice as far as down, so it rests where a third of the samples lie above.
-    fn observe(&self, sample: Duration) {
+    pub fn observe(&self, sample: Duration) {
         *self.last_answer.lock() = Some(Instant::now());
         let mut usual = self.usual.lock();
         let step = if sample > *usual { 1.06 } else { 0.971 };

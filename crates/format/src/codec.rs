@@ -102,7 +102,7 @@ kinds! {
     b'F' => crate::Floor,
     b'H' => crate::Hint,
     b'Q' => crate::Post,
-    b'A' => crate::Board,
+    b'D' => crate::Board,
     b'T' => crate::TableId,
     b'N' => crate::NamedPin,
     b'I' => crate::IdSet,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use ledgerline_bucket::Objects;
+use ledgerline_bucket::{Latency, Objects};
 use ledgerline_format::{Error, FileName, LogId, Result, TableId};
 use ledgerline_manifest::{Manifests, Shape};
 use parking_lot::Mutex;
@@ -114,6 +114,8 @@ pub(crate) struct Shared {
     pub clients: Clients,
     /// The labels read by a process that has not read the lake log.
     pub labels: Mutex<BTreeMap<String, TableId>>,
+    /// How long parts wait for their verdicts, in whichever logs this process leads.
+    pub verdict_wait: Arc<Latency>,
     pub stats: Stats,
     /// Work that `close` waits for.
     pub tasks: TaskTracker,
@@ -149,6 +151,7 @@ impl Logs {
             relays,
             clients: Clients::default(),
             labels: Mutex::default(),
+            verdict_wait: Latency::new(Duration::from_millis(150)),
             stats: Stats::default(),
             tasks: TaskTracker::new(),
             closing: CancellationToken::new(),

@@ -1,6 +1,8 @@
 //! A writer's way to the relays.
 
-use std::sync::{Arc, OnceLock};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,17 +14,28 @@ use parking_lot::Mutex;
 use reqwest::{Client, Response, StatusCode};
 use tokio::time::Instant;
 
-use crate::{CALL, READ, pass};
+use crate::{CALL, ORDINARY_CALL, READ, pass};
 
 /// A pass's secret, once its object is written.
 type Pass = Shared<BoxFuture<'static, Option<Arc<str>>>>;
 
+/// A connection with a call under way is checked this often, and dropped if it stays silent.
+const KEEP_ALIVE: Duration = Duration::from_secs(2);
+
+/// What a call needs of its connection.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Wire {
+    /// Loading the system's certificates is slow, and plain HTTP needs none.
+    is_secure: bool,
+    /// Ordinary calls and pings share one connection to each relay, so that a slow relay is not
+    /// also buried in sockets. A large call would hold them up, and gets its own.
+    is_shared: bool,
+}
+
 /// Calls relays over HTTP. Costs nothing until the first call.
 pub struct Http {
     objects: Objects,
-    /// Apart, because loading the system's certificates is slow and plain HTTP needs none.
-    plain: OnceLock<Result<Client, String>>,
-    secure: OnceLock<Result<Client, String>>,
+    clients: Mutex<HashMap<Wire, Client>>,
     /// Oldest first. The older serves while the newer is being written.
     passes: Mutex<Vec<(Instant, Pass)>>,
 }
@@ -30,18 +43,25 @@ pub struct Http {
 impl Http {
     /// A client that proves itself by writing to `objects`.
     pub fn new(objects: Objects) -> Arc<Self> {
-        let (plain, secure) = Default::default();
-        Arc::new(Self { objects, plain, secure, passes: Mutex::default() })
+        Arc::new(Self { objects, clients: Mutex::default(), passes: Mutex::default() })
     }
 
-    fn client(&self, address: &str) -> Result<&Client, &String> {
-        let build =
-            |builder: reqwest::ClientBuilder| builder.no_proxy().build().map_err(|e| e.to_string());
-        if address.starts_with("https:") {
-            self.secure.get_or_init(|| build(Client::builder())).as_ref()
-        } else {
-            self.plain.get_or_init(|| build(Client::builder().tls_certs_only([]))).as_ref()
+    fn client(&self, address: &str, bytes: usize) -> Result<Client, Unreachable> {
+        let is_shared = bytes as u64 <= ORDINARY_CALL;
+        let wire = Wire { is_secure: address.starts_with("https:"), is_shared };
+        let mut clients = self.clients.lock();
+        if let Some(client) = clients.get(&wire) {
+            return Ok(client.clone());
         }
+        let builder = match is_shared {
+            true => Client::builder().http2_prior_knowledge(),
+            false => Client::builder().http1_only(),
+        };
+        let builder = if wire.is_secure { builder } else { builder.tls_certs_only([]) };
+        let builder =
+            builder.http2_keep_alive_interval(KEEP_ALIVE).http2_keep_alive_timeout(KEEP_ALIVE * 3);
+        let client = builder.no_proxy().build().map_err(failed)?;
+        Ok(clients.entry(wire).or_insert(client).clone())
     }
 
     fn pass(&self) -> Pass {
@@ -64,7 +84,7 @@ impl Http {
 impl Network for Http {
     async fn health(&self, address: &str) -> Option<bool> {
         let response =
-            self.client(address).ok()?.get(format!("{address}/health")).send().await.ok()?;
+            self.client(address, 0).ok()?.get(format!("{address}/health")).send().await.ok()?;
         let is_healthy = response.status().is_success();
         response.bytes().await.ok().map(|_| is_healthy)
     }
@@ -75,7 +95,7 @@ impl Network for Http {
         key: &str,
         call: Bytes,
     ) -> Result<Option<Bytes>, Unreachable> {
-        let client = self.client(address).map_err(|why| unsent(why))?;
+        let client = self.client(address, call.len())?;
         let response = client
             .post(format!("{address}{READ}"))
             .bearer_auth(key)
@@ -91,7 +111,7 @@ impl Network for Http {
 
     async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
         let secret = self.pass().await.ok_or_else(|| unsent("a pass could not be written"))?;
-        let client = self.client(address).map_err(|why| unsent(why))?;
+        let client = self.client(address, call.len())?;
         let request = client.post(format!("{address}{CALL}")).bearer_auth(&secret).body(call);
         let response = request.send().await.map_err(failed)?;
         match response.status() {

@@ -19,11 +19,9 @@ use tokio::time::{Instant, timeout};
 
 use crate::metrics::Metrics;
 use crate::pass::{self, Gate};
-use crate::{CALL, Http, READ};
+use crate::{CALL, Http, ORDINARY_CALL, READ};
 
 const LARGEST_CALL: usize = 64 << 20;
-/// Larger calls queue for a few places of their own, so they never hold up ordinary commits.
-const ORDINARY_CALL: u64 = 256 << 10;
 const LARGEST_READ: usize = 1024;
 const LARGE_CALLS_AT_ONCE: usize = 4;
 const CALLS_AT_ONCE: usize = 32_768;
@@ -131,8 +129,8 @@ async fn read(
     body: Body,
 ) -> Result<Bytes, StatusCode> {
     // Comparing hashes takes no longer for a nearer guess.
-    let keys = bearer(&headers).zip(service.relay.reader_key());
-    if keys.is_none_or(|(shown, key)| Sha256::digest(shown) != Sha256::digest(key)) {
+    let shown = bearer(&headers).map(Sha256::digest);
+    if !service.relay.reader_keys().any(|key| Some(Sha256::digest(key)) == shown) {
         return Err(service.refuse());
     }
     let Ok(_place) = service.reads.try_acquire() else { return Ok(service.turn_away()) };

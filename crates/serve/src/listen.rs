@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 const DRAIN: Duration = Duration::from_secs(10);
 /// Hundreds of writers may connect at the same instant.
 const BACKLOG: u32 = 4096;
+const MOST_STREAMS: u32 = 8192;
 
 /// Where and how a server listens.
 #[derive(Clone, Debug, clap::Args)]
@@ -91,7 +92,13 @@ impl Server {
         tracing::info!(url = self.url(), "listening");
         let failed = |error| Error::Unavailable(format!("the server stopped: {error}"));
         let handle = Handle::new();
-        let server = axum_server::from_tcp(self.listener).map_err(failed)?.handle(handle.clone());
+        let mut server =
+            axum_server::from_tcp(self.listener).map_err(failed)?.handle(handle.clone());
+        // One relay passes all its calls to another on one connection, and may give up on many at once.
+        let mut http2 = server.http_builder().http2();
+        http2
+            .max_concurrent_streams(MOST_STREAMS)
+            .max_pending_accept_reset_streams(MOST_STREAMS as usize);
         let service = routes.into_make_service();
         let serving = async {
             match self.tls {

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::{Committer, Delivery, Event};
 use crate::read::Head;
 
-/// A first attempt that has no verdict after this long is taken for dead.
+/// A first attempt that has no verdict after this long is taken for dead, unless most are slow.
 const PATIENCE: Duration = Duration::from_millis(800);
 /// A relay is usually told verdicts by their drivers. It looks for itself only after this long.
 const RELAY_LOOKS_AFTER: Duration = Duration::from_millis(250);
@@ -85,6 +85,9 @@ impl Committer {
             return;
         }
         let (now, objects, parts) = (Instant::now(), &self.log.objects, &mut self.parts);
+        // Aborting those that are merely slow would have them all start again, and be slower.
+        let usual_wait = &self.logs.0.verdict_wait;
+        let patience = PATIENCE.max(usual_wait.usual() * 4);
         let mut watched = BTreeMap::new();
         for entry in &tip.state.queue {
             let Some(part) = entry.undecided() else { continue };
@@ -94,9 +97,9 @@ impl Committer {
                 *used = now;
                 continue;
             }
-            let times = parts.watched.get(&part).copied().unwrap_or_else(|| {
+            let times = parts.watched.remove(&part).unwrap_or_else(|| {
                 // Later attempts get longer, so that a slow transaction finishes in the end.
-                let patience = PATIENCE * (1 + part.txn.attempt.min(8));
+                let patience = patience * (1 + part.txn.attempt.min(8));
                 // With no relay, its other parts may be passing through inboxes.
                 let patience =
                     patience + if tip.state.sweeping > 0 { PATIENCE / 3 } else { Duration::ZERO };
@@ -105,7 +108,9 @@ impl Committer {
             });
             watched.insert(part, times);
         }
-        parts.watched = watched;
+        for (seen, _) in std::mem::replace(&mut parts.watched, watched).into_values() {
+            usual_wait.observe(now - seen);
+        }
         parts.verdicts.retain(|_, (_, used)| now - *used < KEEP);
         parts.aborted.retain(|_, sent| now - *sent < KEEP);
         let longest = parts.watched.values().map(|(seen, _)| now - *seen).max().unwrap_or_default();

@@ -50,6 +50,8 @@ struct Known {
     is_rereading: bool,
     /// Those that failed to answer, and have not answered a ping since.
     suspects: BTreeSet<Member>,
+    /// When each last replied to a call.
+    replied: BTreeMap<Member, Instant>,
     announced: BTreeMap<LogId, Instant>,
 }
 
@@ -161,13 +163,15 @@ impl Relays {
         let roster = Roster::read(&self.objects).await?;
         let mut known = self.known.lock();
         known.suspects.retain(|suspect| roster.relays.contains(suspect));
+        known.replied.retain(|relay, _| roster.relays.contains(relay));
         (known.roster, known.read_at) = (roster.clone(), Some(Instant::now()));
         Ok(roster)
     }
 
-    /// The key of the last roster read.
-    pub(super) fn key(&self) -> Option<Key> {
-        self.known.lock().roster.key.clone()
+    /// The keys of the last roster read, the newer first.
+    pub(super) fn keys(&self) -> impl Iterator<Item = Key> + use<> {
+        let roster = &self.known.lock().roster;
+        roster.key.clone().into_iter().chain(roster.old_key.clone())
     }
 
     pub(super) fn suspects(&self) -> BTreeSet<Member> {
@@ -257,9 +261,18 @@ impl Relays {
         delivery: &Delivery,
     ) -> Option<Reply> {
         let watch = async {
-            sleep(PING_AFTER).await;
-            while !self.known.lock().suspects.contains(relay) && self.ping(relay).await {
-                sleep(PING_AFTER).await;
+            let began = Instant::now();
+            loop {
+                // The longer a relay takes, the less it needs to be pestered.
+                sleep(PING_AFTER.max(began.elapsed() / 4)).await;
+                let (is_suspect, replied) = {
+                    let known = self.known.lock();
+                    (known.suspects.contains(relay), known.replied.get(relay).copied())
+                };
+                let is_replying = replied.is_some_and(|at| at.elapsed() < PING_AFTER / 2);
+                if is_suspect || !is_replying && !self.ping(relay).await {
+                    return;
+                }
             }
         };
         if !delivery.send() {
@@ -281,13 +294,16 @@ impl Relays {
         });
         let reply = reply.ok().and_then(|bytes| codec::decode(&bytes).ok());
         self.set_suspect(relay, reply.is_none());
+        if reply.as_ref().is_some_and(|reply| !matches!(reply, Reply::Busy | Reply::Ready)) {
+            self.known.lock().replied.insert(relay.clone(), Instant::now());
+        }
         reply
     }
 
     async fn send(&self, relay: &Member, call: &Call) -> Result<Bytes, Unreachable> {
         let (address, bytes) = (&relay.address, codec::encode(call));
         let Call::Find(_) = call else { return self.network.call(address, bytes).await };
-        let key = self.key().unwrap_or_default();
+        let key = self.keys().next().unwrap_or_default();
         let refused = || codec::encode(&Reply::Failed("the roster's key has changed".to_owned()));
         Ok(self.network.call_as_reader(address, &key.0, bytes).await?.unwrap_or_else(refused))
     }

@@ -13,7 +13,7 @@ use ledgerline_format::codec::DecodeError;
 use ledgerline_format::{Error, Request, Result, Write, codec};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::roster::{Key, Roster};
+use super::roster::Roster;
 use super::{Call, Member, Network, Relays, Reply};
 use crate::committer::Delivery;
 use crate::write::Transaction;
@@ -93,8 +93,8 @@ impl Relay {
             listed.relays.iter().filter(is_kept).chain([&self.me]).cloned().collect();
         members.sort();
         members.dedup();
-        let key = listed.key.clone().or_else(|| Some(Key::new(objects.env())));
-        let roster = Roster { relays: members.clone(), key };
+        let mut roster = Roster { relays: members.clone(), ..listed.clone() };
+        roster.renew_key(objects.now(), objects.env());
         if roster != listed {
             roster.write(objects).await?;
             self.relays.read_roster().await?;
@@ -136,12 +136,12 @@ impl Relay {
         }))
     }
 
-    /// The roster's key. Whoever knows it can read the lake.
-    pub fn reader_key(&self) -> Option<String> {
-        self.relays.key().map(|key| key.0)
+    /// The roster's keys. Whoever knows one could read the lake within the last hour.
+    pub fn reader_keys(&self) -> impl Iterator<Item = String> {
+        self.relays.keys().map(|key| key.0)
     }
 
-    /// Answers a call from someone who has shown that key, unless it needs the right to write.
+    /// Answers a call from someone who has shown such a key, unless it needs the right to write.
     pub async fn serve_reader(&self, call: &[u8]) -> Option<Bytes> {
         let Ok(Call::Find(_)) = codec::decode(call) else { return None };
         Some(self.serve(call).await)

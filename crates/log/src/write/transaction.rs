@@ -12,7 +12,7 @@ use ledgerline_format::{
     Result, TableId, Ticket, TxnId, Undecided, Verdict, Write,
 };
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::committer::Delivery;
 use crate::{Logs, Via};
@@ -92,7 +92,10 @@ impl Logs {
         let tables: Arc<[_]> = txn.writes.iter().map(|(table, ..)| *table).collect();
         let since = self.lake().recent(FRESH_ENOUGH).await?.state.since_for(id);
         let part = Part { attempt, since, tables: tables.clone() };
+        let began = Instant::now();
         let answers = self.place(txn, &part, delivery).await?;
+        // Others take about as long over their parts as this one did.
+        let patience = PATIENCE.max(began.elapsed() * 3).min(PATIENCE * 8);
 
         let tickets: Vec<Ticket> = answers.iter().filter_map(ticket).collect();
         if tickets.is_empty() {
@@ -103,7 +106,7 @@ impl Logs {
             // It has its verdict, and each table's committer finds that for itself.
             None
         } else if tickets.len() == tables.len() {
-            self.propose(proposal, delivery).await?
+            self.propose(proposal, patience, delivery).await?
         } else {
             self.abort(proposal.subject).await?
         };
@@ -164,12 +167,17 @@ impl Logs {
         (lanes > 0 && !is_relay && self.0.options.via != Via::Direct).then_some(index)
     }
 
-    async fn propose(&self, proposal: Proposal, delivery: &Delivery) -> Result<Option<Verdict>> {
+    async fn propose(
+        &self,
+        proposal: Proposal,
+        patience: Duration,
+        delivery: &Delivery,
+    ) -> Result<Option<Verdict>> {
         let ahead = proposal.ahead.clone();
         let clear_the_way = async {
-            for patience in (1..).map(|round| PATIENCE * round) {
-                tokio::time::sleep(patience).await;
-                let is_due = |part: &&Undecided| PATIENCE * part.txn.attempt.min(8) < patience;
+            for round in 1.. {
+                tokio::time::sleep(patience * round).await;
+                let is_due = |part: &&Undecided| part.txn.attempt.min(8) < round;
                 join_all(ahead.iter().filter(is_due).map(|part| self.abort(*part))).await;
             }
         };
