@@ -1,8 +1,8 @@
 """Bulk append and full scan of TPC-H lineitem, on the store that the AWS_* variables name.
 
-Each round appends the same Arrow table to a new table of each format, and reads it all back into
-memory through a new handle. Plain Parquet is pyarrow with a thread for each file, and no table.
-Everything is compressed with Snappy. `make bench-lineitem` starts a store and runs this.
+Each round appends the same Arrow table to a new table of each format, opens that anew, and reads it
+all back into memory. Plain Parquet is pyarrow with a thread for each file, and no table. Everything
+is compressed with Snappy. `make bench-lineitem` starts a store and runs this.
 """
 
 import argparse
@@ -15,6 +15,7 @@ import tempfile
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle
 from pathlib import Path
 
 import deltalake
@@ -22,86 +23,83 @@ import formats
 import ledgerline
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.dataset
 import pyarrow.fs
 import pyarrow.parquet as pq
 
 
 class Ledgerline:
     def __init__(self, uri: str, schema: pa.Schema):
-        self.uri = uri
-        ledgerline.open(uri).create_table("lineitem", schema)
+        self.uri, self.table = uri, ledgerline.open(uri).create_table("lineitem", schema)
 
     def append(self, rows: pa.Table) -> None:
-        ledgerline.open(self.uri).table("lineitem").append(rows)
+        self.table.append(rows)
 
-    def scan(self) -> pa.Table:
-        return ledgerline.open(self.uri).table("lineitem").scan().to_arrow()
+    def open(self) -> ledgerline.Scan:
+        return ledgerline.open(self.uri).table("lineitem").scan()
+
+    def scan(self, opened: ledgerline.Scan) -> pa.Table:
+        return opened.to_arrow()
 
 
 class Delta:
-    """Scans through its own DataFusion, with `pyarrow` false, or else through pyarrow."""
-
-    pyarrow = False
+    """It takes one endpoint. It scans through its own DataFusion, which beat pyarrow."""
 
     def __init__(self, uri: str, schema: pa.Schema):
         self.uri, self.options = uri, formats.object_store_options()
-        deltalake.DeltaTable.create(uri, schema, storage_options=self.options)
+        self.table = deltalake.DeltaTable.create(uri, schema, storage_options=self.options)
 
     def append(self, rows: pa.Table) -> None:
-        deltalake.write_deltalake(self.uri, rows, mode="append", storage_options=self.options)
+        deltalake.write_deltalake(self.table, rows, mode="append")
 
-    def scan(self) -> pa.Table:
-        table = deltalake.DeltaTable(self.uri, storage_options=self.options)
-        if self.pyarrow:
-            return table.to_pyarrow_dataset().to_table()
-        engine = deltalake.QueryBuilder().register("t", table)
+    def open(self) -> deltalake.DeltaTable:
+        return deltalake.DeltaTable(self.uri, storage_options=self.options)
+
+    def scan(self, opened: deltalake.DeltaTable) -> pa.Table:
+        engine = deltalake.QueryBuilder().register("t", opened)
         return pa.table(engine.execute("SELECT * FROM t").read_all())
 
 
-class DeltaByPyarrow(Delta):
-    pyarrow = True
-
-
 class Plain:
-    """It is told its files' names, so it lists nothing."""
+    """It is told its files' names, and spreads them over the store's endpoints."""
 
     FILES = os.cpu_count()
 
     def __init__(self, uri: str, _schema: pa.Schema):
         self.paths = [f"{uri.removeprefix('s3://')}/{n}.parquet" for n in range(self.FILES)]
-
-    def connect(self) -> pa.fs.FileSystem:
-        store = formats.store()
-        return pa.fs.S3FileSystem(
-            access_key=store["access_key_id"],
-            secret_key=store["secret_access_key"],
-            region=store["region"],
-            endpoint_override=store["endpoint"],
-            allow_delayed_open=True,
-            retry_strategy=pa.fs.AwsDefaultS3RetryStrategy(max_attempts=30),
-        )
+        self.stores = self.open()
 
     def append(self, rows: pa.Table) -> None:
-        store, share = self.connect(), -(-len(rows) // self.FILES)
+        share = -(-len(rows) // self.FILES)
 
-        def write(number: int, path: str) -> None:
+        def write(number: int, path: str, store: pa.fs.FileSystem) -> None:
             pq.write_table(rows.slice(number * share, share), path, filesystem=store)
 
         with ThreadPoolExecutor(self.FILES) as threads:
-            list(threads.map(write, range(self.FILES), self.paths))
+            list(threads.map(write, range(self.FILES), self.paths, cycle(self.stores)))
 
-    def scan(self) -> pa.Table:
-        files = pa.dataset.dataset(self.paths, filesystem=self.connect())
-        return files.to_table(fragment_readahead=self.FILES)
+    def open(self) -> list[pa.fs.FileSystem]:
+        store = formats.store()
+        return [
+            pa.fs.S3FileSystem(
+                access_key=store["access_key_id"],
+                secret_key=store["secret_access_key"],
+                region=store["region"],
+                endpoint_override=endpoint,
+                allow_delayed_open=True,
+                retry_strategy=pa.fs.AwsDefaultS3RetryStrategy(max_attempts=30),
+            )
+            for endpoint in os.environ["AWS_ENDPOINT_URL"].split(",")
+        ]
+
+    def scan(self, opened: list[pa.fs.FileSystem]) -> pa.Table:
+        def read(path: str, store: pa.fs.FileSystem) -> pa.Table:
+            return pq.ParquetFile(path, filesystem=store, pre_buffer=True).read()
+
+        with ThreadPoolExecutor(self.FILES) as threads:
+            return pa.concat_tables(threads.map(read, self.paths, cycle(opened)))
 
 
-FORMATS = {
-    "ledgerline": Ledgerline,
-    "deltalake": Delta,
-    "deltalake-pyarrow": DeltaByPyarrow,
-    "plain": Plain,
-}
+FORMATS = {"ledgerline": Ledgerline, "deltalake": Delta, "plain": Plain}
 
 
 def lineitem(scale: float) -> pa.Table:
@@ -142,22 +140,24 @@ def main() -> None:
     options = parser.parse_args()
     pa.set_io_thread_count(2 * Plain.FILES)
     rows, endpoints = lineitem(options.scale), os.environ["AWS_ENDPOINT_URL"]
-    expected, times = digest(rows), {name: ([], []) for name in options.formats}
+    expected, times = digest(rows), {name: ([], [], []) for name in options.formats}
     for _ in range(options.rounds):
-        for name, (appends, scans) in times.items():
+        for name, (appends, opens, scans) in times.items():
             # Readying deltalake narrows this to one endpoint.
             os.environ["AWS_ENDPOINT_URL"] = endpoints
             uri = f"{os.environ['LEDGERLINE_LAKE']}/{uuid.uuid4().hex[:8]}"
             table = FORMATS[name](uri, rows.schema)
             appends.append(timed(table.append, rows)[1])
-            found, took = timed(table.scan)
+            opened, took = timed(table.open)
+            opens.append(took)
+            found, took = timed(table.scan, opened)
             scans.append(took)
             if digest(found) != expected:
                 sys.exit(f"{name} read back other rows")
             del found
-    for name, (appends, scans) in times.items():
-        figures = {"rows": len(rows), "append": summary(appends), "scan": summary(scans)}
-        print(json.dumps({"format": name} | figures))
+    for name, steps in times.items():
+        figures = dict(zip(["append", "open", "scan"], map(summary, steps), strict=True))
+        print(json.dumps({"format": name, "rows": len(rows)} | figures))
 
 
 if __name__ == "__main__":

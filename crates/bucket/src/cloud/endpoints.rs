@@ -42,6 +42,15 @@ impl<T> Endpoints<T> {
     /// The first of the best endpoints, so that a quiet process keeps one connection and not one to
     /// each. A busy one spreads out, and a copy of a request goes where its twin is not.
     pub fn choose(&self, key: &str) -> Visit<'_, T> {
+        self.choose_by(key, SHARE)
+    }
+
+    /// For a transfer that keeps an endpoint busy by itself.
+    pub fn choose_idlest(&self, key: &str) -> Visit<'_, T> {
+        self.choose_by(key, 1)
+    }
+
+    fn choose_by(&self, key: &str, share: usize) -> Visit<'_, T> {
         let count = self.clients.len();
         if count == 1 {
             return Visit { endpoints: self, index: 0, key: String::new() };
@@ -53,7 +62,7 @@ impl<T> Endpoints<T> {
                 health.quiet_since.is_some_and(|since| now - since > SILENCE),
                 health.failed.is_some_and(|failed| now - failed < PENALTY),
                 health.owed.iter().any(|owed| owed == key),
-                health.owed.len() / SHARE,
+                health.owed.len() / share,
             )
         };
         let in_turn = (0..count).map(|step| (self.home + step) % count);
@@ -119,6 +128,9 @@ mod tests {
         assert_eq!(next_four(&endpoints, "y"), "bbbb");
         let visits: Vec<_> = (0..14).map(|key| endpoints.choose(&key.to_string())).collect();
         assert_eq!(visits.iter().map(|visit| **visit).collect::<String>(), "bbbbccccaaaabb");
+        drop(visits);
+        let large = ["x", "y", "z"].map(|key| endpoints.choose_idlest(key));
+        assert_eq!(large.iter().map(|visit| **visit).collect::<String>(), "bca");
     }
 
     #[tokio::test(start_paused = true)]

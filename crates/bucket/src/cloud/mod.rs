@@ -72,13 +72,13 @@ impl Bucket for Cloud {
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
-        let (path, store) = (self.path(key)?, self.endpoints.choose(key));
-        let written = if bytes.len() > 2 * PART_BYTES {
-            write_in_parts(&*store, &path, bytes).await
-        } else {
-            store.put(&path, bytes.into()).await.map(drop)
-        };
-        store.finish(written.map_err(failure))
+        let path = self.path(key)?;
+        if bytes.len() > 2 * PART_BYTES {
+            let store = self.endpoints.choose_idlest(key);
+            return store.finish(write_in_parts(&*store, &path, bytes).await.map_err(failure));
+        }
+        let store = self.endpoints.choose(key);
+        store.finish(store.put(&path, bytes.into()).await.map(drop).map_err(failure))
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
