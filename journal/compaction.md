@@ -71,3 +71,12 @@ done is no longer due for the rest. An idle table costs one GET every five minut
 
 On 2,000 new tables of two files each, in a folder in memory, with a debug build on a busy machine: `--once` took 11 s. Left running, it made 9,009, 4,882 and 1,582 looks in
 its first three half-minutes, and held 169 MB. Most of that should be the logs' heads, which stay cached for as long as a table is looked at. 20,000 tables were not run.
+
+## Twenty thousand idle tables
+
+`ledgerline-bench scale idle`, on a busy machine. At first a settled maintainer made 101 requests a second, which is $105 a month for tables
+that nobody touches. Half were floor reads, which only matter if someone else has both written and trimmed a log since the last look. They now
+come every few hours, which leaves 50 a second. And after some days without a commit the pause grows, to half an hour at three weeks (addee8d).
+
+Looking even less often would save little, and a table that wakes gathers small files until it is noticed. Having committers leave word of a table that
+wakes would end the looking, but costs a quiet table's writer a PUT, and the word could be lost. It was not built.

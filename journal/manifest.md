@@ -70,7 +70,28 @@ The puts are for pieces. The root and the hint come on top.
 - A plan by partition takes two gets for each run, so it grows with the table: 1.40 and 1.46 times as long at ten times the
   files. That is only just inside the goal of 1.5, and at a hundred million files runs would have to be larger.
 - Writing is proportional on average, not each time. The largest merge wrote 23 MB, and took 1.4 to 3.5 s of one core.
-- The last row misses the goal of 5 MB. A partition's files lie all over the row ids, so their plan reads nearly every dead row.
+- The last row missed the goal of 5 MB. The next section is about that.
 - A removal reads its block, which keeps the totals exact and makes a wrong removal harmless. 100 scattered ones cost 87 gets.
 - Roaring's `remove_range` shifts a vector once for each container that it empties, which is quadratic. Reading its source
   showed that before any measurement did, and `ranges.rs` walks stretches instead.
+
+## Three million dead rows
+
+A partition's thousand files lie all over the row ids, and a layer's chunks held 16,384 dead rows each. So a plan read every chunk.
+The figures are medians from `ledgerline-bench scale files --scattered`: a new process, a million files, the `s3` profile.
+
+| | Read | GETs | ms | ms with no dead rows |
+|---|---|---|---|---|
+| Chunks of 16,384, in Roaring (80c2970) | **6.6 MB** | 68 | 348 | 257 |
+| Chunks of 256, and up to 2 MB read to save requests (6b3a9e9) | 4.1 MB | 468 | 536 | 254 |
+| **Chunks of 1,024 in Rice's code, and up to 3 MB** (aba8b22) | 4.6 MB | 69 | 407 | 282 |
+
+The last row is from a busy machine, and the others from a quiet one. The second met the limit and was the worst of the three. Four hundred requests on new connections take longer than 2.5 MB do, and
+cost more. The limit counts bytes, but the reader waits for time.
+
+So the set itself had to shrink. Roaring spends two bytes on a scattered id, where the gap from the one before holds about ten bits. With
+Rice's code the three million take 4.1 MB and not 6.4, which lets the same budget bridge nearly every gap. Checkpoints that merge a layer write a third
+less too. A chunk whose ids are dense, or in long stretches, stays in Roaring.
+
+The small chunks stay, because they are what bounds a plan when there are many more dead rows: it then takes the chunks of its own files, in a
+request each. The price is decoding id by id, where Roaring was copied. With ten million files the same plan is still over 5 MB, at 7.5, of which the runs take 2.3.
