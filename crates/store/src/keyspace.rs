@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use lsm_tree::compaction::Leveled;
-use lsm_tree::config::{BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry};
+use lsm_tree::config::{BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy};
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Config, DescriptorTable, Guard, KvSeparationOptions, SeqNo,
     SequenceNumberCounter, Slice,
@@ -64,6 +64,9 @@ impl Keyspace {
             .use_cache(cache)
             .use_descriptor_table(Some(files))
             .filter_policy(FilterPolicy::all(filter))
+            // The cache keeps no block as large as these get, so each read would load them anew.
+            .filter_block_pinning_policy(PinningPolicy::all(true))
+            .index_block_pinning_policy(PinningPolicy::all(true))
             .with_kv_separation(Some(values))
             .open()?;
         seqno.set(tree.get_highest_seqno().unwrap_or(0) + 1);
