@@ -77,6 +77,17 @@ A put of 100 KB still costs 2.2 ms of CPU on a busy cluster, down from 2.5 to 2.
 the old store had 2.2 too). Its profile is flat: 18% copying, 16% writing files, and 16% MD5, SHA-256 and
 checksums. The real gain is that it writes 600 KB where it wrote 900, and the disk is what runs out first.
 
+## Ten million keys
+
+The first whole run outlasted its time limit. In the second, a put's CPU went from 260 µs to over 700 just past
+three million keys, and a third of the profile was loading blocks. A table's filter had grown past what one of the
+cache's many parts will keep, so each lookup of an absent key read and checked all of it again. With filters
+and indexes kept in memory (0805a60), ten million puts averaged 283 µs.
+
+Flushing by the clock has a cost that showed here: every fourth flush rewrites a level, however little it
+holds. We tried merging twelve at a time, into smaller tables. At 50 puts a second beside 400,000 keys, a put
+cost 978 µs against 1,146, in one run each on a busy machine. That was too little to go on, and it was not kept.
+
 ## Shedding
 
 A node counts the reads and the writes that it has under way, and past 1,024 of either answers 503
