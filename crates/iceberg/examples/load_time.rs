@@ -53,11 +53,12 @@ async fn delete(table: Table, row: u64) -> ledgerline::Result<()> {
     table.commit_change(change, Some(basis)).await.map(drop)
 }
 
-async fn time_load(address: SocketAddr) -> reqwest::Result<u128> {
+async fn time_load(address: SocketAddr) -> Result<u128, Box<dyn Error>> {
     let (client, start) = (reqwest::Client::new(), Instant::now());
     let url = format!("http://{address}/v1/namespaces/default/tables/hot");
-    client.get(url).send().await?.error_for_status()?.bytes().await?;
-    Ok(start.elapsed().as_millis())
+    let response = client.get(url).send().await?;
+    let (status, body) = (response.status(), response.text().await?);
+    if status.is_success() { Ok(start.elapsed().as_millis()) } else { Err(body.into()) }
 }
 
 #[tokio::main]

@@ -2,6 +2,9 @@
 //!
 //! Engines find fields by attributes in the schema's text, so that text is written as it is given.
 
+use miniz_oxide::deflate::compress_to_vec;
+
+const FASTEST: u8 = 1;
 /// Any 16 bytes do, as nobody splits these files.
 const SYNC: &[u8; 16] = b"ledgerline-avro.";
 
@@ -56,12 +59,12 @@ pub fn container<T>(
     mut write: impl FnMut(&mut Encoder, &T),
 ) -> Vec<u8> {
     let mut file = Encoder(b"Obj\x01".to_vec());
-    let header = [header, &[("avro.codec", "null")]].concat();
+    let header = [header, &[("avro.codec", "deflate")]].concat();
     file.items(&header, |out, (key, value)| _ = out.bytes(key).bytes(value)).0.extend(SYNC);
     if !records.is_empty() {
         let mut block = Encoder::default();
         records.iter().for_each(|record| write(&mut block, record));
-        file.long(records.len() as u64).bytes(block.0).0.extend(SYNC);
+        file.long(records.len() as u64).bytes(compress_to_vec(&block.0, FASTEST)).0.extend(SYNC);
     }
     file.0
 }

@@ -1,39 +1,42 @@
 //! Builds the mirror of a version from the mirror of an earlier one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use ledgerline::{LiveFile, TableView, Version};
-use ledgerline_bucket::Haste;
 use ledgerline_format::{FileId, IdSet, Location, RowId, layout};
 use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::chunks::{self, Chunk};
 use super::encode::{self, Content, DeleteFile, Entry, Manifest, Status};
 use super::metadata::Snapshot;
 use super::rows::{StoredIds, positions};
+use super::uploads::{Uploads, joined};
 use super::{Dead, Mirror, Served, metadata_of};
 use crate::failure::{Result, invalid, unsupported};
 use crate::schema::Schema;
 
 /// A rewrite fails if more snapshots than this are served while it runs.
 const LONGEST_HISTORY: usize = 1000;
-const CHUNKS_AT_ONCE: usize = 32;
+const CHUNKS_AT_ONCE: usize = 128;
 const FILES_AT_ONCE: usize = 64;
 
-struct Builder<'a> {
-    view: &'a TableView,
+struct Builder {
+    view: TableView,
     schema: Schema,
     day: u64,
-    old: &'a Mirror,
+    old: Arc<Mirror>,
     /// The files that the old mirror lacks.
     added: IdSet,
     dead: IdSet,
     /// The rows that have died since the old mirror, or stopped being dead.
     changed: IdSet,
-    stored_ids: &'a StoredIds,
+    stored_ids: Arc<StoredIds>,
     turns: Semaphore,
+    uploads: Uploads,
 }
 
 /// A chunk, with what the snapshot needs to know of it.
@@ -48,18 +51,31 @@ pub async fn mirror(
     previous: Option<&Served>,
     view: &TableView,
     day: u64,
-    stored_ids: &StoredIds,
+    stored_ids: &Arc<StoredIds>,
 ) -> Result<Mirror> {
-    let (schema, nothing) = (Schema::of(view.definition())?, Mirror::default());
+    let schema = Schema::of(view.definition())?;
     let before = previous.map(|previous| &previous.view);
     let ((live, dead), (was_live, was_dead)) = try_join!(contents(Some(view)), contents(before))?;
-    let old = previous.map_or(&nothing, |previous| &previous.mirror);
+    let old = previous.map(|previous| previous.mirror.clone()).unwrap_or_default();
     let (added, changed, turns) =
         (&live - &was_live, &dead ^ was_dead, Semaphore::new(FILES_AT_ONCE));
-    let builder = Builder { view, schema, day, old, added, dead, changed, stored_ids, turns };
+    let uploads = Uploads::new(view.table().lake().logs().objects().clone());
+    let (view, stored_ids) = (view.clone(), stored_ids.clone());
+    let builder = Arc::new(Builder {
+        view,
+        schema,
+        day,
+        old,
+        added,
+        dead,
+        changed,
+        stored_ids,
+        turns,
+        uploads,
+    });
 
     let mut removed = was_live - &live;
-    let mut next = Mirror { dead: old.dead.clone(), ..Mirror::default() };
+    let mut next = Mirror { dead: builder.old.dead.clone(), ..Mirror::default() };
     let mut gone = Vec::new();
     for Built { chunk, dead, emptied } in builder.chunks(&live, &removed, &mut next.chunks).await? {
         next.dead.retain(|id, _| !chunk.files.contains(id));
@@ -83,27 +99,34 @@ async fn contents(view: Option<&TableView>) -> Result<(IdSet, IdSet)> {
     Ok(try_join!(view.ids(), view.dead_rows(&every_row))?)
 }
 
-impl Builder<'_> {
+impl Builder {
     /// Builds the chunks that have changed, and puts the others in `unchanged`.
     async fn chunks(
-        &self,
+        self: &Arc<Self>,
         live: &IdSet,
         removed: &IdSet,
         unchanged: &mut Vec<Chunk>,
     ) -> Result<Vec<Built>> {
         let reusable = if self.old.day == self.day { &self.old.chunks[..] } else { &[] };
         let (kept, fresh) = chunks::plan(reusable, live, &(&self.added | removed));
-        let mut builds = Vec::from_iter(fresh.into_iter().map(|ids| self.chunk(ids, None)));
+        let mut builds = Vec::from_iter(fresh.into_iter().map(|ids| (ids, None)));
         for chunk in kept {
             if self.changed.range_cardinality(chunk.rows.clone()) == 0 {
                 unchanged.push(chunk.clone());
             } else {
                 let mut ids = IdSet::new();
                 ids.insert_range(chunk.files.clone());
-                builds.push(self.chunk(ids & live, Some(chunk)));
+                builds.push((ids & live, Some(chunk.clone())));
             }
         }
-        stream::iter(builds).buffer_unordered(CHUNKS_AT_ONCE).try_collect().await
+        // Decoding and encoding a whole table's files takes one core too long.
+        let builds = builds.into_iter().map(|(ids, old)| self.clone().spawn_chunk(ids, old));
+        stream::iter(Vec::from_iter(builds)).buffer_unordered(CHUNKS_AT_ONCE).try_collect().await
+    }
+
+    async fn spawn_chunk(self: Arc<Self>, ids: IdSet, old: Option<Chunk>) -> Result<Built> {
+        let task = tokio::spawn(async move { self.chunk(ids, old.as_ref()).await });
+        joined(AbortOnDropHandle::new(task)).await
     }
 
     /// `old` is the chunk that had exactly these files, if one did.
@@ -124,18 +147,17 @@ impl Builder<'_> {
                 deletes.push(Entry::deletes(status, path, file, self.path(live)));
             }
         }
-        let data = async {
-            let is_same = emptied.is_empty() && shown.iter().all(|live| self.was_shown(live.id));
-            if let Some(old) = old.filter(|_| is_same) {
-                return Ok(old.data.clone());
-            }
+        let is_same = emptied.is_empty() && shown.iter().all(|live| self.was_shown(live.id));
+        let data = if let Some(old) = old.filter(|_| is_same) {
+            old.data.clone()
+        } else {
             let entries = shown.iter().map(|live| match self.was_shown(live.id) {
                 true => self.entry((Status::Existing, self.old.version), live),
                 false => self.entry((Status::Added, self.version()), live),
             });
             self.manifest(Content::Data, entries.collect()).await
         };
-        let (data, deletes) = try_join!(data, self.manifest(Content::Deletes, deletes))?;
+        let deletes = self.manifest(Content::Deletes, deletes).await;
 
         let lowest = files.iter().map(|live| live.first_row).min().unwrap_or_default();
         let highest = files.iter().map(|live| *live.row_range().end()).max().unwrap_or_default();
@@ -154,25 +176,29 @@ impl Builder<'_> {
 
     /// Writes a file's deletes, unless the old mirror's still do.
     async fn dead_of(&self, live: &LiveFile) -> Result<Option<Dead>> {
+        let is_whole = self.dead.range_cardinality(live.row_range()) == 0;
+        if is_whole && !matches!(live.file.location, Location::Imported(_)) {
+            return Ok(None);
+        }
         let _turn = self.turns.acquire().await;
         let mut version = self.version();
         if self.added.contains(live.id) {
             self.check_import(live).await?;
-        } else if !self.stored_ids.holds_any(self.view, live, &self.changed).await? {
+        } else if !self.stored_ids.holds_any(&self.view, live, &self.changed).await? {
             match self.old.dead.get(&live.id) {
                 Some(Dead::Some(old)) if self.old.day != self.day => version = old.version,
                 old => return Ok(old.cloned()),
             }
         }
-        if !self.stored_ids.holds_any(self.view, live, &self.dead).await? {
+        if !self.stored_ids.holds_any(&self.view, live, &self.dead).await? {
             return Ok(None);
         }
-        let Some(positions) = positions(self.view, live, &self.dead).await? else {
+        let Some(positions) = positions(&self.view, live, &self.dead).await? else {
             return Ok(Some(Dead::All));
         };
         let encoded = encode::delete_file(&self.path(live), &positions).map_err(invalid)?;
         let (key, bytes) = (self.new_key("deletes.parquet"), encoded.len() as u64);
-        self.put(&key, encoded).await?;
+        self.uploads.start(&key, encoded).await;
         Ok(Some(Dead::Some(DeleteFile { key, bytes, rows: positions.len() as u64, version })))
     }
 
@@ -188,7 +214,7 @@ impl Builder<'_> {
     }
 
     /// Adds the snapshot to a mirror that has its chunks, and stores its list and its metadata.
-    async fn finish(self, mut next: Mirror, gone: &[LiveFile]) -> Result<Mirror> {
+    async fn finish(&self, mut next: Mirror, gone: &[LiveFile]) -> Result<Mirror> {
         let (lake, definition) = (self.view.table().lake(), self.view.definition());
         let mut imports = next.chunks.iter().filter_map(|chunk| chunk.oldest_import);
         if imports.any(|revision| revision < definition.reads_from_revision) {
@@ -197,7 +223,7 @@ impl Builder<'_> {
             ));
         }
         let gone = gone.iter().map(|live| self.entry((Status::Deleted, self.version()), live));
-        let gone = self.manifest(Content::Data, gone.collect()).await?;
+        let gone = self.manifest(Content::Data, gone.collect()).await;
         let chunks = next.chunks.iter().flat_map(|chunk| chunk.data.iter().chain(&chunk.deletes));
         let manifests = Vec::from_iter(chunks.chain(&gone));
         let list = encode::manifest_list(lake.uri(), self.version(), &manifests);
@@ -213,9 +239,11 @@ impl Builder<'_> {
         let schemas = BTreeMap::from_iter(schemas.chain([&self.schema]).map(|s| (s.schema_id, s)));
         next.schemas = schemas.into_values().cloned().collect();
 
-        let metadata = metadata_of(self.view, self.day).render(&next.schemas, &next.history);
+        let metadata = metadata_of(&self.view, self.day).render(&next.schemas, &next.history);
         let (metadata_key, metadata) = (self.new_key("metadata.json"), metadata.to_string());
-        try_join!(self.put(&list_key, list), self.put(&metadata_key, metadata.into_bytes()))?;
+        self.uploads.start(&list_key, list).await;
+        self.uploads.start(&metadata_key, metadata.into_bytes()).await;
+        self.uploads.finish().await?;
         let (lake_uri, version) = (lake.uri().to_owned(), self.version());
         Ok(Mirror { lake_uri, version, day: self.day, metadata_key, ..next })
     }
@@ -242,15 +270,15 @@ impl Builder<'_> {
         }
     }
 
-    async fn manifest(&self, content: Content, entries: Vec<Entry>) -> Result<Option<Manifest>> {
+    async fn manifest(&self, content: Content, entries: Vec<Entry>) -> Option<Manifest> {
         if entries.is_empty() {
-            return Ok(None);
+            return None;
         }
         let key = self.new_key("manifest.avro");
         let (manifest, encoded) =
             Manifest::encode(key.clone(), self.version(), &self.schema, content, &entries);
-        self.put(&key, encoded).await?;
-        Ok(Some(manifest))
+        self.uploads.start(&key, encoded).await;
+        Some(manifest)
     }
 
     fn entry(&self, since: (Status, Version), live: &LiveFile) -> Entry {
@@ -274,10 +302,5 @@ impl Builder<'_> {
         let table = self.view.table();
         let unique = table.lake().logs().objects().env().random();
         format!("{}{unique:016x}.{suffix}", layout::cache(table.id(), self.day))
-    }
-
-    async fn put(&self, key: &str, bytes: Vec<u8>) -> Result<()> {
-        let objects = self.view.table().lake().logs().objects();
-        Ok(objects.put(key, bytes.into(), Haste::Normal).await?)
     }
 }

@@ -12,6 +12,7 @@ pub mod metadata;
 mod rows;
 #[cfg(test)]
 mod tests;
+mod uploads;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -91,12 +92,15 @@ type Slot = Arc<tokio::sync::Mutex<Option<Served>>>;
 /// The mirrors of a lake's tables.
 pub struct Mirrors {
     latest: Mutex<LruCache<TableId, Slot>>,
-    stored_ids: StoredIds,
+    stored_ids: Arc<StoredIds>,
 }
 
 impl Mirrors {
     pub fn new() -> Self {
-        Self { latest: Mutex::new(LruCache::new(TABLES_REMEMBERED)), stored_ids: StoredIds::new() }
+        Self {
+            latest: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
+            stored_ids: StoredIds::new().into(),
+        }
     }
 
     /// The version that was the latest when a request came (P5), or a later one.
@@ -113,7 +117,9 @@ impl Mirrors {
             return Ok(served);
         }
         // Another server may have moved on, and its snapshots belong in the history too.
-        let served = match newer(table, slot.clone(), day).await? {
+        let (found, _) =
+            futures::join!(newer(table, slot.clone(), day), objects.prepare_to_write());
+        let served = match found? {
             Some(served) if suffices(&served) => served,
             previous => {
                 // After a wait, the newest version also serves all who are waiting behind.
@@ -178,10 +184,14 @@ impl Mirrors {
 
 /// The later of `known` and what the bucket holds.
 async fn newer(table: &Table, known: Option<Served>, day: u64) -> Result<Option<Served>> {
-    let mirror = match stored(table, day, "latest").await? {
-        None => stored(table, day.saturating_sub(1), "latest").await?,
-        today => today,
+    let yesterday = async {
+        match known.as_ref().is_some_and(|known| known.mirror.day >= day) {
+            true => Ok(None),
+            false => stored(table, day.saturating_sub(1), "latest").await,
+        }
     };
+    let (today, yesterday) = futures::try_join!(stored(table, day, "latest"), yesterday)?;
+    let mirror = today.or(yesterday);
     let age = |mirror: &Mirror| (mirror.version, mirror.day);
     let known_age = known.as_ref().map(|known| age(&known.mirror));
     let Some(mirror) = mirror.filter(|mirror| Some(age(mirror)) > known_age) else {
