@@ -270,6 +270,32 @@ async fn a_table_has_a_day_to_write_its_first_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_table_that_never_got_its_name_is_cleaned_away_and_one_that_did_is_not() {
+    let world = World::new(1);
+    let process = world.process();
+    let (logs, defined) = (&process.logs, definition(HOUR, HOUR));
+    let (named, unnamed) =
+        (logs.reserve_table().await.unwrap(), logs.reserve_table().await.unwrap());
+    let files = vec![process.upload(named).await.unwrap()];
+    logs.create_table_at(named, "t", defined.clone(), files).await.unwrap();
+    assert!(matches!(logs.drop_unnamed(named).await, Err(Error::Conflict { .. })));
+
+    process.upload(unnamed).await.unwrap();
+    let create = Change { operation: Operation::Create, ..Change::default() };
+    process
+        .commit(unnamed, Change { definition: Some(defined.into()), ..create }, None)
+        .await
+        .unwrap();
+    for _ in 0..2 {
+        sleep(HOUR * 25).await;
+        vacuum_lake_log(logs, FULL).await.unwrap();
+    }
+    for (table, files) in [(named, 1), (unnamed, 0)] {
+        assert_eq!(world.keys_under(&format!("tables/{table}/data/")).await.len(), files);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn first_rows_that_lose_their_name_are_cleaned_away() {
     let world = World::new(1);
     let process = world.process();

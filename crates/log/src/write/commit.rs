@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
-    Action, Answer, Basis, Change, CommitId, DataFile, Definition, Error, LogId, Mark, Naming,
-    Operation, Refusal, Request, Result, TableId, Write, is_valid_name,
+    Action, Answer, Basis, Change, CommitId, DataFile, Definition, Error, Filter, LogId, Mark,
+    Naming, Operation, Refusal, Request, Result, TableId, Write, is_valid_name,
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -92,21 +92,28 @@ impl Logs {
             self.objects().test_racing_writes().await?;
         }
         let only = |change| vec![Edit::blind(table, name, Some(change))];
-        let naming = |to| Some(Naming { table, from: None, to });
+        let naming = Some(Naming { table, from: None, to: Some(name.to_owned()) });
         let definition = Some(Arc::new(definition));
         let create = Change { operation: Operation::Create, definition, ..Change::default() };
         if files.is_empty() {
-            return self.commit_naming(only(create), naming(Some(name.to_owned()))).await;
+            return self.commit_naming(only(create), naming).await;
         }
         self.commit(only(create)).await?;
         let append = Change { add: files.into(), ..Change::default() };
-        let saved = self.commit_naming(only(append), naming(Some(name.to_owned()))).await;
+        let saved = self.commit_naming(only(append), naming).await;
         if let Err(Error::AlreadyExists(_)) = saved {
-            // Cleanup takes a dropped table. If this fails too, only space is lost.
-            let drop = Change { operation: Operation::Drop, ..Change::default() };
-            let _ = self.commit_naming(only(drop), naming(None)).await;
+            // If this fails too, cleanup does it later.
+            let _ = self.drop_unnamed(table).await;
         }
         saved
+    }
+
+    /// Drops a table that is waiting for its first rows and its name. It conflicts with their coming.
+    pub async fn drop_unnamed(&self, table: TableId) -> Result<()> {
+        let change = Change { operation: Operation::Drop, ..Change::default() };
+        let basis = Some(Basis { version: 0, read: Some(Filter::ALL) });
+        let edit = Edit { basis, ..Edit::blind(table, "a table with no name", Some(change)) };
+        self.commit_naming(vec![edit], Some(Naming { table, from: None, to: None })).await.map(drop)
     }
 
     /// Renames a table.
