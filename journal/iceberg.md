@@ -43,7 +43,42 @@ Two wrong guesses:
   its checks, each load tells the engine to write under `foreign/v<version>/`, and the commit's basis is read back from the paths. The first version of this still took the dead rows from the
   parent, so a row deleted in between was not killed again and raised no conflict. Reading the code over found that, and a test now pins it.
 - **"It removed every file, so it is an overwrite of everything."** That made Spark's `MERGE` on a one-file table conflict with deletes of rows appended later: it took three attempts
-  beside a racing writer. Now only an overwrite of an empty table claims the whole range, and the test demands one attempt.
+  beside a racing writer. Then only an overwrite of an empty table claimed the whole range, and the test demanded one attempt. That went too far: see below.
+
+## An overwrite whose range we are not told
+
+Killing rows and claiming keys left an engine's overwrite weaker than a native one: a key upserted into its range meanwhile outlived it, with no conflict. The request has
+no filter, and Spark's `UPDATE` and `INSERT OVERWRITE` both arrive as "overwrite: these files go, these come".
+
+| Option | Trouble |
+|---|---|
+| Take the range from the bounds of the files that go and come | Unsound. Overwriting ids 0 to 99 with files that hold 1 to 3 would miss an upsert of 6 |
+| Require that `main` has not moved, as Iceberg's catalogs do | Java's client just moves its snapshot and sends it again. And at 300 commits a second nothing would land |
+| Every rewrite claims the whole table | The nightly merge would never land beside streaming upserts |
+| **Claim the whole table unless the request shows that it is something less** | A plain `UPDATE` from Spark now loses to any racing change of rows |
+
+What shows it is Spark 4.1's count of merged rows in the summary, having no new file, or the snapshot property `ledgerline.replaces`. Reading Java's client for this turned up a second hole: a `MERGE`
+that matches no file is labelled "append", and so claimed no keys. The same count now closes it. One hole cannot be closed from our side: PyIceberg sends an overwrite that found nothing as a plain append.
+
+## DuckDB could not read a table that was being written
+
+Every test of DuckDB had let the table come to rest first. The first that did not failed at once, on the signpost above. DuckDB does not read the current snapshot: it looks up the one for the moment
+its transaction began, and on a busy table the version that we serve is always newer than that.
+
+Serving an older version would break P5. Dating the current snapshot earlier would give `AT (TIMESTAMP => ...)` the wrong rows, silently. But DuckDB checks a snapshot's own time only when the query
+names a time. So DuckDB, and nobody else, is shown a twin of the current snapshot that the log dates an hour early and that dates itself in the year 9999. This rests on one client's habits, so
+tests pin both halves.
+
+## A table with its first rows
+
+`CREATE TABLE AS` was a create and then an append, so a reader or a crash could find the table empty. Files in version 0 would be the plainest cure, but checkpoints, tails and cleanup all
+treat version 0 apart, and three past bugs lay there. A name, though, is given by a verdict and by nothing else. So the table is created with no name, and its first append carries the naming.
+The format needed one more rule: the files may now be older than the request, so a log that cleanup has fenced accepts no create at all.
+
+## Namespaces
+
+They were only prefixes, and 16 of the kit's tests failed for it. Keeping them in the cache would have made it a truth, and a hidden table would have shown in every tool. They are one bookkeeping record
+in the lake log, which says what it expects to replace. Tables' names are not checked against them, so no commit path changed. With comments and sort orders kept as properties, the kit went from 22 passes to 45.
 
 ## Exactly once without summaries
 

@@ -22,8 +22,14 @@ their keys never meet. So a merge that may insert, and does not join on the key,
 
 With DataFusion's defaults a decimal column is compared with `12345678901234567.89` as a float, and so matches its neighbours.
 With decimal literals, `n / 3.0` is cut to four places. And integers wrap, which an update would store. We take DuckDB's rules
-(`arithmetic.rs`), partly so that DuckDB can be the oracle. `sum` of integers still wraps: DataFusion's hook for planning an
-aggregate is not told its argument's type.
+(`arithmetic.rs`), partly so that DuckDB can be the oracle.
+
+`sum` wrapped for longer, as the hook for planning an aggregate is not told its argument's type. Three cures were weighed. Returning a 38-digit decimal, as DuckDB does in Arrow, hands Python
+a `Decimal` for every count of things. Checking each addition fails on a total that would have fitted, and only in some orders of partitions. So `sum.rs` runs DataFusion's own accumulators
+in a wider type and checks the total. Wide decimals and durations wrapped too, and go the same way.
+
+Trying some 50 other expressions on the extreme values found three more. `-n` wrapped. `date + n` gave the day before, for the largest `n`. And a table's own `update` stored a wrapped
+`9223372036854775807 + 1`, because constants were folded before its check was switched on. SQL and the table's methods now share one rewrite, `checked.rs`.
 
 ## What the checks found
 

@@ -3,6 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, ids, rows
@@ -65,6 +66,18 @@ def check_overwrite(spark, lake):
     with racing(lambda n: table.append(rows(-2 - n))):
         spark.sql(overwrite)
     assert max(ids(table.scan())) == -1
+    spark.sql("SET spark.sql.iceberg.snapshot-property.ledgerline.replaces = false")
+    with racing(lambda n: table.upsert(rows(1 + n))):
+        spark.sql("UPDATE lake.default.days SET kg = 2 WHERE depot = 'bern'")
+    spark.sql("RESET spark.sql.iceberg.snapshot-property.ledgerline.replaces")
+    assert ids(table.scan(where="kg = 2")) == [-1]
+
+    # This rewrites no file, so Spark calls it an append.
+    merge = """MERGE INTO lake.default.days t USING (SELECT 9000L id, 'bern' depot, 1D kg) s
+               ON t.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT *"""
+    with pytest.raises(ll.ConflictError), lake.transaction() as transaction:
+        transaction.table("days").upsert(rows(9000))
+        spark.sql(merge)
 
 
 def check_merge(spark, lake):
