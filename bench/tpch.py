@@ -22,6 +22,8 @@ def load(folder, scale):
     """DuckDB and a lake, with the same tables."""
     duck = duckdb.connect(folder / "duck.db", config={"extension_directory": str(folder)})
     duckdb_extensions.import_extension("tpch", con=duck)
+    if (folder / "lake").exists():
+        return duck.execute("LOAD tpch"), ll.open(folder / "lake")
     duck.execute("LOAD tpch; CALL dbgen(sf = ?)", [scale])
     lake = ll.open(folder / "lake")
     for (name,) in duck.sql("SHOW TABLES").fetchall():
@@ -36,9 +38,10 @@ def plain_parquet(folder, lake):
 
     context = datafusion.SessionContext()
     for name in lake.tables():
-        (folder / name).mkdir()
-        for file in map(Path, lake.table(name).scan().files()):
-            (folder / name / file.name).hardlink_to(file)
+        if not (folder / name).exists():
+            (folder / name).mkdir()
+            for file in map(Path, lake.table(name).scan().files()):
+                (folder / name / file.name).hardlink_to(file)
         context.register_parquet(name, folder / name)
     return lambda query: context.sql(query).collect()
 
@@ -93,5 +96,7 @@ if __name__ == "__main__":
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--repeats", type=int, default=3, help="the best time counts")
     parser.add_argument("--no-baseline", action="store_true", help="leave DataFusion out")
+    parser.add_argument("--keep", type=Path, help="a folder that keeps the data for the next run")
+    options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
-        sys.exit(compare(Path(folder), parser.parse_args()))
+        sys.exit(compare(options.keep or Path(folder), options))
