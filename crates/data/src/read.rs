@@ -24,6 +24,8 @@ use crate::work::{Task, compute, decode, parallelism};
 use crate::{Keys, Predicate, ROW_ID, ROW_ID_COLUMN, Shape, expr, invalid};
 
 const BATCH_ROWS: usize = 64 << 10;
+/// So many rows of a few columns stay in a core's cache.
+const PACED_ROWS: usize = 8 << 10;
 /// A row group is decoded this much at a time, as another engine's may be huge.
 const BURST_BYTES: usize = 32 << 20;
 /// A row group up to this long is fetched early.
@@ -60,6 +62,9 @@ pub struct Reader {
     dead: Arc<IdSet>,
     only: Option<Arc<IdSet>>,
     keys: Option<Arc<Keys>>,
+    /// It reads the row groups whose numbers leave the first when divided by the second.
+    share: (usize, usize),
+    is_paced: bool,
     parallelism: usize,
     /// How many files are opened ahead of the one being read.
     opening: usize,
@@ -89,6 +94,8 @@ impl Reader {
             dead: Arc::default(),
             only: None,
             keys: None,
+            share: (0, 1),
+            is_paced: false,
             parallelism: parallelism(),
             opening: parallelism() * 4,
         })
@@ -119,6 +126,18 @@ impl Reader {
     pub fn one_of(self, readers: usize) -> Self {
         let parallelism = (self.parallelism / readers.max(1)).max(2);
         Self { parallelism, opening: parallelism * 4, ..self }
+    }
+
+    /// Reads only one of several shares of each file's row groups. Together they give every row.
+    pub fn share(self, share: usize, shares: usize) -> Self {
+        Self { share: (share, shares.max(1)), ..self }
+    }
+
+    /// Decodes short batches as they are asked for, on the thread that asks. It still fetches ahead.
+    ///
+    /// For a caller that has a reader on every core, and is done with each batch before the next.
+    pub fn paced(self) -> Self {
+        Self { is_paced: true, ..self }
     }
 
     /// Opens this many files at once. Each may hold 2 MB, as a small file is fetched whole.
@@ -185,7 +204,10 @@ impl Reader {
             let is_spent = is_counted
                 && (holds(&open.reader.dead) == rows
                     || open.reader.only.as_deref().is_some_and(|only| holds(only) == 0));
-            let is_wanted = !is_spent && open.reader.filter.may_match(&bounds[index]);
+            let (share, shares) = open.reader.share;
+            let is_wanted = index % shares == share
+                && !is_spent
+                && open.reader.filter.may_match(&bounds[index]);
             is_wanted.then(|| Group { open: open.clone(), index, unread: ids })
         });
         Ok(groups.collect())
@@ -253,9 +275,12 @@ impl Group {
         };
         let rows = self.unread.end - self.unread.start;
         let bytes = chunks.iter().map(|chunk| chunk.decoded_bytes).fold(0, u64::saturating_add);
-        let effort = bytes.max(rows.saturating_mul(roots.len() as u64));
+        let (effort, most_rows) = match self.open.reader.is_paced {
+            true => (0, PACED_ROWS),
+            false => (bytes.max(rows.saturating_mul(roots.len() as u64)), BATCH_ROWS),
+        };
         // Wide rows come in shorter batches, which keeps a column of text within 32-bit offsets.
-        let batch_rows = BATCH_ROWS.min((rows.saturating_mul(8 << 20) / bytes.max(1)) as usize);
+        let batch_rows = most_rows.min((rows.saturating_mul(8 << 20) / bytes.max(1)) as usize);
         let begin = move || {
             self.open.footer.check(&chunks, &fetched)?;
             let decoder = self.decoder(fetched, batch_rows.max(1))?;
@@ -289,7 +314,8 @@ impl Group {
         mut decoder: ParquetRecordBatchReader,
     ) -> Result<(Vec<RecordBatch>, Option<Unfinished>)> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
-        while bytes < BURST_BYTES {
+        let most_bytes = if self.open.reader.is_paced { 1 } else { BURST_BYTES };
+        while bytes < most_bytes {
             let key = &self.open.footer.source.key;
             let Some(stored) = decode(key, || decoder.next().transpose())? else {
                 if self.unread.start != self.unread.end {

@@ -1,14 +1,16 @@
 //! A table view as a source for DataFusion.
 
+mod deal;
+mod statistics;
+
 use std::fmt;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::Statistics;
-use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Statistics, internal_datafusion_err};
 use datafusion::datasource::source::{DataSource, DataSourceExec};
 use datafusion::error::{DataFusionError, Result as Outcome};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -21,12 +23,15 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayFormatType, ExecutionPlan, Partitioning};
 use futures::TryStreamExt;
 use ledgerline_data::{Reader, filter_for};
-use ledgerline_format::Filter;
+use ledgerline_format::{Filter, IdSet};
 
+use self::deal::{Hand, deal};
+use self::statistics::estimate;
 use crate::{Error, Plan, TableView, invalid};
 
-/// A guess at the size of a value whose type does not fix it.
-const TEXT_BYTES: usize = 24;
+fn off(what: &str) -> bool {
+    std::env::var("WITHOUT").is_ok_and(|all| all.contains(what))
+}
 
 /// Wraps one of our errors so that [`from_datafusion`] can find it again.
 pub fn to_datafusion(error: Error) -> DataFusionError {
@@ -84,41 +89,34 @@ impl TableView {
         let filter =
             Filter::And(filters.iter().map(|expr| filter_for(self.shape(), expr)).collect());
         self.note_read(&filter);
-        let plan = self.plan(&filter).await.map_err(to_datafusion)?;
-        let plans = deal(plan, session.config().target_partitions());
+        let Plan { files, dead } = self.plan(&filter).await.map_err(to_datafusion)?;
         let reader = Reader::new(self.shape(), columns, None).map_err(to_datafusion)?;
-        let reader = reader.skipping(filter).one_of(plans.len());
-        Ok(DataSourceExec::from_data_source(Shares { view: self.clone(), reader, plans, limit }))
+        let statistics = estimate(self.shape(), reader.schema(), &files).into();
+        let hands = deal(files, session.config().target_partitions()).into();
+        let (view, reader) = (self.clone(), if off("paced") { reader.skipping(filter) } else { reader.skipping(filter).paced() });
+        let shares = Shares { view, reader, hands, dead, statistics, limit };
+        Ok(DataSourceExec::from_data_source(shares))
     }
 }
 
-/// Splits a plan into at most `hands` of about the same weight.
-fn deal(Plan { files, dead }: Plan, hands: usize) -> Vec<Plan> {
-    /// What a request costs, in bytes' worth of time.
-    const REQUEST_BYTES: u64 = 1 << 20;
-    let mut hands = vec![(0, Vec::new()); hands.min(files.len()).max(1)];
-    for live in files {
-        if let Some((weight, hand)) = hands.iter_mut().min_by_key(|(weight, _)| *weight) {
-            *weight += live.file.bytes + REQUEST_BYTES;
-            hand.push(live);
-        }
-    }
-    hands.into_iter().map(|(_, files)| Plan { files, dead: dead.clone() }).collect()
-}
-
-/// The files that each of DataFusion's partitions reads.
+/// What each of DataFusion's partitions reads.
 #[derive(Clone, Debug)]
 struct Shares {
     view: TableView,
     reader: Reader,
-    plans: Vec<Plan>,
+    hands: Arc<[Hand]>,
+    dead: Arc<IdSet>,
+    statistics: Arc<Statistics>,
     limit: Option<usize>,
 }
 
 impl DataSource for Shares {
     fn open(&self, share: usize, _: Arc<TaskContext>) -> Outcome<SendableRecordBatchStream> {
-        let plan = self.plans.get(share).cloned().unwrap_or_default();
-        let batches = self.view.read(self.reader.clone(), plan).map_err(to_datafusion);
+        let hand =
+            self.hands.get(share).ok_or_else(|| internal_datafusion_err!("no such share"))?;
+        let plan = Plan { files: hand.files.clone(), dead: self.dead.clone() };
+        let reader = self.reader.clone().one_of(self.hands.len()).share(hand.share, hand.shares);
+        let batches = self.view.read(reader, plan).map_err(to_datafusion);
         let batches =
             Box::pin(RecordBatchStreamAdapter::new(self.reader.schema().clone(), batches));
         let metrics = BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), share);
@@ -127,30 +125,27 @@ impl DataSource for Shares {
 
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (table, version) = (self.view.table().name(), self.view.version());
-        let files: usize = self.plans.iter().map(|plan| plan.files.len()).sum();
+        let files: usize =
+            self.hands.iter().filter(|hand| hand.share == 0).map(|hand| hand.files.len()).sum();
         write!(f, "table={table}, version={version}, files={files}")
     }
 
     fn output_partitioning(&self) -> Partitioning {
-        Partitioning::UnknownPartitioning(self.plans.len())
+        Partitioning::UnknownPartitioning(self.hands.len())
     }
 
     fn eq_properties(&self) -> EquivalenceProperties {
         EquivalenceProperties::new(self.reader.schema().clone())
     }
 
-    /// Sizes let a join hold its smaller side. They count dead rows, so they are never exact.
-    fn partition_statistics(&self, share: Option<usize>) -> Outcome<Arc<Statistics>> {
-        let plans = self.plans.iter().enumerate().filter(|(at, _)| share.is_none_or(|s| s == *at));
-        let files = plans.flat_map(|(_, plan)| &plan.files);
-        let rows = files.map(|live| live.file.rows).sum::<u64>() as usize;
-        let fields = self.reader.schema().fields().iter();
-        let width: usize =
-            fields.map(|field| field.data_type().primitive_width().unwrap_or(TEXT_BYTES)).sum();
-        let statistics = Statistics::new_unknown(self.reader.schema())
-            .with_num_rows(Precision::Inexact(rows))
-            .with_total_byte_size(Precision::Inexact(rows.saturating_mul(width)));
-        Ok(Arc::new(statistics))
+    fn partition_statistics(&self, hand: Option<usize>) -> Outcome<Arc<Statistics>> {
+        let mut statistics = self.statistics.clone();
+        if hand.is_some() {
+            let (part, fraction) = (Arc::make_mut(&mut statistics), 1.0 / self.hands.len() as f64);
+            part.num_rows = part.num_rows.with_estimated_selectivity(fraction);
+            part.total_byte_size = part.total_byte_size.with_estimated_selectivity(fraction);
+        }
+        Ok(statistics)
     }
 
     fn with_fetch(&self, limit: Option<usize>) -> Option<Arc<dyn DataSource>> {

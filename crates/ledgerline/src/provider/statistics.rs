@@ -1,0 +1,60 @@
+//! What the planner is told of a scan. It counts dead rows, so none of it is exact.
+
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::stats::Precision;
+use datafusion::common::{ColumnStatistics, ScalarValue, Statistics};
+use ledgerline_data::Shape;
+use ledgerline_format::{Bounds, Value};
+
+use crate::LiveFile;
+
+/// A guess at the size of a value whose type does not fix it.
+const TEXT_BYTES: usize = 24;
+/// The bounds are those of so many files at most, taken evenly.
+const SAMPLE_FILES: usize = 256;
+
+/// Sizes let a join hold its smaller side, and bounds tell how much a filter will leave.
+pub fn estimate(shape: &Shape, schema: &Schema, files: &[LiveFile]) -> Statistics {
+    let rows = files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add) as usize;
+    let sample = files.iter().step_by(files.len().div_ceil(SAMPLE_FILES).max(1));
+    let bounds = sample.map(|live| live.file.bounds.clone()).reduce(|a: Bounds, b| a.union(&b));
+    let bytes = |field: &Field| {
+        rows.saturating_mul(field.data_type().primitive_width().unwrap_or(TEXT_BYTES))
+    };
+    let column = |field: &Field| {
+        let known = shape.column(field.name()).ok().and_then(|it| bounds.as_ref()?.get(it.id));
+        let end = |end: Option<&Value>| {
+            let scalar = end.and_then(|end| scalar(end, field.data_type()));
+            scalar.map_or(Precision::Absent, Precision::Inexact)
+        };
+        let has_no_null = known.is_some_and(|known| !known.nulls);
+        ColumnStatistics {
+            min_value: end(known.and_then(|known| known.min.as_ref())),
+            max_value: end(known.and_then(|known| known.max.as_ref())),
+            null_count: if has_no_null { Precision::Inexact(0) } else { Precision::Absent },
+            byte_size: Precision::Inexact(bytes(field)),
+            ..ColumnStatistics::new_unknown()
+        }
+    };
+    let fields = || schema.fields().iter();
+    let total = fields().map(|field| bytes(field)).fold(0, usize::saturating_add);
+    if super::off("bounds") {
+        let sizes = Statistics::new_unknown(schema).with_num_rows(Precision::Inexact(rows));
+        return sizes.with_total_byte_size(Precision::Inexact(total));
+    }
+    Statistics {
+        num_rows: Precision::Inexact(rows),
+        total_byte_size: Precision::Inexact(total),
+        column_statistics: fields().map(|field| column(field)).collect(),
+    }
+}
+
+fn scalar(value: &Value, kind: &DataType) -> Option<ScalarValue> {
+    match (value, kind) {
+        (Value::Int(digits), &DataType::Decimal128(precision, scale)) => {
+            Some(ScalarValue::Decimal128(Some((*digits).into()), precision, scale))
+        }
+        (Value::Int(int), _) => ScalarValue::from(*int).cast_to(kind).ok(),
+        _ => None,
+    }
+}
