@@ -66,10 +66,10 @@ def check_overwrite(spark, lake):
     with racing(lambda n: table.append(rows(-2 - n))):
         spark.sql(overwrite)
     assert max(ids(table.scan())) == -1
-    spark.sql("SET spark.sql.iceberg.snapshot-property.ledgerline.replaces = false")
+    spark.sql("SET `spark.sql.iceberg.snapshot-property.ledgerline.replaces` = false")
     with racing(lambda n: table.upsert(rows(1 + n))):
         spark.sql("UPDATE lake.default.days SET kg = 2 WHERE depot = 'bern'")
-    spark.sql("RESET spark.sql.iceberg.snapshot-property.ledgerline.replaces")
+    spark.sql("RESET `spark.sql.iceberg.snapshot-property.ledgerline.replaces`")
     assert ids(table.scan(where="kg = 2")) == [-1]
 
     # This rewrites no file, so Spark calls it an append.
