@@ -10,39 +10,6 @@ mod table;
 mod values;
 mod write;
 
-/// Queries allocate on one thread what they free on another, which the system's allocator does slowly.
-#[global_allocator]
-static ALLOCATOR: Either = Either;
-
-use std::alloc::{GlobalAlloc, Layout, System};
-struct Either;
-
-#[allow(unsafe_code)]
-fn chosen() -> &'static dyn GlobalAlloc {
-    unsafe extern "C" {
-        fn getenv(name: *const std::ffi::c_char) -> *const std::ffi::c_char;
-    }
-    static IS_SYSTEM: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-    let ask = || unsafe { !getenv(c"SYSTEM_MALLOC".as_ptr()).is_null() };
-    if *IS_SYSTEM.get_or_init(ask) { &System } else { &mimalloc::MiMalloc }
-}
-
-#[allow(unsafe_code)]
-unsafe impl GlobalAlloc for Either {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { chosen().alloc(layout) }
-    }
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { chosen().alloc_zeroed(layout) }
-    }
-    unsafe fn dealloc(&self, at: *mut u8, layout: Layout) {
-        unsafe { chosen().dealloc(at, layout) }
-    }
-    unsafe fn realloc(&self, at: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        unsafe { chosen().realloc(at, layout, size) }
-    }
-}
-
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]

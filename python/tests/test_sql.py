@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import ledgerline as ll
+import pyarrow as pa
 import pytest
 from conftest import command, ids, rows, run_json
 
@@ -55,6 +56,18 @@ def test_an_update_stores_no_integer_that_wrapped_around(table, value):
     table.append(rows(-(2**63)))
     with pytest.raises(ll.InvalidInputError, match="verflow"):
         table.update({"id": value})
+
+
+def test_a_large_file_is_shared_out_without_its_dead_rows(lake):
+    count = 1_200_000
+    noise = pa.Array.from_buffers(
+        pa.binary(32), count, [None, pa.py_buffer(os.urandom(32 * count))]
+    )
+    data = pa.table({"id": pa.array(range(count)), "noise": noise})
+    lake.create_table("t", data.schema).append(data)
+    lake.sql(f"DELETE FROM t WHERE id IN (1, {count - 1})")
+    total = count * (count - 1) // 2 - count
+    assert values(lake.sql("SELECT count(*), sum(id) FROM t")) == [(count - 2, total)]
 
 
 def test_sql_shares_a_transaction_with_calls(lake, table):

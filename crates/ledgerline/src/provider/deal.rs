@@ -21,7 +21,7 @@ pub fn deal(files: Vec<LiveFile>, hands: usize) -> Vec<Hand> {
     let total = files.iter().map(weight).fold(0, u64::saturating_add);
     let fair = total.div_ceil(hands.max(1) as u64).max(LEAST_SHARE_BYTES);
     let (large, small): (Vec<_>, Vec<_>) =
-        files.into_iter().partition(|live| live.file.bytes / fair > 1 && !super::off("shares"));
+        files.into_iter().partition(|live| live.file.bytes / fair > 1);
 
     let mut dealt = Vec::new();
     for live in large {

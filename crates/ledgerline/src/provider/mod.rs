@@ -29,10 +29,6 @@ use self::deal::{Hand, deal};
 use self::statistics::estimate;
 use crate::{Error, Plan, TableView, invalid};
 
-fn off(what: &str) -> bool {
-    std::env::var("WITHOUT").is_ok_and(|all| all.contains(what))
-}
-
 /// Wraps one of our errors so that [`from_datafusion`] can find it again.
 pub fn to_datafusion(error: Error) -> DataFusionError {
     DataFusionError::External(Box::new(error))
@@ -93,7 +89,7 @@ impl TableView {
         let reader = Reader::new(self.shape(), columns, None).map_err(to_datafusion)?;
         let statistics = estimate(self.shape(), reader.schema(), &files).into();
         let hands = deal(files, session.config().target_partitions()).into();
-        let (view, reader) = (self.clone(), if off("paced") { reader.skipping(filter) } else { reader.skipping(filter).paced() });
+        let (view, reader) = (self.clone(), reader.skipping(filter).paced());
         let shares = Shares { view, reader, hands, dead, statistics, limit };
         Ok(DataSourceExec::from_data_source(shares))
     }

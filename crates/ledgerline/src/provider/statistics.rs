@@ -38,10 +38,6 @@ pub fn estimate(shape: &Shape, schema: &Schema, files: &[LiveFile]) -> Statistic
     };
     let fields = || schema.fields().iter();
     let total = fields().map(|field| bytes(field)).fold(0, usize::saturating_add);
-    if super::off("bounds") {
-        let sizes = Statistics::new_unknown(schema).with_num_rows(Precision::Inexact(rows));
-        return sizes.with_total_byte_size(Precision::Inexact(total));
-    }
     Statistics {
         num_rows: Precision::Inexact(rows),
         total_byte_size: Precision::Inexact(total),
