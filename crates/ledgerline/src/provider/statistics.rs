@@ -10,14 +10,18 @@ use crate::LiveFile;
 
 /// A guess at the size of a value whose type does not fix it.
 const TEXT_BYTES: usize = 24;
-/// The bounds are those of so many files at most, taken evenly.
-const SAMPLE_FILES: usize = 256;
 
 /// Sizes let a join hold its smaller side, and bounds tell how much a filter will leave.
 pub fn estimate(shape: &Shape, schema: &Schema, files: &[LiveFile]) -> Statistics {
     let rows = files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add) as usize;
-    let sample = files.iter().step_by(files.len().div_ceil(SAMPLE_FILES).max(1));
-    let bounds = sample.map(|live| live.file.bounds.clone()).reduce(|a: Bounds, b| a.union(&b));
+    // Of every file, not of a sample: the planner may take a column for a constant on their word.
+    let ids = Vec::from_iter(
+        schema.fields().iter().filter_map(|f| Some(shape.column(f.name()).ok()?.id)),
+    );
+    let mut all = files.iter().map(|live| &live.file.bounds);
+    let wanted =
+        |first: &Bounds| Bounds(ids.iter().filter_map(|id| first.get(*id).cloned()).collect());
+    let bounds = all.next().map(|first| all.fold(wanted(first), |so_far, next| so_far.union(next)));
     let bytes = |field: &Field| {
         rows.saturating_mul(field.data_type().primitive_width().unwrap_or(TEXT_BYTES))
     };
