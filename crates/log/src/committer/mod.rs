@@ -301,8 +301,14 @@ impl Committer {
         self.is_moving = false;
         match head {
             Ok(head) => {
+                let position = head.state.position;
+                let is_stuck = self.tip.as_ref().is_some_and(|tip| tip.state.position == position);
                 self.saw(&head.state, Duration::ZERO);
                 self.tip = Some(*head);
+                // A log that ends short of where its board says may have been trimmed there (R1).
+                if is_stuck && self.follower.position() > position {
+                    return self.confirm(Haste::Normal);
+                }
                 self.confirm_if_useful();
             }
             Err(error) => self.stumble(&error),
