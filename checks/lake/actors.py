@@ -122,10 +122,44 @@ class NamedStream(Stream):
         seed = hashlib.sha256(f"{self.name}/{sequence}".encode()).digest()
         source, tag = random.Random(seed), int.from_bytes(seed[:7]) + 1
         token = {"writer": self.name, "sequence": sequence, "epoch": self._epoch}
-        if source.random() < self.options.multi_table:
-            steps = self.appends(source) | {self.home: [self.append(source)]}
-            return self.client.transact(steps, tag, tokens={self.home: token})
-        return self.client.write(self.home, self.append(source), tag, **token)
+        steps = self._batch(source)
+        if len(steps) == 1:
+            return self.client.write(self.home, steps[self.home][0], tag, **token)
+        # An epoch is claimed on one table, but the name and the number may go on all.
+        others = sorted(steps.keys() - {self.home}) if source.random() < 0.7 else []
+        tokens = {name: {"writer": self.name, "sequence": sequence} for name in others}
+        return self.client.transact(steps, tag, tokens={self.home: token} | tokens)
+
+    def _batch(self, source):
+        others = self.appends(source) if source.random() < self.options.multi_table else {}
+        return others | {self.home: [self.append(source)]}
+
+
+class Sleeper(NamedStream):
+    """Sends a transaction, waits until it has probably expired, and sends it again."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.name, self.pace, self._due = f"{self.name}-sleeper", 1.0, 0
+        self.home = BUSY[self.number % 4]
+
+    def turn(self):
+        if self._epoch is None:
+            self._claim()
+        elif self._due < monotonic():
+            if self._next:
+                self._send(self._next - 1)
+            if (outcome := self._send(self._next)) == "saved":
+                self._next += 1
+                self._due = monotonic() + random.uniform(1, 2) * self.options.retention
+            elif outcome == "refused":
+                self._epoch = None
+
+    def _batch(self, source):
+        return {
+            name: [self.append(source)]
+            for name in (source.choice(BUSY[:6:2]), "stream4", self.home)
+        }
 
 
 class Merger(Actor):

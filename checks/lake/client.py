@@ -126,6 +126,7 @@ class Client:
 
         token = next(iter(tokens.values()), {})
         facts = {"tag": tag, "steps": steps, "token": token, "saw": saw, **more}
+        facts["unnamed"] = sorted(steps.keys() - tokens.keys()) if tokens else []
         return self._attempt(commit, began, facts)
 
     def _step(self, tx, name, tag, step, **token):

@@ -1,4 +1,4 @@
-"""Tables that are created, altered, renamed and dropped while the faults go on."""
+"""Tables and pins that come, change their names and go while the faults go on."""
 
 import secrets
 from contextlib import suppress
@@ -6,7 +6,7 @@ from contextlib import suppress
 import ledgerline as ll
 
 from .actors import Actor
-from .tables import SCHEMA
+from .tables import LONG, SCHEMA
 
 ROW = {"id": 1, "tag": 2, "n": 3, "lane": 4}
 RENAMED = {"id": 1, "tag": 2, "amount": 3, "lane": 4}
@@ -38,7 +38,8 @@ class Mover(Actor):
             (lambda: lake.rename_table(old, new), {new: [ROW]}),
             (lambda: lake.table(new).rename_column("n", "amount"), {new: [RENAMED]}),
             (lambda: lake.sql(copy), {old: [RENAMED], new: [RENAMED]}),
-            (lambda: lake.drop_table(new), {old: [RENAMED]}),
+            (lambda: lake.table(old).delete("id = 1"), {old: [], new: [RENAMED]}),
+            (lambda: lake.drop_table(new), {old: []}),
             (lambda: lake.drop_table(old), {}),
         ]
         before = {}
@@ -68,3 +69,31 @@ class Mover(Actor):
             except ll.NotFoundError:
                 if last_try:
                     raise
+
+
+class Repinner(Actor):
+    """Gives one name to pin after pin. Nobody may be shown what the name stood for before."""
+
+    pace = 3.0
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._neighbour = self.connect()
+
+    def turn(self):
+        lake, name = self.client.lake, f"race-{secrets.token_hex(6)}"
+        table = lake.create_table(name, SCHEMA)
+        for count in (1, 2):
+            table.append([ROW])
+            lake.snapshot([name]).pin(name, LONG)
+            self._expect(name, [ROW] * count)
+            lake.unpin(name)
+            self._expect(name, None)
+        lake.drop_table(name)
+
+    def _expect(self, name, rows):
+        for handle in (self.client, self._neighbour, self.connect()):
+            found = None
+            with suppress(ll.NotFoundError):
+                found = handle.lake.snapshot(pin=name).table(name).scan().to_arrow().to_pylist()
+            self.client.note("lifecycle", pin=name, found=found, allowed=[rows])

@@ -23,7 +23,11 @@ SIZES = {
     "reads": (16, 100, "their reads a second"),
     "thorough": (1.0, 0.03, "the share of reads that fetch rows, and of other costly calls"),
     "sql": (0, 0, "writers in SQL, and as many readers and seekers of write skew"),
-    "movers": (0, 0, "clients that rename and drop tables, and as many that stage their appends"),
+    "movers": (
+        0,
+        0,
+        "clients that rename and drop tables; others reuse pins' names, stage, replay",
+    ),
     "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
     "retention": (15, 40, "seconds, for half of the tables; the others have an hour"),
     "grace": (10, 30, "seconds, likewise"),
@@ -108,6 +112,7 @@ def cast(options, kind):
     }
     counts |= dict.fromkeys([sql.SqlWriter, sql.SqlAnalyst, sql.Sentry], options.sql)
     counts |= dict.fromkeys([lifecycle.Mover, actors.Stager], options.movers)
+    counts |= {lifecycle.Repinner: options.movers, actors.Sleeper: 4 * options.movers}
     everyone = [(who, number) for who, count in counts.items() for number in _mine(options, count)]
     cleaners = options.cleaners // min(2, int(options.share.split("/")[1])) * keeps_notes(options)
     return everyone + [(upkeep.Cleaner, number) for number in range(cleaners)]

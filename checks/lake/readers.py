@@ -88,8 +88,8 @@ class Analyst(Actor):
             self.read_snapshot(snapshot, began, how="time" if moment else "latest", **facts)
 
     def pinned(self):
-        if pins := self.client.lake.pins():
-            self.read_pin(random.choice(pins).name)
+        if pins := [pin.name for pin in self.client.lake.pins() if pin.name.startswith("pin-")]:
+            self.read_pin(random.choice(pins))
 
     def read_pin(self, pin):
         with self.client.doing("read", pin=pin):

@@ -155,7 +155,7 @@ def statements(history):
 
 
 def lifecycles(history):
-    """A create, an alteration, a rename or a drop happens whole, and as its caller was told."""
+    """A create, an alteration, a rename, a drop or a pin happens whole, as its caller was told."""
     for event in history.events["lifecycle"]:
         if event["found"] not in event["allowed"]:
             yield str(event)
@@ -306,15 +306,18 @@ def kept(history):
 
 
 def _replay_came_too_late(history, attempt):
-    """The batch is saved, so is its writer's next, and its own commit may have expired."""
+    """The batch is saved, and may have expired in a table that need not remember it.
+
+    A table remembers the last batch that carried the writer's name to it.
+    """
     token, versions = attempt["token"], history.writes[attempt["tag"]].versions
-    at, homes, overtaken = attempt["reply"]["at"], set(versions), False
+    at, forgetful = attempt["reply"]["at"], set(attempt.get("unnamed", []))
     for other in history.attempts:
         if token and other["token"].get("writer") == token["writer"]:
-            homes &= other["steps"].keys()
             later = other["token"]["sequence"] > token["sequence"] and other["at"] < at
-            overtaken |= later and bool(history.writes[other["tag"]].versions)
-    return overtaken and any(_may_expire(history, t, min(versions[t]), at) for t in homes)
+            if later and history.writes[other["tag"]].versions:
+                forgetful |= other["steps"].keys()
+    return any(_may_expire(history, t, min(versions[t]), at) for t in forgetful & set(versions))
 
 
 def sound(history):

@@ -148,6 +148,18 @@ def replay(at, next_batch):
     return doctor
 
 
+def replay_transfer(at, unnamed):
+    """Likewise, for a last batch that is a transaction."""
+
+    def doctor(record):
+        first = record.find("send", tag=TRANSFER)
+        first |= {"token": {"writer": "t", "sequence": 0}, "unnamed": unnamed}
+        record.events.append(first | {"attempt": 9, "at": at, "began": at})
+        record.note("reply", at + 1, attempt=9, outcome="refused", error="AlreadyExistsError")
+
+    return doctor
+
+
 def unversioned_reply(record):
     """The catalog says "saved" and no more, and a later read lacks the commit."""
     record.find("reply", attempt=APPEND)["commits"] = {}
@@ -257,6 +269,9 @@ DOCTORED = {
         "a missing file": lambda record: record.fail(70, "CorruptError", table="a"),
         "a retained batch is forgotten": replay(at=70, next_batch=True),
         "the last batch is forgotten": replay(at=700, next_batch=False),
+        "a transaction with the name on every write": replay_transfer(at=700, unnamed=[]),
+        "a retained part without the name": replay_transfer(at=70, unnamed=["a"]),
+        "only a part with the name expired": replay_transfer(at=700, unnamed=["b"]),
         "an unnamed append exists": refuse_append("AlreadyExistsError"),
         "a panic": refuse_append("PanicException"),
     },
@@ -266,6 +281,7 @@ DOCTORED = {
 HONEST = {
     "as it is": lambda record: None,
     "an old batch has expired": replay(at=700, next_batch=True),
+    "a part without the name has expired": replay_transfer(at=700, unnamed=["a"]),
     "one saw the other": watch_each_other(saw=1),
     "an engine's rewrite": rewrite("iceberg"),
     "a stall within a fault": stream([*range(40), *range(50, 80)], faults=[(40, 45)]),
