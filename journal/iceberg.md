@@ -27,7 +27,17 @@ compaction would rewrite the whole run's manifest. Runs also merge at checkpoint
 our pieces only answer "which ids?" and "the files with these ids".
 
 On 100,000 files at 300 commits a second, with the `s3` profile and a load average of about 130 on 32 cores, 40 loads took 245 to 647 ms (median 417).
-The first, which writes everything, took 2,313 ms. That is over the aim of 1 s, and recurs once a day.
+The first, which writes everything, took 2,313 ms. That was over the aim of 1 s, and recurs once a day. With one commit in twenty a delete, later loads reached the limit too.
+
+| With deletes, on a busy machine | First load, ms | Later loads, ms |
+|---|---|---|
+| As it was (`871acf6`) | 2,194 and 2,690 | 593 to 1,045 |
+| Each manifest built by a task of its own, 128 at once | 1,945; another run failed with a 503, whose cause we did not record | 486 to 764 |
+| **Also deflated, and all files put at once** (`e1c062d`) | 614 to 790, in six runs | 241 to 590 |
+
+We had blamed the one core that decoded and encoded 100,000 entries, and that was the smaller part. The rest was plain Avro's size, and rounds of puts that each waited for their slowest: delete files, then
+manifests, then the list. Those rounds protected nothing, as a file's name is known before it is put and nobody reads it until the load has answered. Only the object that remembers the history must go last.
+The two cures were not timed apart. A load's largest step is now finding the table's head, at about 180 ms.
 
 Keeping a manifest alive for as long as it is reused would have meant touching it, or teaching cleanup to read Avro. Rewriting everything once a day leaves cleanup a rule of one line.
 

@@ -44,6 +44,26 @@ Trying some 50 other expressions on the extreme values found three more. `-n` wr
 
 All 22 answers at scale 1 are DuckDB's: exactly, but for floats (to 12 digits) and averages of decimals (to six places).
 
-**The aim of 1.2 times DataFusion on plain Parquet is missed: 1.27.** The 22 queries at scale 1 took 2.55 s, beside 2.01 s for
-DataFusion 55's package, in one run of a release build on a machine that was half busy. To close the gap, look first at what DataFusion's own reader has and ours lacks: bounds of
-columns in the statistics, filters from a join's other side, string views, and one file shared among partitions.
+The aim is 1.2 times DataFusion on plain Parquet. A first run on a half busy machine gave 1.27, and a quiet one made it worse: 1.51. The suspects were bounds in the statistics, filters
+from a join's other side, and string views.
+
+Counting CPU time changed the list. We already used less than DataFusion (14.0 s beside 16.2 s), so the time went in waiting: `lineitem` is four files, and so was four partitions on 32 cores.
+Sharing a file's row groups among partitions then *raised* CPU time and memory (2.0 to 3.4 GB, together with mimalloc). Each partition had the table scan's habit of decoding whole row groups ahead on other
+threads, so batches had left the cache before they were used. A query's reader is now *paced*: it fetches ahead, but decodes 8,192 rows when asked, on the thread that asks.
+
+Commit `6f47871` has a switch for each change. Three runs of each on a quiet machine of 32 cores, as a ratio to DataFusion 55 in the same run:
+
+| | Ratios |
+|---|---|
+| Before (`871acf6`) | 1.31, 1.51, 1.57 |
+| **Shared files, paced reading and bounds** | **1.01, 1.04, 1.03** |
+| without shared files | 1.63, 1.57, 1.63 |
+| without bounds | 1.29, 1.26, 1.24 |
+| without paced reading | 1.12, 1.12, 1.16 |
+| with mimalloc, which DataFusion's package uses | 0.97, 0.94, 0.94 |
+
+The allocator was the change we expected most of, and it lost. It gains 8%, but took 2.1 GB beside 1.2 GB on six of the queries, and the package also lives in hundreds of small writers that fork.
+String views and filters from joins were not needed, and are not built.
+
+The bounds were first taken from a sample of 256 files, since they are marked as inexact. But DataFusion narrows them by a filter, and may take a column whose ends then meet for a constant.
+So they are of every file. No TPC-H table has enough files for that to change the figures.
