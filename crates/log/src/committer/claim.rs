@@ -7,12 +7,12 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ledgerline_bucket::{Claim, Failure};
 use ledgerline_format::{
-    Admission, Change, Error, LogId, Record, Request, Result, Segment, admit, codec, layout,
+    Admission, Change, Error, LogId, Record, Result, Segment, Write, admit, codec, layout,
 };
 use ledgerline_manifest::fetch;
 
 use super::load::{Load, is_giant};
-use super::{Committer, Delivery, Event};
+use super::{Committer, Delivery, Event, Waiter};
 use crate::Logs;
 use crate::read::Head;
 
@@ -98,7 +98,7 @@ impl Committer {
 
     fn admit_waiters(&mut self, draft: &mut Draft) {
         let mut load = Load::default();
-        for waiter in self.waiters.iter_mut().filter(|waiter| !waiter.is_fetching) {
+        for waiter in in_turn(&mut self.waiters) {
             match admit(&draft.head.state, &draft.head.tail, &waiter.request) {
                 Admission::Append(record) if load.has_room(&record) && waiter.delivery().send() => {
                     load.add(&record);
@@ -109,10 +109,7 @@ impl Committer {
                 Admission::Append(_) | Admission::Logged | Admission::Blocked(None) => {}
                 Admission::Blocked(Some(part)) => {
                     // The older of two transactions goes first, so they cannot wait on each other.
-                    if let Request::Write(write) | Request::LastPart(write, _) = &waiter.request
-                        && write.part.is_some()
-                        && write.id < part.txn.request
-                    {
+                    if waiter.part().is_some_and(|mine| mine.id < part.txn.request) {
                         self.parts.condemn(part);
                     }
                 }
@@ -189,6 +186,17 @@ impl Committer {
         }
         self.start_read(async move { log.read_on(tip, staleness).await });
     }
+}
+
+/// The order of a segment. Whatever follows a part waits for its verdict, so parts go last, and by
+/// age, as they do in their other tables. Not so if one has read the table: it might then conflict.
+fn in_turn(waiters: &mut [Waiter]) -> Vec<&mut Waiter> {
+    let mut ready = Vec::from_iter(waiters.iter_mut().filter(|waiter| !waiter.is_fetching));
+    let has_read = |part: &Write| part.basis.is_some();
+    if !ready.iter().filter_map(|waiter| waiter.part()).any(has_read) {
+        ready.sort_by_key(|waiter| waiter.part().map(|part| part.id));
+    }
+    ready
 }
 
 impl Logs {

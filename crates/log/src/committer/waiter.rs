@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::{Answer, Lane, Proposal, Request, Result, TxnId};
+use ledgerline_format::{Answer, Lane, Proposal, Request, Result, TxnId, Write};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -76,6 +76,16 @@ impl Waiter {
         match &self.caller {
             Some((reply, _)) => !reply.is_closed(),
             None => !self.is_finished && self.arrived.elapsed() < ADOPTION,
+        }
+    }
+
+    /// Its write, if that is part of a transaction.
+    pub(super) fn part(&self) -> Option<&Write> {
+        match &self.request {
+            Request::Write(write) | Request::LastPart(write, _) => {
+                write.part.as_ref().map(|_| write)
+            }
+            _ => None,
         }
     }
 

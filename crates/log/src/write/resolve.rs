@@ -104,7 +104,7 @@ impl Logs {
         };
         search.await.map_err(|error| match error {
             Error::Expired(_) => Error::AlreadyExists(format!(
-                "nothing was added: the writer {:?} is past batch {}, and that batch's own commit \
+                "nothing was added: the writer {:?} has reached batch {}, and that batch's own commit \
                  has expired. Go on from the sequence that claim_writer gives",
                 token.name, token.sequence
             )),
@@ -131,11 +131,21 @@ impl Logs {
 
     /// A commit's mark in each of its tables, found by the one time that they share (R8).
     async fn sibling_marks(&self, edits: &[Edit], id: CommitId, mark: Mark) -> Result<Vec<Mark>> {
-        try_join_all(edits.iter().map(async |edit| match edit.table {
-            table if table == id.table => Ok(mark),
-            table => Ok(self.view(table, Target::AsOf(mark.time)).await?.mark),
-        }))
-        .await
+        let mark_in = async |edit: &Edit| {
+            if edit.table == id.table {
+                return Ok(mark);
+            }
+            // A table remembers each named writer's last commit, even once it has expired.
+            if let Some(token) = edit.change.as_ref().and_then(|change| change.token.as_ref())
+                && let head = self.settled(&self.log(edit.table)).await?
+                && let Some(stream) = head.state.table.streams.get(&token.name)
+                && let Some((_, mark)) = stream.saved.filter(|_| stream.request == Some(id.request))
+            {
+                return Ok(mark);
+            }
+            Ok(self.view(edit.table, Target::AsOf(mark.time)).await?.mark)
+        };
+        try_join_all(edits.iter().map(mark_in)).await
     }
 }
 
