@@ -84,7 +84,7 @@ def test_a_new_batch_is_not_taken_for_saved_beside_a_replayed_one(lake, table, i
 
 
 def test_a_writers_last_transaction_is_replayed_after_it_has_expired(lake):
-    tables = [lake.create_table(name, rows(1).schema, retention=0) for name in "ab"]
+    tables = [lake.create_table(name, rows(1).schema, retention=1) for name in "ab"]
 
     def batch():
         with lake.transaction() as tx:

@@ -176,8 +176,8 @@ impl Committer {
         self.logs.stats().lost.fetch_add(1, Relaxed);
         let (log, Some(mut tip)) = (self.log.clone(), self.tip.clone()) else { return };
         let staleness = self.tactics.staleness();
-        if self.tactics.lost() {
-            self.sweeper.start(tip.state.sweeping);
+        if let Some(lanes) = self.tactics.lost() {
+            self.sweeper.start(lanes.max(tip.state.sweeping));
         }
         // If the winner makes no sense, reading it again finds out why.
         if let Some(winner) = codec::decode(winner).ok().filter(|winner| tip.state.precedes(winner))

@@ -35,6 +35,8 @@ pub(super) struct Follower {
     /// For how many beats it lets a sweeper be silent. Random, so that one of many steps in.
     tolerance: f64,
     is_looking: bool,
+    /// Whether a post has failed since its last look.
+    is_outdated: bool,
     next_look: Instant,
     next_post: Instant,
     last_post: Option<(Slot, Instant)>,
@@ -50,6 +52,7 @@ impl Follower {
             expecting: now,
             tolerance: 5.0 + objects.env().jitter(Duration::from_secs(10)).as_secs_f64(),
             is_looking: false,
+            is_outdated: false,
             next_look: now,
             next_post: now,
             last_post: None,
@@ -104,7 +107,8 @@ impl Follower {
     }
 
     fn is_fresh(&self) -> bool {
-        self.checked.is_some_and(|checked| checked.elapsed() < beat(&self.objects) * 6)
+        let is_recent = |checked: Instant| checked.elapsed() < beat(&self.objects) * 6;
+        !self.is_outdated && self.checked.is_some_and(is_recent)
     }
 
     /// Whether there may be a sweeper that it knows nothing of. One get tells, where reading a
@@ -198,6 +202,7 @@ impl Committer {
     pub(super) fn posted(&mut self, Posted(numbers, slot): Posted) {
         self.mark_posted(&numbers, slot.map(|(lane, _)| Some(lane)));
         self.follower.lanes.advance(slot.map(|(lane, slot)| (lane, slot + 1)));
+        self.follower.is_outdated = slot.is_none();
         self.follower.last_post = slot.map(|slot| (slot, Instant::now()));
     }
 
@@ -230,7 +235,7 @@ impl Committer {
         }
         let waited = self.waiters.first().map_or(Duration::ZERO, |it| now - it.arrived);
         follower.next_look = now + (waited / 16).clamp(beat / 2, beat * 4);
-        (follower.is_looking, follower.checked) = (false, Some(now));
+        (follower.is_looking, follower.is_outdated, follower.checked) = (false, false, Some(now));
         match board {
             Ok(Some(board)) => self.take_answers(board),
             Ok(None) => {}

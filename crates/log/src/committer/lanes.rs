@@ -8,7 +8,8 @@ use ledgerline_format::{Lane, LogId, Post, Request, Result, codec, layout};
 
 use super::sweeper::{BELL, NARROWEST};
 
-const PUTS_PER_POST: u32 = 8;
+/// After this many lost slots, a writer does better to look at the board again: it may have widened.
+const PUTS_PER_POST: u32 = 2;
 /// How many lanes are tried at once, and how far past its cursor each is followed.
 const CANDIDATES: usize = 2;
 const DEEPEST: u64 = 16;
@@ -65,8 +66,7 @@ impl Lanes {
         if self.width == 0 && tries == 0 {
             return vec![BELL];
         }
-        // When a narrow inbox has slot after slot taken at the last moment, it is about to widen.
-        let lanes = self.width.max(if tries < 2 { NARROWEST } else { NARROWEST * 4 });
+        let lanes = self.width.max(NARROWEST);
         let any = || (objects.env().random() % u64::from(lanes)) as Lane;
         std::iter::repeat_with(any).take(CANDIDATES).collect()
     }

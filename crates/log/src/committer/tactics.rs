@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use ledgerline_bucket::{Haste, Objects};
-use ledgerline_format::{Position, Record, Segment, State};
+use ledgerline_format::{Lane, Position, Record, Segment, State};
 use tokio::time::Instant;
 
-use super::sweeper::PROMISE;
+use super::sweeper::{NARROWEST, PROMISE};
 use super::{Committer, Waiter};
 use crate::read::Floors;
 use crate::{Logs, Via};
@@ -143,7 +143,9 @@ impl Tactics {
 
     /// How to send this segment. Copies are worth their price when many commits wait on them.
     pub fn claiming(&mut self, segment: &Segment) -> Haste {
-        self.was_tip_fresh = self.staleness() < self.beat();
+        // A new process read the log before its upload.
+        self.was_tip_fresh =
+            self.staleness() < self.beat() * if self.mine.is_none() { 4 } else { 1 };
         let is_back_to_back = self.losses == 0 && self.moved.elapsed() < Duration::from_millis(2);
         self.streak = if is_back_to_back { self.streak + 1 } else { 0 };
         self.load = 0.8 * self.load + 0.2 * segment.records.len() as f64;
@@ -185,11 +187,11 @@ impl Tactics {
         }
     }
 
-    /// Returns whether the log is contended, so that its next winner should sweep.
-    pub fn lost(&mut self) -> bool {
+    /// Returns how many lanes the log's next winner should sweep, if the log is contended.
+    pub fn lost(&mut self) -> Option<Lane> {
         self.streak = 0;
         if !self.was_tip_fresh {
-            return false;
+            return None;
         }
         self.losses += 1;
         if !self.is_relay && self.losses > 1 {
@@ -198,7 +200,11 @@ impl Tactics {
             self.not_before = Instant::now() + self.objects.env().jitter(backoff) - backoff / 2;
         }
         // One loss is bad luck, but for a new process it is often the first sign of a storm.
-        self.uses_inbox && (self.losses > 1 || self.mine.is_none())
+        match self.mine {
+            _ if !self.uses_inbox => None,
+            None if !self.is_relay => Some(NARROWEST * 4),
+            _ => (self.losses > 1).then_some(NARROWEST),
+        }
     }
 
     /// Whether a segment on top of `state` would displace a sweeper that writers are counting on.
