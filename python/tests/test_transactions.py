@@ -81,21 +81,3 @@ def test_a_new_batch_is_not_taken_for_saved_beside_a_replayed_one(lake, table, i
         with pytest.raises(ll.InvalidInputError, match="batch 2"):
             bill(**mixed)
     assert lake.snapshot().versions == {"invoices": 1, "shipments": 1}
-
-
-def test_a_writers_last_transaction_is_replayed_after_it_has_expired(lake):
-    tables = [lake.create_table(name, rows(1).schema, retention=1) for name in "ab"]
-
-    def batch():
-        with lake.transaction() as tx:
-            for name in "ab":
-                tx.table(name).append(rows(1), writer="billing", sequence=0)
-        return tx.versions
-
-    first = batch()
-    for table in tables:
-        table.append(rows(2))
-    lake.vacuum()
-    with pytest.raises(ll.ExpiredError):
-        tables[1].scan(version=first["b"])
-    assert batch() == first

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline::{Error, Operation, ScanOptions, TableOptions, VacuumOptions};
+use ledgerline::{Error, Isolation, Operation, ScanOptions, TableOptions, Token, VacuumOptions};
 use ledgerline_bucket::Bucket;
 use tokio::time::sleep;
 
@@ -106,4 +106,28 @@ async fn a_replay_of_an_expired_batch_is_never_given_another_batch_s_commit() {
     assert_eq!((again.replayed, again.version, again.id), (true, last.version, last.id));
     assert!(matches!(send(1).await, Err(Error::AlreadyExists(_))));
     assert_eq!(table.version().await.unwrap(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writers_last_transaction_is_replayed_after_it_has_expired() {
+    let world = World::new(20);
+    let lake = world.lake();
+    let tables = [world.table("a", &[]).await, world.table("b", &[&[(9, 9)]]).await];
+    let batch = async || {
+        let transaction = lake.transaction(Isolation::default());
+        for table in &tables {
+            let table = table.once(Token { name: "billing".to_owned(), epoch: 0, sequence: 0 });
+            transaction.join(&table).unwrap().append(rows(&[(1, 1)])).await.unwrap();
+        }
+        let commits = transaction.commit().await.unwrap();
+        Vec::from_iter(commits.values().map(|commit| (commit.version, commit.replayed)))
+    };
+    assert_eq!(batch().await, [(1, false), (2, false)]);
+    for table in &tables {
+        table.append(rows(&[(2, 2)])).await.unwrap();
+    }
+    sleep(DAY * 400).await;
+    lake.vacuum(VacuumOptions::default(), |_, _| {}).await.unwrap();
+    assert!(matches!(tables[1].scan(ScanOptions::version(2)).await, Err(Error::Expired(_))));
+    assert_eq!(batch().await, [(1, true), (2, true)]);
 }
