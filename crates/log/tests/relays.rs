@@ -82,3 +82,25 @@ async fn a_reader_with_no_way_to_the_relays_finds_its_table_in_the_bucket() {
     let reader = world.process(Via::Auto).logs;
     assert_eq!(timeout(Duration::from_millis(400), reader.table_id("t")).await, Ok(Ok(table)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_is_back_with_its_relay_stops_reading_the_log() {
+    let world = World::new(Profile::S3, 5);
+    let table = world.process(Via::Direct).create("t").await;
+    world.start_relay("a").await;
+    let me = world.process(Via::Auto);
+    me.append(&[table]).await.unwrap();
+    me.bucket.script(|_, key| key.contains("/log/").then_some(Fault::Error));
+    world.wires.delay(Duration::from_secs(3600));
+    let heal = async {
+        sleep(Duration::from_secs(2)).await;
+        world.wires.delay(Duration::ZERO);
+    };
+    let tables = [table];
+    tokio::join!(me.append(&tables), heal).0.unwrap();
+
+    sleep(Duration::from_secs(3)).await;
+    me.bucket.take_counts();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(me.bucket.take_counts().gets, 0);
+}

@@ -23,7 +23,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::TryFutureExt;
+use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_bucket::Haste;
 use ledgerline_format::{
@@ -56,7 +57,8 @@ pub(crate) type Door = mpsc::UnboundedSender<Waiter>;
 /// The end of something that the committer started.
 enum Event {
     Claimed(Box<Claimed>),
-    Read(Result<Box<Head>>),
+    /// None if it was given up.
+    Read(Option<Result<Box<Head>>>),
     Floors(Box<Head>, Result<Floors>),
     Verdicts(Result<Vec<Verdict>>),
     Fetched(u64, Result<()>),
@@ -79,6 +81,8 @@ struct Committer {
     hold: Option<u64>,
     /// Whether a claim or a read, of which there is one at a time, is under way.
     is_moving: bool,
+    /// Gives up the read.
+    reading: Option<AbortHandle>,
     /// Whether something happened that may answer a waiter.
     has_news: bool,
     waiters: Vec<Waiter>,
@@ -130,6 +134,7 @@ impl Committer {
             confirming: None,
             hold: None,
             is_moving: false,
+            reading: None,
             has_news: false,
             waiters: Vec::new(),
             next_waiter: 0,
@@ -163,6 +168,11 @@ impl Committer {
             }
             self.step();
         }
+    }
+
+    /// Whether it wrote the last segment that it knows of.
+    fn leads(&self) -> bool {
+        self.tip.as_ref().is_some_and(|tip| self.tactics.leads(&tip.state))
     }
 
     fn is_idle(&self) -> bool {
@@ -203,7 +213,7 @@ impl Committer {
         self.publish_if_due();
         self.follow();
         if self.is_moving {
-            return;
+            return self.stop_reading_if_useless();
         }
         self.waiters.retain(Waiter::is_wanted);
         let next = self.next_move();
@@ -293,14 +303,26 @@ impl Committer {
     }
 
     fn start_read(&mut self, read: impl Future<Output = Result<Head>> + Send + 'static) {
-        self.is_moving = true;
-        self.work.push(Box::pin(async move { Event::Read(read.await.map(Box::new)) }));
+        let (read, handle) = abortable(read.map_ok(Box::new));
+        (self.is_moving, self.reading) = (true, Some(handle));
+        self.work.push(Box::pin(async move { Event::Read(read.await.ok()) }));
     }
 
-    fn was_read(&mut self, head: Result<Box<Head>>) {
-        self.is_moving = false;
+    /// A slow process may never reach the head of a busy log, and is the slower for trying.
+    fn stop_reading_if_useless(&mut self) {
+        // One that thinks it leads has to find out, or it would go on with a leader's chores.
+        let is_useful =
+            || self.leads() || self.waiters.iter().any(Waiter::is_wanted) && !self.is_following();
+        if let Some(reading) = self.reading.as_ref().filter(|_| !is_useful()) {
+            reading.abort();
+        }
+    }
+
+    fn was_read(&mut self, head: Option<Result<Box<Head>>>) {
+        (self.is_moving, self.reading) = (false, None);
         match head {
-            Ok(head) => {
+            None => {}
+            Some(Ok(head)) => {
                 let position = head.state.position;
                 let is_stuck = self.tip.as_ref().is_some_and(|tip| tip.state.position == position);
                 self.saw(&head.state, Duration::ZERO);
@@ -311,7 +333,7 @@ impl Committer {
                 }
                 self.confirm_if_useful();
             }
-            Err(error) => self.stumble(&error),
+            Some(Err(error)) => self.stumble(&error),
         }
     }
 

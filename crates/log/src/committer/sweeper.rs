@@ -139,8 +139,8 @@ impl Committer {
             self.sweeper.width = 0;
             return;
         }
-        let (beat, sweeper) = (self.tactics.beat(), &mut self.sweeper);
-        let leads = self.tip.as_ref().is_some_and(|tip| self.tactics.leads(&tip.state));
+        let (leads, beat) = (self.leads(), self.tactics.beat());
+        let sweeper = &mut self.sweeper;
         let listens = sweeper.is_on() || self.tactics.is_unbeatable();
         let is_due = sweeper.last_round.is_none_or(|last| last.elapsed() >= sweeper.period(beat));
         if leads && listens && is_due {
@@ -172,7 +172,7 @@ impl Committer {
     pub(super) fn swept(&mut self, Found((lane, slot), requests): Found) {
         self.sweeper.probing.remove(&lane);
         // While it is winning the log back, its last segment is not the tip.
-        let leads = self.tip.as_ref().is_some_and(|tip| self.tactics.leads(&tip.state));
+        let leads = self.leads();
         let is_wanted = (leads || self.sweeper.is_on()) && !self.logs.0.closing.is_cancelled();
         let Some(requests) = requests.filter(|_| is_wanted) else { return };
         self.logs.stats().swept.fetch_add(1, Relaxed);

@@ -238,7 +238,7 @@ impl Committer {
     pub(super) fn next_move(&mut self) -> Move {
         self.tactics.next_waiter = self.next_waiter;
         let is_following = self.is_following();
-        let leads = self.tip.as_ref().is_some_and(|tip| self.tactics.leads(&tip.state));
+        let leads = self.leads();
         if is_following || !leads && self.waiters.is_empty() {
             self.stop_sweeping();
             self.waiters.retain(Waiter::is_own);

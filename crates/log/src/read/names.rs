@@ -27,10 +27,10 @@ impl Logs {
     /// The table that has this name now.
     pub async fn table_id(&self, name: &str) -> Result<TableId> {
         check_name(name)?;
-        if let Some((table, description)) = self.find_by_relay(name).await {
-            *self.log(table).told_definition.lock() = Some(description.definition);
-            return Ok(table);
-        }
+        self.find(name, Box::pin(self.table_id_in_bucket(name))).await
+    }
+
+    async fn table_id_in_bucket(&self, name: &str) -> Result<TableId> {
         if let Some(table) = self.guess_table(name).await
             && self.describe(table, false).await.is_ok_and(|it| it.name.as_deref() == Some(name))
         {

@@ -1,5 +1,6 @@
 //! Getting a request to a committer: the log's relay, the next relay, or this process's own.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -73,22 +74,35 @@ impl Logs {
         }
     }
 
-    /// The table with this name, if a relay will say. That saves reading two logs.
-    pub(crate) async fn find_by_relay(&self, name: &str) -> Option<(TableId, Description)> {
-        let relays = self.0.relays.as_ref()?;
+    /// The table with this name. A relay can say without this process reading two logs.
+    pub(crate) async fn find(
+        &self,
+        name: &str,
+        in_bucket: impl Future<Output = Result<TableId>>,
+    ) -> Result<TableId> {
         // Any relay can answer, and this spreads the names over them.
         let log = TableId(xxhash_rust::xxh3::xxh3_64(name.as_bytes())).into();
-        let relay = relays.owner(log).await?;
+        let Some(relays) = &self.0.relays else { return in_bucket.await };
+        let Some(relay) = relays.owner(log).await else { return in_bucket.await };
+        let mut in_bucket = pin!(in_bucket);
+        // A reader may have no way to the relays, and should not spend long finding that out.
+        let meanwhile = async {
+            if relays.is_in_use() || !relays.seems_out_of_reach(&relay).await {
+                return std::future::pending().await;
+            }
+            in_bucket.as_mut().await
+        };
         let (call, delivery) = (Call::Find(name.to_owned()), Delivery::default());
-        tokio::select! {
+        let asked = tokio::select! {
             biased;
-            asked = self.ask(log, &call, &delivery) => match asked {
-                Asked::Replied(Reply::Found(table, description)) => Some((table, description)),
-                _ => None,
-            },
-            // A reader may have no way to the relays, and should not spend long finding that out.
-            true = relays.seems_out_of_reach(&relay), if !relays.is_in_use() => None,
-        }
+            asked = self.ask(log, &call, &delivery) => asked,
+            table = meanwhile => return table,
+        };
+        let Asked::Replied(Reply::Found(table, description)) = asked else {
+            return in_bucket.await;
+        };
+        *self.log(table).told_definition.lock() = Some(description.definition);
+        Ok(table)
     }
 
     async fn await_relay(&self, log: LogId, stay: Duration) {
