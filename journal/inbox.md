@@ -37,3 +37,5 @@ the verdict at once. The other parts then wait longer, and were aborted as overd
 | and more patience | 531 / 1019 | 1060 / 1891 |
 
 **Left.** That is still ten times a relay's wait, at about $49 a million commits. A lake with hot multi-table transactions wants a relay.
+
+Writers have since stopped following the log: see [board.md](board.md).

@@ -1,0 +1,35 @@
+# Ten times the load, without collapse
+
+**Problem.** `tenfold` collapsed and stayed down. On 18 machines (ten for the store, eight for the load) it saved 536 of 3,000 commits a second,
+with nothing at all for the first 14 s. The writers made 25 gets of the log and 3 posts for each commit saved, so they had left their relays,
+which were idle. Every step below was found by running it, reading the records, and running it again.
+
+| Step | `tenfold`, one table: p50 / p99 in ms |
+|---|---|
+| At first (`bad260a`) | endless |
+| 1 and 2 (`f819676`), with 56 processes for the writers in place of 32 | 266 / 1,135, and then about 60 / 130 in a second run: two stable states |
+| 3 and 4 (`ace237c`), with one relay frozen for 3 s and then both | 69 / 3,855, and back to 60 / 130 two seconds after the last thaw |
+
+1. **Leave a relay only for doing worse than the bucket.** A fixed timeout cannot tell a dead relay from a slow store, a slow network or a slow writer,
+   and in the last three cases leaving is the worst move. A silent relay is now left only once the bucket has answered, and the relay has had as long again. A request
+   that does go to the bucket comes back when a relay answers. A relay that is full says so, and its writers wait.
+2. **Ask the relay for a table's name.** Each new writer read the lake's log first, and 5,000 of them are well past what a prefix allows. A lookup cannot need a pass,
+   since readers open tables too, so it shows a key from the roster instead.
+3. **A relay that was outpaced posted for ever.** This was the second stable state. After losing three races to another relay it posted its requests to the inbox, and as new
+   ones kept coming it never got round to claiming again. I first blamed descriptors; a trace of its moves showed it in a minute. Posting is now
+   [beside the committer's moves](board.md), not one of them. The gap when a thawed relay takes its table back fell from 2.7 s to under 0.7.
+4. **One connection to each relay.** With HTTP/1.1 every ping and every forwarded call needed a socket, so slowness made more of them: 18,000 in one relay.
+
+**Over 20,000 tables** there was more, in `tenfold-lake`.
+
+5. **Labels** (`92ddc31`). Every new reader fetched the lake's checkpoint, with all 20,000 names, to guess one id. Now that is one small object. Splitting the names
+   out of the checkpoint would serve snapshots and pins too, which still read it, but would change what a lake's state is.
+6. **Patience that follows the load** (`ace237c`). Once waits passed 800 ms, transactions were aborted for being slow, and began again: about 1,900 aborts in 15 s, and 754 commits
+   saved a second. A part now gets four times the usual wait for a verdict. This, step 4, and a machine of their own for the relays were tried together: all 3,000 saved, p99 336.
+7. **Parts go last in a segment** (`e2aa800`), so that the appends beside them need not wait for their verdicts. In simulated time the hot table's p99 fell from 146 and 150 to 138 and 137 at
+   Corvid's load, and from 193 to 168 at ten times that.
+8. **Stop reading when nobody waits** (`819a4e2`). A timeout of 300 ms on the lookup, meant for readers with no way to a relay, sent starved writers to read a log that grew faster than they could
+   decode it, for up to 30 s. That is the mistake of step 1, made again within the hour. The bucket is now tried beside the relay, and whichever loses is dropped.
+
+**Not built.** Writing the next segment while the last is in flight would save about 15% of the wait by my estimate, but a lost race would leave an orphan at a later position,
+which the format would have to allow. Placing the hot table's part last would shorten its waits and lengthen every transaction by a put.
