@@ -134,8 +134,14 @@ impl Committer {
         !self.sweeper.is_on() && self.tip.as_ref().is_some_and(|tip| promised(&tip.state))
     }
 
+    /// A follower drops the posts that it finds. Were it to sweep, its boards would go on promising
+    /// answers that never come, and it would believe them itself.
+    fn may_sweep(&self) -> bool {
+        !self.logs.0.closing.is_cancelled() && !self.is_following()
+    }
+
     pub(super) fn sweep_if_due(&mut self) {
-        if self.logs.0.closing.is_cancelled() {
+        if !self.may_sweep() {
             self.sweeper.width = 0;
             return;
         }
@@ -173,7 +179,7 @@ impl Committer {
         self.sweeper.probing.remove(&lane);
         // While it is winning the log back, its last segment is not the tip.
         let leads = self.leads();
-        let is_wanted = (leads || self.sweeper.is_on()) && !self.logs.0.closing.is_cancelled();
+        let is_wanted = (leads || self.sweeper.is_on()) && self.may_sweep();
         let Some(requests) = requests.filter(|_| is_wanted) else { return };
         self.logs.stats().swept.fetch_add(1, Relaxed);
         self.sweeper.cursors.insert(lane, slot + 1);
