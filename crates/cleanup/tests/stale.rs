@@ -6,15 +6,17 @@ mod common;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use common::{FULL, HOUR, MINUTE, Process, World, adding};
+use common::{FULL, HOUR, MINUTE, Process, World, adding, definition, edit};
 use futures::TryStreamExt;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_bucket::{Bucket, Haste};
 use ledgerline_cleanup::{Options, vacuum_lake, vacuum_table};
-use ledgerline_format::{Change, Error, Operation, Result, TableId, Version, layout};
-use ledgerline_log::{Floors, Target};
+use ledgerline_format::{
+    Board, Change, Definition, Error, Operation, Result, TableId, Version, codec, layout,
+};
+use ledgerline_log::{Floors, Target, Via};
 use ledgerline_manifest::{attach_ids, attach_keys};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -250,4 +252,47 @@ async fn history_from_before_every_indexed_checkpoint_has_expired_and_is_not_dam
     let log = world.process().logs.log(table);
     let oldest = log.commits(&log.refresh().await.unwrap(), 1..=2).try_concat().await;
     assert!(matches!(oldest, Err(Error::Expired(_))), "{oldest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_waits_behind_a_trimmed_part_learns_from_the_board_that_the_log_went_on() {
+    let world = World::new(1);
+    let (writer, other) = (world.process_via(Via::Inbox), world.process());
+    let tables = [other.create("t", SECOND, SECOND).await, other.create("u", HOUR, HOUR).await];
+    let altered = Definition { revision: 1, ..definition(SECOND, SECOND) };
+    let alter = Change {
+        operation: Operation::Alter,
+        definition: Some(altered.into()),
+        ..Change::default()
+    };
+    let append = adding(other.upload(tables[1]).await.unwrap());
+    other.faulty.script(|_, key| key.starts_with("lake/log").then_some(Fault::Stall(SECOND / 4)));
+    let log = world.process().logs.log(tables[0]);
+    let (saved, ()) = tokio::join!(
+        other.logs.commit(vec![edit(tables[0], alter, Some(0)), edit(tables[1], append, None)]),
+        async {
+            while log.refresh().await.unwrap().state.undecided().all(|it| it.since == 0) {
+                sleep(SECOND / 20).await;
+            }
+        }
+    );
+    saved.unwrap();
+    let mut spared = Vec::new();
+    for position in 1..=log.cached().unwrap().state.position {
+        let key = layout::segment(tables[0].into(), position);
+        spared.push((world.bucket.get(&key, None).await.unwrap().unwrap().bytes, key));
+    }
+    let last = other.append(tables[0]).await.unwrap();
+    sleep(MINUTE).await;
+    other.vacuum(tables[0]).await;
+    for (bytes, key) in spared {
+        world.bucket.put(&key, bytes).await.unwrap();
+    }
+    let position = other.logs.log(tables[0]).cached().unwrap().state.position;
+    let board = codec::encode(&Board { position, ..Board::default() });
+    world.bucket.put(&layout::board(tables[0].into()), board).await.unwrap();
+    world.bucket.delete(&[layout::hint(tables[0].into())]).await.unwrap();
+    writer.faulty.set(|faults| faults.profile = Profile::S3);
+
+    assert_eq!(timeout(MINUTE, writer.append(tables[0])).await, Ok(Ok(last + 1)));
 }
