@@ -23,7 +23,7 @@ go stale, but the shipped code has nothing in it that could be turned off.
 
 ## What it found
 
-Each has a scripted test. Those of 3, 4, 5, 7, 8, 9, 10, 13 and 15 were also seen to fail with the fix taken out.
+All but 18 have a scripted test. Those of 3, 4, 5, 7, 8, 9, 10, 13, 15, 16 and 17 were also seen to fail with the fix taken out.
 
 | | Found by | What happened | Fix |
 |---|---|---|---|
@@ -42,6 +42,9 @@ Each has a scripted test. Those of 3, 4, 5, 7, 8, 9, 10, 13 and 15 were also see
 | 13 | P6, 1 in 100,000 | A pinned version was called expired. The reader froze between reading the head and the floor, so its state lacked the fence that would have sent it to the pin. | The floor sends it there too. |
 | 14 | P6, 2 in 100,000 | A writer froze during both of its looks at the store's clock. A slow look errs towards the past, so it dated its files early, and they were deleted within their grace. | Date a file by the latest time that the look allows (5a677a1). |
 | 15 | no false alarm, 1 in 100,000 | A dry run noted that a pin had lapsed, and froze. Another cleaner released and swept that pin. The dry run read a new head, looked for the pin's snapshot, and called it corrupt: nothing had moved since that head. | A round takes lapsed pins from its own head (c93a8d6). |
+| 16 | no false alarm, 6 in 14,000 | A reader asked for expired history of a table with more than 64 checkpoints. The search opened the oldest root in the index, which cleanup had deleted, and called it corrupt. | A missing root under the floor means expired (7112d5d). |
+| 17 | progress, 1 in 22,000 | A committer's tip had been trimmed, and held an undecided alter. The board said that the log had gone on, so it left the verdict to others. With nothing to write and no answer to confirm it never read a floor, and probed the next position for ever. | Read the floor when the log ends short of its board (8da46d8). |
+| 18 | progress, 1 in 124,000 | A sweeper was deposed without knowing it, read its own board, and followed it. As the leader it took the posts, and as a follower it dropped them. Each round wrote a new board, which kept it and all others waiting. | A follower never sweeps (5ee4f86). |
 
 The first guess at 15 was that the test for "another cleaner has got further" was too narrow. It was right: the round mixed two heads.
 Widening the test would have passed the seed, and excused real damage too.
@@ -68,7 +71,8 @@ A stretch ends at the 64th checkpoint, which no run reached. Making that number 
 Instead one seed in thirty runs long. About half of those get there, and the patch that checks only the last stretch fails one seed in 300.
 
 A reservation is advice, and every promise would hold if the log granted all or none. So their checker rebuilds from the log who holds
-what, and asks a cause for each refusal. None of this found a bug in reservations or traces.
+what, and asks a cause for each refusal. None of this found a bug in reservations or traces. The long runs found 16 instead, which
+had lain in the index of checkpoints through 240,000 seeds that were all too short for it.
 
 ## What went wrong with the simulation
 
