@@ -25,7 +25,7 @@ pub struct Board {
     pub number: u64,
     /// When it was written.
     pub time: Time,
-    /// How many lanes are swept. None, if the sweeper has resigned.
+    /// How many lanes are swept. Zero if the sweeper has resigned.
     pub sweeping: Lane,
     /// The next slot of each lane that has been used.
     pub lanes: Vec<(Lane, u64)>,

@@ -70,7 +70,7 @@ impl Follower {
         self.expecting = Instant::now();
     }
 
-    /// The log was at `state` so long ago. `sweeping` leaves out this committer's own.
+    /// The log was at `state`, `age` ago. `sweeping` leaves out this committer's own.
     pub fn saw(&mut self, state: &State, sweeping: Lane, age: Duration) {
         let now = Instant::now();
         self.checked = self.checked.max(now.checked_sub(age));
@@ -206,6 +206,7 @@ impl Committer {
         self.follower.last_post = slot.map(|slot| (slot, Instant::now()));
     }
 
+    /// `Some(None)` while the put is out, and `None` once it has failed.
     fn mark_posted(&mut self, numbers: &[u64], lane: Option<Option<Lane>>) {
         // Waiters are numbered in order.
         for waiter in self.waiters.iter_mut().filter(|w| numbers.binary_search(&w.number).is_ok()) {

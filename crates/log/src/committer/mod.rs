@@ -247,7 +247,7 @@ impl Committer {
         }
     }
 
-    /// It found the log at `state`, so long ago.
+    /// It found the log at `state`, `age` ago.
     fn saw(&mut self, state: &State, age: Duration) {
         self.tactics.saw(state, age);
         self.follower.saw(state, if self.tactics.leads(state) { 0 } else { state.sweeping }, age);

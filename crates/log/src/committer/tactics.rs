@@ -130,7 +130,7 @@ impl Tactics {
         }
     }
 
-    /// It found the log at `state`, so long ago.
+    /// It found the log at `state`, `age` ago.
     pub fn saw(&mut self, state: &State, age: Duration) {
         let now = Instant::now();
         self.checked = now.checked_sub(age).unwrap_or(self.checked);
@@ -172,6 +172,7 @@ impl Tactics {
         }
     }
 
+    /// How many times to send a segment at once. Zero if nobody waits for it: once, with no haste.
     fn copies(&self, segment: &Segment) -> usize {
         // Whole tables wait behind a transaction, in each of the logs that it passes through.
         let holds_others = |record: &Record| {
