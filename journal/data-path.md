@@ -59,3 +59,17 @@ And `update({"n": "n * 4"})` stored 0 for 2^62, as integers wrap by default. Bot
 
 A filter goes into the log with an overwrite or a serializable write, so its size and depth are capped. That came from reasoning: a condition of thousands of
 ORs would nest deeper than MessagePack decodes, and one such record would make a segment unreadable.
+
+## On a store, waiting was the cost
+
+The figures above are from memory, where only the processor counts. `make bench-lineitem` uses the store, with 12 million rows on a quiet machine.
+
+| | Append, ms | Open and scan, ms |
+|---|---|---|
+| At first (80c2970) | 3,128 | 1,089 |
+| Row groups fetched ahead of their turn, 32 at once, and uploads in parts of 8 MiB (015e49d): with 8 network threads; with malloc tuned | 2,801; 3,000 | 533; 457 |
+| Each large upload to the idlest endpoint (aaaebc9, measured at 819a4e2) | 2,006 | 595 |
+
+A row group's fetch takes longer than its decoding, so 16 at once had left the cores idle. I expected uploads in parts to do as much for the append, as one
+request carries only 80 MB a second, and they did next to nothing. The first four uploads all went to one node of the store, by a rule that was made to save
+a quiet writer connections. The last row is not that change alone: the store became faster meanwhile, and the append no longer includes opening the table.
