@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{Env, Failure};
 
@@ -80,6 +81,8 @@ pub struct Plan {
     pub delay: Duration,
     /// What pays for those.
     pub budget: Arc<Budget>,
+    /// The places of the requests under way.
+    pub places: Arc<Semaphore>,
     /// How long until one more goes whatever the budget says, in case a server froze.
     pub stuck: Duration,
     /// When to stop sending and waiting.
@@ -94,6 +97,9 @@ where
     T: Send + 'static,
     F: Future<Output = Result<T, Failure>> + Send + 'static,
 {
+    let Ok(_place) = timeout_at(plan.deadline, plan.places.acquire()).await else {
+        return Err(Failure::Transient("too many requests are waiting".to_owned()));
+    };
     let send = || tokio::spawn(timed(attempt(), plan.latency.clone()));
     let mut in_flight: FuturesUnordered<_> = (0..plan.copies).map(|_| send()).collect();
     let (mut delay, mut backoff) = (plan.delay, FIRST_BACKOFF);

@@ -80,3 +80,20 @@ async fn a_bucket_that_ignores_conditions_is_refused() {
     assert!(matches!(objects.prepare_to_write().await, Err(Error::Unsupported(_))));
     assert!(matches!(objects.test_racing_writes().await, Err(Error::Unsupported(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn requests_beyond_a_few_hundred_wait_their_turn() {
+    use ledgerline_bucket::{Haste, Objects, Policy};
+
+    let env = Env::simulated(1, tokio::time::Instant::now());
+    let bucket = Faulty::new(Arc::new(Memory::new(env.clone())), env.clone(), Faults::default());
+    bucket.script(|_, _| Some(Fault::Stall(Duration::from_millis(100))));
+    let objects = Objects::new(bucket.clone(), env, Policy::default());
+    let get = async move |objects: Objects| objects.get("key", None, Haste::Idle).await;
+    let gets = Vec::from_iter((0..2000).map(|_| tokio::spawn(get(objects.clone()))));
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    assert_eq!(bucket.take_counts().gets, 512);
+    for get in gets {
+        assert!(get.await.unwrap().unwrap().is_none());
+    }
+}

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Error, Result, Time};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::Calibration;
@@ -21,6 +22,8 @@ use crate::{Bucket, Creation, Env, Failure, Listed, Object};
 const STUCK: Duration = Duration::from_millis(800);
 /// A transfer slower than this is stuck.
 const SLOW_BYTES_PER_SECOND: f64 = 10e6;
+/// More wait their turn, so that a process with too much to do still has sockets, and time to answer pings.
+const REQUESTS_AT_ONCE: usize = 512;
 const SMALL_BYTES: u64 = 256 << 10;
 
 /// How hard to try.
@@ -69,6 +72,7 @@ pub struct Objects {
     reads: Arc<Latency>,
     writes: Arc<Latency>,
     budget: Arc<Budget>,
+    places: Arc<Semaphore>,
     calibration: Arc<Mutex<Option<Calibration>>>,
     calibrating: Arc<tokio::sync::Mutex<()>>,
     last_stamp: Arc<Mutex<Time>>,
@@ -84,6 +88,7 @@ impl Objects {
             reads: Latency::new(Duration::from_millis(30)),
             writes: Latency::new(Duration::from_millis(60)),
             budget: Budget::new(),
+            places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
             calibration: Arc::default(),
             calibrating: Arc::default(),
             last_stamp: Arc::default(),
@@ -237,6 +242,7 @@ impl Objects {
             copies,
             delay: delay + transfer,
             budget: self.budget.clone(),
+            places: self.places.clone(),
             stuck: stuck + transfer,
             deadline: Instant::now() + self.policy.patience + transfer * 10,
             latency: is_small.then(|| latency.clone()),
