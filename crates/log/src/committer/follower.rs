@@ -258,3 +258,7 @@ impl Committer {
         self.log.inbox_lanes.store(self.follower.board.sweeping, Relaxed);
     }
 }
+
+#[cfg(test)]
+#[path = "follower_tests.rs"]
+mod tests;

@@ -38,6 +38,11 @@ impl Parts {
         self.verdicts.extend(verdicts.into_iter().map(|verdict| (verdict.txn, (verdict, now))));
     }
 
+    #[cfg(test)]
+    pub fn remembered(&self) -> usize {
+        self.verdicts.len()
+    }
+
     /// The verdicts that `state` has yet to note.
     pub fn known_for(&self, state: &State) -> Vec<Verdict> {
         let known = |part: Undecided| self.verdicts.get(&part.txn).filter(|(v, _)| v.decides(part));
@@ -76,6 +81,9 @@ impl Committer {
             self.tactics.leads(&tip.state) || self.follower.position() <= tip.state.position
         };
         let Some(tip) = self.tip.as_ref().filter(|tip| is_needed && is_current(tip)) else {
+            if self.is_following() {
+                self.parts.verdicts.retain(|_, (_, used)| used.elapsed() < KEEP);
+            }
             return;
         };
         if tip.state.queue.is_empty()

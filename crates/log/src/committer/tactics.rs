@@ -244,7 +244,9 @@ impl Committer {
             self.stop_sweeping();
             self.waiters.retain(Waiter::is_own);
         }
-        if is_following || self.tactics.may_follow() && self.follower.should_look_first() {
+        // With no request it will not look, so its chores must not wait for that.
+        let looks_first = self.tactics.may_follow() && self.follower.should_look_first();
+        if is_following || looks_first && !self.waiters.is_empty() {
             return Move::Wait;
         }
         let Some(tip) = &self.tip else {
