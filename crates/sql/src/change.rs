@@ -114,8 +114,13 @@ impl Change {
         self.branches.iter().any(|branch| branch.side == side)
     }
 
-    /// Whether a merge matches only rows with a given value in this column of its target.
-    pub fn joins_on(&self, column: &str) -> bool {
+    /// Whether a merge matches only rows that have `value` in this column of its target.
+    pub fn joins_on(&self, column: &str, value: &Expr) -> bool {
+        let source = self.source.as_ref().map(|(name, _)| name);
+        let is_value = |expr: &Expr| match [expr, value].map(|it| column_of(source, it)) {
+            [Some(one), Some(other)] => one == other,
+            _ => expr == value,
+        };
         let is_column = |expr: &Expr| match expr {
             Expr::Identifier(name) => name.value == column,
             Expr::CompoundIdentifier(parts) => {
@@ -131,7 +136,8 @@ impl Change {
                     terms.extend([&**left, right]);
                 }
                 Expr::BinaryOp { left, op: BinaryOperator::Eq, right }
-                    if is_column(left) != is_column(right) =>
+                    if is_column(left) != is_column(right)
+                        && is_value(if is_column(left) { right } else { left }) =>
                 {
                     return true;
                 }
@@ -223,6 +229,18 @@ impl Change {
             }
             _ => plain_name(name),
         }
+    }
+}
+
+/// The name of the column that `expr` is, if that may be a column of `table`.
+fn column_of<'a>(table: Option<&String>, expr: &'a Expr) -> Option<&'a String> {
+    match expr {
+        Expr::Identifier(name) => Some(&name.value),
+        Expr::CompoundIdentifier(parts) => match parts.as_slice() {
+            [owner, name] if Some(&owner.value) == table => Some(&name.value),
+            _ => None,
+        },
+        _ => None,
     }
 }
 

@@ -34,11 +34,16 @@ pub async fn apply(change: Change, table: &TransactionTable, engine: &Engine) ->
     engine.add(TARGET, WithIds::new(&view))?;
     let (old, new) = (old_columns(&change, &view), new_columns(&change, &view));
     let plan = plan(&change, &view, &old, &new, engine).await?;
-    let edits = engine.answer(plan)?.stream().map(move |batch| split(&batch?, &old, &new));
     // Two merges that insert the same thing meet at its key. Without one, nothing else tells.
     let key: Vec<_> = view.shape().key().collect();
-    let is_keyed = !key.is_empty() && key.iter().all(|field| change.joins_on(&field.name));
-    let reads_all = change.has(Side::SourceOnly) && !is_keyed;
+    let mut reads_all = change.has(Side::SourceOnly) && key.is_empty();
+    for insert in change.branches.iter().filter(|branch| branch.side == Side::SourceOnly) {
+        let values = insert.values(&change, &new)?;
+        let mut keys =
+            new.iter().zip(&values).filter(|(name, _)| key.iter().any(|it| it.name == **name));
+        reads_all |= !keys.all(|(name, value)| change.joins_on(name, value));
+    }
+    let edits = engine.answer(plan)?.stream().map(move |batch| split(&batch?, &old, &new));
     let sets = |name: &str| change.branches.iter().any(|branch| branch.may_set(name));
     let is_merge = change.operation == Operation::Merge;
     let claims_keys = key.iter().any(|field| is_merge || sets(&field.name));
