@@ -83,3 +83,24 @@ async fn a_leader_that_saw_a_board_late_still_notes_its_verdicts_and_closes() {
     let (_door, arrivals) = mpsc::unbounded_channel();
     assert!(timeout(Duration::from_secs(600), committer.run(arrivals)).await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sweeper_that_follows_takes_no_posts() {
+    let mut committer = committer().await;
+    let id = committer.new_txn().request;
+    let write = Write { id, action: Action::Nothing, basis: None, part: None };
+    let mut saved = committer.ask(Request::Write(write));
+    committer.step();
+    while saved.try_recv().is_err() {
+        let event = futures::StreamExt::next(&mut committer.work).await.unwrap();
+        committer.handle(event);
+        committer.step();
+    }
+
+    committer.sweeper.start(0);
+    committer.show_board(1, Vec::new());
+    assert!(committer.leads() && committer.is_following());
+    let under_way = committer.work.len();
+    committer.sweep_if_due();
+    assert_eq!(committer.work.len(), under_way, "it probed its lanes");
+}
