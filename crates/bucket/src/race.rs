@@ -1,13 +1,14 @@
 //! Sends copies of one request until one of them gives an answer.
 
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{Env, Failure};
 
@@ -81,7 +82,7 @@ pub struct Plan {
     pub delay: Duration,
     /// What pays for those.
     pub budget: Arc<Budget>,
-    /// The places of the requests under way.
+    /// The places of all the copies under way.
     pub places: Arc<Semaphore>,
     /// How long until one more goes whatever the budget says, in case a server froze.
     pub stuck: Duration,
@@ -97,10 +98,11 @@ where
     T: Send + 'static,
     F: Future<Output = Result<T, Failure>> + Send + 'static,
 {
-    let Ok(_place) = timeout_at(plan.deadline, plan.places.acquire()).await else {
-        return Err(Failure::Transient("too many requests are waiting".to_owned()));
+    let wanted = Arc::new(());
+    let send = || {
+        let request = timed(attempt(), plan.latency.clone());
+        tokio::spawn(in_turn(request, plan.places.clone(), plan.stuck, Arc::downgrade(&wanted)))
     };
-    let send = || tokio::spawn(timed(attempt(), plan.latency.clone()));
     let mut in_flight: FuturesUnordered<_> = (0..plan.copies).map(|_| send()).collect();
     let (mut delay, mut backoff) = (plan.delay, FIRST_BACKOFF);
     let mut next_copy = Instant::now() + delay;
@@ -143,6 +145,29 @@ where
             }
         }
     }
+}
+
+/// Waits for a place, and then sends a copy if it is still wanted. This runs on a task of its own,
+/// so a caller that is no longer polled holds no place. Nor does a copy that is stuck.
+async fn in_turn<T>(
+    request: impl Future<Output = Result<T, Failure>>,
+    places: Arc<Semaphore>,
+    stuck: Duration,
+    wanted: Weak<()>,
+) -> Result<T, Failure> {
+    let place = match places.try_acquire() {
+        Ok(place) => place,
+        Err(_) => match places.acquire().await {
+            Ok(place) if wanted.strong_count() > 0 => place,
+            _ => return Err(Failure::Transient("it was not sent".to_owned())),
+        },
+    };
+    let mut request = pin!(request);
+    if let Ok(result) = timeout(stuck, &mut request).await {
+        return result;
+    }
+    drop(place);
+    request.await
 }
 
 async fn timed<T>(

@@ -82,7 +82,7 @@ async fn a_bucket_that_ignores_conditions_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn requests_beyond_a_few_hundred_wait_their_turn() {
+async fn requests_beyond_a_thousand_wait_their_turn() {
     use ledgerline_bucket::{Haste, Objects, Policy};
 
     let env = Env::simulated(1, tokio::time::Instant::now());
@@ -92,8 +92,28 @@ async fn requests_beyond_a_few_hundred_wait_their_turn() {
     let get = async move |objects: Objects| objects.get("key", None, Haste::Idle).await;
     let gets = Vec::from_iter((0..2000).map(|_| tokio::spawn(get(objects.clone()))));
     tokio::time::sleep(Duration::from_millis(50)).await;
-    assert_eq!(bucket.take_counts().gets, 512);
+    assert_eq!(bucket.take_counts().gets, 1024);
     for get in gets {
         assert!(get.await.unwrap().unwrap().is_none());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_nobody_polls_or_that_hang_hold_up_no_others() {
+    use ledgerline_bucket::{Haste, Objects, Policy};
+
+    for stall in [Duration::from_millis(100), Duration::from_secs(3600)] {
+        let env = Env::simulated(1, tokio::time::Instant::now());
+        let memory = Arc::new(Memory::new(env.clone()));
+        let bucket = Faulty::new(memory, env.clone(), Faults::default());
+        bucket.script(move |_, key| (key == "slow").then_some(Fault::Stall(stall)));
+        let objects = Objects::new(bucket, env, Policy::default());
+        let get = |key| Box::pin(tokio::task::unconstrained(objects.get(key, None, Haste::Idle)));
+        let mut unpolled = Vec::from_iter((0..2000).map(|_| get("slow")));
+        for get in &mut unpolled {
+            assert!(futures::poll!(get).is_pending());
+        }
+        let other = tokio::time::timeout(Duration::from_secs(2), get("other")).await;
+        assert!(matches!(other, Ok(Ok(None))), "{stall:?}");
     }
 }

@@ -23,7 +23,7 @@ const STUCK: Duration = Duration::from_millis(800);
 /// A transfer slower than this is stuck.
 const SLOW_BYTES_PER_SECOND: f64 = 10e6;
 /// More wait their turn, so that a process with too much to do still has sockets, and time to answer pings.
-const REQUESTS_AT_ONCE: usize = 512;
+const REQUESTS_AT_ONCE: usize = 1024;
 const SMALL_BYTES: u64 = 256 << 10;
 
 /// How hard to try.
