@@ -62,11 +62,12 @@ def over_time(axes, runs: list[Path]) -> None:
     top = axes.get_xaxis_transform()
     if never:
         axes.plot(never, [0.99] * len(never), "rx", markersize=3, transform=top, label="never")
-    for struck in {json.dumps(s["fault"]): s for s in records["struck"]}.values():
+    blows = {json.dumps(s["fault"]): s for s in records["struck"]}.values()
+    for number, struck in enumerate(sorted(blows, key=lambda struck: struck["at"])):
         at, fault = struck["at"], struck["fault"]
         verb = "kill" if "kill" in fault else "freeze"
         axes.axvspan(at, at + fault["for_s"], color="grey", alpha=0.3, zorder=0)
-        axes.text(at, 1.01, f"{verb}\n{fault[verb]}", transform=top, size=8)
+        axes.text(at, 1.01 + 0.04 * (number % 2), f"{verb} {fault[verb]}", transform=top, size=8)
     axes.set(xlabel="when each commit was due, in seconds")
 
 

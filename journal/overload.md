@@ -30,6 +30,9 @@ which were idle. Every step below was found by running it, reading the records, 
    Corvid's load, and from 193 to 168 at ten times that.
 8. **Stop reading when nobody waits** (`819a4e2`). A timeout of 300 ms on the lookup, meant for readers with no way to a relay, sent starved writers to read a log that grew faster than they could
    decode it, for up to 30 s. That is the mistake of step 1, made again within the hour. The bucket is now tried beside the relay, and whichever loses is dropped.
+9. **A bound on requests under way** (`6a20774`). One relay given 2,000 busy tables fell silent, its writers left, and 117 of 4,000 commits a second were saved. With the bound it saved 3,412.
+   My first bound was held by the caller's future, so streams that had read ahead and were no longer polled took every place, and a whole handle hung until its requests timed out.
+   The black-box check found that within half an hour. Each copy now holds its place on a task of its own, and gives it up if it is stuck (`d8a5df9`).
 
 **Not built.** Writing the next segment while the last is in flight would save about 15% of the wait by my estimate, but a lost race would leave an orphan at a later position,
 which the format would have to allow. Placing the hot table's part last would shorten its waits and lengthen every transaction by a put.
