@@ -1,5 +1,7 @@
 """Engines' commits become ordinary commits, and conflict as those do."""
 
+import time
+
 import ledgerline as ll
 import pyarrow as pa
 import pytest
@@ -275,3 +277,20 @@ def test_what_cannot_be_mapped_is_refused(catalog):
     with pytest.raises(BadRequestError, match="read-only"):
         catalog.load("t@v1").append(rows(2))
     assert native.version() == 1
+
+
+def test_a_rewrite_of_a_version_that_has_expired_is_a_conflict(catalog):
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"], retention=1)
+    read = native.append(rows(1, 2, 3)).version
+    change = prepare(catalog, "t", rewrite)
+    native.upsert(rows(4))
+    native.upsert(rows(5))
+    for _ in range(60):
+        time.sleep(1)
+        native.vacuum()
+        try:
+            native.scan(version=read + 1)
+        except ll.ExpiredError:
+            break
+    assert send(catalog, change) == 409
+    assert ids(native.scan()) == [1, 2, 3, 4, 5]

@@ -54,6 +54,14 @@ impl Failure {
         }
     }
 
+    /// A commit that rests on an expired version is outdated, where a read of one is a bad request.
+    pub fn of_commit(self) -> Self {
+        match self {
+            Self::Lake(Error::Expired(why)) => Self::Outdated(why),
+            other => other,
+        }
+    }
+
     fn status_and_type(&self) -> (StatusCode, &'static str) {
         use StatusCode as Is;
         match self {

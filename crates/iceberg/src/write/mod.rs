@@ -59,7 +59,8 @@ impl Catalog {
             return self.after_commit(&table).await;
         }
         let table = self.lake.table(name).await?;
-        self.save(Vec::from_iter(self.edit(&table, request).await?)).await?;
+        let edit = self.edit(&table, request).await.map_err(Failure::of_commit)?;
+        self.save(Vec::from_iter(edit)).await?;
         self.after_commit(&table).await
     }
 
@@ -69,7 +70,8 @@ impl Catalog {
             let name = request.identifier.as_ref().ok_or_else(|| invalid("a table is unnamed"))?;
             self.edit(&self.lake.table(&name.writable()?).await?, request).await
         });
-        self.save(try_join_all(edits).await?.into_iter().flatten().collect()).await
+        let edits = try_join_all(edits).await.map_err(Failure::of_commit)?;
+        self.save(edits.into_iter().flatten().collect()).await
     }
 
     /// CREATE TABLE AS.
@@ -154,7 +156,7 @@ impl Catalog {
             Err(Error::Conflict { reason: Reason::Sequence, .. }) if tables == 1 => Ok(()),
             // A repeat of a saved commit. Told that it failed, the engine would delete live files.
             Err(Error::AlreadyExists(problem)) => Err(Failure::Unknown(problem)),
-            Err(error) => Err(error.into()),
+            Err(error) => Err(Failure::from(error).of_commit()),
         }
     }
 
