@@ -107,7 +107,7 @@ def test_an_unknown_outcome_is_settled_after_the_outage(cluster):
     assert ids(fresh.table("shipments").scan()) == ([] if commit is None else [1])
 
 
-def test_the_cluster_runs_relays_with_this_command(cluster):
+def test_up_starts_relays_with_this_command(cluster):
     assert [relay["healthy"] for relay in cluster("up", "--relays", 1)["relays"]] == [True]
     table = ll.open(LAKE, via="relay").create_table("shipments", SCHEMA)
     assert table.append(rows(1)).version == 1
