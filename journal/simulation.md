@@ -54,6 +54,10 @@ seed had met: the simulation named its sets by itself, and did not watch their g
 has a scripted test that failed before (d7d0325). Roots, pieces and requests stay dated early. The log refuses one that is a minute ahead, and a
 look can be in doubt by an hour. Dated early, the worst that they meet is a refusal.
 
+**So was that one.** A commit dated early expires early, and the checker could not see it, because it measured retention from the commit's own date. Dating
+late is no cure: times only rise, so one slow look would put a table an hour ahead. So a process dates no commit while it may be over 4 s slow, and looks again.
+A slow look that agrees with an earlier, quick one keeps that one's precision, or the hourly look would stop a relay just when it is overloaded.
+
 No seed found a hole in R1 to R8 themselves. Every bug lay beside them: in what a caller is told afterwards, in a
 retry, or in the reading of the clock.
 

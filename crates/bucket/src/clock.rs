@@ -9,6 +9,8 @@ use tokio::time::Instant;
 const ROUNDING: Duration = Duration::from_secs(1);
 /// A look that took longer than this says little about the time.
 const QUICK: Duration = Duration::from_secs(1);
+/// How far a quick look may be wrong, either way.
+const ERROR: Duration = ROUNDING.saturating_add(QUICK);
 /// A wall clock that strays this far from the steady one was set, or the machine slept.
 const JUMP: Duration = Duration::from_millis(500);
 const LIFETIME: Duration = Duration::from_secs(3600);
@@ -45,6 +47,23 @@ impl Calibration {
         !self.doubt.is_zero()
     }
 
+    /// Whether it may be more than four seconds slow. A commit so dated would expire early.
+    pub fn is_vague(&self) -> bool {
+        self.doubt > ERROR
+    }
+
+    /// This look, with the doubt of an `earlier` one that was sharper and that it bears out.
+    pub fn after(self, earlier: Self) -> Self {
+        let store = earlier.store + (self.steady - earlier.steady);
+        let is_borne_out = self.store.since(store) <= earlier.doubt + ERROR
+            && store.since(self.store) <= self.doubt;
+        let is_trusted = !earlier.is_disputed && !earlier.has_jumped(self.wall);
+        if is_borne_out && is_trusted && earlier.doubt < self.doubt {
+            return Self { store: store.max(self.store), doubt: earlier.doubt, ..self };
+        }
+        self
+    }
+
     /// The time now. It follows the steady clock, so a wall clock that jumps cannot drag it.
     pub fn now(&self) -> Time {
         self.store + self.steady.elapsed()
@@ -63,10 +82,14 @@ impl Calibration {
 
     /// Whether it is time for another look.
     pub fn is_stale(&self, wall: Time) -> bool {
-        let (age, expected) = (self.steady.elapsed(), self.wall + self.steady.elapsed());
         let lifetime = if self.is_rough() { ROUGH_LIFETIME } else { LIFETIME };
         let lifetime = if self.is_disputed { DISPUTED_LIFETIME } else { lifetime };
-        wall.since(expected).max(expected.since(wall)) > JUMP || age > lifetime
+        self.has_jumped(wall) || self.steady.elapsed() > lifetime
+    }
+
+    fn has_jumped(&self, wall: Time) -> bool {
+        let expected = self.wall + self.steady.elapsed();
+        wall.since(expected).max(expected.since(wall)) > JUMP
     }
 }
 

@@ -1,4 +1,4 @@
-//! Time passes while both of a process's clocks stand still, as on a suspended machine.
+//! A commit's date, when a process's clocks stand still or its looks at the store's are slow.
 #![allow(clippy::unwrap_used)]
 
 mod world;
@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use ledgerline_bucket::testing::Profile;
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_bucket::{Env, Memory};
+use ledgerline_format::Error;
 use ledgerline_log::{Target, Via};
 use tokio::time::sleep;
-use world::World;
+use world::{Process, World};
 
 const CLOSE: Duration = Duration::from_secs(2);
 
@@ -53,4 +54,39 @@ async fn a_writer_learns_from_what_it_reads_that_it_has_fallen_behind() {
     writer.logs.view(table, Target::Latest).await.unwrap();
     writer.append(&[table]).await.unwrap();
     assert!(store.now().since(writer.logs.objects().now()) <= CLOSE);
+}
+
+/// Holds up the replies to a process's looks at the store's clock, for so long from now.
+fn slow_looks(process: &Process, span: Duration) {
+    let until = tokio::time::Instant::now() + span;
+    process.bucket.script(move |verb, key| {
+        let is_slow = verb == Verb::Put && key.contains("/probes/");
+        (is_slow && tokio::time::Instant::now() < until).then_some(Fault::SlowReply(CLOSE * 10))
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_slow_looks_do_not_date_a_commit_early() {
+    let world = World::new(Profile::S3, 1);
+    let table = world.process(Via::Direct).create("t").await;
+    sleep(CLOSE * 100).await;
+    let me = world.process(Via::Direct);
+    slow_looks(&me, CLOSE * 19);
+    me.logs.objects().prepare_to_write().await.unwrap();
+    let began = world.env().now();
+    let saved = me.append(&[table]).await.unwrap();
+    assert!(began.since(saved.marks[0].time) <= CLOSE, "{:?}", began.since(saved.marks[0].time));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_looks_stop_only_a_process_that_never_had_a_quick_one() {
+    let world = World::new(Profile::S3, 1);
+    let (old, new) = (world.process(Via::Direct), world.process(Via::Direct));
+    let table = old.create("t").await;
+    sleep(Duration::from_hours(2)).await;
+    slow_looks(&old, Duration::from_hours(1));
+    slow_looks(&new, Duration::from_hours(1));
+    assert!(matches!(new.append(&[table]).await, Err(Error::Unavailable(_))));
+    let saved = old.append(&[table]).await.unwrap();
+    assert!(world.env().now().since(saved.marks[0].time) <= CLOSE);
 }

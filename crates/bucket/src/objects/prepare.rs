@@ -20,12 +20,35 @@ impl Objects {
         if is_ready() {
             return Ok(());
         }
-        let mut calibration = self.probe().await?;
+        let mut calibration = self.look().await?;
         if calibration.is_rough() {
-            calibration = self.probe().await?;
+            calibration = self.look().await?.after(calibration);
         }
         *self.calibration.lock() = Some(calibration);
         Ok(())
+    }
+
+    /// If looks at the store's clock were too slow to date a commit by, looks until one is not.
+    pub async fn prepare_to_date(&self) -> Result<()> {
+        let is_vague = || self.calibration.lock().is_some_and(|it| it.is_vague());
+        let deadline = Instant::now() + self.policy.patience;
+        while is_vague() {
+            if Instant::now() > deadline {
+                let why = "the bucket answers too slowly to tell the time by; try again";
+                return Err(Error::Unavailable(why.to_owned()));
+            }
+            let _alone = self.calibrating.lock().await;
+            if is_vague() {
+                let calibration = self.look().await?;
+                *self.calibration.lock() = Some(calibration);
+            }
+        }
+        Ok(())
+    }
+
+    async fn look(&self) -> Result<Calibration> {
+        let new = self.probe().await?;
+        Ok(self.calibration.lock().map_or(new, |earlier| new.after(earlier)))
     }
 
     async fn probe(&self) -> Result<Calibration> {

@@ -104,6 +104,7 @@ impl Logs {
         request: Request,
         delivery: Delivery,
     ) -> Result<Answer> {
+        self.objects().prepare_to_date().await?;
         let (reply, answer) = oneshot::channel();
         let mut waiter = Waiter::new(request, Some((reply, delivery)));
         {
