@@ -108,26 +108,42 @@ async fn a_replay_of_an_expired_batch_is_never_given_another_batch_s_commit() {
     assert_eq!(table.version().await.unwrap(), 3);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_writers_last_transaction_is_replayed_after_it_has_expired() {
+/// What a writer's last transaction is told when it is sent again after its commit has expired.
+/// It reads one table and writes to two, of which the first `named` carry the writer's name.
+async fn replay_expired_transaction(named: usize) -> Result<Vec<(u64, bool)>, Error> {
     let world = World::new(20);
     let lake = world.lake();
     let tables = [world.table("a", &[]).await, world.table("b", &[&[(9, 9)]]).await];
+    let read = world.table("c", &[&[(9, 9)]]).await;
     let batch = async || {
-        let transaction = lake.transaction(Isolation::default());
-        for table in &tables {
-            let table = table.once(Token { name: "billing".to_owned(), epoch: 0, sequence: 0 });
-            transaction.join(&table).unwrap().append(rows(&[(1, 1)])).await.unwrap();
+        let transaction = lake.transaction(Isolation::Serializable);
+        transaction.join(&read)?.scan(None, None).await?.collect().await?;
+        for (index, table) in tables.iter().enumerate() {
+            let token = Token { name: "billing".to_owned(), epoch: 0, sequence: 0 };
+            let table = if index < named { table.once(token) } else { table.clone() };
+            transaction.join(&table)?.append(rows(&[(1, 1)])).await?;
         }
-        let commits = transaction.commit().await.unwrap();
-        Vec::from_iter(commits.values().map(|commit| (commit.version, commit.replayed)))
+        let commits = transaction.commit().await?;
+        Ok(Vec::from_iter(commits.values().map(|commit| (commit.version, commit.replayed))))
     };
-    assert_eq!(batch().await, [(1, false), (2, false)]);
-    for table in &tables {
+    assert_eq!(batch().await, Ok(vec![(1, false), (2, false)]));
+    for table in tables.iter().chain([&read]) {
         table.append(rows(&[(2, 2)])).await.unwrap();
     }
     sleep(DAY * 400).await;
     lake.vacuum(VacuumOptions::default(), |_, _| {}).await.unwrap();
     assert!(matches!(tables[1].scan(ScanOptions::version(2)).await, Err(Error::Expired(_))));
-    assert_eq!(batch().await, [(1, true), (2, true)]);
+    let again = batch().await;
+    assert_eq!((tables[0].version().await, tables[1].version().await), (Ok(2), Ok(3)));
+    again
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writers_last_transaction_is_replayed_after_it_has_expired() {
+    assert_eq!(replay_expired_transaction(2).await, Ok(vec![(1, true), (2, true)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_version_that_no_table_remembers_is_not_made_up_for_a_replay() {
+    assert!(matches!(replay_expired_transaction(1).await, Err(Error::AlreadyExists(_))));
 }

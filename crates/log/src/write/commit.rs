@@ -51,7 +51,8 @@ impl Edit {
 pub struct Saved {
     /// Its id.
     pub id: CommitId,
-    /// Its place in each table, in the order of the edits.
+    /// Its place in each table, in the order of the edits. A table that was only read keeps no
+    /// record of it, so once that version has expired its mark is the default.
     pub marks: Vec<Mark>,
     /// Whether its named writer had saved it before, so that this call added nothing.
     pub replayed: bool,

@@ -143,7 +143,10 @@ impl Logs {
             {
                 return Ok(mark);
             }
-            Ok(self.view(edit.table, Target::AsOf(mark.time)).await?.mark)
+            match self.view(edit.table, Target::AsOf(mark.time)).await {
+                Err(Error::Expired(_)) if edit.change.is_none() => Ok(Mark::default()),
+                view => Ok(view?.mark),
+            }
         };
         try_join_all(edits.iter().map(mark_in)).await
     }
