@@ -68,7 +68,9 @@ no filter, and Spark's `UPDATE` and `INSERT OVERWRITE` both arrive as "overwrite
 | **Claim the whole table unless the request shows that it is something less** | A plain `UPDATE` from Spark now loses to any racing change of rows |
 
 What shows it is Spark 4.1's count of merged rows in the summary, having no new file, or the snapshot property `ledgerline.replaces`. Reading Java's client for this turned up a second hole: a `MERGE`
-that matches no file is labelled "append", and so claimed no keys. The same count now closes it. One hole cannot be closed from our side: PyIceberg sends an overwrite that found nothing as a plain append.
+that matches no file is labelled "append", and so claimed no keys. The same count now closes it. One hole cannot be closed from our side: PyIceberg sends an overwrite or an upsert that found nothing as a plain append.
+To claim keys for every append would close it for upserts, but breaks the promise that an append is never refused. So a table's owner chooses, with `ledgerline.engine-appends-claim-keys`.
+That is better than the job's property, which protects a table only if every job remembers it.
 
 ## DuckDB could not read a table that was being written
 

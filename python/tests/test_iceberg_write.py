@@ -200,6 +200,24 @@ def test_an_overwrite_after_a_change_of_other_rows(catalog, rival, is_in_range, 
     assert (3 in ids(native.scan())) == is_saved
 
 
+@pytest.mark.parametrize("claims", ["false", "true"])
+def test_a_table_can_have_upserts_that_match_nothing_claim_their_keys(catalog, claims):
+    properties = {"ledgerline.engine-appends-claim-keys": claims}
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"], properties=properties)
+    native.append(rows(1))
+
+    def upsert(id):
+        return prepare(catalog, "t", lambda t: t.upsert(rows(id), join_cols=["id"]))
+
+    upserts = [upsert(2), upsert(3), upsert(3), upsert(4)]
+    native.upsert(rows(2))
+    statuses = [send(catalog, change) for change in upserts]
+    if claims == "true":
+        assert (statuses, ids(native.scan())) == ([409, 204, 409, 204], [1, 2, 3, 4])
+    else:
+        assert (statuses, ids(native.scan())) == ([204] * 4, [1, 2, 2, 3, 3, 4])
+
+
 def test_an_overwrite_passes_appends_and_stops_a_later_upsert(catalog):
     native = catalog.lake.create_table("t", SCHEMA, key=["id"])
     native.append(rows(1, 2))

@@ -13,6 +13,8 @@ use crate::failure::Result;
 
 /// The snapshot property in which a job may give the condition that it overwrites, or `false`.
 const REPLACES: &str = "ledgerline.replaces";
+/// The table property that, if `true`, has every engine's append claim its keys like an upsert.
+const APPENDS_CLAIM_KEYS: &str = "ledgerline.engine-appends-claim-keys";
 /// Spark counts these for a MERGE, and for nothing else.
 const MERGE_INSERTS: &str = "spark.merge-into.num-target-rows-inserted";
 
@@ -46,7 +48,11 @@ impl Intent {
             && wish.summaries("operation").all(|name| name == "append")
             && !any_says(REPLACES)
         {
-            Self::Append
+            // An upsert that matched no row looks just like this.
+            let definition = shape.definition();
+            let claims =
+                definition.properties.get(APPENDS_CLAIM_KEYS).is_some_and(|it| it == "true");
+            if claims && !definition.key.is_empty() { Self::Edit } else { Self::Append }
         } else if files.added.is_empty() {
             Self::Edit
         } else {
