@@ -43,3 +43,18 @@ the store. Their pings needed a pass, so they timed out; so did the first read o
 589 of 75,138 commits. Pings now go to `/health` and wait on no bucket, a writer waits for the roster however long it takes, and probes and passes are
 spread over sixteen folders. In the same spirit, a writer that follows a sweeper leaves overdue parts to it. Having it also poll the log less
 often the longer it had waited was tried, and tripled the p99 with no relay: slow polling looks like a silent sweeper.
+
+## Memory for calls
+
+At first four large calls had a place each, for the whole of their commits, and a call counted for its length. Four commits stuck on one table
+then stopped every other large one. And length is no measure: 9 MiB of one letter packs into less than 1 KiB, and each parcel within a call could unpack to 1 GiB again.
+
+| Option | Trouble |
+|---|---|
+| Give the place back once the call is decoded | Nothing bounds the decoded calls |
+| Trust the size in zstd's header | It says nothing of the parcels inside |
+| Wait for room | Stuck calls hold up the others again, only later |
+| **Count the bytes while unpacking, hold that much room until the answer, and turn away what does not fit** | Serde passes no context, so the count is in a thread-local |
+
+A call is first decoded within 1 MiB on the spot. If that is not enough it is decoded again on a thread apart, two at a time. What is counted is
+MessagePack, not the structures made of it: a call built for the purpose takes many times more, but its sender could as well delete the lake.

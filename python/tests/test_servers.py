@@ -92,6 +92,38 @@ def test_the_catalog_refuses_a_giant_body(words):
         assert "length limit" in reply.json()["error"]["message"]
 
 
+def frame(kind, body):
+    """A plain frame, from docs/format.md alone."""
+    checked, crc = b"\x01" + kind + b"\x00" + body, 0xFFFFFFFF
+    for byte in checked:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return b"LDGL" + (crc ^ 0xFFFFFFFF).to_bytes(4, "little") + checked
+
+
+def test_the_key_in_the_list_of_relays_opens_lookups_and_nothing_else(words, folder):
+    find, announce = (
+        frame(b"c", b"\x81\xa4find\xa9shipments"),
+        frame(b"c", b"\x81\xa8announce\xa4lake"),
+    )
+
+    def post(path, key, call):
+        headers = {"authorization": f"Bearer {key}"} if key else {}
+        reply = requests.post(f"{server.url}/v1/{path}", call, headers=headers)
+        return reply.status_code, b"depot" in reply.content
+
+    with Server(*words("relay")) as server:
+        server.wait_until_healthy()
+        key = re.search(rb"[0-9a-f]{32}", (folder / "lake/relays").read_bytes())[0].decode()
+        assert post("read", key, find) == (200, True)
+        assert post("read", None, find) == post("read", key[::-1], find) == (401, False)
+        assert post("call", key, find) == (401, False)
+        assert post("read", key, announce) == (403, False)
+        assert key not in requests.get(f"{server.url}/metrics").text
+    assert key not in "".join(server.log)
+
+
 @pytest.fixture
 def private(lake, tmp_path):
     """A folder that the table `t` imports. A third of its rows are dead, so a rewrite is due."""

@@ -5,6 +5,7 @@
 //! ```
 //! The body is MessagePack with named fields, so any language can read it.
 
+use std::cell::Cell;
 use std::io::Read;
 
 use bytes::Bytes;
@@ -20,6 +21,11 @@ const ZSTD: u8 = 1;
 const PACK_FROM_BYTES: usize = 2048;
 /// Keeps a hostile object from unpacking into all of memory.
 const MAX_BODY_BYTES: u64 = 1 << 30;
+
+thread_local! {
+    /// The bytes left to a [`decode_within`]. Serde has no way to hand them to the frames within a frame.
+    static ALLOWANCE: Cell<Option<u64>> = const { Cell::new(None) };
+}
 
 /// Something stored as an object of its own.
 pub trait Framed: Serialize + DeserializeOwned {
@@ -42,6 +48,9 @@ pub enum DecodeError {
     /// It belongs somewhere else.
     #[error("it holds another kind of object")]
     WrongKind,
+    /// It unpacks to more than its reader will take.
+    #[error("it is too large")]
+    TooLarge,
     /// It is intact but makes no sense.
     #[error("its body is malformed: {0}")]
     Malformed(String),
@@ -70,16 +79,36 @@ pub fn decode<T: Framed>(bytes: &[u8]) -> Result<T, DecodeError> {
     match checked {
         [version, ..] if *version > VERSION => Err(DecodeError::TooNew(*version)),
         [_, kind, ..] if *kind != T::KIND => Err(DecodeError::WrongKind),
-        [_, _, PLAIN, body @ ..] => rmp_serde::from_slice(body).map_err(malformed),
-        [_, _, ZSTD, body @ ..] => rmp_serde::from_slice(&unpack(body)?).map_err(malformed),
+        [_, _, PLAIN, body @ ..] => parse(body),
+        [_, _, ZSTD, body @ ..] => parse(&unpack(body)?),
         _ => Err(DecodeError::NotFramed),
     }
+}
+
+/// As [`decode`], if its body and those of all frames within it come to fewer than `most` bytes
+/// unpacked. Also says how many.
+pub fn decode_within<T: Framed>(bytes: &[u8], most: u64) -> Result<(T, u64), DecodeError> {
+    ALLOWANCE.set(Some(most));
+    let decoded = decode(bytes);
+    match ALLOWANCE.take() {
+        Some(left @ 1..) => Ok((decoded?, most - left)),
+        _ => Err(DecodeError::TooLarge),
+    }
+}
+
+fn parse<T: Framed>(body: &[u8]) -> Result<T, DecodeError> {
+    ALLOWANCE.set(ALLOWANCE.get().map(|left| left.saturating_sub(body.len() as u64)));
+    if ALLOWANCE.get() == Some(0) {
+        return Err(DecodeError::TooLarge);
+    }
+    rmp_serde::from_slice(body).map_err(malformed)
 }
 
 fn unpack(packed: &[u8]) -> Result<Vec<u8>, DecodeError> {
     let mut body = Vec::new();
     let decoder = zstd::Decoder::with_buffer(packed).map_err(malformed)?;
-    decoder.take(MAX_BODY_BYTES).read_to_end(&mut body).map_err(malformed)?;
+    let most = ALLOWANCE.get().map_or(MAX_BODY_BYTES, |left| left.min(MAX_BODY_BYTES));
+    decoder.take(most).read_to_end(&mut body).map_err(malformed)?;
     Ok(body)
 }
 

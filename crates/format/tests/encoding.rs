@@ -130,3 +130,19 @@ fn a_list_is_read_back_in_either_form_and_as_last_changed() {
         assert_eq!(*read(&codec::encode(&Listing(list))).0, numbers);
     }
 }
+
+#[test]
+fn an_allowance_covers_the_parcels_within_a_frame() {
+    #[derive(Debug, serde::Serialize, serde::Deserialize)]
+    struct Names(List<String>);
+    impl Framed for Names {
+        const KIND: u8 = b'?';
+    }
+    // Ten parcels of 2 MiB each, which pack to almost nothing.
+    let bytes = codec::encode(&Names(vec!["a".repeat(1024); 20_480].into()));
+    assert!(bytes.len() < 1 << 16);
+    assert_eq!(codec::decode_within::<Names>(&bytes, 20 << 20).unwrap_err(), DecodeError::TooLarge);
+    let (names, unpacked) = codec::decode_within::<Names>(&bytes, 21 << 20).unwrap();
+    assert_eq!((names.0.len(), unpacked >> 20), (20_480, 20));
+    assert!(codec::decode::<Names>(&bytes).is_ok(), "the allowance outlived its call");
+}

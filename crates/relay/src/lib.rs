@@ -13,5 +13,5 @@ pub use server::{Args, serve};
 const CALL: &str = "/v1/call";
 /// The path for calls that need no pass, and only read.
 const READ: &str = "/v1/read";
-/// Larger calls have connections and a few places of their own, so they never hold up ordinary commits.
+/// Larger calls have connections and room of their own, so they never hold up ordinary commits.
 const ORDINARY_CALL: u64 = 256 << 10;

@@ -8,10 +8,11 @@ use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
+use futures::StreamExt;
 use ledgerline_bucket::Objects;
 use ledgerline_format::Result;
 use ledgerline_log::Options;
-use ledgerline_log::relay::Relay;
+use ledgerline_log::relay::{Relay, Room};
 use ledgerline_serve::{Listen, bearer};
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
@@ -23,7 +24,9 @@ use crate::{CALL, Http, ORDINARY_CALL, READ};
 
 const LARGEST_CALL: usize = 64 << 20;
 const LARGEST_READ: usize = 1024;
-const LARGE_CALLS_AT_ONCE: usize = 4;
+/// The bytes of all calls under way, as they were sent. The relay also bounds what they unpack to.
+const ALL_ORDINARY_CALLS: usize = 256 << 20;
+const ALL_LARGE_CALLS: usize = 512 << 20;
 const CALLS_AT_ONCE: usize = 32_768;
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a stopping relay spends on leaving the roster, and later on its last checkpoints.
@@ -46,7 +49,7 @@ struct Service {
     gate: Gate,
     metrics: Metrics,
     calls: Semaphore,
-    large_calls: Semaphore,
+    room: Room,
     /// Apart, so that readers cannot crowd out commits.
     reads: Semaphore,
 }
@@ -65,7 +68,7 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         gate: Gate::new(objects.clone()),
         metrics,
         calls: Semaphore::new(CALLS_AT_ONCE),
-        large_calls: Semaphore::new(LARGE_CALLS_AT_ONCE),
+        room: Room::new(ORDINARY_CALL, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
         reads: Semaphore::new(CALLS_AT_ONCE / 4),
     });
     let routes = Router::new()
@@ -114,9 +117,11 @@ async fn call(
         Ok(false) => return Err(service.refuse()),
         Err(_) => return Ok(service.turn_away()),
     }
-    let _large_place = match body.size_hint().upper() {
-        Some(bytes) if bytes <= ORDINARY_CALL => None,
-        _ => Some(service.large_calls.acquire().await),
+    let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(LARGEST_CALL as u64);
+    let Some(_room) = service.room.take(bytes) else {
+        // A caller that is cut off while it sends would take the relay for dead.
+        let _ = timeout(UPLOAD_TIMEOUT, body.into_data_stream().count()).await;
+        return Ok(service.turn_away());
     };
     let reply = service.relay.serve(&receive(body, LARGEST_CALL).await?).await;
     service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());

@@ -12,17 +12,18 @@ use std::time::Duration;
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Bucket, Env, Memory, Objects, Policy};
 use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{LogId, layout};
+use ledgerline_format::{DataFile, Location, LogId, TableId, layout};
 use ledgerline_log::relay::{Network, roster};
 use ledgerline_log::{Logs, Options, Via};
 use ledgerline_relay::{Args, Http, serve};
 use ledgerline_serve::Listen;
 use reqwest::StatusCode;
 use tokio::sync::oneshot;
-use world::Process;
+use world::{Process, edit};
 
 struct Running {
     memory: Arc<Memory>,
+    bucket: Arc<Faulty>,
     url: String,
     stop: oneshot::Sender<()>,
     stopped: tokio::task::JoinHandle<ledgerline_format::Result<()>>,
@@ -34,13 +35,14 @@ fn objects(bucket: Arc<dyn Bucket>) -> Objects {
 
 async fn start() -> Running {
     let memory = Arc::new(Memory::new(Env::system()));
+    let bucket = Faulty::new(memory.clone(), Env::system(), Faults::default());
     let (stop, stopping) = oneshot::channel();
     let args = Args { listen: Listen::loopback(), advertise: None };
     let stopped =
-        tokio::spawn(serve(objects(memory.clone()), args, async { drop(stopping.await) }));
+        tokio::spawn(serve(objects(bucket.clone()), args, async { drop(stopping.await) }));
     loop {
         if let Some(relay) = roster(&objects(memory.clone())).await.unwrap().pop() {
-            return Running { memory, url: relay.address, stop, stopped };
+            return Running { memory, bucket, url: relay.address, stop, stopped };
         }
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
@@ -101,6 +103,42 @@ async fn junk_and_giant_calls_do_no_harm() {
     http.call(&relay.url, "junk".into()).await.unwrap();
     http.call(&relay.url, vec![0; 65 << 20].into()).await.unwrap_err();
     writer(&relay.memory).create("t").await;
+}
+
+/// Commits a list of files whose names are `length` characters of `text`.
+async fn commit_long_names(me: &Process, table: TableId, text: &str, length: usize) -> bool {
+    let mut change = me.staged(table).await;
+    let like = change.add[0].clone();
+    let file =
+        |at| DataFile { location: Location::Imported(text[at..][..length].into()), ..like.clone() };
+    change.add = (0..text.len() / length).map(|n| file(n * length)).collect();
+    me.logs.commit(vec![edit(table, change)]).await.is_ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_calls_that_are_stuck_hold_up_no_others() {
+    let relay = start().await;
+    let (me, env) = (writer(&relay.memory), Env::system());
+    let (stuck, free) = (me.create("stuck").await, me.create("free").await);
+    let folder = format!("{stuck}/log/");
+    relay.bucket.script(move |verb, key| {
+        (verb == Verb::Create && key.contains(&folder))
+            .then_some(Fault::Stall(Duration::from_hours(1)))
+    });
+    // Random, so that packing cannot make an ordinary call of it.
+    let noise = String::from_iter((0..1 << 16).map(|_| format!("{:016x}", env.random())));
+    let giants = (0..8).map(|_| commit_long_names(&me, stuck, &noise, 512));
+    let others = async {
+        for _ in 0..5 {
+            assert!(commit_long_names(&me, free, &noise, 512).await);
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = futures::future::select_all(giants.map(Box::pin)) => panic!("a stuck call ended"),
+        // Less than the 30 s after which writers give up on a call, and so free its room.
+        done = tokio::time::timeout(Duration::from_secs(25), others) => done.unwrap(),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,7 +4,9 @@
 //! So everything here, from the roster to the choice of a relay, may be wrong at no cost but time.
 //! This module has the logic; a [`Network`] carries its bytes.
 
+mod intake;
 mod known;
+mod room;
 mod roster;
 mod route;
 mod server;
@@ -18,6 +20,7 @@ use ledgerline_format::{Answer, LogId, Request, TableId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::known::Relays;
+pub use self::room::{Place, Room};
 pub use self::roster::{Member, roster};
 pub use self::server::Relay;
 use crate::read::Description;

@@ -9,12 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::Objects;
-use ledgerline_format::codec::DecodeError;
 use ledgerline_format::{Error, Request, Result, Write, codec};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::intake::Intake;
 use super::roster::Roster;
-use super::{Call, Member, Network, Relays, Reply};
+use super::{Call, Member, Network, Place, Relays, Reply};
 use crate::committer::Delivery;
 use crate::write::Transaction;
 use crate::{Logs, Options, Via};
@@ -28,6 +28,7 @@ const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A transaction whose writer has gone is driven on for this long.
 const DRIVE_TIMEOUT: Duration = Duration::from_secs(60);
+const LARGEST_LOOKUP: u64 = 4096;
 
 /// A relay, without its sockets.
 #[derive(Debug)]
@@ -35,6 +36,7 @@ pub struct Relay {
     logs: Logs,
     relays: Arc<Relays>,
     me: Member,
+    intake: Intake,
     /// Whether it has put itself on the roster, and is not leaving.
     is_listed: AtomicBool,
 }
@@ -51,7 +53,7 @@ impl Relay {
         let relays = Relays::new(objects.clone(), network, Some(me.clone()));
         let options = Options { via: Via::Auto, ..options };
         let logs = Logs::with_relays(objects, options, Some(relays.clone()));
-        Self { logs, relays, me, is_listed: AtomicBool::new(false) }
+        Self { logs, relays, me, intake: Intake::new(), is_listed: AtomicBool::new(false) }
     }
 
     /// Its logs.
@@ -125,9 +127,9 @@ impl Relay {
 
     /// Answers a call from someone who has shown that they may write to the lake.
     pub async fn serve(&self, call: &[u8]) -> Bytes {
-        let reply = match decode(call).await {
-            Ok(call) => self.answer(call).await,
-            Err(error) => Err(Error::InvalidInput(format!("the call is unreadable: {error}"))),
+        let reply = match self.intake.admit(call).await {
+            Ok((call, place)) => self.answer(call, place).await,
+            Err(error) => Err(error),
         };
         codec::encode(&reply.unwrap_or_else(|error| match error {
             Error::NotFound(_) => Reply::Gone,
@@ -143,7 +145,9 @@ impl Relay {
 
     /// Answers a call from someone who has shown such a key, unless it needs the right to write.
     pub async fn serve_reader(&self, call: &[u8]) -> Option<Bytes> {
-        let Ok(Call::Find(_)) = codec::decode(call) else { return None };
+        let Ok((Call::Find(_), _)) = codec::decode_within(call, LARGEST_LOOKUP) else {
+            return None;
+        };
         Some(self.serve(call).await)
     }
 
@@ -152,7 +156,7 @@ impl Relay {
         codec::encode(&Reply::Busy)
     }
 
-    async fn answer(&self, call: Call) -> Result<Reply> {
+    async fn answer(&self, call: Call, place: Place) -> Result<Reply> {
         let logs = &self.logs;
         if let Call::Drive(Transaction { id, .. })
         | Call::Submit { request: Request::Write(Write { id, .. }), .. } = &call
@@ -188,6 +192,7 @@ impl Relay {
                 // A task of its own, so that a writer who hangs up leaves no part undecided.
                 let driver = logs.clone();
                 let ending = logs.0.tasks.spawn(async move {
+                    let _place = place;
                     timeout(DRIVE_TIMEOUT, driver.drive_here(&txn, &Delivery::default())).await
                 });
                 match ending.await {
@@ -197,14 +202,4 @@ impl Relay {
             }
         }
     }
-}
-
-/// A giant commit takes a second to decode, which must not hold up a thread that commits.
-async fn decode(call: &[u8]) -> Result<Call, DecodeError> {
-    if call.len() <= 64 << 10 {
-        return codec::decode(call);
-    }
-    let call = call.to_vec();
-    let decoded = tokio::task::spawn_blocking(move || codec::decode(&call)).await;
-    decoded.unwrap_or_else(|stopped| Err(DecodeError::Malformed(stopped.to_string())))
 }
