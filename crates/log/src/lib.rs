@@ -12,6 +12,7 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod bases;
 mod committer;
 mod log;
 mod logs;

@@ -1,6 +1,5 @@
 //! One log, and what this process knows of it.
 
-use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -11,14 +10,15 @@ use ledgerline_format::{
     Checkpoint, Checkpoints, Definition, Error, FileName, LogId, Manifest, Pin, Position, Result,
     Root, Segment, Stretch,
 };
+use ledgerline_manifest::Manifests;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::bases::Bases;
 use crate::committer::Door;
 use crate::read::{Floors, Head};
 
-const CACHED_BASES: usize = 48;
 /// A table remembers an origin's numbers until the origin falls silent, so none lasts for ever.
 const NAMES_PER_ORIGIN: u32 = 1 << 16;
 
@@ -50,8 +50,7 @@ pub struct Log {
     /// Held while refreshing. Holds the number of calls that the last refresh is fresh enough for.
     refreshed_for: tokio::sync::Mutex<u64>,
     refresh_calls: AtomicU64,
-    /// Most recently used first.
-    bases: Mutex<VecDeque<Arc<Base>>>,
+    bases: Mutex<Bases>,
     last_data_name: Mutex<Option<FileName>>,
     pub(crate) told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
@@ -62,7 +61,7 @@ pub struct Log {
 }
 
 impl Log {
-    pub(crate) fn new(id: LogId, objects: Objects) -> Arc<Self> {
+    pub(crate) fn new(id: LogId, objects: Objects, manifests: Manifests) -> Arc<Self> {
         Arc::new_cyclic(|me| Self {
             me: me.clone(),
             id,
@@ -70,7 +69,7 @@ impl Log {
             known: Mutex::default(),
             refreshed_for: tokio::sync::Mutex::default(),
             refresh_calls: AtomicU64::default(),
-            bases: Mutex::default(),
+            bases: Mutex::new(Bases::new(id, manifests)),
             last_data_name: Mutex::default(),
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),
@@ -190,27 +189,20 @@ impl Log {
     }
 
     pub(crate) fn cached_base(&self, checkpoint: Checkpoint) -> Option<Arc<Base>> {
-        let mut bases = self.bases.lock();
-        let place = bases.iter().position(|base| base.checkpoint == Some(checkpoint))?;
-        let base = bases.remove(place)?;
-        bases.push_front(base.clone());
-        Some(base)
+        self.bases.lock().get(checkpoint)
     }
 
     pub(crate) fn keep_base(&self, checkpoint: Checkpoint, root: &Root) -> Arc<Base> {
-        self.cached_base(checkpoint).unwrap_or_else(|| {
-            let base = Arc::new(Base {
+        let mut bases = self.bases.lock();
+        bases.get(checkpoint).unwrap_or_else(|| {
+            bases.keep(Base {
                 checkpoint: Some(checkpoint),
                 manifest: root.manifest.clone(),
                 definition: root.state.table.definition.clone(),
                 earlier: root.state.checkpoints.clone(),
                 pin: None,
                 stretch: root.stretch.clone(),
-            });
-            let mut bases = self.bases.lock();
-            bases.truncate(CACHED_BASES - 1);
-            bases.push_front(base.clone());
-            base
+            })
         })
     }
 }

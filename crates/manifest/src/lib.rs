@@ -29,7 +29,7 @@ use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
-    Commit, Filter, IdSet, LiveFile, Manifest, Result, RowId, SetEdit, TableId,
+    Commit, FileName, Filter, IdSet, LiveFile, Manifest, Result, RowId, SetEdit, TableId,
 };
 
 use crate::block::Block;
@@ -169,6 +169,16 @@ impl Manifests {
             pieces.members(set, &SetEdit::default(), &Ranges::all()).await?;
         }
         Ok(())
+    }
+
+    /// Drops pieces from the cache, as they are unlikely to be read again.
+    pub fn forget(&self, table: TableId, pieces: impl IntoIterator<Item = FileName>) {
+        pieces.into_iter().for_each(|piece| self.pieces(table).forget(piece));
+    }
+
+    /// How much the cache holds.
+    pub fn cached_bytes(&self) -> usize {
+        self.0.cached_bytes()
     }
 
     async fn find(

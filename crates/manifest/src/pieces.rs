@@ -1,5 +1,6 @@
 //! Reading frames out of pieces, through a cache, and writing new pieces.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -37,27 +38,43 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(objects: Objects, shape: Shape) -> Self {
-        let cache = Mutex::new(Cache { frames: LruCache::unbounded(), bytes: 0 });
+        let frames = LruCache::unbounded();
+        let cache = Mutex::new(Cache { frames, places: BTreeSet::new(), bytes: 0 });
         Self { objects, shape, cache, reads: Semaphore::new(READS) }
+    }
+
+    pub fn cached_bytes(&self) -> usize {
+        self.cache.lock().bytes
     }
 }
 
-/// Frames by their piece and offset, still packed.
+/// A frame's table, piece and offset.
+type Place = (TableId, FileName, u64);
+
+/// Frames, still packed.
 #[derive(Debug)]
 struct Cache {
-    frames: LruCache<(TableId, FileName, u64), Bytes>,
+    frames: LruCache<Place, Bytes>,
+    /// Their keys in order, to find those of one piece.
+    places: BTreeSet<Place>,
     bytes: usize,
 }
 
 impl Cache {
-    fn keep(&mut self, place: (TableId, FileName, u64), frame: &[u8]) {
+    fn keep(&mut self, place: Place, frame: &[u8]) {
         // A copy, because a slice would keep the whole of a larger read alive.
         let replaced = self.frames.put(place, Bytes::copy_from_slice(frame));
         self.bytes = self.bytes + frame.len() - replaced.map_or(0, |old| old.len());
+        self.places.insert(place);
         while self.bytes > CACHE_BYTES {
-            let Some((_, oldest)) = self.frames.pop_lru() else { return };
-            self.bytes -= oldest.len();
+            let Some((oldest, _)) = self.frames.peek_lru() else { return };
+            self.remove(*oldest);
         }
+    }
+
+    fn remove(&mut self, place: Place) {
+        self.places.remove(&place);
+        self.bytes -= self.frames.pop(&place).map_or(0, |frame| frame.len());
     }
 }
 
@@ -145,6 +162,14 @@ impl Pieces<'_> {
             if !cache.frames.contains(&place) {
                 cache.keep(place, frame);
             }
+        }
+    }
+
+    pub fn forget(self, piece: FileName) {
+        let mut cache = self.shared.cache.lock();
+        let all = (self.table, piece, 0)..=(self.table, piece, u64::MAX);
+        while let Some(place) = cache.places.range(all.clone()).next().copied() {
+            cache.remove(place);
         }
     }
 

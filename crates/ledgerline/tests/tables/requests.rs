@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use ledgerline::arrow::array::record_batch;
 use ledgerline::arrow::datatypes::{DataType, Field};
-use ledgerline::{Isolation, Lake, Options, ScanOptions, Table};
+use ledgerline::{Isolation, Lake, Options, ScanOptions, Table, Target};
 use ledgerline_bucket::testing::Verb;
+use ledgerline_format::Filter;
+use ledgerline_manifest::Shape;
 use parking_lot::Mutex;
 
 use crate::{World, rows};
 
 /// The requests that `work` makes.
-async fn trace<T>(
+pub async fn trace<T>(
     world: &World,
     work: impl Future<Output = ledgerline::Result<T>>,
 ) -> Vec<(Verb, String)> {
@@ -110,4 +112,32 @@ async fn a_warm_handle_learns_of_a_new_column_when_rows_need_it() {
     assert_eq!(stale.append(vec![rows(&[(100, 1)]), noted]).await.unwrap().rows_added, 2);
     let scan = stale.scan(ScanOptions::matching("note = 'late'")).await.unwrap();
     assert_eq!(scan.count().await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_keeps_the_old_version_that_it_sought_and_not_each_that_was_the_latest() {
+    let world = World::new(1);
+    world.table("t", &[]).await;
+    let (manifest_shape, hedge) = (Shape::TINY, false);
+    let options = Options { checkpoint_every: 4, manifest_shape, hedge, ..Options::default() };
+    let lake = Lake::new(world.bucket.clone(), world.env.clone(), options);
+    let (writer, reader) = (lake.table("t").await.unwrap(), world.lake().table("t").await.unwrap());
+    let plan = async |target| reader.view(target).await?.plan(&Filter::ALL).await;
+    let mut cached = Vec::new();
+    for round in 0..12 {
+        writer.overwrite(rows(&[]), None).await.unwrap();
+        for id in 0..80 {
+            writer.append(rows(&[(id, round)])).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
+        plan(Target::Latest).await.unwrap();
+        if round == 1 {
+            plan(Target::Version(60)).await.unwrap();
+        }
+        cached.push(reader.lake().logs().manifests().cached_bytes());
+    }
+    assert!(cached[0] > 0 && cached[11] < cached[2] * 3 / 2, "{cached:?}");
+    assert_eq!(count(&trace(&world, plan(Target::Latest)).await, Verb::Get, "/checkpoints/"), 0);
+    let view = reader.view(Target::Version(60)).await.unwrap();
+    assert_eq!(count(&trace(&world, view.plan(&Filter::ALL)).await, Verb::Get, "/"), 0);
 }

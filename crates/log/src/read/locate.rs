@@ -9,6 +9,7 @@ use ledgerline_format::{
 use super::names::may_be_redescribed;
 use super::pinned::only_pin;
 use super::{Head, Target, View, dropped};
+use crate::bases::RECENT;
 use crate::{Base, Log, Logs};
 
 /// A cached checkpoint is used instead of a newer one, if no further behind than this.
@@ -150,7 +151,7 @@ async fn cheapest_base(log: &Log, head: &Head, newest: Option<Checkpoint>) -> Re
             && older.mark.version >= lowest
             && older.mark.version > head.state.fence.oldest
     });
-    let cached = usable.take(16).find_map(|older| log.cached_base(older));
+    let cached = usable.take(RECENT).find_map(|older| log.cached_base(older));
     match cached {
         Some(base) => Ok(base),
         None => log.base(newest).await,
