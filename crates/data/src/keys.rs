@@ -8,6 +8,7 @@ use std::hash::Hasher;
 use std::ops::Bound::Included;
 
 use arrow::array::{BooleanArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
 use arrow::util::display::array_value_to_string;
 use ledgerline_format::{ColumnId, Field, Filter, Result, Transform, Value};
 use siphasher::sip128::{Hasher128, SipHasher13};
@@ -103,6 +104,9 @@ impl KeyCollector {
                 "{count} of the keys to upsert are in more than one row{example}: keep one row of each"
             )));
         }
+        let ends =
+            |all: &Vec<(Value, Value)>| Some((all.first()?.0.clone(), all.last()?.1.clone()));
+        let span = self.ranges.first().and_then(ends);
         let columns = self.shape.key().zip(self.ranges).map(|(field, ranges)| {
             let range = |(low, high)| Filter::Between(field.id, Included(low), Included(high));
             Filter::Or(ranges.into_iter().map(range).collect())
@@ -117,7 +121,7 @@ impl KeyCollector {
                 )
             });
         let filter = Filter::And(columns.chain(buckets).collect());
-        Ok(Keys::new(self.hashes, filter))
+        Ok(Keys::new(self.hashes, filter, span))
     }
 
     fn name_one(&self, batch: &RecordBatch, repeats: &BTreeSet<u128>) -> Option<String> {
@@ -173,10 +177,12 @@ pub struct Keys {
     starts: Vec<usize>,
     prefix_bits: u32,
     filter: Filter,
+    /// The lowest and highest values of the key's first column.
+    span: Option<(Value, Value)>,
 }
 
 impl Keys {
-    fn new(hashes: Vec<u128>, filter: Filter) -> Self {
+    fn new(hashes: Vec<u128>, filter: Filter, span: Option<(Value, Value)>) -> Self {
         let prefix_bits = (hashes.len() / 4).max(2).ilog2();
         let mut starts = vec![0; (1 << prefix_bits) + 1];
         for hash in &hashes {
@@ -185,7 +191,7 @@ impl Keys {
         for prefix in 1..starts.len() {
             starts[prefix] += starts[prefix - 1];
         }
-        Self { hashes, starts, prefix_bits, filter }
+        Self { hashes, starts, prefix_bits, filter, span }
     }
 
     /// A filter that every row with one of these keys meets.
@@ -196,6 +202,18 @@ impl Keys {
     /// Their hashes, ascending.
     pub fn hashes(&self) -> &[u128] {
         &self.hashes
+    }
+
+    /// Which rows may have one of these keys. It takes far less time than hashing them does.
+    pub(crate) fn near(&self, shape: &Shape, batch: &RecordBatch) -> Result<BooleanBuffer> {
+        let mut is_near = vec![true; batch.num_rows()];
+        if let Some((field, (low, high))) = shape.key().next().zip(self.span.as_ref()) {
+            let (low, high) = (Cell::from(low), Cell::from(high));
+            for_each(column(batch, field)?, |row, cell| {
+                is_near[row] = !(cell < low || cell > high)
+            });
+        }
+        Ok(is_near.into())
     }
 
     /// Which rows have one of these keys.

@@ -5,9 +5,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::{Int64Type, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use datafusion::physical_expr::PhysicalExpr;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use ledgerline_format::{
@@ -18,10 +18,11 @@ use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchR
 
 use crate::conform::{Conform, Origin};
 use crate::footer::{Chunk, Fetched, Footer, Source};
+use crate::ids::members;
 use crate::shape::{ROW_ID_FIELD, plain_schema};
 use crate::types::Form;
 use crate::work::{Task, compute, decode, parallelism};
-use crate::{Keys, Predicate, ROW_ID, ROW_ID_COLUMN, Shape, expr, invalid};
+use crate::{Keys, Predicate, ROW_ID, Shape, expr, invalid};
 
 const BATCH_ROWS: usize = 64 << 10;
 /// So many rows of a few columns stay in a core's cache.
@@ -36,13 +37,6 @@ pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
 /// Rows, each batch with the id of its file.
 pub type FileBatches = BoxStream<'static, Result<(FileId, RecordBatch)>>;
-
-/// The ids in a batch that was read with [`ROW_ID_COLUMN`].
-pub fn row_ids(batch: &RecordBatch) -> impl Iterator<Item = RowId> {
-    let ids =
-        batch.column_by_name(ROW_ID_COLUMN).and_then(|ids| ids.as_primitive_opt::<Int64Type>());
-    ids.into_iter().flat_map(|ids| ids.values().iter().map(|id| id.cast_unsigned()))
-}
 
 /// What to read from files.
 #[derive(Clone, Debug)]
@@ -71,7 +65,7 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Reads the named columns, which may include [`ROW_ID_COLUMN`], of the rows that match.
+    /// Reads the named columns, which may include [`crate::ROW_ID_COLUMN`], of the rows that match.
     pub fn new(shape: &Shape, columns: &[String], predicate: Option<&Predicate>) -> Result<Self> {
         let given = columns.iter().map(|name| shape.column(name).cloned());
         let given = given.collect::<Result<Vec<_>>>()?;
@@ -348,13 +342,12 @@ impl Group {
             RecordBatch::try_new_with_options(reader.working_schema.clone(), columns, &options);
         let mut batch = batch.map_err(invalid)?;
         // Dead rows go first: a predicate must not fail on a row that is no longer there.
-        if let Some(ids) = ids.filter(|_| *has_dead || reader.only.is_some()) {
-            let keep = BooleanArray::from_unary(&ids, |id| {
-                let id = id.cast_unsigned();
-                !reader.dead.contains(id)
-                    && reader.only.as_ref().is_none_or(|only| only.contains(id))
-            });
-            batch = filter_record_batch(&batch, &keep).map_err(invalid)?;
+        let ids = ids.as_ref().map(Int64Array::values);
+        let live = ids.filter(|_| *has_dead).map(|ids| !&members(ids, &reader.dead));
+        let chosen = ids.zip(reader.only.as_ref()).map(|(ids, only)| members(ids, only));
+        let near = reader.keys.as_ref().map(|keys| keys.near(&reader.shape, &batch)).transpose()?;
+        if let Some(keep) = [live, chosen, near].into_iter().flatten().reduce(|a, b| &a & &b) {
+            batch = filter_record_batch(&batch, &keep.into()).map_err(invalid)?;
         }
         if let Some(keys) = &reader.keys {
             let found = keys.find(&reader.shape, &batch)?;

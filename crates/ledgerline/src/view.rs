@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::{Batches, FileBatches, Predicate, ROW_ID_COLUMN, Reader, Shape, row_ids};
+use ledgerline_data::{Batches, FileBatches, Predicate, ROW_ID_COLUMN, Reader, Shape, gather_ids};
 use ledgerline_format::{Filter, IdSet, Location, RowId, RowIds};
 use ledgerline_log::View;
 use parking_lot::Mutex;
@@ -168,7 +168,7 @@ impl TableView {
         let reader = Reader::new(&self.shape, &[ROW_ID_COLUMN.to_owned()], None)?;
         let mut batches = self.read(reader, stored);
         while let Some(batch) = batches.try_next().await? {
-            ids.extend(row_ids(&batch));
+            gather_ids(&mut ids, &batch);
         }
         Ok(ids)
     }

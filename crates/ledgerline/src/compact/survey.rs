@@ -14,6 +14,8 @@ use crate::{LiveFile, Result, TableView};
 /// In the background, a table with more files is listed only when it is sure to have a worn one.
 const CHEAP_TO_LIST: u64 = 4096;
 const COUNTS_AT_ONCE: usize = 16;
+/// A file's ids are kept if they take no more than one part in so many of its length.
+const IDS_SHARE: u64 = 256;
 
 /// Where a table ended when a run began. A run leaves what came later, or it would never end.
 #[derive(Clone, Copy, Debug)]
@@ -37,11 +39,13 @@ impl Horizon {
     }
 }
 
-/// The dead rows of a file whose ids are spread among those of other files.
-#[derive(Clone, Copy, Debug)]
-struct Wear {
-    in_range: u64,
-    in_file: u64,
+/// What was read of a file whose ids are spread among those of other files.
+#[derive(Debug)]
+enum Wear {
+    /// Its ids, which tell its dead rows from then on.
+    Ids(IdSet),
+    /// Its ids are too scattered to keep. These counts of dead rows hold until many more die.
+    Counted { in_range: u64, in_file: u64 },
 }
 
 /// Remembers what took a read of a data file to learn.
@@ -71,37 +75,51 @@ impl Surveyor {
         let mut groups: Vec<_> =
             partitions.iter().flat_map(|files| rules.merges(files, reserved)).collect();
         let busy = groups.iter().flatten().map(|live| live.id).collect::<IdSet>() | reserved;
-        let suspects = partitions.into_iter().flatten().filter(|live| {
+        let in_range = |live: &LiveFile| dead.range_cardinality(live.row_range());
+        let files = Vec::from_iter(partitions.into_iter().flatten());
+        let touched: IdSet = files.iter().filter(|f| in_range(f) > 0).map(|f| f.id).collect();
+        self.wear.retain(|file, _| touched.contains(*file));
+        let suspects = Vec::from_iter(files.into_iter().filter(|live| {
             !busy.contains(live.id)
                 && rules.is_ripe(live)
-                && rules.is_worn(dead.range_cardinality(live.row_range()), live.file.rows)
-        });
-        let suspects: Vec<_> = suspects.collect();
-        let counts = Vec::from_iter(suspects.iter().map(|live| self.count(view, live, &dead)));
-        let wear: Vec<_> = stream::iter(counts).buffered(COUNTS_AT_ONCE).try_collect().await?;
-        self.wear.clear();
-        for (live, wear) in suspects.into_iter().zip(wear) {
-            self.wear.insert(live.id, wear);
-            if rules.is_worn(wear.in_file, live.file.rows) {
-                groups.push(vec![live]);
-            }
-        }
+                && rules.is_worn(in_range(live), live.file.rows)
+        }));
+        let unknown = suspects.iter().filter(|live| self.dead_in(live, &dead).is_none());
+        let reads = Vec::from_iter(unknown.map(|live| read_wear(view, live, &dead)));
+        let read: Vec<_> = stream::iter(reads).buffered(COUNTS_AT_ONCE).try_collect().await?;
+        self.wear.extend(read);
+        let is_worn = |live: &LiveFile| {
+            self.dead_in(live, &dead).is_some_and(|dead| rules.is_worn(dead, live.file.rows))
+        };
+        groups.extend(suspects.into_iter().filter(is_worn).map(|live| vec![live]));
         Ok(groups)
     }
 
-    async fn count(&self, view: &TableView, live: &LiveFile, dead: &IdSet) -> Result<Wear> {
+    /// How many of a file's rows are dead, unless it takes a read to tell.
+    fn dead_in(&self, live: &LiveFile, dead: &IdSet) -> Option<u64> {
         let (range, rows) = (live.row_range(), live.file.rows);
-        let in_range = dead.range_cardinality(range.clone());
+        let now_in_range = dead.range_cardinality(range.clone());
         if range.end().saturating_sub(*range.start()) < rows {
-            return Ok(Wear { in_range, in_file: in_range });
+            return Some(now_in_range);
         }
-        let known = self.wear.get(&live.id);
-        if let Some(wear) = known.filter(|wear| wear.in_range.abs_diff(in_range) <= rows / 20) {
-            return Ok(*wear);
+        match self.wear.get(&live.id)? {
+            Wear::Ids(ids) => Some(ids.intersection_len(dead)),
+            Wear::Counted { in_range, in_file } => {
+                (in_range.abs_diff(now_in_range) <= rows / 20).then_some(*in_file)
+            }
         }
-        let in_file = view.row_ids(slice::from_ref(live)).await?.intersection_len(dead);
-        Ok(Wear { in_range, in_file })
     }
+}
+
+async fn read_wear(view: &TableView, live: &LiveFile, dead: &IdSet) -> Result<(FileId, Wear)> {
+    let mut ids = view.row_ids(slice::from_ref(live)).await?;
+    ids.optimize();
+    if ids.serialized_size() as u64 <= live.file.bytes / IDS_SHARE {
+        return Ok((live.id, Wear::Ids(ids)));
+    }
+    let (in_range, in_file) =
+        (dead.range_cardinality(live.row_range()), ids.intersection_len(dead));
+    Ok((live.id, Wear::Counted { in_range, in_file }))
 }
 
 /// An imported file that this process may not read stays as it is, and the rest are compacted.

@@ -7,8 +7,8 @@ use arrow::array::RecordBatch;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use ledgerline_data::{
-    Assignments, KeyCollector, Predicate, ROW_ID_COLUMN, Reader, batch_bounds, key_hashes, row_ids,
-    slices,
+    Assignments, KeyCollector, Predicate, ROW_ID_COLUMN, Reader, batch_bounds, gather_ids,
+    key_hashes, slices,
 };
 use ledgerline_format::{Bounds, FileId, Filter, IdSet};
 
@@ -38,7 +38,7 @@ impl Removals {
 
     /// Their bounds are their own in the columns that were read, and their file's in the rest.
     fn add(&mut self, file: FileId, rows: &RecordBatch) {
-        self.ids.extend(row_ids(rows));
+        gather_ids(&mut self.ids, rows);
         let read = batch_bounds(self.view.shape(), rows);
         let mut bounds = self.candidates.get(&file).cloned().unwrap_or_default();
         for column in &mut bounds.0 {
@@ -190,7 +190,7 @@ impl Draft {
         while let Some(edit) = edits.try_next().await? {
             if edit.removed.num_rows() > 0 {
                 // Their files are unknown, so each batch stands for one.
-                removals.ids.extend(row_ids(&edit.removed));
+                gather_ids(&mut removals.ids, &edit.removed);
                 removals.bounds.insert(named, batch_bounds(shape, &edit.removed));
                 named += edit.removed.num_rows() as u64;
             }
