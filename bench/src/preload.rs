@@ -285,6 +285,7 @@ fn describe(
         revision: definition.revision,
         bounds: Bounds(bounds.collect()),
         stored_ids: None,
+        amends: false,
     }
 }
 

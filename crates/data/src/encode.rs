@@ -8,11 +8,11 @@ use bytes::Bytes;
 use ledgerline_format::{Bounds, ColumnBounds, DataFile, Field, Location, Result, Value};
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
-use parquet::basic::Encoding;
+use parquet::basic::{Encoding, Type};
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
-use parquet::schema::types::TypePtr;
+use parquet::schema::types::{ColumnDescriptor, TypePtr};
 
 use crate::conform::{Conform, Origin};
 use crate::shape::ROW_ID_FIELD;
@@ -41,15 +41,17 @@ impl Encoder {
         fields.extend(options.store_row_ids.then(|| ROW_ID_FIELD.clone()));
         let schema = Arc::new(Schema::new(Form::Stored.fields(&fields)));
         let parquet = ArrowSchemaConverter::new().schema_root("table").convert(&schema);
-        let root = parquet.map_err(invalid)?.root_schema_ptr();
-        let properties = WriterProperties::builder()
+        let parquet = parquet.map_err(invalid)?;
+        let mut properties = WriterProperties::builder()
             .set_compression(options.compression)
             .set_statistics_enabled(EnabledStatistics::Chunk)
-            .set_offset_index_disabled(true)
-            // Row ids mostly count up, so that their differences take next to no room.
-            .set_column_dictionary_enabled(ROW_ID_COLUMN.into(), false)
-            .set_column_encoding(ROW_ID_COLUMN.into(), Encoding::DELTA_BINARY_PACKED);
-        let properties = Arc::new(properties.build());
+            .set_offset_index_disabled(true);
+        for column in parquet.columns().iter().filter(|column| is_serial(&shape, column)) {
+            properties = properties
+                .set_column_dictionary_enabled(column.path().clone(), false)
+                .set_column_encoding(column.path().clone(), Encoding::DELTA_BINARY_PACKED);
+        }
+        let (root, properties) = (parquet.root_schema_ptr(), Arc::new(properties.build()));
         let pattern = OpenFile::new(Vec::new(), root.clone(), properties.clone());
         let columns =
             pattern.and_then(|file| ArrowRowGroupWriterFactory::try_new(&file, schema.clone()));
@@ -103,6 +105,7 @@ impl Encoder {
             revision: self.shape.definition().revision,
             bounds: Bounds(columns.chain(partition).collect()),
             stored_ids,
+            amends: false,
         };
         Ok((bytes.into(), file))
     }
@@ -122,6 +125,14 @@ impl Encoder {
         }
         checksums::finish(file)
     }
+}
+
+/// Row ids, and a whole number that is the key alone, never repeat and mostly count up. A dictionary
+/// is wasted on them, and their differences take next to no room.
+fn is_serial(shape: &Shape, column: &ColumnDescriptor) -> bool {
+    let [name] = column.path().parts() else { return false };
+    let is_key = shape.key().map(|field| &field.name).eq([name]);
+    matches!(column.physical_type(), Type::INT32 | Type::INT64) && (is_key || name == ROW_ID_COLUMN)
 }
 
 /// How many bytes of a file a row group takes.

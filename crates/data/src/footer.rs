@@ -263,6 +263,7 @@ pub async fn describe(
         revision: definition.revision,
         bounds: Bounds(bounds.collect()),
         stored_ids: None,
+        amends: false,
     })
 }
 

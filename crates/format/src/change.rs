@@ -72,6 +72,9 @@ pub struct DataFile {
     /// For a rewritten file, which stores its rows' ids: the lowest and the highest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stored_ids: Option<(RowId, RowId)>,
+    /// Whether its rows came from updates and upserts. It is only advice to compaction.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub amends: bool,
 }
 
 /// How to tell the ids of a file's rows.

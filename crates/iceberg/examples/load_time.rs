@@ -40,7 +40,15 @@ async fn append(table: Table, numbers: std::ops::Range<i64>) -> ledgerline::Resu
         let bounds = (1..=COLUMNS).map(|id| ColumnBounds { column: id, ..column.clone() });
         let location = Location::Own(table.lake().logs().objects().unique_name());
         let bounds = Bounds(bounds.collect());
-        DataFile { location, bytes: 4096, rows: 100, revision: 0, bounds, stored_ids: None }
+        DataFile {
+            location,
+            bytes: 4096,
+            rows: 100,
+            revision: 0,
+            bounds,
+            stored_ids: None,
+            amends: false,
+        }
     };
     let change = Change { add: numbers.map(file).collect(), ..Change::default() };
     table.commit_change(change, None).await.map(drop)

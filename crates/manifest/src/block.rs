@@ -25,6 +25,8 @@ pub struct Block {
     stores_ids: Codes,
     lowest_ids: Numbers,
     highest_ids: Numbers,
+    #[serde(default)]
+    amends: Codes,
     pub bounds: BoundsColumns,
 }
 
@@ -53,6 +55,7 @@ impl Block {
             revision: self.revisions.get(row)?.try_into().ok()?,
             bounds: self.bounds.get(row),
             stored_ids,
+            amends: self.amends.get(row) != 0,
         };
         Some(LiveFile { id: self.ids.get(row)?, first_row: self.first_rows.get(row)?, file })
     }
@@ -85,6 +88,9 @@ impl Block {
             self.stores_ids.set(row, 1);
             self.lowest_ids.set(row, lowest);
             self.highest_ids.set(row, highest);
+        }
+        if file.amends {
+            self.amends.set(row, 1);
         }
         match &file.location {
             Location::Own(name) => {

@@ -43,8 +43,8 @@ fn file() -> impl Strategy<Value = DataFile> {
     ];
     let ends = (prop::option::weighted(0.9, value()), prop::option::weighted(0.9, value()));
     let other = prop::option::weighted(0.9, (ends, any::<(bool, bool)>()));
-    (location, 0..100u64, 1..9u64, 0..8i64, other, any::<(u32, Option<(u64, u64)>)>()).prop_map(
-        |(location, bytes, rows, partition, other, (revision, stored_ids))| {
+    (location, 0..100u64, 1..9u64, 0..8i64, other, any::<(u32, Option<(u64, u64)>, bool)>())
+        .prop_map(|(location, bytes, rows, partition, other, (revision, stored_ids, amends))| {
             let mut bounds = vec![between(PARTITION, Value::Int(partition), Value::Int(partition))];
             bounds.extend(other.map(|((min, max), (nulls, values))| ColumnBounds {
                 column: 1,
@@ -53,9 +53,8 @@ fn file() -> impl Strategy<Value = DataFile> {
                 nulls,
                 values,
             }));
-            DataFile { location, bytes, rows, revision, bounds: Bounds(bounds), stored_ids }
-        },
-    )
+            DataFile { location, bytes, rows, revision, bounds: Bounds(bounds), stored_ids, amends }
+        })
 }
 
 fn filter() -> impl Strategy<Value = Filter> {

@@ -118,6 +118,7 @@ pub fn data_file(location: Location) -> DataFile {
         revision: 0,
         bounds: Bounds::default(),
         stored_ids: None,
+        amends: false,
     }
 }
 

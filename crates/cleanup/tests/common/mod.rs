@@ -216,6 +216,7 @@ pub fn described(location: Location) -> DataFile {
         revision: 0,
         bounds: Default::default(),
         stored_ids: None,
+        amends: false,
     }
 }
 

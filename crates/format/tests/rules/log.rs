@@ -152,7 +152,15 @@ pub fn name(number: u32) -> FileName {
 
 /// Ten rows, with this value in column 1.
 pub fn file(location: Location, value: i64) -> DataFile {
-    DataFile { location, bytes: 1, rows: 10, revision: 0, bounds: holding(value), stored_ids: None }
+    DataFile {
+        location,
+        bytes: 1,
+        rows: 10,
+        revision: 0,
+        bounds: holding(value),
+        stored_ids: None,
+        amends: false,
+    }
 }
 
 pub fn holding(value: i64) -> Bounds {

@@ -109,7 +109,7 @@ impl<'a> Job<'a> {
             store_row_ids: true,
             ..WriteOptions::of(shape.definition())?
         };
-        let schema = reader.schema().clone();
+        let (schema, amends) = (reader.schema().clone(), plan::mostly_amends(&plan.files));
         let mut batches = self.view.read(reader, plan);
         if !settings.sort_by.is_empty() {
             batches = sort::sorted(batches, schema, &settings.sort_by, settings.sort_memory_bytes)?;
@@ -121,7 +121,7 @@ impl<'a> Job<'a> {
         }
         let files = writer.finish().await?;
         self.written.fetch_add(files.iter().map(|file| file.bytes).sum(), Relaxed);
-        Ok(files)
+        Ok(files.into_iter().map(|file| DataFile { amends, ..file }).collect())
     }
 
     async fn commit(&self, add: Vec<DataFile>, dropped: IdSet) -> Result<CompactReport> {

@@ -3,6 +3,9 @@
 //! Small files merge only with their neighbours in load order, so bounds on keys and times stay
 //! narrow. They merge only into something much larger than any of them, so a row is rewritten a
 //! logarithmic number of times.
+//!
+//! Files from updates and upserts merge apart from appended ones. Their keys are out of load order
+//! and their rows tend to die soon, so a few of them would spoil a file's bounds and wear it out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -62,9 +65,9 @@ impl Rules {
                 && !(is_imported && self.effort == Effort::Background)
         };
         let small: Vec<_> = partition.iter().filter(is_small).cloned().collect();
-        let mut groups = Vec::new();
+        let (lanes, mut groups) = (self.lanes(small), Vec::new());
         // What others are writing will come back between its neighbours, so no group spans it.
-        for stretch in small.split(|live| reserved.contains(live.id)) {
+        for stretch in lanes.iter().flat_map(|lane| lane.split(|live| reserved.contains(live.id))) {
             let mut bins = fill(stretch, MOST_FILES, self.target_bytes);
             while let Some(bin) = bins.pop() {
                 match (0..bin.len()).max_by_key(|index| bin[*index].file.bytes) {
@@ -81,6 +84,19 @@ impl Rules {
                 || group.iter().any(|live| self.is_ripe(live))
         });
         groups
+    }
+
+    /// The files that may merge with each other.
+    fn lanes(self, small: Vec<LiveFile>) -> Vec<Vec<LiveFile>> {
+        let (amending, appended): (Vec<_>, _) =
+            small.iter().cloned().partition(|live| live.file.amends);
+        let stay_apart = match self.effort {
+            Effort::Background => true,
+            // Whoever compacts a few tiny files by hand expects one.
+            Effort::Normal => bytes(&small) >= LEAST_WEIGHT,
+            Effort::Full => false,
+        };
+        if stay_apart { vec![appended, amending] } else { vec![small] }
     }
 
     fn is_gain(self, bin: &[LiveFile], largest: &LiveFile) -> bool {
@@ -125,6 +141,12 @@ fn weight(live: &LiveFile) -> u64 {
 /// The length of these files together.
 pub fn bytes(files: &[LiveFile]) -> u64 {
     files.iter().map(|live| live.file.bytes).fold(0, u64::saturating_add)
+}
+
+/// Whether what these files are merged into belongs with the files of updates and upserts.
+pub fn mostly_amends(files: &[LiveFile]) -> bool {
+    let amending = files.iter().filter(|live| live.file.amends).map(|live| live.file.bytes);
+    amending.fold(0, u64::saturating_add) > bytes(files) / 2
 }
 
 /// Cuts files into runs, each closed once it reaches either limit.

@@ -12,7 +12,8 @@ const SMALL: u64 = 32 << 10;
 fn file(first_row: u64, bytes: u64, stamp: Time) -> LiveFile {
     let location = Location::Own(FileName { stamp, origin: 0, number: 0 });
     let (rows, bounds) = (bytes, Bounds::default());
-    let file = DataFile { location, bytes, rows, revision: 0, bounds, stored_ids: None };
+    let file =
+        DataFile { location, bytes, rows, revision: 0, bounds, stored_ids: None, amends: false };
     LiveFile { id: first_row, first_row, file }
 }
 

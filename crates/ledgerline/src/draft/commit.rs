@@ -67,13 +67,14 @@ impl Draft {
         let is_intact = |live: &LiveFile| dead.range_cardinality(live.row_range()) == 0;
         let (mut added, files): (Vec<_>, _) =
             self.overlay.added.iter().cloned().partition(is_intact);
+        let amends = files.iter().all(|live| live.file.amends);
         let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
         let mut batches = view.read(reader, Plan { files, dead });
         let mut writer = self.stager().await?.writer()?;
         while let Some(batch) = batches.try_next().await? {
             writer.write_shaped(&batch).await?;
         }
-        let unnumbered = |file: DataFile| LiveFile { id: 0, first_row: 0, file };
+        let unnumbered = |file| LiveFile { id: 0, first_row: 0, file: DataFile { amends, ..file } };
         added.extend(writer.finish().await?.into_iter().map(unnumbered));
         let overlay = Arc::make_mut(&mut self.overlay);
         overlay.added = added;

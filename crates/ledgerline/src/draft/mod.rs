@@ -140,7 +140,8 @@ impl Draft {
         let is_mixed = self.operation.is_some_and(|earlier| earlier != operation);
         self.operation = Some(if is_mixed { Operation::Merge } else { operation });
         let added = &mut Arc::make_mut(&mut self.overlay).added;
-        for file in files {
+        let amends = matches!(operation, Operation::Update | Operation::Upsert | Operation::Merge);
+        for file in files.into_iter().map(|file| DataFile { amends, ..file }) {
             let next = |last: &LiveFile| last.first_row.saturating_add(last.file.rows);
             let first_row = added.last().map_or(Overlay::FIRST_ID, next);
             added.push(LiveFile { id: first_row, first_row, file });

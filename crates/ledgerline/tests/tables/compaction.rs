@@ -1,7 +1,9 @@
 //! Compaction: what it rewrites, and what it leaves.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledgerline::{CompactOptions, CompactReport, Effort, Error, Isolation};
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use tokio::task::JoinHandle;
@@ -181,6 +183,59 @@ async fn partitions_stay_apart_and_only_the_worn_one_is_rewritten() {
     let report = table.compact(CompactOptions::default()).await.unwrap();
     assert_eq!((report.files_removed, report.files_added, report.rows_dropped), (1, 0, 10));
     assert_eq!(latest(&table).await.len(), 20);
+}
+
+/// The data files that `work` reads.
+async fn files_read(world: &World, work: impl Future) -> BTreeSet<String> {
+    let trace = requests::trace(world, work.map(Ok)).await.into_iter();
+    trace.filter(|(verb, key)| *verb == Verb::Get && key.contains("/data/")).map(|r| r.1).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upsert_of_old_keys_reads_no_more_as_appends_are_compacted() {
+    let world = World::new(9);
+    let table = world.table("t", &[]).await;
+    // Compaction leaves alone a run of fewer than six files, so this comes out even.
+    for round in 0..36 {
+        table.append(noise(1000 + round * 10..1010 + round * 10)).await.unwrap();
+        table.upsert(rows(&[(0, round), (round + 1, round)])).await.unwrap();
+        if round % 6 == 5 {
+            sleep(Duration::from_secs(31)).await;
+            assert!(table.compact(CompactOptions::background()).await.unwrap().commits > 0);
+        }
+    }
+    let view = table.view(Target::Latest).await.unwrap();
+    let (amending, appended): (Vec<_>, Vec<_>) =
+        view.files(&Filter::ALL).await.unwrap().into_iter().partition(|live| live.file.amends);
+    assert_eq!(appended.iter().map(|live| live.file.rows).sum::<u64>(), 360);
+    let read = files_read(&world, table.upsert(rows(&[(0, -1), (36, -1)]))).await;
+    let keys = amending.iter().filter_map(|live| live.file.location.key(table.id()));
+    assert!(!read.is_empty() && read.is_subset(&keys.collect()));
+
+    table.compact(CompactOptions::default()).await.unwrap();
+    assert_eq!(file_rows(&table).await, [397], "by hand, tiny files become one");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compactor_reads_a_files_ids_once_and_still_sees_it_wear_out() {
+    let world = World::new(10);
+    let table = world.table("t", &[]).await;
+    // The ids of the upserted rows come to lie in the middle of the appended ones.
+    table.append(noise(0..20_000)).await.unwrap();
+    table.upsert(noise(100_000..300_000)).await.unwrap();
+    table.append(noise(20_000..40_000)).await.unwrap();
+    let mut compactor = table.compactor(CompactOptions::default());
+    compactor.run(|_, _| ()).await.unwrap();
+    assert_eq!(file_rows(&table).await, [40_000, 200_000]);
+
+    for (end, reads) in [(110_000, 1), (120_000, 0), (130_000, 0)] {
+        table.delete(format!("id >= 100000 and id < {end}").as_str()).await.unwrap();
+        assert_eq!(files_read(&world, compactor.run(|_, _| ())).await.len(), reads);
+    }
+    table.delete("id < 7999").await.unwrap();
+    assert_eq!(compactor.run(|_, _| ()).await.unwrap().commits, 0);
+    table.delete("id = 7999").await.unwrap();
+    assert_eq!(compactor.run(|_, _| ()).await.unwrap().rows_dropped, 8000);
 }
 
 fn effort(effort: Effort) -> CompactOptions {

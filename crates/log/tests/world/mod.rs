@@ -116,7 +116,15 @@ impl Process {
     pub async fn staged(&self, table: TableId) -> Change {
         let name = self.logs.data_names(table).await.unwrap()();
         let (location, bounds) = (Location::Own(name), Bounds::default());
-        let file = DataFile { location, bytes: 1, rows: 10, revision: 0, bounds, stored_ids: None };
+        let file = DataFile {
+            location,
+            bytes: 1,
+            rows: 10,
+            revision: 0,
+            bounds,
+            stored_ids: None,
+            amends: false,
+        };
         Change { add: vec![file].into(), ..Change::default() }
     }
 

@@ -63,6 +63,7 @@ impl Freight {
             revision: 0,
             bounds: Bounds(bounds),
             stored_ids: None,
+            amends: false,
         }
     }
 }

@@ -133,6 +133,7 @@ impl Client {
             revision,
             bounds: rows::bounds(rows.iter().map(|(_, row)| row)),
             stored_ids: None,
+            amends: false,
         })
     }
 
