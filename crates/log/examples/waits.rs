@@ -5,8 +5,9 @@
 //! ```
 //! Settings: writers, rate, seconds, tables, multi, relays, freeze (a second at which the hot
 //! table's relay freezes, five before a new one starts), cut_off (writers with no way to relays),
-//! outage (for so many seconds, from the tenth), burst (1 fires all writers
-//! together), direct, hedge, narrow, seed.
+//! outage (for so many seconds, from the tenth), hang (1 holds its requests, where 0 fails them),
+//! uploads (1 puts a data file for each commit), burst (1 fires all writers together), direct,
+//! hedge, narrow, seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -19,8 +20,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_bucket::Env;
 use ledgerline_bucket::testing::Profile;
+use ledgerline_bucket::{Env, Haste};
 use ledgerline_format::TableId;
 use ledgerline_log::Via;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -43,17 +44,29 @@ fn pick(env: &Env, tables: &[TableId]) -> TableId {
     tables[rank.min(tables.len() - 1)]
 }
 
+/// Uploads keep to their schedule whatever becomes of the commits, and shape a process's timers.
+async fn upload(me: Process, gap: Duration) {
+    loop {
+        let objects = me.logs.objects().clone();
+        objects.pause(gap).await;
+        tokio::spawn(async move { objects.put("data", bytes::Bytes::new(), Haste::Normal).await });
+    }
+}
+
 async fn write(
     me: Process,
     via: Via,
     tables: Arc<[TableId]>,
     start: Instant,
-) -> Vec<(&'static str, f64)> {
+) -> Vec<(&'static str, f64, f64)> {
     let env = me.logs.objects().env().clone();
     let (gap, multi) = (setting("writers", 400.0) / setting("rate", 300.0), setting("multi", 0.0));
     let (end, is_burst) = (setting("seconds", 60.0), setting("burst", 0.0) > 0.0);
     let (mut due, mut waits) = (if is_burst { 0.0 } else { gap * uniform(&env) }, Vec::new());
     let outage = setting("outage", 0.0);
+    if setting("uploads", 0.0) > 0.0 {
+        tokio::spawn(upload(me.clone(), Duration::from_secs_f64(gap)));
+    }
     while due < end {
         let mut chosen = vec![pick(&env, &tables)];
         if uniform(&env) < multi {
@@ -78,6 +91,7 @@ async fn write(
         waits.push((
             class,
             if is_saved { due_at.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY },
+            due,
         ));
         due += if is_burst { gap } else { gap * (0.75 + 0.5 * uniform(&env)) };
     }
@@ -121,11 +135,17 @@ async fn main() {
     }
     if setting("outage", 0.0) > 0.0 {
         sleep(Duration::from_secs(10)).await;
-        world.outage(Duration::from_secs_f64(setting("outage", 0.0))).await;
+        let span = Duration::from_secs_f64(setting("outage", 0.0));
+        if setting("hang", 0.0) > 0.0 { world.freeze(span).await } else { world.outage(span).await }
     }
     let mut waits = BTreeMap::<_, Vec<f64>>::new();
-    for (class, wait) in join_all(writers).await.into_iter().flat_map(Result::unwrap) {
+    let mut last_slow = 0f64;
+    for (class, wait, due) in join_all(writers).await.into_iter().flat_map(Result::unwrap) {
         waits.entry(class).or_default().push(wait);
+        last_slow = last_slow.max(if wait > 1e3 { due + wait / 1e3 } else { 0.0 });
+    }
+    if setting("outage", 0.0) > 0.0 {
+        println!("drained in {:.1} s", last_slow - 10.0 - setting("outage", 0.0));
     }
 
     let commits = waits.values().map(Vec::len).sum::<usize>() as f64;

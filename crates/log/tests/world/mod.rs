@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledgerline_bucket::testing::{Counts, Faults, Faulty, Profile};
+use ledgerline_bucket::testing::{Counts, Fault, Faults, Faulty, Profile};
 use ledgerline_bucket::{Env, Memory, Objects, Policy};
 use ledgerline_format::{
     Basis, Bounds, Change, ColumnBounds, DataFile, Definition, Location, Operation, Result,
@@ -90,6 +90,14 @@ impl World {
         set(1.0);
         sleep(span).await;
         set(self.faults.errors);
+    }
+
+    /// Holds up every request of every process for so long, and then answers them all.
+    pub async fn freeze(&self, span: Duration) {
+        let thaw = Instant::now() + span;
+        let stall = move |_, _: &str| thaw.checked_duration_since(Instant::now()).map(Fault::Stall);
+        self.buckets.lock().iter().for_each(|bucket| bucket.script(stall));
+        sleep(span).await;
     }
 
     /// The requests of every process since the last call.
