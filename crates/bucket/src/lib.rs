@@ -9,6 +9,7 @@ mod clock;
 mod cloud;
 mod env;
 mod folder;
+mod latency;
 mod memory;
 mod objects;
 mod open;
@@ -28,7 +29,7 @@ pub use folder::Folder;
 pub use memory::Memory;
 pub use objects::{Claim, Haste, Objects, Policy};
 pub use open::{open, refuse_credentials};
-pub use race::Latency;
+pub use latency::Latency;
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
 ///

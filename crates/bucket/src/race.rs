@@ -10,42 +10,11 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::{Env, Failure};
+use crate::{Env, Failure, Latency};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
 const MOST_IN_FLIGHT: usize = 5;
-
-/// A running estimate of the time within which two requests in three finish.
-#[derive(Debug)]
-pub struct Latency {
-    usual: Mutex<Duration>,
-    last_answer: Mutex<Option<Instant>>,
-}
-
-impl Latency {
-    /// An estimate that starts from a guess.
-    pub fn new(guess: Duration) -> Arc<Self> {
-        Arc::new(Self { usual: Mutex::new(guess), last_answer: Mutex::default() })
-    }
-
-    /// The estimate.
-    pub fn usual(&self) -> Duration {
-        *self.usual.lock()
-    }
-
-    pub(crate) fn answered_within(&self, span: Duration) -> bool {
-        self.last_answer.lock().is_some_and(|at| at.elapsed() < span)
-    }
-
-    /// Steps up twice as far as down, so it rests where a third of the samples lie above.
-    pub fn observe(&self, sample: Duration) {
-        *self.last_answer.lock() = Some(Instant::now());
-        let mut usual = self.usual.lock();
-        let step = if sample > *usual { 1.06 } else { 0.971 };
-        *usual = usual.mul_f64(step).clamp(Duration::from_millis(2), Duration::from_secs(2));
-    }
-}
 
 /// Limits the copies sent for slowness. When a store is overloaded every request is slow, and
 /// copies of them all would keep it so.

@@ -15,8 +15,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::Calibration;
-use crate::race::{Budget, Latency, Plan, race};
-use crate::{Bucket, Creation, Env, Failure, Listed, Object};
+use crate::race::{Budget, Plan, race};
+use crate::{Bucket, Creation, Env, Failure, Latency, Listed, Object};
 
 /// Without hedging, a request is still sent again after this long, in case its server froze.
 const STUCK: Duration = Duration::from_millis(800);
@@ -71,6 +71,7 @@ pub struct Objects {
     policy: Policy,
     reads: Arc<Latency>,
     writes: Arc<Latency>,
+    last_answer: Arc<Mutex<Option<Instant>>>,
     budget: Arc<Budget>,
     places: Arc<Semaphore>,
     calibration: Arc<Mutex<Option<Calibration>>>,
@@ -87,6 +88,7 @@ impl Objects {
             policy,
             reads: Latency::new(Duration::from_millis(30)),
             writes: Latency::new(Duration::from_millis(60)),
+            last_answer: Arc::default(),
             budget: Budget::new(),
             places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
             calibration: Arc::default(),
@@ -120,9 +122,9 @@ impl Objects {
         self.writes.usual()
     }
 
-    /// Whether the bucket has answered any small request in the last `span`.
+    /// Whether the bucket has answered any request in the last `span`.
     pub fn answered_within(&self, span: Duration) -> bool {
-        self.reads.answered_within(span) || self.writes.answered_within(span)
+        self.last_answer.lock().is_some_and(|at| at.elapsed() < span)
     }
 
     /// Reads an object, or a range of it.
@@ -137,7 +139,7 @@ impl Objects {
             let (bucket, key, range) = (self.bucket.clone(), key.to_owned(), range.clone());
             async move { bucket.get(&key, range).await }
         };
-        let found = race(&self.env, self.plan(&self.reads, haste, bytes), attempt).await?;
+        let found = self.race(self.plan(&self.reads, haste, bytes), attempt).await?;
         Ok(found.inspect(|object| self.hear_of(object.modified)))
     }
 
@@ -145,6 +147,14 @@ impl Objects {
     pub async fn read<T: Framed>(&self, key: &str, haste: Haste) -> Result<Option<T>> {
         let Some(object) = self.get(key, None, haste).await? else { return Ok(None) };
         codec::decode(&object.bytes).map(Some).map_err(|error| Error::undecodable(key, &error))
+    }
+
+    /// Reads an object that only saves time, and so counts as absent if it is damaged.
+    pub async fn read_advice<T: Framed>(&self, key: &str, haste: Haste) -> Result<Option<T>> {
+        match self.read(key, haste).await {
+            Err(Error::Corrupt { .. }) => Ok(None),
+            advice => advice,
+        }
     }
 
     /// Reads and decodes an object that something names.
@@ -159,7 +169,7 @@ impl Objects {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
             async move { bucket.put(&key, bytes).await }
         };
-        Ok(race(&self.env, plan, attempt).await?)
+        Ok(self.race(plan, attempt).await?)
     }
 
     /// Puts if absent, and finds out who won. Nobody else may write the same `bytes`.
@@ -185,7 +195,7 @@ impl Objects {
                 }
             }
         };
-        race(&self.env, plan, attempt).await
+        self.race(plan, attempt).await
     }
 
     /// Deletes objects.
@@ -195,7 +205,7 @@ impl Objects {
                 let (bucket, keys) = (self.bucket.clone(), keys.clone());
                 async move { bucket.delete(&keys).await }
             };
-            race(&self.env, self.plan(&self.writes, Haste::Idle, 64 << 20), attempt).await?;
+            self.race(self.plan(&self.writes, Haste::Idle, 64 << 20), attempt).await?;
         }
         Ok(())
     }
@@ -207,7 +217,7 @@ impl Objects {
             let after = after.map(str::to_owned);
             async move { bucket.list(&prefix, after.as_deref()).await }
         };
-        Ok(race(&self.env, self.plan(&self.writes, Haste::Idle, 16 << 20), attempt).await?)
+        Ok(self.race(self.plan(&self.writes, Haste::Idle, 16 << 20), attempt).await?)
     }
 
     /// Waits about `span`, at random, so that many who wait do not wake together.
@@ -222,7 +232,17 @@ impl Objects {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
             async move { bucket.create(&key, bytes).await }
         };
-        Ok(race(&self.env, plan, attempt).await?)
+        Ok(self.race(plan, attempt).await?)
+    }
+
+    async fn race<T, F>(&self, plan: Plan, attempt: impl Fn() -> F) -> Result<T, Failure>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        let answer = race(&self.env, plan, attempt).await?;
+        *self.last_answer.lock() = Some(Instant::now());
+        Ok(answer)
     }
 
     fn plan(&self, latency: &Arc<Latency>, haste: Haste, bytes: u64) -> Plan {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::{
-    Answer, Board, Error, Lane, Position, Question, Request, Result, State, Time, layout,
+    Answer, Board, Lane, Position, Question, Request, Result, State, Time, layout,
 };
 use tokio::time::Instant;
 
@@ -219,10 +219,7 @@ impl Committer {
         self.follower.is_looking = true;
         self.work.push(Box::pin(async move {
             let began = Instant::now();
-            let board = match objects.read(&key, Haste::Normal).await {
-                Err(Error::Corrupt { .. }) => Ok(None),
-                board => board,
-            };
+            let board = objects.read_advice(&key, Haste::Normal).await;
             Event::Looked(Box::new(Looked(began, board)))
         }));
     }

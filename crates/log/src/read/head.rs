@@ -172,10 +172,7 @@ impl Log {
     }
 
     pub(super) async fn hint(&self) -> Result<Option<Hint>> {
-        match self.objects.read(&layout::hint(self.id), Haste::Copies(2)).await {
-            Err(Error::Corrupt { .. }) => Ok(None),
-            result => result,
-        }
+        self.objects.read_advice(&layout::hint(self.id), Haste::Copies(2)).await
     }
 
     /// How many positions to probe after a hint's checkpoint. A few too many save a round.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_bucket::{Env, Haste, Objects};
 use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{Error, LogId, Result, Time, layout};
+use ledgerline_format::{LogId, Result, Time, layout};
 use serde::{Deserialize, Serialize};
 
 const KEY_LIFE: Duration = Duration::from_secs(1800);
@@ -65,10 +65,7 @@ impl Roster {
     }
 
     pub async fn read(objects: &Objects) -> Result<Self> {
-        match objects.read(layout::ROSTER, Haste::Normal).await {
-            Err(Error::Corrupt { .. }) => Ok(Self::default()),
-            roster => Ok(roster?.unwrap_or_default()),
-        }
+        Ok(objects.read_advice(layout::ROSTER, Haste::Normal).await?.unwrap_or_default())
     }
 
     /// Relays overwrite each other's edits freely: each puts itself back when it finds itself missing.
