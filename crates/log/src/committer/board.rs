@@ -1,6 +1,7 @@
 //! The sweeper's way back to its followers: one object, overwritten with the latest answers.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use ledgerline_bucket::Haste;
 use ledgerline_format::{Answer, Board, Lane, Question, Tail, Version, codec, layout};
@@ -11,6 +12,8 @@ use super::{Committer, Event};
 
 /// An answer stays on the board for this many beats. A follower that misses it posts again.
 const SHOWN_FOR: u32 = 24;
+/// Half of that, for the quickest sweeper. A follower's own beat may be far slower.
+pub(super) const LOOK_WITHIN: Duration = Duration::from_millis(300);
 const MOST_ANSWERS: usize = 4096;
 /// While followers wait, a board is written this often in beats, to show that the sweeper lives.
 const PULSE: u32 = 3;
@@ -70,7 +73,7 @@ impl Committer {
         if !self.tactics.leads(tip) && notices.promised == 0 && !notices.has_news {
             return;
         }
-        let since = notices.sent.map_or(std::time::Duration::MAX, |sent| now - sent);
+        let since = notices.sent.map_or(Duration::MAX, |sent| now - sent);
         let is_awaited = sweeping > 0 && (self.waiters.iter()).any(|waiter| !waiter.is_own());
         let is_due = notices.are_owed(sweeping) || is_awaited && since > beat * PULSE;
         if !is_due || since < beat / 2 || notices.in_flight >= MOST_IN_FLIGHT {

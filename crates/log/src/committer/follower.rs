@@ -12,6 +12,7 @@ use ledgerline_format::{
 };
 use tokio::time::Instant;
 
+use super::board::LOOK_WITHIN;
 use super::lanes::{Lanes, Slot};
 use super::sweeper::PROMISE;
 use super::tactics::beat;
@@ -32,6 +33,8 @@ pub(super) struct Follower {
     /// When it last looked for news, and since when it has been waiting for any.
     checked: Option<Instant>,
     expecting: Instant,
+    /// When it last had a request after having none, by the store's clock.
+    woke: Time,
     /// For how many beats it lets a sweeper be silent. Random, so that one of many steps in.
     tolerance: f64,
     is_looking: bool,
@@ -50,6 +53,7 @@ impl Follower {
             lanes: Lanes::default(),
             checked: None,
             expecting: now,
+            woke: objects.now(),
             tolerance: 5.0 + objects.env().jitter(Duration::from_secs(10)).as_secs_f64(),
             is_looking: false,
             is_outdated: false,
@@ -67,7 +71,7 @@ impl Follower {
 
     /// It has a request again, after having none.
     pub fn woke(&mut self) {
-        self.expecting = Instant::now();
+        (self.expecting, self.woke) = (Instant::now(), self.objects.now());
     }
 
     /// The log was at `state`, `age` ago. `sweeping` leaves out this committer's own.
@@ -95,14 +99,15 @@ impl Follower {
         }
     }
 
-    fn is_promised(&self, now: Time) -> bool {
-        self.board.sweeping > 0 && now.since(self.board.time) < PROMISE
+    /// A promise that held when it began to wait ends only by silence, which an outage is not.
+    fn is_promised(&self) -> bool {
+        self.board.sweeping > 0 && self.woke.since(self.board.time) < PROMISE
     }
 
     /// Whether another committer has promised to sweep, and has not been found silent.
     pub fn trusts_sweeper(&self) -> bool {
         let silence = self.checked.map_or(Duration::ZERO, |checked| checked - self.expecting);
-        self.is_promised(self.objects.now())
+        self.is_promised()
             && silence < beat(&self.objects).mul_f64(self.tolerance)
     }
 
@@ -114,7 +119,7 @@ impl Follower {
     /// Whether there may be a sweeper that it knows nothing of. One get tells, where reading a
     /// busy log takes dozens.
     pub fn should_look_first(&self) -> bool {
-        let has_lapsed = self.board.sweeping > 0 && !self.is_promised(self.objects.now());
+        let has_lapsed = self.board.sweeping > 0 && !self.is_promised();
         self.checked.is_none() || has_lapsed && self.checked < Some(self.expecting)
     }
 
@@ -186,7 +191,7 @@ impl Committer {
         let (now, beat) = (Instant::now(), beat(&objects));
         if !self.waiters.iter().any(|waiter| waiter.posted.is_some()) {
             // No answer can come sooner.
-            follower.next_look = now + beat * 3;
+            follower.next_look = now + LOOK_WITHIN.min(beat * 3);
         }
         (follower.last_post, follower.next_post) = (None, now + beat / 2);
         self.mark_posted(&numbers, Some(None));
@@ -232,7 +237,7 @@ impl Committer {
             follower.expecting = now;
         }
         let waited = self.waiters.first().map_or(Duration::ZERO, |it| now - it.arrived);
-        follower.next_look = now + (waited / 16).clamp(beat / 2, beat * 4);
+        follower.next_look = now + LOOK_WITHIN.min((waited / 16).clamp(beat / 2, beat * 4));
         (follower.is_looking, follower.is_outdated, follower.checked) = (false, false, Some(now));
         match board {
             Ok(Some(board)) => self.take_answers(board),

@@ -108,6 +108,10 @@ impl Sweeper {
         let Some(last) = self.last_round.replace(Instant::now()).filter(|_| self.is_on()) else {
             return;
         };
+        // Probes that have not come back say nothing of how many posts there are.
+        if self.probing.len() * 2 > usize::from(self.width) {
+            return;
+        }
         let (beats, found) =
             (last.elapsed().div_duration_f64(beat), std::mem::take(&mut self.found));
         self.rate = self.rate * (-beats / MEMORY).exp() + found as f64 / MEMORY;
