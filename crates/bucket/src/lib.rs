@@ -26,10 +26,10 @@ use ledgerline_format::Time;
 
 pub use env::Env;
 pub use folder::Folder;
+pub use latency::Latency;
 pub use memory::Memory;
 pub use objects::{Claim, Haste, Objects, Policy};
 pub use open::{open, refuse_credentials};
-pub use latency::Latency;
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
 ///

@@ -6,8 +6,8 @@
 //! Settings: writers, rate, seconds, tables, multi, relays, freeze (a second at which the hot
 //! table's relay freezes, five before a new one starts), cut_off (writers with no way to relays),
 //! outage (for so many seconds, from the tenth), hang (1 holds its requests, where 0 fails them),
-//! uploads (1 puts a data file for each commit), burst (1 fires all writers together), direct,
-//! hedge, narrow, seed.
+//! uploads (1 puts a data file for each commit), cold (1 counts the opening and upload of a writer's
+//! first), burst (1 fires all writers together), direct, hedge, narrow, seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -84,8 +84,16 @@ async fn write(
         };
         let due_at = start + Duration::from_secs_f64(due);
         sleep_until(due_at - Duration::from_millis(50)).await;
+        let is_cold = waits.is_empty() && setting("cold", 0.0) > 0.0;
+        if is_cold {
+            sleep_until(due_at).await;
+            me.logs.table_id("t0").await.unwrap();
+        }
         let edits =
             join_all(chosen.iter().map(async |&table| edit(table, me.staged(table).await))).await;
+        if is_cold {
+            me.logs.objects().put("data", bytes::Bytes::new(), Haste::Normal).await.unwrap();
+        }
         sleep_until(due_at).await;
         let is_saved = due_at.elapsed().as_secs() < 30 && me.logs.commit(edits).await.is_ok();
         waits.push((

@@ -28,6 +28,8 @@ pub(super) struct Notices {
     /// How many lanes the last board promised, and when it was sent.
     promised: Lane,
     sent: Option<Instant>,
+    /// Whether that was so soon after the one before that the store may have swapped them.
+    may_be_hidden: bool,
     number: u64,
     in_flight: u32,
     /// When it began to sweep, and the last commit that it has shown unasked since.
@@ -75,7 +77,9 @@ impl Committer {
         }
         let since = notices.sent.map_or(Duration::MAX, |sent| now - sent);
         let is_awaited = sweeping > 0 && (self.waiters.iter()).any(|waiter| !waiter.is_own());
-        let is_due = notices.are_owed(sweeping) || is_awaited && since > beat * PULSE;
+        let is_doubted = sweeping > 0 && notices.may_be_hidden;
+        let is_due =
+            notices.are_owed(sweeping) || (is_awaited || is_doubted) && since > beat * PULSE;
         if !is_due || since < beat / 2 || notices.in_flight >= MOST_IN_FLIGHT {
             return;
         }
@@ -90,6 +94,7 @@ impl Committer {
         notices.answers.retain(|(at, ..)| now - *at < beat * SHOWN_FOR);
         notices.answers.drain(..notices.answers.len().saturating_sub(MOST_ANSWERS));
         (notices.has_news, notices.promised, notices.sent) = (false, sweeping, Some(now));
+        notices.may_be_hidden = since < beat * 2;
         notices.number += 1;
         notices.in_flight += 1;
         let board = Board {

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::{
-    Answer, Board, Lane, Position, Question, Request, Result, State, Time, layout,
+    Answer, Board, Lane, Position, Post, Question, Request, Result, State, Time, codec, layout,
 };
 use tokio::time::Instant;
 
 use super::board::LOOK_WITHIN;
-use super::lanes::{Lanes, Slot};
+use super::lanes::{Lanes, Letter, Slot};
 use super::sweeper::PROMISE;
 use super::tactics::beat;
 use super::{Committer, Event, Waiter};
@@ -42,7 +42,7 @@ pub(super) struct Follower {
     is_outdated: bool,
     next_look: Instant,
     next_post: Instant,
-    last_post: Option<(Slot, Instant)>,
+    last_post: Option<(Lane, Instant)>,
 }
 
 impl Follower {
@@ -86,7 +86,6 @@ impl Follower {
             self.expecting = now;
         }
         self.lanes.advance(state.lanes.iter().map(|(&lane, &next)| (lane, next)));
-        self.lanes.width = sweeping;
         let (position, time) = (state.position, state.time);
         self.board = Board { position, time, sweeping, ..Board::default() };
     }
@@ -94,7 +93,6 @@ impl Follower {
     fn read(&mut self, board: Board) {
         if (board.position, board.number) > (self.board.position, self.board.number) {
             self.lanes.advance(board.lanes.iter().copied());
-            self.lanes.width = board.sweeping;
             (self.board, self.expecting) = (board, Instant::now());
         }
     }
@@ -107,8 +105,7 @@ impl Follower {
     /// Whether another committer has promised to sweep, and has not been found silent.
     pub fn trusts_sweeper(&self) -> bool {
         let silence = self.checked.map_or(Duration::ZERO, |checked| checked - self.expecting);
-        self.is_promised()
-            && silence < beat(&self.objects).mul_f64(self.tolerance)
+        self.is_promised() && silence < beat(&self.objects).mul_f64(self.tolerance)
     }
 
     fn is_fresh(&self) -> bool {
@@ -125,7 +122,7 @@ impl Follower {
 
     /// The slot after its last post, if that was too lately for another to be likely to have taken it.
     fn own_slot(&self) -> Option<Slot> {
-        let ((lane, _), at) = self.last_post?;
+        let (lane, at) = self.last_post?;
         (at.elapsed() < beat(&self.objects) * 2 && lane < self.board.sweeping)
             .then(|| self.lanes.next_slot(lane))
     }
@@ -186,9 +183,15 @@ impl Committer {
             self.waiters.iter().filter(|w| follower.needs_post(w) && w.delivery().send());
         let (numbers, requests): (Vec<_>, _) =
             sendable.map(|waiter| (waiter.number, waiter.request.clone())).unzip();
-        let (lanes, first) = (follower.lanes.clone(), follower.own_slot());
-        let (objects, log) = (self.log.objects.clone(), self.log.id);
-        let (now, beat) = (Instant::now(), beat(&objects));
+        let (objects, first) = (&self.log.objects, follower.own_slot());
+        let letter = Letter {
+            objects: objects.clone(),
+            log: self.log.id,
+            width: follower.board.sweeping,
+            lanes: follower.lanes.clone(),
+            bytes: codec::encode(&Post { id: objects.env().random(), requests }),
+        };
+        let (now, beat) = (Instant::now(), beat(objects));
         if !self.waiters.iter().any(|waiter| waiter.posted.is_some()) {
             // No answer can come sooner.
             follower.next_look = now + LOOK_WITHIN.min(beat * 3);
@@ -197,10 +200,7 @@ impl Committer {
         self.mark_posted(&numbers, Some(None));
         self.logs.stats().posted.fetch_add(1, Relaxed);
         self.work.push(Box::pin(async move {
-            Event::Posted(Posted(
-                numbers,
-                lanes.post(&objects, log, first, requests).await.ok().flatten(),
-            ))
+            Event::Posted(Posted(numbers, letter.post(first).await.ok().flatten()))
         }));
     }
 
@@ -208,7 +208,7 @@ impl Committer {
         self.mark_posted(&numbers, slot.map(|(lane, _)| Some(lane)));
         self.follower.lanes.advance(slot.map(|(lane, slot)| (lane, slot + 1)));
         self.follower.is_outdated = slot.is_none();
-        self.follower.last_post = slot.map(|slot| (slot, Instant::now()));
+        self.follower.last_post = slot.map(|(lane, _)| (lane, Instant::now()));
     }
 
     /// `Some(None)` while the put is out, and `None` once it has failed.
@@ -216,6 +216,13 @@ impl Committer {
         // Waiters are numbered in order.
         for waiter in self.waiters.iter_mut().filter(|w| numbers.binary_search(&w.number).is_ok()) {
             waiter.posted = lane.map(|lane| (Instant::now(), lane));
+        }
+    }
+
+    /// A new process read the log before its upload, and a storm may have begun since.
+    pub(super) fn look_while_claiming(&mut self) {
+        if self.tactics.may_follow() && self.tactics.is_new() && !self.follower.is_looking {
+            self.look();
         }
     }
 

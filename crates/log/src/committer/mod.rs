@@ -226,7 +226,10 @@ impl Committer {
         match next {
             Move::Wait => {}
             Move::Read => self.read(),
-            Move::Claim => self.claim(),
+            Move::Claim => {
+                self.look_while_claiming();
+                self.claim()
+            }
         }
     }
 

@@ -26,6 +26,8 @@ const WORTH_SWEEPING: f64 = 0.3;
 const LANES_PER_POST: f64 = 6.0;
 /// The rate of posts is averaged over about this many writes.
 const MEMORY: f64 = 16.0;
+/// A writer's post lands this many writes after the board that it went by, or fewer.
+const POST_LAG: u32 = 6;
 /// A committer too busy to be beaten probes this lane, where rivals ask it to start sweeping.
 pub(super) const BELL: Lane = 0;
 const BELL_EVERY: Duration = Duration::from_millis(200);
@@ -38,6 +40,8 @@ pub(super) struct Found(Slot, Option<Vec<Request>>);
 pub(super) struct Sweeper {
     /// How many lanes it sweeps.
     width: Lane,
+    /// When it last started or changed its width, and the width before.
+    resized: Option<(Instant, Lane)>,
     /// A running mean of the posts that arrive in the time of a write.
     rate: f64,
     /// The next slot of each lane that it has taken from.
@@ -61,7 +65,7 @@ impl Sweeper {
     /// Begins to sweep, as widely as the sweeper before it did.
     pub fn start(&mut self, inherited: Lane) {
         if !self.is_on() {
-            self.width = inherited.clamp(NARROWEST, WIDEST);
+            self.resize(inherited);
             self.rate = f64::from(self.width) / 32.0;
             self.found = 0;
             self.last_round = None;
@@ -85,6 +89,16 @@ impl Sweeper {
         Vec::from_iter(BTreeMap::from_iter(logged.chain(self.taken(state))))
     }
 
+    fn resize(&mut self, width: Lane) {
+        let former = std::mem::replace(&mut self.width, width.clamp(NARROWEST, WIDEST));
+        self.resized = Some((Instant::now(), former));
+    }
+
+    /// The width before the last change, while posts that went by it may still be landing.
+    fn former_width(&self, beat: Duration) -> Option<Lane> {
+        self.resized.filter(|(at, _)| at.elapsed() < beat * POST_LAG).map(|(_, width)| width)
+    }
+
     /// How long after the last round the next is due.
     fn period(&self, beat: Duration) -> Duration {
         if self.is_on() { beat * 3 / 2 } else { BELL_EVERY }
@@ -97,7 +111,7 @@ impl Sweeper {
         let is_crowded = self.found * 2 > usize::from(self.width) && self.width < WIDEST;
         if is_crowded {
             // Lanes that are full say little of how many writers have yet to find room.
-            self.width = WIDEST.min(self.width * 4);
+            self.resize(self.width * 4);
             self.rate = self.rate.max(f64::from(self.width) / LANES_PER_POST / 2.0);
         }
         is_crowded
@@ -119,9 +133,9 @@ impl Sweeper {
         if self.rate < WORTH_SWEEPING {
             self.width = 0;
         } else if self.rate * LANES_PER_POST > width {
-            self.width = WIDEST.min(self.width * 2);
-        } else if self.rate * LANES_PER_POST * 3.0 < width {
-            self.width = NARROWEST.max(self.width / 2);
+            self.resize(self.width * 2);
+        } else if self.rate * LANES_PER_POST * 3.0 < width && self.former_width(beat).is_none() {
+            self.resize(self.width / 2);
         }
     }
 }
@@ -156,7 +170,8 @@ impl Committer {
         if leads && listens && is_due {
             let was_on = sweeper.is_on();
             sweeper.adapt(beat);
-            self.probe(0..if was_on { self.sweeper.width } else { BELL + 1 });
+            let width = sweeper.width.max(sweeper.former_width(beat).unwrap_or(0));
+            self.probe(0..if was_on { width } else { BELL + 1 });
         }
     }
 

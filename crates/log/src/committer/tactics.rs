@@ -114,6 +114,11 @@ impl Tactics {
         self.uses_inbox && !self.is_relay
     }
 
+    /// Whether it has yet to win or lose a position.
+    pub fn is_new(&self) -> bool {
+        self.mine.is_none() && self.losses == 0
+    }
+
     pub fn has_lost(&self) -> bool {
         self.losses > 0
     }
@@ -203,7 +208,7 @@ impl Tactics {
         // One loss is bad luck, but for a new process it is often the first sign of a storm.
         match self.mine {
             _ if !self.uses_inbox => None,
-            None if !self.is_relay => Some(NARROWEST * 4),
+            None if !self.is_relay => Some(NARROWEST * 8),
             _ => (self.losses > 1).then_some(NARROWEST),
         }
     }

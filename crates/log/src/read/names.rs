@@ -85,7 +85,7 @@ impl Logs {
     }
 
     /// The table that had this name a while ago, which is good only as a guess.
-    async fn last_table_named(&self, name: &str) -> Option<TableId> {
+    pub(crate) async fn last_table_named(&self, name: &str) -> Option<TableId> {
         if let Some(lake) = self.lake().cached() {
             return lake.state.catalog.names.get(name).copied();
         }

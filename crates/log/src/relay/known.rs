@@ -77,6 +77,11 @@ impl Relays {
         self.me.is_some()
     }
 
+    /// Whether it has read the roster.
+    pub fn is_known(&self) -> bool {
+        self.known.lock().read_at.is_some()
+    }
+
     /// Whether this process has begun to write.
     pub fn is_in_use(&self) -> bool {
         !self.known.lock().announced.is_empty()

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use ledgerline_format::{Answer, Error, LogId, Request, Result, TableId};
 use tokio::time::Instant;
 
@@ -83,7 +83,15 @@ impl Logs {
         // Any relay can answer, and this spreads the names over them.
         let log = TableId(xxhash_rust::xxh3::xxh3_64(name.as_bytes())).into();
         let Some(relays) = &self.0.relays else { return in_bucket.await };
-        let Some(relay) = relays.owner(log).await else { return in_bucket.await };
+        // A new process does not know yet whether there are any, and reads the label in case.
+        let label = OptionFuture::from((!relays.is_known()).then(|| self.last_table_named(name)));
+        let owner = relays.owner(log).shared();
+        let owner = tokio::select! {
+            biased;
+            Some(relay) = owner.clone() => Some(relay),
+            _ = label => owner.await,
+        };
+        let Some(relay) = owner else { return in_bucket.await };
         let mut in_bucket = pin!(in_bucket);
         // A reader may have no way to the relays, and should not spend long finding that out.
         let meanwhile = async {
