@@ -1,5 +1,6 @@
 //! What a committer does next: claim, read or wait. This decides speed and cost, never safety.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_bucket::{Haste, Objects};
@@ -36,6 +37,8 @@ pub(super) struct Tactics {
     objects: Objects,
     pub is_relay: bool,
     uses_inbox: bool,
+    /// Whether its process had yet to claim or post anywhere when it began.
+    is_first: bool,
     /// The id of the last segment that it won.
     mine: Option<u64>,
     /// The tip's position, when it got there, and when it was last known to be the head.
@@ -65,6 +68,7 @@ impl Tactics {
         Self {
             is_relay: logs.0.relays.as_ref().is_some_and(|relays| relays.is_one()),
             uses_inbox: logs.0.options.via != Via::Direct,
+            is_first: logs.stats().won.load(Relaxed) + logs.stats().posted.load(Relaxed) == 0,
             mine: None,
             position: 0,
             moved: now,
@@ -208,7 +212,7 @@ impl Tactics {
         // One loss is bad luck, but for a new process it is often the first sign of a storm.
         match self.mine {
             _ if !self.uses_inbox => None,
-            None if !self.is_relay => Some(NARROWEST * 8),
+            None if !self.is_relay => Some(if self.is_first { NARROWEST * 8 } else { NARROWEST }),
             _ => (self.losses > 1).then_some(NARROWEST),
         }
     }
