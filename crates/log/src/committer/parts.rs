@@ -158,8 +158,11 @@ impl Committer {
     /// Asks for a verdict, and learns it.
     pub(super) fn ask_lake(&mut self, request: Request) {
         let logs = self.logs.clone();
+        // The way through the lake's inbox is long, so a busy table's sweeper takes that log too.
+        let delivery =
+            if self.sweeper.is_busy() { Delivery::urgent() } else { Delivery::default() };
         self.work.push(Box::pin(async move {
-            let answer = logs.submit(LogId::Lake, request, Delivery::default());
+            let answer = logs.submit(LogId::Lake, request, delivery);
             Event::Verdicts(Ok(match tokio::time::timeout(KEEP, answer).await {
                 Ok(Ok(Answer::Decided(verdict))) => vec![verdict],
                 _ => Vec::new(),

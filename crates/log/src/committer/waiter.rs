@@ -19,9 +19,15 @@ pub(crate) struct Delivery(Arc<Mutex<Copies>>);
 struct Copies {
     out: u32,
     is_cancelled: bool,
+    is_urgent: bool,
 }
 
 impl Delivery {
+    /// For a request that a busy table is waiting on.
+    pub(super) fn urgent() -> Self {
+        Self(Arc::new(Mutex::new(Copies { is_urgent: true, ..Copies::default() })))
+    }
+
     /// Counts a copy that is about to leave. False if it must not.
     pub fn send(&self) -> bool {
         let mut copies = self.0.lock();
@@ -91,6 +97,10 @@ impl Waiter {
 
     pub(super) fn is_own(&self) -> bool {
         self.caller.is_some()
+    }
+
+    pub(super) fn is_urgent(&self) -> bool {
+        self.caller.as_ref().is_some_and(|(_, delivery)| delivery.0.lock().is_urgent)
     }
 
     pub(super) fn delivery(&self) -> Delivery {
