@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_format::{Answer, Commit, LogId, Request, Result, State, TxnId, Undecided, Verdict};
 use tokio::time::Instant;
 
-use super::{Committer, Delivery, Event};
+use super::{Committer, Delivery, Event, Waiter};
 use crate::read::Head;
 
 /// A first attempt that has no verdict after this long is taken for dead, unless most are slow.
@@ -26,6 +26,8 @@ pub(super) struct Parts {
     verdicts: BTreeMap<TxnId, (Verdict, Instant)>,
     /// When each part without a known verdict was first seen, and when it is to be aborted.
     watched: BTreeMap<Undecided, (Instant, Instant)>,
+    /// Parts in other tables, for whose verdicts a last part is being held back.
+    awaited: Vec<Undecided>,
     looked: Option<Instant>,
     is_looking: bool,
     /// When each abort was sent. One that brings no verdict is sent again.
@@ -58,6 +60,14 @@ impl Parts {
         state
     }
 
+    /// What a last part would have the whole table wait for, were it placed after `state`.
+    pub fn awaited_by(&self, waiter: &Waiter, state: &State) -> impl Iterator<Item = Undecided> {
+        waiter.ahead_elsewhere().filter(|ahead| {
+            !self.verdicts.contains_key(&ahead.txn)
+                && state.undecided().all(|here| here.txn != ahead.txn)
+        })
+    }
+
     /// Has a part aborted without waiting for it.
     pub fn condemn(&mut self, part: Undecided) {
         let now = Instant::now();
@@ -86,7 +96,14 @@ impl Committer {
             }
             return;
         };
+        let awaited = self.waiters.iter().flat_map(|it| self.parts.awaited_by(it, &tip.state));
+        let awaited = Vec::from_iter(awaited);
+        if awaited != self.parts.awaited {
+            self.parts.awaited = awaited;
+            self.tactics.try_again();
+        }
         if tip.state.queue.is_empty()
+            && self.parts.awaited.is_empty()
             && self.parts.watched.is_empty()
             && self.parts.verdicts.is_empty()
         {
@@ -130,14 +147,13 @@ impl Committer {
         let wait = if self.tactics.is_relay { RELAY_LOOKS_AFTER } else { Duration::ZERO };
         let every = (longest_wait / 4).clamp(LOOK_EVERY, PATIENCE);
         let parts = &mut self.parts;
-        if parts.is_looking
-            || parts.looked.is_some_and(|looked| now - looked < every)
-            || !parts.watched.values().any(|&(seen, due)| now - seen >= wait || now >= due)
-        {
+        let is_due = !parts.awaited.is_empty()
+            || parts.watched.values().any(|&(seen, due)| now - seen >= wait || now >= due);
+        if !is_due || parts.is_looking || parts.looked.is_some_and(|looked| now - looked < every) {
             return;
         }
         parts.is_looking = true;
-        let wanted: Vec<_> = parts.watched.keys().copied().collect();
+        let wanted: Vec<_> = parts.watched.keys().chain(&parts.awaited).copied().collect();
         let (logs, log) = (self.logs.clone(), self.log.clone());
         let look = async move { Ok(logs.latest_verdicts(&log, &wanted).await?.0) };
         self.work.push(Box::pin(async move { Event::Verdicts(look.await) }));

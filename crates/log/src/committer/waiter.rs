@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::{Answer, Lane, Proposal, Request, Result, TxnId, Write};
+use ledgerline_format::{Answer, Lane, Proposal, Request, Result, TxnId, Undecided, Write};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 /// A request taken from the inbox is dropped after this long. Its writer sends it again.
 const ADOPTION: Duration = Duration::from_secs(5);
+
+/// A last part waits no longer than this for those ahead of it.
+const LONGEST_HOLD: Duration = Duration::from_secs(3);
 
 /// Tracks whether any copy of a commit has left this process, to tell "not saved" from "unknown".
 #[derive(Clone, Debug, Default)]
@@ -93,6 +96,15 @@ impl Waiter {
             }
             _ => None,
         }
+    }
+
+    /// For a last part, what its transaction is behind in its other tables.
+    pub(super) fn ahead_elsewhere(&self) -> impl Iterator<Item = Undecided> {
+        let others = match &self.request {
+            Request::LastPart(_, others) if self.arrived.elapsed() < LONGEST_HOLD => &others[..],
+            _ => &[],
+        };
+        others.iter().flat_map(|ticket| ticket.ahead.iter().copied())
     }
 
     pub(super) fn is_own(&self) -> bool {
