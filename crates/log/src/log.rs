@@ -1,6 +1,6 @@
 //! One log, and what this process knows of it.
 
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -55,8 +55,6 @@ pub struct Log {
     pub(crate) told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
     pub(crate) door: Mutex<Option<Door>>,
-    /// How widely its inbox is swept, by the last board that this process read.
-    pub(crate) inbox_lanes: AtomicU16,
     pub(crate) is_checkpointing: AtomicBool,
 }
 
@@ -74,7 +72,6 @@ impl Log {
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),
             door: Mutex::default(),
-            inbox_lanes: AtomicU16::default(),
             is_checkpointing: AtomicBool::default(),
         })
     }

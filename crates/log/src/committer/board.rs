@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ledgerline_bucket::Haste;
-use ledgerline_format::{Answer, Board, Lane, Question, Tail, Version, codec, layout};
+use ledgerline_bucket::{Haste, Objects};
+use ledgerline_format::{Answer, Board, Lane, Question, TableId, Tail, Version, codec, layout};
 use tokio::time::Instant;
 
+use super::sweeper::PROMISE;
 use super::tactics::beat;
 use super::{Committer, Event};
 
@@ -65,6 +66,13 @@ impl Notices {
         }
         newest.first().map_or(shown, |commit| commit.mark.version)
     }
+}
+
+/// How many answers a table's board shows, if its inbox is being swept.
+pub(crate) async fn inbox_traffic(objects: &Objects, table: TableId) -> Option<usize> {
+    let key = layout::board(table.into());
+    let board: Board = objects.read_advice(&key, Haste::Prompt).await.ok()??;
+    (board.sweeping > 0 && objects.now().since(board.time) < PROMISE).then_some(board.answers.len())
 }
 
 impl Committer {

@@ -266,7 +266,6 @@ impl Committer {
             }
         }
         self.follower.read(board);
-        self.log.inbox_lanes.store(self.follower.board.sweeping, Relaxed);
     }
 }
 

@@ -34,6 +34,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use self::board::Notices;
+pub(crate) use self::board::inbox_traffic;
 use self::claim::Claimed;
 use self::follower::{Follower, Looked, Posted};
 use self::parts::Parts;

@@ -3,7 +3,6 @@
 //! The driver holds nothing. Any number may drive the same transaction, and any may die at any step.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -14,7 +13,7 @@ use ledgerline_format::{
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use crate::committer::Delivery;
+use crate::committer::{Delivery, inbox_traffic};
 use crate::{Logs, Via};
 
 /// Well within the time that the lake remembers verdicts.
@@ -135,7 +134,7 @@ impl Logs {
             Vec::from_iter(txn.writes.iter().cloned().map(|(table, action, basis)| {
                 (table, Write { id: txn.id, action, basis, part: Some(part.clone()) })
             }));
-        let busiest = self.busiest_inbox(&part.tables).filter(|_| txn.naming.is_none());
+        let busiest = self.busiest_inbox(txn).await;
         let last = busiest.map(|index| (index, writes.remove(index)));
         let submit = |table: TableId, request| self.submit(table.into(), request, delivery.clone());
         let others = writes.into_iter().map(|(table, write)| submit(table, Request::Write(write)));
@@ -154,17 +153,16 @@ impl Logs {
         Ok(answers)
     }
 
-    /// Which of these tables another process is sweeping most widely, as far as this one knows.
-    fn busiest_inbox(&self, tables: &[TableId]) -> Option<usize> {
-        let lanes = |table: &TableId| {
-            let log = self.log(*table);
-            let logged = log.cached().map_or(0, |head| head.state.sweeping);
-            logged.max(log.inbox_lanes.load(Relaxed))
-        };
-        let (index, lanes) =
-            tables.iter().map(lanes).enumerate().max_by_key(|(_, lanes)| *lanes)?;
+    /// Which of a transaction's tables has the busiest inbox now. What this process saw earlier is
+    /// too often wrong, and then a hot table waits for a cool one.
+    async fn busiest_inbox(&self, txn: &Transaction) -> Option<usize> {
         let is_relay = self.0.relays.as_ref().is_some_and(|relays| relays.is_one());
-        (lanes > 0 && !is_relay && self.0.options.via != Via::Direct).then_some(index)
+        if is_relay || self.0.options.via == Via::Direct || txn.naming.is_some() {
+            return None;
+        }
+        let traffic = txn.writes.iter().map(|(table, ..)| inbox_traffic(self.objects(), *table));
+        let traffic = join_all(traffic).await.into_iter().enumerate();
+        traffic.filter_map(|(index, answers)| Some((answers?, index))).max().map(|(_, index)| index)
     }
 
     async fn propose(
