@@ -99,9 +99,6 @@ impl Committer {
     fn admit_waiters(&mut self, draft: &mut Draft) {
         let mut load = Load::default();
         for waiter in in_turn(&mut self.waiters) {
-            if self.parts.awaited_by(waiter, &draft.head.state).next().is_some() {
-                continue;
-            }
             match admit(&draft.head.state, &draft.head.tail, &waiter.request) {
                 Admission::Append(record) if load.has_room(&record) && waiter.delivery().send() => {
                     load.add(&record);

@@ -150,12 +150,10 @@ impl Follower {
 impl Committer {
     /// Whether it leaves its requests to a sweeper. A relay may post, but never stops claiming.
     pub(super) fn is_following(&self) -> bool {
-        let cannot_wait = |waiter: &Waiter| {
-            waiter.is_urgent() || waiter.arrived.elapsed() > self.follower.overdue() * 2
-        };
+        let is_stuck = |waiter: &Waiter| waiter.arrived.elapsed() > self.follower.overdue() * 2;
         self.tactics.may_follow()
             && self.follower.trusts_sweeper()
-            && (self.tactics.has_lost() || !self.waiters.iter().any(cannot_wait))
+            && (self.tactics.has_lost() || !self.waiters.iter().any(is_stuck))
     }
 
     /// Posts what needs posting, and looks at the board when there is reason to.

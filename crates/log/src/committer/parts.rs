@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_format::{Answer, Commit, LogId, Request, Result, State, TxnId, Undecided, Verdict};
 use tokio::time::Instant;
 
-use super::{Committer, Delivery, Event, Waiter};
+use super::{Committer, Delivery, Event};
 use crate::read::Head;
 
 /// A first attempt that has no verdict after this long is taken for dead, unless most are slow.
@@ -26,8 +26,6 @@ pub(super) struct Parts {
     verdicts: BTreeMap<TxnId, (Verdict, Instant)>,
     /// When each part without a known verdict was first seen, and when it is to be aborted.
     watched: BTreeMap<Undecided, (Instant, Instant)>,
-    /// Parts in other tables, for whose verdicts a last part is being held back.
-    awaited: Vec<Undecided>,
     looked: Option<Instant>,
     is_looking: bool,
     /// When each abort was sent. One that brings no verdict is sent again.
@@ -60,14 +58,6 @@ impl Parts {
         state
     }
 
-    /// What a last part would have the whole table wait for, were it placed after `state`.
-    pub fn awaited_by(&self, waiter: &Waiter, state: &State) -> impl Iterator<Item = Undecided> {
-        waiter.ahead_elsewhere().filter(|ahead| {
-            !self.verdicts.contains_key(&ahead.txn)
-                && state.undecided().all(|here| here.txn != ahead.txn)
-        })
-    }
-
     /// Has a part aborted without waiting for it.
     pub fn condemn(&mut self, part: Undecided) {
         let now = Instant::now();
@@ -96,14 +86,7 @@ impl Committer {
             }
             return;
         };
-        let awaited = self.waiters.iter().flat_map(|it| self.parts.awaited_by(it, &tip.state));
-        let awaited = Vec::from_iter(awaited);
-        if awaited != self.parts.awaited {
-            self.parts.awaited = awaited;
-            self.tactics.try_again();
-        }
         if tip.state.queue.is_empty()
-            && self.parts.awaited.is_empty()
             && self.parts.watched.is_empty()
             && self.parts.verdicts.is_empty()
         {
@@ -147,13 +130,14 @@ impl Committer {
         let wait = if self.tactics.is_relay { RELAY_LOOKS_AFTER } else { Duration::ZERO };
         let every = (longest_wait / 4).clamp(LOOK_EVERY, PATIENCE);
         let parts = &mut self.parts;
-        let is_due = !parts.awaited.is_empty()
-            || parts.watched.values().any(|&(seen, due)| now - seen >= wait || now >= due);
-        if !is_due || parts.is_looking || parts.looked.is_some_and(|looked| now - looked < every) {
+        if parts.is_looking
+            || parts.looked.is_some_and(|looked| now - looked < every)
+            || !parts.watched.values().any(|&(seen, due)| now - seen >= wait || now >= due)
+        {
             return;
         }
         parts.is_looking = true;
-        let wanted: Vec<_> = parts.watched.keys().chain(&parts.awaited).copied().collect();
+        let wanted: Vec<_> = parts.watched.keys().copied().collect();
         let (logs, log) = (self.logs.clone(), self.log.clone());
         let look = async move { Ok(logs.latest_verdicts(&log, &wanted).await?.0) };
         self.work.push(Box::pin(async move { Event::Verdicts(look.await) }));
@@ -174,11 +158,8 @@ impl Committer {
     /// Asks for a verdict, and learns it.
     pub(super) fn ask_lake(&mut self, request: Request) {
         let logs = self.logs.clone();
-        // The way through the lake's inbox is long, so a busy table's sweeper takes that log too.
-        let delivery =
-            if self.sweeper.is_busy() { Delivery::urgent() } else { Delivery::default() };
         self.work.push(Box::pin(async move {
-            let answer = logs.submit(LogId::Lake, request, delivery);
+            let answer = logs.submit(LogId::Lake, request, Delivery::default());
             Event::Verdicts(Ok(match tokio::time::timeout(KEEP, answer).await {
                 Ok(Ok(Answer::Decided(verdict))) => vec![verdict],
                 _ => Vec::new(),

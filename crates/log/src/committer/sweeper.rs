@@ -22,8 +22,6 @@ const WIDEST: Lane = 1024;
 pub(super) const PROMISE: Duration = Duration::from_secs(4);
 /// With fewer posts than this in the time of a write, writers do better by claiming for themselves.
 const WORTH_SWEEPING: f64 = 0.3;
-/// With more, a table is busier than any lake log.
-const BUSY: f64 = 4.5;
 /// The fewest lanes for each post that comes in the time of a write. With fewer, posts collide.
 const LANES_PER_POST: f64 = 6.0;
 /// The rate of posts is averaged over about this many writes.
@@ -58,10 +56,6 @@ pub(super) struct Sweeper {
 impl Sweeper {
     pub fn is_on(&self) -> bool {
         self.width > 0
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.is_on() && self.rate > BUSY
     }
 
     pub fn width(&self) -> Lane {

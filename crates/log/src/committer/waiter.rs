@@ -3,16 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::{Answer, Lane, Proposal, Request, Result, TxnId, Undecided, Write};
+use ledgerline_format::{Answer, Lane, Proposal, Request, Result, TxnId, Write};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 /// A request taken from the inbox is dropped after this long. Its writer sends it again.
 const ADOPTION: Duration = Duration::from_secs(5);
-
-/// A last part waits no longer than this for those ahead of it.
-const LONGEST_HOLD: Duration = Duration::from_secs(3);
 
 /// Tracks whether any copy of a commit has left this process, to tell "not saved" from "unknown".
 #[derive(Clone, Debug, Default)]
@@ -22,15 +19,9 @@ pub(crate) struct Delivery(Arc<Mutex<Copies>>);
 struct Copies {
     out: u32,
     is_cancelled: bool,
-    is_urgent: bool,
 }
 
 impl Delivery {
-    /// For a request that a busy table is waiting on.
-    pub(super) fn urgent() -> Self {
-        Self(Arc::new(Mutex::new(Copies { is_urgent: true, ..Copies::default() })))
-    }
-
     /// Counts a copy that is about to leave. False if it must not.
     pub fn send(&self) -> bool {
         let mut copies = self.0.lock();
@@ -98,21 +89,8 @@ impl Waiter {
         }
     }
 
-    /// For a last part, what its transaction is behind in its other tables.
-    pub(super) fn ahead_elsewhere(&self) -> impl Iterator<Item = Undecided> {
-        let others = match &self.request {
-            Request::LastPart(_, others) if self.arrived.elapsed() < LONGEST_HOLD => &others[..],
-            _ => &[],
-        };
-        others.iter().flat_map(|ticket| ticket.ahead.iter().copied())
-    }
-
     pub(super) fn is_own(&self) -> bool {
         self.caller.is_some()
-    }
-
-    pub(super) fn is_urgent(&self) -> bool {
-        self.caller.as_ref().is_some_and(|(_, delivery)| delivery.0.lock().is_urgent)
     }
 
     pub(super) fn delivery(&self) -> Delivery {
