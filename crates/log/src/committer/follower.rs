@@ -35,6 +35,8 @@ pub(super) struct Follower {
     expecting: Instant,
     /// When it last had a request after having none, by the store's clock.
     woke: Time,
+    /// When the store last held up a look. No wait before that is the sweeper's fault.
+    held_up: Instant,
     /// For how many beats it lets a sweeper be silent. Random, so that one of many steps in.
     tolerance: f64,
     is_looking: bool,
@@ -53,6 +55,7 @@ impl Follower {
             lanes: Lanes::default(),
             checked: None,
             expecting: now,
+            held_up: now,
             woke: objects.now(),
             tolerance: 5.0 + objects.env().jitter(Duration::from_secs(10)).as_secs_f64(),
             is_looking: false,
@@ -136,8 +139,14 @@ impl Follower {
         waiter.is_own() && waiter.posted.is_none_or(is_astray)
     }
 
+    /// Whether boards have gone on coming without this answer, even after a second post.
+    fn is_neglected(&self, waiter: &Waiter) -> bool {
+        let since = waiter.arrived.max(self.held_up);
+        self.checked.is_some_and(|checked| checked - since > self.overdue() * 2)
+    }
+
     /// A posted request with no answer after this long has gone astray.
-    pub fn overdue(&self) -> Duration {
+    fn overdue(&self) -> Duration {
         beat(&self.objects) * 24
     }
 
@@ -150,7 +159,7 @@ impl Follower {
 impl Committer {
     /// Whether it leaves its requests to a sweeper. A relay may post, but never stops claiming.
     pub(super) fn is_following(&self) -> bool {
-        let is_stuck = |waiter: &Waiter| waiter.arrived.elapsed() > self.follower.overdue() * 2;
+        let is_stuck = |waiter: &Waiter| self.follower.is_neglected(waiter);
         self.tactics.may_follow()
             && self.follower.trusts_sweeper()
             && (self.tactics.has_lost() || !self.waiters.iter().any(is_stuck))
@@ -240,8 +249,8 @@ impl Committer {
         let (follower, now) = (&mut self.follower, Instant::now());
         let beat = beat(&follower.objects);
         // Whatever held up this look held up the sweeper too.
-        if now - began > beat * 6 {
-            follower.expecting = now;
+        if now - began > (beat * 6).max(follower.objects.usual_read() * 4) {
+            (follower.expecting, follower.held_up) = (now, now);
         }
         let waited = self.waiters.first().map_or(Duration::ZERO, |it| now - it.arrived);
         follower.next_look = now + LOOK_WITHIN.min((waited / 16).clamp(beat / 2, beat * 4));

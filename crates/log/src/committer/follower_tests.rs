@@ -30,6 +30,16 @@ impl Committer {
         answer
     }
 
+    async fn settle(&mut self, request: Request) {
+        let mut answer = self.ask(request);
+        self.step();
+        while answer.try_recv().is_err() {
+            let event = futures::StreamExt::next(&mut self.work).await.unwrap();
+            self.handle(event);
+            self.step();
+        }
+    }
+
     fn ask_after_abort(&mut self, txn: TxnId) -> oneshot::Receiver<Result<Answer>> {
         let verdict = Verdict { txn, position: 1, ruling: Ruling::Abort };
         self.ask(Request::Outcome(txn, Some(verdict)))
@@ -64,13 +74,7 @@ async fn a_leader_that_saw_a_board_late_still_notes_its_verdicts_and_closes() {
     let txn = committer.new_txn();
     let part = Some(Part { attempt: 0, since: 0, tables: [TABLE].into() });
     let write = Write { id: txn.request, action: Action::Nothing, basis: None, part };
-    let mut placed = committer.ask(Request::Write(write));
-    committer.step();
-    while placed.try_recv().is_err() {
-        let event = futures::StreamExt::next(&mut committer.work).await.unwrap();
-        committer.handle(event);
-        committer.step();
-    }
+    committer.settle(Request::Write(write)).await;
 
     // A look that began before it won ends only now.
     committer.show_board(1, Vec::new());
@@ -89,13 +93,7 @@ async fn a_sweeper_that_follows_takes_no_posts() {
     let mut committer = committer().await;
     let id = committer.new_txn().request;
     let write = Write { id, action: Action::Nothing, basis: None, part: None };
-    let mut saved = committer.ask(Request::Write(write));
-    committer.step();
-    while saved.try_recv().is_err() {
-        let event = futures::StreamExt::next(&mut committer.work).await.unwrap();
-        committer.handle(event);
-        committer.step();
-    }
+    committer.settle(Request::Write(write)).await;
 
     committer.sweeper.start(0);
     committer.show_board(1, Vec::new());
@@ -103,4 +101,45 @@ async fn a_sweeper_that_follows_takes_no_posts() {
     let under_way = committer.work.len();
     committer.sweep_if_due();
     assert_eq!(committer.work.len(), under_way, "it probed its lanes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_whose_look_hangs_does_not_turn_on_its_sweeper() {
+    let mut committer = committer().await;
+    let _answer = committer.ask_after_abort(committer.new_txn());
+    committer.show_board(1, Vec::new());
+    sleep(PROMISE * 2).await;
+    assert!(committer.is_following());
+
+    // But one that wakes to so old a board does not count on it.
+    committer.follower.woke();
+    assert!(!committer.is_following());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_board_that_the_one_before_may_have_hidden_is_written_again() {
+    let mut committer = committer().await;
+    let id = committer.new_txn().request;
+    committer
+        .settle(Request::Write(Write { id, action: Action::Nothing, basis: None, part: None }))
+        .await;
+
+    committer.sweeper.start(0);
+    let beat = committer.tactics.beat();
+    let mut writes_board_after = async |span, has_news: bool| {
+        sleep(span).await;
+        if has_news {
+            committer.notices.add(Question::Outcome(id, None), Answer::Forgotten);
+        }
+        let before = committer.work.len();
+        committer.publish_if_due();
+        let wrote = committer.work.len() > before;
+        if wrote {
+            committer.notices.published();
+        }
+        wrote
+    };
+    assert!(writes_board_after(beat, true).await && writes_board_after(beat, true).await);
+    assert!(writes_board_after(beat * 4, false).await);
+    assert!(!writes_board_after(beat * 4, false).await);
 }
