@@ -21,7 +21,7 @@ mod schedule;
 mod stage;
 mod workload;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -30,6 +30,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::actors::{Part, Role};
 use crate::commands::{Choice, Share};
+use crate::plan::{PLAN_FILE, Plan};
 
 /// As in the shipped command, whose relays and store nodes this program stands in for.
 #[global_allocator]
@@ -119,7 +120,7 @@ fn main() -> Result<ExitCode> {
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     }
     let runtime = match &command {
-        Command::Act { part, .. } => runtime_for(part.role)?,
+        Command::Act { folder, part } => runtime_for(part.role, folder)?,
         Command::Store(_) => Builder::new_current_thread().enable_all().build()?,
         _ => Runtime::new()?,
     };
@@ -135,10 +136,13 @@ fn main() -> Result<ExitCode> {
 }
 
 /// Hundreds of processes with a thread for every core would measure the scheduler.
-fn runtime_for(role: Role) -> std::io::Result<Runtime> {
+fn runtime_for(role: Role, folder: &Path) -> Result<Runtime> {
     stage::end_with_parent();
-    match role {
-        Role::Relay => Builder::new_multi_thread().worker_threads(4).enable_all().build(),
+    let runtime = match role {
+        Role::Relay => {
+            let threads = Plan::read(&folder.join(PLAN_FILE))?.workload.commit.relay_threads;
+            Builder::new_multi_thread().worker_threads(threads.max(1)).enable_all().build()
+        }
         Role::Merges | Role::Upkeep => {
             // In earnest these have machines of their own.
             rustix::process::nice(10)?;
@@ -149,7 +153,8 @@ fn runtime_for(role: Role) -> std::io::Result<Runtime> {
                 .build()
         }
         _ => Builder::new_current_thread().enable_all().build(),
-    }
+    };
+    Ok(runtime?)
 }
 
 impl Command {

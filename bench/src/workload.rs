@@ -46,6 +46,7 @@ pub struct Commit {
     pub via: String,
     pub relays: usize,
     pub relay_machines: usize,
+    pub relay_threads: usize,
     pub hedging: bool,
 }
 

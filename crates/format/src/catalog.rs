@@ -19,6 +19,9 @@ use crate::{
 /// A verdict is remembered for at least this long.
 pub const GENERATION: Duration = Duration::from_secs(15);
 
+/// An abridged catalog keeps about this many verdicts.
+const ABRIDGED_VERDICTS: usize = 128;
+
 /// What a transaction does to the names of tables.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Naming {
@@ -168,6 +171,25 @@ impl Catalog {
     /// The position of the newest forgotten verdict.
     pub fn horizon(&self) -> Position {
         self.horizon
+    }
+
+    /// Only the newest verdicts, under a horizon raised to match.
+    ///
+    /// Its answers are the whole catalog's, except that more are `Forgotten`. That lasts through
+    /// replay: it holds the newest verdict, so both begin their generations together.
+    pub(crate) fn abridged(&self) -> Self {
+        let mut positions = Vec::from_iter(self.verdicts.values().map(|verdict| verdict.position));
+        positions.sort_unstable();
+        let lowest = positions.get(positions.len().saturating_sub(ABRIDGED_VERDICTS)).copied();
+        let left_out = positions.into_iter().rfind(|position| Some(*position) < lowest);
+        let verdicts = self.verdicts.values().filter(|verdict| Some(verdict.position) >= lowest);
+        Self {
+            verdicts: verdicts.map(|verdict| (verdict.txn, verdict.clone())).collect(),
+            horizon: self.horizon.max(left_out.unwrap_or(0)),
+            generation: self.generation,
+            time: self.time,
+            ..Self::default()
+        }
     }
 
     pub(crate) fn is_waiting(&self, txn: TxnId) -> bool {

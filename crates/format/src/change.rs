@@ -264,8 +264,10 @@ pub struct Commit {
     pub tables: Arc<[TableId]>,
     /// What it did.
     pub change: Arc<Change>,
-    pub(crate) first_file: FileId,
-    pub(crate) first_row: RowId,
+    /// The id of the first file that it added.
+    pub first_file: FileId,
+    /// The id of the first row that it added.
+    pub first_row: RowId,
 }
 
 impl Commit {

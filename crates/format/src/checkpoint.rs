@@ -130,6 +130,11 @@ impl Checkpoints {
         }
     }
 
+    /// The first that is not `early`.
+    pub fn first_after(&self, early: impl Fn(&Checkpoint) -> bool) -> Option<Checkpoint> {
+        self.0.get(self.0.partition_point(early)).copied()
+    }
+
     pub(crate) fn push(&mut self, newest: Checkpoint) {
         let kept = self.iter().filter(|old| {
             let mut reach = FAN_OUT;

@@ -5,12 +5,13 @@
 //! ```
 //! The body is MessagePack with named fields, so any language can read it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::io::Read;
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use zstd::zstd_safe::{DCtx, get_frame_content_size};
 
 /// The format version that this release writes, and the highest that it reads.
 pub const VERSION: u8 = 1;
@@ -21,10 +22,14 @@ const ZSTD: u8 = 1;
 const PACK_FROM_BYTES: usize = 2048;
 /// Keeps a hostile object from unpacking into all of memory.
 const MAX_BODY_BYTES: u64 = 1 << 30;
+/// A body that says it is no longer than this gets its memory at once.
+const ONE_STEP_BYTES: u64 = 4 << 20;
 
 thread_local! {
     /// The bytes left to a [`decode_within`]. Serde has no way to hand them to the frames within a frame.
     static ALLOWANCE: Cell<Option<u64>> = const { Cell::new(None) };
+    /// Making one costs more than unpacking a segment does.
+    static CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
 }
 
 /// Something stored as an object of its own.
@@ -105,9 +110,17 @@ fn parse<T: Framed>(body: &[u8]) -> Result<T, DecodeError> {
 }
 
 fn unpack(packed: &[u8]) -> Result<Vec<u8>, DecodeError> {
+    let most = ALLOWANCE.get().map_or(MAX_BODY_BYTES, |left| left.min(MAX_BODY_BYTES));
+    if let Ok(Some(length)) = get_frame_content_size(packed)
+        && length <= most.min(ONE_STEP_BYTES)
+    {
+        let mut body = Vec::with_capacity(length as usize);
+        if CONTEXT.with_borrow_mut(|context| context.decompress(&mut body, packed)).is_ok() {
+            return Ok(body);
+        }
+    }
     let mut body = Vec::new();
     let decoder = zstd::Decoder::with_buffer(packed).map_err(malformed)?;
-    let most = ALLOWANCE.get().map_or(MAX_BODY_BYTES, |left| left.min(MAX_BODY_BYTES));
     decoder.take(most).read_to_end(&mut body).map_err(malformed)?;
     Ok(body)
 }

@@ -64,6 +64,11 @@ pub fn hint(log: LogId) -> String {
     format!("{}/hint", home(log))
 }
 
+/// The gist.
+pub fn gist(log: LogId) -> String {
+    format!("{}/gist", home(log))
+}
+
 /// The label that says which table, or which pin, had this name.
 pub fn label(kind: &str, name: &str) -> String {
     let hash = xxhash_rust::xxh3::xxh3_64(name.as_bytes());

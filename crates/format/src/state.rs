@@ -98,6 +98,18 @@ impl State {
         segment.parent == self.segment && segment.position == self.position.saturating_add(1)
     }
 
+    /// A small state from which replay gives the same commits. No request can be judged by it.
+    pub fn abridged(&self) -> Self {
+        Self {
+            kept: OrdMap::new(),
+            lanes: OrdMap::new(),
+            table: self.table.abridged(),
+            catalog: self.catalog.abridged(),
+            clients: OrdMap::new(),
+            ..self.clone()
+        }
+    }
+
     /// Replays the next segment, and hands over the commits that it completes.
     pub fn apply(&mut self, segment: &Segment, commits: &mut impl Extend<Commit>) {
         self.begin(segment);
@@ -259,7 +271,7 @@ impl State {
             None => (entry.time, 0),
             Some(Verdict { ruling: Ruling::Commit { time, naming }, position, .. }) => {
                 if let Some(naming) = naming {
-                    self.table.name = naming.to.map(Arc::from);
+                    (self.table.name, self.table.named_at) = (naming.to.map(Arc::from), position);
                 }
                 (time, position)
             }

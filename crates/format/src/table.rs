@@ -49,6 +49,9 @@ pub struct Table {
     /// What the lake calls it, as its own log has noted.
     #[serde(default)]
     pub name: Option<Arc<str>>,
+    /// The lake position of the verdict that gave it that name.
+    #[serde(default)]
+    pub named_at: Position,
     /// The last commit.
     pub mark: Mark,
     /// None until the table is created.
@@ -99,6 +102,11 @@ impl Table {
     /// Whether a commit added this data file. Known only for names from [`Swept::orphans`] on.
     pub fn has_committed(&self, name: FileName) -> bool {
         self.origins.get(&name.origin).is_some_and(|origin| origin.numbers.contains(name.number))
+    }
+
+    /// Leaves out what grows with the number of writers. Replay only adds to those maps.
+    pub(crate) fn abridged(&self) -> Self {
+        Self { streams: OrdMap::new(), origins: OrdMap::new(), ..self.clone() }
     }
 
     /// Gives a change its version, time and ids.

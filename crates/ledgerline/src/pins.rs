@@ -8,9 +8,11 @@ use ledgerline_cleanup as cleanup;
 use ledgerline_format::NamedPin;
 use serde::Serialize;
 
-use crate::{Error, Lake, Result, Snapshot, Target, Time, Version};
+use crate::{Error, Lake, Result, Snapshot, TableView, Time, Version};
 
 const TABLES_AT_ONCE: usize = 64;
+/// More than a reader's clock is ever wrong by.
+const CLOCK_DOUBT: Duration = Duration::from_hours(1);
 
 /// A named snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -37,6 +39,10 @@ impl Snapshot {
         let pin = cleanup::pin(self.lake.logs(), name, &views.collect(), lifetime).await?;
         Ok(Pin::new(name.to_owned(), pin))
     }
+
+    fn is_held_by(&self, pin: u64) -> bool {
+        self.tables.values().any(|it| it.view.base.pin.as_ref().is_some_and(|it| it.id == pin))
+    }
 }
 
 impl Lake {
@@ -54,14 +60,23 @@ impl Lake {
     /// The snapshot that was pinned under a name: these of its tables, or all of them.
     pub async fn pinned(&self, pin: &str, names: Option<&[String]>) -> Result<Snapshot> {
         // A name rarely moves to another pin, so the last one seen is opened while that is checked.
-        let open_guess = async {
-            let guess = self.logs().last_pin_named(pin).await?;
-            Some((guess.clone(), self.open_pin(pin, guess, names).await))
+        let logs = self.logs();
+        let Some(guess) = logs.last_pin_named(pin).await else {
+            return self.open_pin(pin, cleanup::pin_named(logs, pin).await?, names).await;
         };
-        let (named, guessed) = futures::join!(cleanup::pin_named(self.logs(), pin), open_guess);
-        match (named?, guessed) {
-            (named, Some((guess, opened))) if named == guess => opened,
-            (named, _) => self.open_pin(pin, named, names).await,
+        let open_guess = self.open_pin(pin, guess.clone(), names);
+        let (named, opened) = if guess.expires > logs.objects().now() + CLOCK_DOUBT {
+            // Until it expires, a name is freed only after its pins. So any of them vouches for it.
+            match open_guess.await {
+                Ok(snapshot) if snapshot.is_held_by(guess.id) => return Ok(snapshot),
+                opened => (cleanup::pin_named(logs, pin).await, opened),
+            }
+        } else {
+            futures::join!(cleanup::pin_named(logs, pin), open_guess)
+        };
+        match named? {
+            named if named == guess => opened,
+            named => self.open_pin(pin, named, names).await,
         }
     }
 
@@ -77,7 +92,8 @@ impl Lake {
         }
         tables.retain(|name, _| names.is_none_or(|names| names.contains(name)));
         let views = stream::iter(tables).map(|(name, (id, version))| async move {
-            let view = self.table_by_id(id, &name).view(Target::Version(version)).await?;
+            let view = self.logs().view_pinned(id, version, named.id).await?;
+            let view = TableView::new(self.table_by_id(id, &name), view);
             Result::<_>::Ok((name, view))
         });
         let tables = views.buffer_unordered(TABLES_AT_ONCE).try_collect().await?;

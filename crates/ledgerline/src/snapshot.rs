@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::is_valid_name;
-use ledgerline_log::Cut;
+use ledgerline_log::{Cut, View};
 
 use crate::{Error, Lake, Result, Table, TableView, Target, Time, Version, invalid};
 
@@ -32,6 +32,15 @@ impl Lake {
             let view = self.logs().view_named(name, target).await?;
             let view = TableView::new(self.table_by_id(view.table, name), view);
             return Ok(Snapshot { lake: self.clone(), tables: [(name.clone(), view)].into() });
+        }
+        if let Some(names) = names
+            && let Some(views) = self.logs().views_by_label(names, target).await
+        {
+            let named = |(name, view): (&String, View)| {
+                (name.clone(), TableView::new(self.table_by_id(view.table, name), view))
+            };
+            let tables = names.iter().zip(views).map(named).collect();
+            return Ok(Snapshot { lake: self.clone(), tables });
         }
         let cut = self.logs().cut_of(names.unwrap_or_default()).await?;
         let all = &cut.lake.state.catalog.names;

@@ -3,6 +3,7 @@
 //! ```text
 //! Logs ─ read/       heads, floors, views of any version, consistent cuts
 //!      ├ write/      commits, transactions, unknown outcomes, checkpoints
+//!      ├ gist        a short cut to the head of a busy log, for readers
 //!      ├ relay/      finding relays, choosing one, and being one
 //!      └ committer/  the one loop that claims positions, and the inbox
 //! ```
@@ -14,6 +15,7 @@
 
 mod bases;
 mod committer;
+mod gist;
 mod log;
 mod logs;
 mod read;

@@ -8,7 +8,7 @@ use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Checkpoint, Checkpoints, Definition, Error, FileName, LogId, Manifest, Pin, Position, Result,
-    Root, Segment, Stretch,
+    Root, Segment, Stretch, Tail,
 };
 use ledgerline_manifest::Manifests;
 use parking_lot::Mutex;
@@ -17,8 +17,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::bases::Bases;
 use crate::committer::Door;
-use crate::read::{Floors, Head};
+use crate::read::{Depth, Floors, Head};
 
+/// A process that is back within this time does better to follow the log than to skim it again.
+const RETURNING: Duration = Duration::from_secs(1);
 /// A table remembers an origin's numbers until the origin falls silent, so none lasts for ever.
 const NAMES_PER_ORIGIN: u32 = 1 << 16;
 
@@ -47,6 +49,10 @@ pub struct Log {
     pub(crate) objects: Objects,
     /// The newest confirmed head, and when it was last known to be the newest.
     known: Mutex<Option<(Arc<Head>, Instant)>>,
+    /// The last abridged head, less its commits, and when it was read.
+    skimmed: Mutex<Option<(Arc<Head>, Instant)>>,
+    /// Where and when this process last considered writing a gist.
+    pub(crate) last_gist: Mutex<Option<(Position, Instant)>>,
     /// Held while refreshing. Holds the number of calls that the last refresh is fresh enough for.
     refreshed_for: tokio::sync::Mutex<u64>,
     refresh_calls: AtomicU64,
@@ -65,6 +71,8 @@ impl Log {
             id,
             objects,
             known: Mutex::default(),
+            skimmed: Mutex::default(),
+            last_gist: Mutex::default(),
             refreshed_for: tokio::sync::Mutex::default(),
             refresh_calls: AtomicU64::default(),
             bases: Mutex::new(Bases::new(id, manifests)),
@@ -88,26 +96,49 @@ impl Log {
 
     /// A head that holds everything written before this call (P5).
     pub async fn refresh(&self) -> Result<Arc<Head>> {
+        self.read_head(Depth::Whole).await
+    }
+
+    /// As [`Self::refresh`], but the head may be abridged: good for views, and for nothing else.
+    pub(crate) async fn skim(&self) -> Result<Arc<Head>> {
+        self.read_head(Depth::Gist).await
+    }
+
+    /// The newest head seen so far, whole or abridged. Enough to find an older version by.
+    pub(crate) fn last_seen(&self) -> Option<Arc<Head>> {
+        let skimmed = self.skimmed.lock().as_ref().map(|(head, _)| head.clone());
+        skimmed.into_iter().chain(self.cached()).max_by_key(|head| head.state.position)
+    }
+
+    pub(crate) async fn read_head(&self, depth: Depth) -> Result<Arc<Head>> {
         let call = self.refresh_calls.fetch_add(1, Ordering::SeqCst) + 1;
         // On a task of its own, or a caller that stopped being polled would hold up all the others.
         let stopped = || Error::Unavailable("the process is stopping".to_owned());
         let log = self.me.upgrade().ok_or_else(stopped)?;
         let refresh =
-            AbortOnDropHandle::new(tokio::spawn(async move { log.refresh_for(call).await }));
+            AbortOnDropHandle::new(tokio::spawn(async move { log.refresh_for(call, depth).await }));
         refresh.await.map_err(|_| stopped())?
     }
 
-    async fn refresh_for(&self, call: u64) -> Result<Arc<Head>> {
+    async fn refresh_for(&self, call: u64, depth: Depth) -> Result<Arc<Head>> {
         let mut refreshed_for = self.refreshed_for.lock().await;
         if let Some(head) = self.cached().filter(|_| *refreshed_for >= call) {
             return Ok(head);
         }
         let calls = self.refresh_calls.load(Ordering::SeqCst);
         let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
+        let skimmed = self.skimmed.lock().as_ref().map(|(_, at)| at.elapsed());
+        let depth = if skimmed.is_some_and(|ago| ago < RETURNING) { Depth::Whole } else { depth };
         // Boxed because nearly every future holds this one, some several times over.
-        let head = self.publish(Box::pin(self.read_confirmed(from)).await?);
+        let head = Box::pin(self.read_confirmed(from, depth)).await?;
+        if head.is_abridged {
+            let tail = Tail::new(head.state.table.mark.version);
+            let kept = Head { state: head.state.clone(), tail, ..head };
+            *self.skimmed.lock() = Some((Arc::new(kept), Instant::now()));
+            return Ok(Arc::new(head));
+        }
         *refreshed_for = calls;
-        Ok(head)
+        Ok(self.publish(head))
     }
 
     /// A head that was the newest no more than `age` ago.
@@ -120,7 +151,7 @@ impl Log {
 
     /// The newest definition that this process has read, or been told by a relay.
     pub(crate) fn last_definition(&self) -> Option<Arc<Definition>> {
-        let read = self.cached().and_then(|head| head.state.table.definition.clone());
+        let read = self.last_seen().and_then(|head| head.state.table.definition.clone());
         read.into_iter().chain(self.told_definition.lock().clone()).max_by_key(|it| it.revision)
     }
 
@@ -190,16 +221,19 @@ impl Log {
     }
 
     pub(crate) fn keep_base(&self, checkpoint: Checkpoint, root: &Root) -> Arc<Base> {
-        let mut bases = self.bases.lock();
-        bases.get(checkpoint).unwrap_or_else(|| {
-            bases.keep(Base {
-                checkpoint: Some(checkpoint),
-                manifest: root.manifest.clone(),
-                definition: root.state.table.definition.clone(),
-                earlier: root.state.checkpoints.clone(),
-                pin: None,
-                stretch: root.stretch.clone(),
-            })
+        self.keep(Base {
+            checkpoint: Some(checkpoint),
+            manifest: root.manifest.clone(),
+            definition: root.state.table.definition.clone(),
+            earlier: root.state.checkpoints.clone(),
+            pin: None,
+            stretch: root.stretch.clone(),
         })
+    }
+
+    pub(crate) fn keep(&self, base: Base) -> Arc<Base> {
+        let mut bases = self.bases.lock();
+        let known = base.checkpoint.and_then(|checkpoint| bases.get(checkpoint));
+        known.unwrap_or_else(|| bases.keep(base))
     }
 }

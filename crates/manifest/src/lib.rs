@@ -11,6 +11,7 @@
 mod block;
 mod bridge;
 mod columns;
+mod commits;
 mod extend;
 mod gaps;
 mod layers;
@@ -38,6 +39,7 @@ use crate::ranges::Ranges;
 use crate::tail::FileEdit;
 use crate::wanted::Wanted;
 
+pub use commits::CommitColumns;
 pub use ledgerline_format::Totals;
 pub use sets::{attach_file, attach_ids, attach_keys, fetch};
 

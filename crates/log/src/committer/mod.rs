@@ -388,6 +388,9 @@ impl Committer {
         if std::mem::take(&mut self.is_checkpoint_due) {
             self.logs.checkpoint_in_background(&self.log, head.clone());
         }
+        if self.tactics.leads(&head.state) {
+            self.logs.write_gist_if_due(&self.log, &head);
+        }
         self.confirmed = Some(head);
     }
 

@@ -18,7 +18,9 @@ use crate::Log;
 /// The most positions probed at once.
 const WIDEST: u64 = 64;
 /// The head is rarely further than this from the newest checkpoint.
-const NEAR: u64 = 44;
+pub(super) const NEAR: u64 = 44;
+/// Nor than this from the gist of a log that is still busy.
+const NEAR_GIST: u64 = 9;
 /// After so many positions with no end, the hint must have been wrong.
 const FAR: u64 = 128;
 /// A log may have become busy in this time, so the hint is worth a request.
@@ -38,6 +40,16 @@ pub struct Head {
     pub tail: Tail,
     /// The floors.
     pub floors: Floors,
+    /// Whether the state came from a gist. Such a head never leaves `read`, and is never shared.
+    pub(crate) is_abridged: bool,
+}
+
+/// How much of a log's state is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Depth {
+    Whole,
+    /// An abridged one will do.
+    Gist,
 }
 
 impl Head {
@@ -86,8 +98,18 @@ pub(super) enum Gaps {
 
 impl Log {
     /// Reads on from a head that is so stale, or from nothing, until a floor confirms the result.
-    pub(crate) async fn read_confirmed(&self, from: Option<(Head, Duration)>) -> Result<Head> {
+    pub(crate) async fn read_confirmed(
+        &self,
+        from: Option<(Head, Duration)>,
+        depth: Depth,
+    ) -> Result<Head> {
+        let is_far = |(head, staleness): &(Head, Duration)| {
+            head.positions_in(*staleness, self.objects.now()) > NEAR
+        };
         let mut head = match from {
+            _ if depth == Depth::Gist && from.as_ref().is_none_or(is_far) => {
+                self.open_to(Floors::default(), depth).await?
+            }
             Some((head, staleness)) => self.read_on(head, staleness).await?,
             None => self.open(Floors::default()).await?,
         };
@@ -125,12 +147,16 @@ impl Log {
 
     /// Finds the head with no earlier one to go by. The result is unconfirmed.
     pub(crate) async fn open(&self, floors: Floors) -> Result<Head> {
+        self.open_to(floors, Depth::Whole).await
+    }
+
+    async fn open_to(&self, floors: Floors, depth: Depth) -> Result<Head> {
         let mut floors = floors.or_later(*self.last_floors.lock());
         loop {
             if floors.last == Some(Floor::Gone) {
                 return Err(super::dropped());
             }
-            let result = self.open_above(floors).await;
+            let result = self.open_above(floors, depth).await;
             if !matches!(result, Err(Error::Corrupt { .. })) {
                 return result;
             }
@@ -142,15 +168,21 @@ impl Log {
         }
     }
 
-    async fn open_above(&self, mut floors: Floors) -> Result<Head> {
+    async fn open_above(&self, mut floors: Floors, depth: Depth) -> Result<Head> {
         let lowest = floors.checkpoint();
         // Most logs are short and have no hint, so their first segments are fetched meanwhile.
-        let (hint, first) = futures::join!(
-            self.hint(),
-            self.probe(1, 6 * u64::from(lowest.is_none()), Gaps::Detect)
-        );
+        // But most reads are of the busy ones.
+        let first = if depth == Depth::Whole && lowest.is_none() { 6 } else { 0 };
+        let gist = async { if depth == Depth::Gist { self.gist(floors).await } else { Ok(None) } };
+        let (hint, first, gist) =
+            futures::join!(self.hint(), self.probe(1, first, Gaps::Detect), gist);
         let hint = hint?.filter(|hint| !floors.cover(hint.checkpoint.position));
         floors.note_reported(hint.map_or(0, |hint| hint.floors));
+        let newest = hint.map_or(0, |hint| hint.checkpoint.position);
+        let is_ahead = |at| at >= newest && !floors.cover(at);
+        if let Some(gist) = gist?.filter(|gist| is_ahead(gist.state.position)) {
+            return self.go_on_from_gist(gist, hint).await;
+        }
         let mut start = None;
         if let Some(hint) = hint {
             start = self.start_at(hint.checkpoint, self.width_after(hint), floors).await?;
@@ -169,6 +201,19 @@ impl Log {
             return Err(self.missing_segment(head.state.position.saturating_add(1)));
         }
         if ended { Ok(head) } else { self.walk(head, 20, Gaps::Detect).await }
+    }
+
+    async fn go_on_from_gist(&self, mut head: Head, hint: Option<Hint>) -> Result<Head> {
+        let mut width = NEAR_GIST;
+        if let Some(hint) = hint {
+            head.floors.note_reported(hint.floors);
+            // A log that has slowed down gets no more gists.
+            if self.objects.now().since(head.state.time) > STALE {
+                let end = hint.checkpoint.position.saturating_add(self.width_after(hint));
+                width = width.max(end.saturating_sub(head.state.position));
+            }
+        }
+        self.walk(head, width, Gaps::Detect).await
     }
 
     pub(super) async fn hint(&self) -> Result<Option<Hint>> {
@@ -191,7 +236,7 @@ impl Log {
         let (root, probed) = futures::try_join!(self.root(at), probe)?;
         Ok(root.map(|root| {
             let tail = Tail::new(root.state.table.mark.version);
-            (Head { state: root.state, tail, floors }, probed)
+            (Head { state: root.state, tail, floors, is_abridged: false }, probed)
         }))
     }
 

@@ -8,12 +8,14 @@ use ledgerline_format::{
 
 use super::names::may_be_redescribed;
 use super::pinned::only_pin;
-use super::{Head, Target, View, dropped};
+use super::{Depth, Head, Replay, Target, View, dropped};
 use crate::bases::RECENT;
 use crate::{Base, Log, Logs};
 
 /// A cached checkpoint is used instead of a newer one, if no further behind than this.
 const REUSE_WITHIN_COMMITS: u64 = 2048;
+/// Commits do not come evenly, and a second round costs more than a few requests.
+const SPARE_POSITIONS: u64 = 6;
 
 /// Selects a prefix of a table's commits. Works because all of a mark's fields rise together.
 #[derive(Clone, Copy)]
@@ -30,6 +32,20 @@ impl Limit {
                 Target::Version(version) => mark.version <= version,
                 Target::AsOf(time) => mark.time <= time,
             }
+    }
+
+    /// A guess at how many positions to read after `from`, to pass the limit on the way to `to`.
+    fn positions_between(self, from: Checkpoint, to: Checkpoint) -> u64 {
+        let (low, high) = (from.mark, to.mark);
+        let share = match self.target {
+            Target::Latest => 1.0,
+            Target::Version(version) => {
+                version.abs_diff(low.version) as f64 / high.version.abs_diff(low.version) as f64
+            }
+            Target::AsOf(time) => time.since(low.time).div_duration_f64(high.time.since(low.time)),
+        };
+        let all = to.position.saturating_sub(from.position);
+        ((all as f64 * share.min(1.0)) as u64).saturating_add(SPARE_POSITIONS).min(all)
     }
 }
 
@@ -49,16 +65,16 @@ impl Logs {
         let limit = Limit { target, lake: Position::MAX };
         let is_past = |head: &Head| !limit.includes(head.state.table.mark);
         // The past cannot change, so there the head is needed only to learn whether it has expired.
-        let (early, mut head) = match log.cached().filter(|head| is_past(head)) {
+        let (early, mut head) = match log.last_seen().filter(|head| is_past(head)) {
             Some(known) => {
-                let (view, head) = futures::join!(self.assemble(log, &known, limit), log.refresh());
+                let (view, head) = futures::join!(self.assemble(log, &known, limit), log.skim());
                 (view.ok(), head?)
             }
             None if target == Target::Latest => {
-                let head = self.settled(log).await?;
+                let head = self.settled_to(log, Depth::Gist).await?;
                 return Ok((self.view_in(log, head.clone(), target, limit.lake).await, head));
             }
-            None => (None, log.refresh().await?),
+            None => (None, log.skim().await?),
         };
         if !is_past(&head) || may_be_redescribed(&head.state) {
             head = self.with_latest_verdicts(log, head).await?;
@@ -117,7 +133,7 @@ impl Logs {
 
     /// Puts a view together from a checkpoint and the commits after it, expired or not.
     async fn assemble(&self, log: &Arc<Log>, head: &Head, limit: Limit) -> Result<View> {
-        let checkpoint = log.checkpoint_where(head, |c| limit.includes(c.mark)).await?;
+        let (checkpoint, next) = log.checkpoints_around(head, |c| limit.includes(c.mark)).await?;
         let (base, tail) = if version_of(checkpoint) >= head.tail.start() {
             let base = cheapest_base(log, head, checkpoint).await?;
             let commits = head.tail.commits().iter().take_while(|c| limit.includes(c.mark));
@@ -125,7 +141,9 @@ impl Logs {
                 base.checkpoint.map(|base| base.mark.version).filter(|_| base.definition.is_some());
             (base, commits.filter(|commit| Some(commit.mark.version) > after).cloned().collect())
         } else {
-            let tail = replay_to(log, head, checkpoint, limit).await?;
+            let expected = checkpoint.zip(next).map(|(from, to)| limit.positions_between(from, to));
+            let replay = log.replay(head, checkpoint).expecting(expected.unwrap_or(u64::MAX));
+            let tail = replay_to(replay, head, limit).await?;
             (log.base(checkpoint).await?, tail)
         };
         let redefined = tail.iter().rev().find_map(|commit| commit.change.definition.clone());
@@ -159,13 +177,7 @@ async fn cheapest_base(log: &Log, head: &Head, newest: Option<Checkpoint>) -> Re
 }
 
 /// The commits after a checkpoint and within a limit, from the log and then from the head's tail.
-async fn replay_to(
-    log: &Arc<Log>,
-    head: &Head,
-    from: Option<Checkpoint>,
-    limit: Limit,
-) -> Result<Vec<Commit>> {
-    let mut replay = log.replay(head, from);
+async fn replay_to(mut replay: Replay, head: &Head, limit: Limit) -> Result<Vec<Commit>> {
     let mut commits = Vec::new();
     while let Some(run) = replay.next().await? {
         commits.extend(run.commits.into_iter().take_while(|commit| limit.includes(commit.mark)));

@@ -13,6 +13,7 @@ mod view;
 use ledgerline_format::Error;
 
 pub use floors::Floors;
+pub(crate) use head::Depth;
 pub use head::Head;
 pub(crate) use names::Description;
 pub use replay::{Replay, Run};

@@ -7,10 +7,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{join_all, try_join_all};
 use ledgerline_format::{Action, Definition, NamedPin, Operation, Result, State, TableId};
 
+use super::head::NEAR;
 use crate::write::check_name;
-use crate::{Cut, Log, Logs, Target, View};
+use crate::{Cut, Head, Log, Logs, Target, View};
 
 /// With no more positions than this to read, following the lake log is the cheaper way.
 const FEW: u64 = 4;
@@ -74,6 +76,32 @@ impl Logs {
             });
         }
         self.cut().await
+    }
+
+    /// A consistent read of a few tables that needs no list of names, if their labels hold.
+    ///
+    /// None leaves it to [`Self::cut_of`], which also finds the right error.
+    pub async fn views_by_label(&self, names: &[String], target: Target) -> Option<Vec<View>> {
+        let lake = self.lake();
+        let unread = |head: Arc<Head>| head.positions_in(lake.staleness(), self.objects().now());
+        if names.len() > MOST_OPENED_EARLY || lake.cached().is_some_and(|head| unread(head) <= NEAR)
+        {
+            return None;
+        }
+        let guesses = join_all(names.iter().map(|name| self.last_table_named(name)));
+        let (guesses, lake) = futures::join!(guesses, lake.skim());
+        let lake = lake.ok()?;
+        let view = async |(name, guess): (&String, Option<TableId>)| {
+            let (log, cut) = (self.log(guess.ok_or(())?), lake.state.position);
+            let head = log.skim().await.map_err(drop)?;
+            let head = self.with_verdicts(&log, head, &lake).await.map_err(drop)?;
+            let table = &head.state.table;
+            if table.name.as_deref() != Some(name) || table.named_at > cut {
+                return Err(());
+            }
+            self.view_in(&log, head, target, cut).await.map_err(drop)
+        };
+        try_join_all(names.iter().zip(guesses).map(view)).await.ok()
     }
 
     /// The pin that had this name a while ago, which is good only as a guess.

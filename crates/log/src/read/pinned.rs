@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Error, LogId, Pin, Pinned, Result};
+use ledgerline_format::{Error, LogId, Pin, Pinned, Result, TableId, Version};
 
 use super::{Head, Target, View};
 use crate::{Base, Log, Logs};
@@ -18,6 +18,27 @@ pub(super) fn only_pin(head: &Head, target: Target) -> Option<&Pin> {
 }
 
 impl Logs {
+    /// A version that the pin `id` is likely to hold, which saves a search of the history.
+    ///
+    /// The view's base has that pin only if it was in force after this call began.
+    pub async fn view_pinned(&self, table: TableId, version: Version, id: u64) -> Result<View> {
+        let log = self.log(table);
+        let pin_in = |head: &Head| {
+            head.state.table.pins.get(&id).filter(|pin| pin.mark.version == version).cloned()
+        };
+        let open = async |pin: Option<Pin>| self.pinned(&log, &pin?).await.ok();
+        let (early, head) =
+            futures::join!(open(log.last_seen().as_deref().and_then(pin_in)), log.skim());
+        let view = match (pin_in(&*head?), early) {
+            (Some(_), Some(early)) => Some(early),
+            (pin, _) => open(pin).await,
+        };
+        match view {
+            Some(view) => Ok(view),
+            None => self.view(table, Target::Version(version)).await,
+        }
+    }
+
     /// The version that a pin holds. It needs no segment and no checkpoint.
     pub async fn pinned(&self, log: &Log, pin: &Pin) -> Result<View> {
         let key = layout::file(log.id, Area::Checkpoints, pin.snapshot);

@@ -43,6 +43,11 @@ impl Replay {
         &self.state
     }
 
+    /// Makes the first run no longer than this, for a caller who is likely to stop there.
+    pub(super) fn expecting(self, positions: u64) -> Self {
+        Self { width: positions.clamp(1, FIRST_RUN), ..self }
+    }
+
     /// Whether the last run reached the end.
     pub fn is_done(&self) -> bool {
         self.from.is_none() && self.state.position >= self.until
@@ -96,14 +101,26 @@ impl Log {
         head: &Head,
         early: impl Fn(&Checkpoint) -> bool,
     ) -> Result<Option<Checkpoint>> {
-        let mut step = head.state.checkpoints.search(&early);
+        Ok(self.checkpoints_around(head, early).await?.0)
+    }
+
+    /// The same, and the checkpoint after it, if there is one.
+    pub(super) async fn checkpoints_around(
+        &self,
+        head: &Head,
+        early: impl Fn(&Checkpoint) -> bool,
+    ) -> Result<(Option<Checkpoint>, Option<Checkpoint>)> {
+        let index = &head.state.checkpoints;
+        let (mut step, mut next) = (index.search(&early), index.first_after(&early));
         loop {
             let later = match step {
-                Step::Found(found) => return Ok(found),
+                Step::Found(found) => return Ok((found, next)),
                 Step::Open(later) => later,
             };
-            step = match self.base(Some(later)).await {
-                Ok(base) => base.earlier.search(&early),
+            (step, next) = match self.base(Some(later)).await {
+                Ok(base) => {
+                    (base.earlier.search(&early), base.earlier.first_after(&early).or(next))
+                }
                 // The index goes on naming checkpoints that are under the floor.
                 Err(Error::Corrupt { .. })
                     if self

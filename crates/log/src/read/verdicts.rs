@@ -7,7 +7,7 @@ use ledgerline_bucket::Haste;
 use ledgerline_format::{Answer, Error, GENERATION, Record, Result, Ruling, Undecided, Verdict};
 
 use super::head::{Gaps, Probed};
-use super::{Floors, Head};
+use super::{Depth, Floors, Head};
 use crate::{Log, Logs};
 
 /// A process that has read the lake log this lately can read it again for next to nothing.
@@ -18,16 +18,20 @@ const YOUNG: u64 = 10;
 impl Logs {
     /// A table's head with every commit acknowledged before this call, noted or not.
     pub async fn settled(&self, log: &Log) -> Result<Arc<Head>> {
+        self.settled_to(log, Depth::Whole).await
+    }
+
+    pub(super) async fn settled_to(&self, log: &Log, depth: Depth) -> Result<Arc<Head>> {
         let lake = self.lake();
         let has_transactions = |head: Arc<Head>| {
             head.tail.commits().iter().rev().take(64).any(|commit| commit.tables.len() > 1)
         };
         if lake.staleness() < FOLLOWING && log.cached().is_some_and(has_transactions) {
             // For one table the order of the two reads is free.
-            let (head, lake) = futures::try_join!(log.refresh(), lake.refresh())?;
+            let (head, lake) = futures::try_join!(log.read_head(depth), lake.refresh())?;
             return self.with_verdicts(log, head, &lake).await;
         }
-        self.with_latest_verdicts(log, log.refresh().await?).await
+        self.with_latest_verdicts(log, log.read_head(depth).await?).await
     }
 
     pub(super) async fn with_latest_verdicts(
@@ -50,7 +54,7 @@ impl Logs {
         match young_verdicts(&lake, parts).await {
             Ok(Some(verdicts)) => Ok((verdicts, None)),
             Ok(None) | Err(Error::Corrupt { .. }) => {
-                self.verdicts(log, parts, &*lake.refresh().await?).await
+                self.verdicts(log, parts, &*lake.skim().await?).await
             }
             Err(error) => Err(error),
         }
@@ -78,6 +82,13 @@ impl Logs {
         parts: &[Undecided],
         lake: &Head,
     ) -> Result<(Vec<Verdict>, Option<Arc<Head>>)> {
+        let is_forgotten =
+            |part: &Undecided| lake.state.catalog.answer(*part) == Some(Answer::Forgotten);
+        let mut whole = None;
+        if lake.is_abridged && parts.iter().any(is_forgotten) {
+            whole = Some(self.lake().refresh().await?);
+        }
+        let lake = whole.as_deref().unwrap_or(lake);
         let (mut verdicts, mut lapsed) = (Vec::new(), Vec::new());
         for &part in parts {
             match lake.state.catalog.answer(part) {

@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use futures::TryStreamExt;
-use ledgerline_format::{Result, TableId, Version};
+use ledgerline_format::{LogId, Result, TableId, Version};
 use ledgerline_log::{Target, View};
 use tokio::time::sleep;
 
@@ -27,6 +27,9 @@ impl Client {
             {
                 self.excuse(self.read_table(table, Target::Version(version), EVERY_KEY).await);
             }
+            if dice.chance(0.3) {
+                self.excuse(Self::new(&self.process).read_as_newcomer(table, as_of).await);
+            }
             let result = match dice.within(0..10) {
                 0..2 => self.read_table(table, Target::Latest, keys).await,
                 2 => self.look_up(dice.one_of(["a", "b"])).await,
@@ -40,9 +43,41 @@ impl Client {
         }
     }
 
+    /// With nothing cached, which is when a read starts from a gist and from labels.
+    async fn read_as_newcomer(&self, table: TableId, as_of: Target) -> Result<()> {
+        let dice = &self.world.dice;
+        let target = dice.one_of([Target::Latest, Target::Latest, as_of]);
+        let is_uncached = |log: LogId| u64::from(self.logs.log(log).cached().is_none());
+        let pin = self.some_pin().filter(|_| dice.chance(0.2));
+        if let Some(name) = pin.map(|number| self.world.history().pins[number].name.clone())
+            && let Some(pin) = self.logs.last_pin_named(&name).await
+            && let Some((table, version)) = dice.pick(&Vec::from_iter(pin.tables.into_values()))
+        {
+            let mut read = self.begin_read(Target::Version(version), EVERY_KEY);
+            let view = self.logs.view_pinned(table, version, pin.id).await;
+            read.tables.push((table, self.see(view, &read.keys).await));
+            return self.end_read(read);
+        }
+        if dice.chance(0.5) {
+            self.read_table(table, target, EVERY_KEY).await?;
+            self.world.add("read: from a table's gist", is_uncached(table.into()));
+            return Ok(());
+        }
+        let (mut read, banks) = (self.begin_read(target, EVERY_KEY), self.banks());
+        let names = Vec::from_iter((0..banks.len()).map(|number| format!("bank-{number}")));
+        let Some(views) = self.logs.views_by_label(&names, target).await else { return Ok(()) };
+        self.world.add("read: a cut from the lake's gist", is_uncached(LogId::Lake));
+        for (table, view) in banks.into_iter().zip(views) {
+            read.tables.push((table, self.see(Ok(view), &read.keys).await));
+        }
+        self.end_read(read)
+    }
+
     pub async fn read_table(&self, table: TableId, target: Target, keys: Range<i64>) -> Result<()> {
         let mut read = self.begin_read(target, keys);
         let view = self.logs.view(table, target).await;
+        let is_by_pin = view.as_ref().is_ok_and(|view| view.base.pin.is_some());
+        self.world.add("pin: read after its version expired", u64::from(is_by_pin));
         read.tables.push((table, self.see(view, &read.keys).await));
         self.end_read(read)
     }
@@ -74,7 +109,6 @@ impl Client {
 
     async fn see(&self, view: Result<View>, keys: &Range<i64>) -> Result<Seen> {
         let view = view?;
-        self.world.add("pin: read after its version expired", u64::from(view.base.pin.is_some()));
         if self.world.strikes(self.world.plan.dawdling) {
             sleep(self.world.fault_span()).await;
         }

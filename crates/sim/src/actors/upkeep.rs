@@ -100,7 +100,7 @@ impl Client {
         Ok(())
     }
 
-    fn some_pin(&self) -> Option<usize> {
+    pub(super) fn some_pin(&self) -> Option<usize> {
         let count = self.world.history().pins.len() as u64;
         (count > 0).then(|| self.world.dice.within(0..count) as usize)
     }
