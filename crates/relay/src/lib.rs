@@ -5,6 +5,7 @@ mod client;
 mod metrics;
 mod pass;
 mod server;
+mod turnstile;
 
 pub use client::Http;
 pub use server::{Args, serve};

@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::metrics::Metrics;
 use crate::pass::{self, Gate};
+use crate::turnstile::Turnstile;
 use crate::{CALL, Http, ORDINARY_CALL, READ};
 
 const LARGEST_CALL: usize = 64 << 20;
@@ -28,6 +29,9 @@ const LARGEST_READ: usize = 1024;
 const ALL_ORDINARY_CALLS: usize = 256 << 20;
 const ALL_LARGE_CALLS: usize = 512 << 20;
 const CALLS_AT_ONCE: usize = 32_768;
+/// For each thread. A lookup usually comes before a commit, so commits get the larger share.
+const CALLS_A_ROUND: usize = 16;
+const READS_A_ROUND: usize = 6;
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a stopping relay spends on leaving the roster, and later on its last checkpoints.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,6 +56,8 @@ struct Service {
     room: Room,
     /// Apart, so that readers cannot crowd out commits.
     reads: Semaphore,
+    call_turnstile: Turnstile,
+    read_turnstile: Turnstile,
 }
 
 /// Runs a relay until `stop` is done, then leaves the roster and finishes what it has begun.
@@ -70,6 +76,8 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         calls: Semaphore::new(CALLS_AT_ONCE),
         room: Room::new(ORDINARY_CALL, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
         reads: Semaphore::new(CALLS_AT_ONCE / 4),
+        call_turnstile: Turnstile::new(CALLS_A_ROUND),
+        read_turnstile: Turnstile::new(READS_A_ROUND),
     });
     let routes = Router::new()
         .route(CALL, post(call))
@@ -123,7 +131,9 @@ async fn call(
         let _ = timeout(UPLOAD_TIMEOUT, body.into_data_stream().count()).await;
         return Ok(service.turn_away());
     };
-    let reply = service.relay.serve(&receive(body, LARGEST_CALL).await?).await;
+    let call = receive(body, LARGEST_CALL).await?;
+    service.call_turnstile.pass().await;
+    let reply = service.relay.serve(&call).await;
     service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());
     Ok(reply)
 }
@@ -140,6 +150,7 @@ async fn read(
     }
     let Ok(_place) = service.reads.try_acquire() else { return Ok(service.turn_away()) };
     let call = receive(body, LARGEST_READ).await?;
+    service.read_turnstile.pass().await;
     service.relay.serve_reader(&call).await.ok_or(StatusCode::FORBIDDEN)
 }
 

@@ -50,8 +50,10 @@ struct Known {
     is_rereading: bool,
     /// Those that failed to answer, and have not answered a ping since.
     suspects: BTreeSet<Member>,
-    /// When each last replied to a call.
+    /// When each last replied to a call, or said that it was well.
     replied: BTreeMap<Member, Instant>,
+    /// Held during a ping of that relay. Holds when the last one ended.
+    pings: BTreeMap<Member, Arc<tokio::sync::Mutex<Option<Instant>>>>,
     announced: BTreeMap<LogId, Instant>,
 }
 
@@ -169,6 +171,7 @@ impl Relays {
         let mut known = self.known.lock();
         known.suspects.retain(|suspect| roster.relays.contains(suspect));
         known.replied.retain(|relay, _| roster.relays.contains(relay));
+        known.pings.retain(|relay, _| roster.relays.contains(relay));
         (known.roster, known.read_at) = (roster.clone(), Some(Instant::now()));
         Ok(roster)
     }
@@ -185,9 +188,22 @@ impl Relays {
 
     /// Finds out whether a relay is worth waiting for, and remembers it.
     ///
+    /// All who ask meanwhile share the answer, or a slow relay would get a ping for every call.
+    pub(super) async fn ping(&self, relay: &Member) -> bool {
+        let asked = Instant::now();
+        let turn = self.known.lock().pings.entry(relay.clone()).or_default().clone();
+        let mut ended = turn.lock().await;
+        if ended.is_some_and(|ended| ended > asked) {
+            return !self.known.lock().suspects.contains(relay);
+        }
+        let is_up = self.judge(relay).await;
+        *ended = Some(Instant::now());
+        is_up
+    }
+
     /// A relay is left only for doing worse than the bucket. When the store, the network or this
     /// process is what is slow, every writer would leave at once, and make it slower.
-    pub(super) async fn ping(&self, relay: &Member) -> bool {
+    async fn judge(&self, relay: &Member) -> bool {
         let mut health = pin!(self.network.health(&relay.address));
         let answer = match timeout(PING_TIMEOUT, &mut health).await {
             Ok(answer) => answer,
@@ -201,7 +217,10 @@ impl Relays {
             },
         };
         let is_up = match answer {
-            Some(true) => true,
+            Some(true) => {
+                self.known.lock().replied.insert(relay.clone(), Instant::now());
+                true
+            }
             Some(false) => {
                 !self.outwait_bucket().await || self.ask_health(relay).await == Some(true)
             }
@@ -269,12 +288,13 @@ impl Relays {
             let began = Instant::now();
             loop {
                 // The longer a relay takes, the less it needs to be pestered.
-                sleep(PING_AFTER.max(began.elapsed() / 4)).await;
+                let pause = PING_AFTER.max(began.elapsed() / 4);
+                sleep(pause).await;
                 let (is_suspect, replied) = {
                     let known = self.known.lock();
                     (known.suspects.contains(relay), known.replied.get(relay).copied())
                 };
-                let is_replying = replied.is_some_and(|at| at.elapsed() < PING_AFTER / 2);
+                let is_replying = replied.is_some_and(|at| at.elapsed() < pause / 2);
                 if is_suspect || !is_replying && !self.ping(relay).await {
                     return;
                 }
