@@ -9,12 +9,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use ledgerline_bucket::Objects;
-use ledgerline_log::relay::{Network, Unreachable};
+use ledgerline_log::relay::{Health, Network, Unreachable};
 use parking_lot::Mutex;
 use reqwest::{Client, Response, StatusCode};
 use tokio::time::Instant;
 
-use crate::{CALL, ORDINARY_CALL, READ, pass};
+use crate::{CALL, ORDINARY_CALL, QUEUE, READ, pass};
 
 /// A pass's secret, once its object is written.
 type Pass = Shared<BoxFuture<'static, Option<Arc<str>>>>;
@@ -82,11 +82,13 @@ impl Http {
 
 #[async_trait]
 impl Network for Http {
-    async fn health(&self, address: &str) -> Option<bool> {
+    async fn health(&self, address: &str) -> Option<Health> {
         let response =
             self.client(address, 0).ok()?.get(format!("{address}/health")).send().await.ok()?;
-        let is_healthy = response.status().is_success();
-        response.bytes().await.ok().map(|_| is_healthy)
+        let queue = response.headers().get(QUEUE).and_then(|ms| ms.to_str().ok()?.parse().ok());
+        let queue = Duration::from_millis(queue.unwrap_or(0));
+        let is_up = response.status().is_success();
+        response.bytes().await.ok().map(|_| Health { is_up, queue })
     }
 
     async fn call_as_reader(

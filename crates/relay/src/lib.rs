@@ -14,5 +14,7 @@ pub use server::{Args, serve};
 const CALL: &str = "/v1/call";
 /// The path for calls that need no pass, and only read.
 const READ: &str = "/v1/read";
+/// The header in which `/health` says how many milliseconds calls are waiting for their turn.
+const QUEUE: &str = "ledgerline-queue-ms";
 /// Larger calls have connections and room of their own, so they never hold up ordinary commits.
 const ORDINARY_CALL: u64 = 256 << 10;

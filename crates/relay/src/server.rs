@@ -7,6 +7,7 @@ use axum::Router;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use futures::StreamExt;
 use ledgerline_bucket::Objects;
@@ -21,7 +22,7 @@ use tokio::time::{Instant, timeout};
 use crate::metrics::Metrics;
 use crate::pass::{self, Gate};
 use crate::turnstile::Turnstile;
-use crate::{CALL, Http, ORDINARY_CALL, READ};
+use crate::{CALL, Http, ORDINARY_CALL, QUEUE, READ};
 
 const LARGEST_CALL: usize = 64 << 20;
 const LARGEST_READ: usize = 1024;
@@ -108,8 +109,10 @@ async fn tidy_passes(gate: &Gate, objects: &Objects) -> std::convert::Infallible
     }
 }
 
-async fn health(State(service): State<Arc<Service>>) -> (StatusCode, &'static str) {
-    ledgerline_serve::health(service.relay.is_healthy().await)
+async fn health(State(service): State<Arc<Service>>) -> impl IntoResponse {
+    let (status, text) = ledgerline_serve::health(service.relay.is_healthy().await);
+    let queue = service.call_turnstile.queue().max(service.read_turnstile.queue());
+    (status, [(QUEUE, queue.as_millis().to_string())], text)
 }
 
 async fn call(

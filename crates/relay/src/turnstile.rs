@@ -7,19 +7,35 @@
 //! few hundred to a table each. So a few are let in for each round of the scheduler. The more there
 //! is to run, the longer a round takes, and the rest wait here, where they cost nothing.
 
-use tokio::sync::Semaphore;
+use std::time::Duration;
 
-pub struct Turnstile(Semaphore);
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+pub struct Turnstile {
+    turns: Semaphore,
+    /// How long the last call waited.
+    waited: Mutex<Duration>,
+}
 
 impl Turnstile {
     /// Lets in so many calls a round, for each of the runtime's threads.
     pub fn new(calls: usize) -> Self {
-        Self(Semaphore::new(calls * tokio::runtime::Handle::current().metrics().num_workers()))
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        Self { turns: Semaphore::new(calls * threads), waited: Mutex::default() }
     }
 
     pub async fn pass(&self) {
-        let _turn = self.0.acquire().await;
+        let came = Instant::now();
+        let _turn = self.turns.acquire().await;
+        *self.waited.lock() = came.elapsed();
         tokio::task::yield_now().await;
+    }
+
+    /// About how long a call would wait now.
+    pub fn queue(&self) -> Duration {
+        if self.turns.available_permits() > 0 { Duration::ZERO } else { *self.waited.lock() }
     }
 }
 

@@ -10,10 +10,10 @@ use futures::future::join_all;
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::{LogId, Result, codec, layout};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::roster::{Key, Roster};
-use super::{Call, Member, Network, Reply, Unreachable};
+use super::{Call, Health, Member, Network, Reply, Unreachable};
 use crate::committer::Delivery;
 
 /// How often a process that is committing reads the roster. Relays pass on what is not theirs, so
@@ -24,6 +24,8 @@ const SUSPECT_ROSTER_LIFE: Duration = Duration::from_secs(1);
 /// A call that takes longer than this is followed by pings, to tell a slow relay from a dead one.
 pub(super) const PING_AFTER: Duration = Duration::from_millis(250);
 const PING_TIMEOUT: Duration = Duration::from_millis(350);
+/// A relay with a queue is left in peace for twice its length, up to this.
+const LONGEST_PEACE: Duration = Duration::from_secs(5);
 /// A bucket that takes longer than this to answer is no better than a silent relay.
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(2);
 /// Even a relay that answers pings is given up on after this long.
@@ -52,9 +54,16 @@ struct Known {
     suspects: BTreeSet<Member>,
     /// When each last replied to a call, or said that it was well.
     replied: BTreeMap<Member, Instant>,
-    /// Held during a ping of that relay. Holds when the last one ended.
-    pings: BTreeMap<Member, Arc<tokio::sync::Mutex<Option<Instant>>>>,
+    /// Held during a ping of that relay.
+    pings: BTreeMap<Member, Arc<tokio::sync::Mutex<Option<Pinged>>>>,
     announced: BTreeMap<LogId, Instant>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Pinged {
+    ended: Instant,
+    /// Pings from thousands of writers would take all the time of a relay that is short of it.
+    peace: Duration,
 }
 
 impl Known {
@@ -192,31 +201,39 @@ impl Relays {
     pub(super) async fn ping(&self, relay: &Member) -> bool {
         let asked = Instant::now();
         let turn = self.known.lock().pings.entry(relay.clone()).or_default().clone();
-        let mut ended = turn.lock().await;
-        if ended.is_some_and(|ended| ended > asked) {
-            return !self.known.lock().suspects.contains(relay);
+        let mut last = turn.lock().await;
+        match *last {
+            Some(last) if last.ended > asked => return !self.suspects().contains(relay),
+            Some(last) if !self.is_one() => sleep_until(last.ended + last.peace).await,
+            _ => {}
         }
-        let is_up = self.judge(relay).await;
-        *ended = Some(Instant::now());
+        let lately = last.filter(|last| last.ended.elapsed() < LONGEST_PEACE * 2);
+        let patience = PING_TIMEOUT + lately.map_or(Duration::ZERO, |last| last.peace);
+        let Health { is_up, queue } = self.judge(relay, patience).await;
+        let peace = queue.saturating_mul(2).min(LONGEST_PEACE);
+        *last = Some(Pinged { ended: Instant::now(), peace });
         is_up
     }
 
     /// A relay is left only for doing worse than the bucket. When the store, the network or this
     /// process is what is slow, every writer would leave at once, and make it slower.
-    async fn judge(&self, relay: &Member) -> bool {
+    async fn judge(&self, relay: &Member, patience: Duration) -> Health {
         let mut health = pin!(self.network.health(&relay.address));
-        let answer = match timeout(PING_TIMEOUT, &mut health).await {
+        let answer = match timeout(patience, &mut health).await {
             Ok(answer) => answer,
             Err(_) => tokio::select! {
                 biased;
                 answer = health => answer,
                 is_outdone = self.outwait_bucket() => match is_outdone {
                     true => None,
-                    false => return !self.suspects().contains(relay),
+                    false => {
+                        let is_up = !self.suspects().contains(relay);
+                        return Health { is_up, queue: Duration::ZERO };
+                    }
                 },
             },
         };
-        let is_up = match answer {
+        let is_up = match answer.map(|health| health.is_up) {
             Some(true) => {
                 self.known.lock().replied.insert(relay.clone(), Instant::now());
                 true
@@ -227,7 +244,7 @@ impl Relays {
             None => false,
         };
         self.set_suspect(relay, !is_up);
-        is_up
+        Health { is_up, queue: answer.map_or(Duration::ZERO, |health| health.queue) }
     }
 
     /// A quicker judgement than [`Self::ping`], which is not remembered.
@@ -247,7 +264,7 @@ impl Relays {
 
     /// Whether a relay can reach the bucket, unless it is silent.
     async fn ask_health(&self, relay: &Member) -> Option<bool> {
-        timeout(BUCKET_TIMEOUT, self.network.health(&relay.address)).await.ok()?
+        Some(timeout(BUCKET_TIMEOUT, self.network.health(&relay.address)).await.ok()??.is_up)
     }
 
     /// Whether the bucket answers. If so, waits about as long again, so that a relay has had twice its time.

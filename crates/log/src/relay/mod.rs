@@ -12,6 +12,7 @@ mod route;
 mod server;
 
 use std::fmt::Debug;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -46,10 +47,20 @@ pub trait Network: Debug + Send + Sync + 'static {
     /// What [`Relay::is_healthy`] says at `address`, unless it cannot be asked. May hang for ever.
     ///
     /// This must not wait on the bucket, or a slow store would pass for the death of every relay.
-    async fn health(&self, address: &str) -> Option<bool> {
+    async fn health(&self, address: &str) -> Option<Health> {
         let reply = self.call(address, codec::encode(&Call::Ping)).await.ok()?;
-        Some(matches!(codec::decode(&reply).ok()?, Reply::Ready))
+        let is_up = matches!(codec::decode(&reply).ok()?, Reply::Ready);
+        Some(Health { is_up, queue: Duration::ZERO })
     }
+}
+
+/// A relay's answer to a ping.
+#[derive(Clone, Copy, Debug)]
+pub struct Health {
+    /// Whether it is serving, and can reach the bucket.
+    pub is_up: bool,
+    /// How long calls are waiting for it to have time for them.
+    pub queue: Duration,
 }
 
 /// Why a call got no reply.
