@@ -106,7 +106,8 @@ impl Log {
         let Gist { log, state, manifest, definition, earlier, stretch, commits, .. } = gist;
         let (checkpoint, commits) = (state.checkpoints.newest()?, commits.into_commits()?);
         let versions = (checkpoint.mark.version..=state.table.mark.version).skip(1);
-        if log != self.id || !commits.iter().map(|commit| commit.mark.version).eq(versions) {
+        let is_whole = commits.iter().map(|commit| commit.mark.version).eq(versions);
+        if log != self.id || !is_whole || state.position == Position::MAX {
             return None;
         }
         let mut tail = Tail::new(checkpoint.mark.version);

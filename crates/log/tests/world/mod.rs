@@ -16,7 +16,7 @@ use ledgerline_format::{
     Basis, Bounds, Change, ColumnBounds, DataFile, Definition, Location, Operation, Result,
     TableId, Value,
 };
-use ledgerline_log::relay::{Network, Relay, Unreachable};
+use ledgerline_log::relay::{Health, Network, Relay, Unreachable};
 use ledgerline_log::{Edit, Logs, Options, Saved, Via};
 use ledgerline_manifest::{attach_ids, attach_keys};
 use parking_lot::Mutex;
@@ -186,6 +186,9 @@ struct Host {
 pub struct Wires {
     hosts: Mutex<BTreeMap<String, Host>>,
     extra_delay: Mutex<Duration>,
+    /// What the relays say of their queues.
+    pub queue: Mutex<Duration>,
+    pub pings: AtomicU64,
 }
 
 impl Wires {
@@ -200,18 +203,32 @@ impl Wires {
         host.beat.abort();
         host.bucket.set(|faults| faults.errors = 1.0);
     }
-}
 
-#[async_trait]
-impl Network for Wires {
-    async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
+    async fn carry<T>(&self, address: &str, serve: impl AsyncFnOnce(Arc<Relay>) -> T) -> T {
         let relay = || self.hosts.lock().get(address).map(|host| host.relay.clone());
         let delay = Duration::from_millis(1) + *self.extra_delay.lock();
         sleep(delay).await;
         let Some(serving) = relay() else { return std::future::pending().await };
-        let reply = serving.serve(&call).await;
+        let reply = serve(serving).await;
         sleep(delay).await;
-        if relay().is_some() { Ok(reply) } else { std::future::pending().await }
+        if relay().is_some() { reply } else { std::future::pending().await }
+    }
+}
+
+#[async_trait]
+impl Network for Wires {
+    async fn health(&self, address: &str) -> Option<Health> {
+        self.pings.fetch_add(1, Ordering::Relaxed);
+        let is_up = self.carry(address, async |relay| relay.is_healthy().await).await;
+        Some(Health { is_up, queue: *self.queue.lock() })
+    }
+
+    async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
+        let queue = *self.queue.lock();
+        if !queue.is_zero() {
+            sleep(queue).await;
+        }
+        Ok(self.carry(address, async |relay| relay.serve(&call).await).await)
     }
 }
 
