@@ -41,7 +41,7 @@ use crate::wanted::Wanted;
 
 pub use commits::CommitColumns;
 pub use ledgerline_format::Totals;
-pub use sets::{attach_file, attach_ids, attach_keys, fetch};
+pub use sets::{attach_file, attach_ids, attach_keys, detach_large_sets, fetch, holds_large_sets};
 
 /// How large the parts of new manifests are. Readers need not know.
 #[derive(Clone, Copy, Debug)]

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Attached, IdSet, KeySet, Result, TableId};
+use ledgerline_format::{Attached, Change, IdSet, KeySet, Result, TableId};
 
 /// A larger set would slow the segment that carries it, and so every commit in that segment.
 const INLINE_BYTES: usize = 16 << 10;
@@ -49,7 +49,41 @@ pub async fn attach_keys(
     if set.is_empty() {
         return Ok(None);
     }
-    attach(objects, table, set.len() * size_of::<u64>(), set).await.map(Some)
+    attach(objects, table, key_bytes(&set), set).await.map(Some)
+}
+
+fn key_bytes(set: &KeySet) -> usize {
+    set.len() * size_of::<u64>()
+}
+
+/// Whether [`detach_large_sets`] would write any file.
+pub fn holds_large_sets(change: &Change) -> bool {
+    let ids = [&change.kill, &change.retire].into_iter().filter_map(inline);
+    let mut sizes = ids.map(IdSet::serialized_size).chain(inline(&change.keys).map(key_bytes));
+    sizes.any(|bytes| bytes > INLINE_BYTES)
+}
+
+fn inline<T>(set: &Option<Attached<T>>) -> Option<&T> {
+    if let Some(Attached::Inline(set)) = set { Some(set) } else { None }
+}
+
+/// Moves the large sets that a change holds to files of their own.
+pub async fn detach_large_sets(
+    objects: &Objects,
+    table: TableId,
+    change: Change,
+) -> Result<Change> {
+    let ids = async |set| match set {
+        Some(Attached::Inline(set)) => attach_ids(objects, table, set).await,
+        other => Ok(other),
+    };
+    let keys = async |set| match set {
+        Some(Attached::Inline(set)) => attach_keys(objects, table, set).await,
+        other => Ok(other),
+    };
+    let (kill, retire, keys) =
+        futures::try_join!(ids(change.kill), ids(change.retire), keys(change.keys))?;
+    Ok(Change { kill, retire, keys, ..change })
 }
 
 async fn attach<T: Framed>(

@@ -6,9 +6,8 @@ use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use ledgerline_data::Reader;
-use ledgerline_format::{Basis, Change, DataFile, Filter, IdSet};
+use ledgerline_format::{Attached, Basis, Change, DataFile, Filter, IdSet, KeySet};
 use ledgerline_log::Edit;
-use ledgerline_manifest::{attach_ids, attach_keys};
 
 use super::Draft;
 use crate::alter::is_out_of_date;
@@ -30,7 +29,7 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
     let logs = written.table.lake.logs().clone();
     try_join_all(drafts.iter_mut().map(Draft::drop_own_dead_rows)).await?;
     let saved = loop {
-        let edits = try_join_all(drafts.iter().map(Draft::edit)).await?;
+        let edits = drafts.iter().map(Draft::edit).try_collect()?;
         match logs.commit(edits).await {
             Err(Error::Conflict { reason: Reason::SameFile, .. })
                 if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
@@ -90,40 +89,41 @@ impl Draft {
         self.removed_dead.clear();
     }
 
-    async fn edit(&self) -> Result<Edit> {
+    fn edit(&self) -> Result<Edit> {
         let read =
             Some(self.reads.lock().clone()).filter(|reads| !reads.is_empty()).map(Filter::Or);
         Ok(Edit {
             table: self.table.id,
             name: self.table.name().to_owned(),
-            change: self.change().await?.map(Arc::new),
+            change: self.change()?.map(Arc::new),
             basis: self.base.as_ref().map(|base| Basis { version: base.mark.version, read }),
         })
     }
 
-    async fn change(&self) -> Result<Option<Change>> {
+    fn change(&self) -> Result<Option<Change>> {
         let Some(operation) = self.operation else { return Ok(None) };
         self.token.iter().try_for_each(|token| writers::check_name(&token.name))?;
         if !self.overlay.added.iter().map(|live| &live.file.location).all_unique() {
             return Err(invalid("the same staged rows are given twice"));
         }
-        let (objects, table) = (self.table.lake.logs().objects(), self.table.id);
-        let (kill, retire, keys) = futures::try_join!(
-            attach_ids(objects, table, self.overlay.killed.clone()),
-            attach_ids(objects, table, self.removed_dead.clone()),
-            attach_keys(objects, table, self.keys.iter().copied().collect()),
-        )?;
+        let keys = KeySet::from_iter(self.keys.iter().copied());
         Ok(Some(Change {
             operation,
             add: self.overlay.added.iter().map(|live| live.file.clone()).collect(),
             remove: IdSet::clone(&self.overlay.removed),
-            kill,
-            retire,
-            keys,
+            kill: packed(&self.overlay.killed),
+            retire: packed(&self.removed_dead),
+            keys: (!keys.is_empty()).then_some(Attached::Inline(keys)),
             taken: self.taken.clone(),
             replaces: (!self.replaces.is_empty()).then(|| Filter::Or(self.replaces.clone())),
             token: self.token.clone(),
             ..Change::default()
         }))
     }
+}
+
+fn packed(ids: &IdSet) -> Option<Attached<IdSet>> {
+    let mut ids = ids.clone();
+    ids.optimize();
+    (!ids.is_empty()).then_some(Attached::Inline(ids))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline::arrow::array::record_batch;
 use ledgerline::arrow::datatypes::{DataType, Field};
-use ledgerline::{Isolation, Lake, Options, ScanOptions, Table, Target};
+use ledgerline::{Error, Isolation, Lake, Options, ScanOptions, Table, Target};
 use ledgerline_bucket::testing::Verb;
 use ledgerline_format::Filter;
 use ledgerline_manifest::Shape;
@@ -140,4 +140,22 @@ async fn a_reader_keeps_the_old_version_that_it_sought_and_not_each_that_was_the
     assert_eq!(count(&trace(&world, plan(Target::Latest)).await, Verb::Get, "/checkpoints/"), 0);
     let view = reader.view(Target::Version(60)).await.unwrap();
     assert_eq!(count(&trace(&world, view.plan(&Filter::ALL)).await, Verb::Get, "/"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_upsert_that_has_lost_already_uploads_no_keys() {
+    let world = World::new(1);
+    let table = warm(&world, "t").await;
+    let many = || rows(&Vec::from_iter((0..10_000).map(|id| (id, 0))));
+    for (rival, sets) in [(20_000, 1), (9_999, 0)] {
+        let transaction = table.lake().transaction(Isolation::default());
+        transaction.join(&table).unwrap().upsert(many()).await.unwrap();
+        world.lake().table("t").await.unwrap().upsert(rows(&[(rival, 1)])).await.unwrap();
+        let commit = async {
+            let lost = matches!(transaction.commit().await, Err(Error::Conflict { .. }));
+            assert_eq!(lost, sets == 0);
+            Ok(())
+        };
+        assert_eq!(count(&trace(&world, commit).await, Verb::Put, "/sets/"), sets);
+    }
 }

@@ -9,6 +9,7 @@ use ledgerline_format::{
     Action, Answer, Basis, Change, CommitId, DataFile, Definition, Error, Filter, LogId, Mark,
     Naming, Operation, Refusal, Request, Result, TableId, Write, is_valid_name,
 };
+use ledgerline_manifest::{detach_large_sets, holds_large_sets};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Ending, Transaction};
@@ -160,6 +161,7 @@ impl Logs {
             edits.iter().for_each(|edit| relays.announce(edit.table.into()));
         }
         self.objects().prepare_to_write().await?;
+        self.store_large_sets(&mut edits).await?;
         let deadline = Instant::now() + self.0.options.timeout;
         // A merge compares its large sets on its own time, and leaves the committer the last moments.
         let mut is_behind = edits.iter().any(Edit::has_large_sets);
@@ -183,6 +185,22 @@ impl Logs {
                 Ending::Forgotten => return self.search_for(&edits, id).await,
             }
         }
+    }
+
+    /// Looks for a conflict first, since cleanup keeps a loser's sets for longer than a winner's.
+    async fn store_large_sets(&self, edits: &mut [Edit]) -> Result<()> {
+        if !edits.iter().filter_map(|edit| edit.change.as_deref()).any(holds_large_sets) {
+            return Ok(());
+        }
+        try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
+        let store = async |edit: &mut Edit| {
+            if let Some(change) = edit.change.take().map(Arc::unwrap_or_clone) {
+                let change = detach_large_sets(self.objects(), edit.table, change).await?;
+                edit.change = Some(Arc::new(change));
+            }
+            Ok(())
+        };
+        try_join_all(edits.iter_mut().map(store)).await.map(drop)
     }
 
     async fn move_label(&self, naming: Option<&Naming>) {
