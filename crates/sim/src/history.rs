@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use ledgerline_format::{
-    CommitId, Error, FileId, Mark, Operation, Position, RequestId, Reservation, TableId, Time,
-    Token, Version,
+    CommitId, Error, FileId, Mark, NamespaceEdit, Operation, Position, RequestId, Reservation,
+    TableId, Time, Token, Version,
 };
 use ledgerline_log::Target;
 
@@ -20,6 +20,9 @@ pub struct History {
     pub scratch: Vec<TableId>,
     pub writes: Vec<Write>,
     pub namings: Vec<Naming>,
+    /// The write that is to bring each reserved table its first rows and its name.
+    pub fillings: BTreeMap<TableId, usize>,
+    pub declarings: Vec<Declaring>,
     pub reads: Vec<Read>,
     pub lookups: Vec<Lookup>,
     pub pins: Vec<Pin>,
@@ -53,12 +56,15 @@ pub struct Intent {
     pub keys: Vec<i64>,
     pub replaces: Option<Range<i64>>,
     pub token: Option<Token>,
+    /// The names of the files without rows that it adds.
+    pub padding: Vec<String>,
 }
 
 /// One call of `commit`.
 #[derive(Debug)]
 pub struct Write {
     pub intents: Vec<Intent>,
+    pub sent: Time,
     /// Empty if its process died first. More follow if it is resolved.
     pub replies: Vec<Reply>,
 }
@@ -84,6 +90,17 @@ pub struct Naming {
     /// None while unknown.
     pub is_saved: Option<bool>,
 }
+
+/// One call that declares, changes or forgets a namespace.
+#[derive(Debug)]
+pub struct Declaring {
+    pub edit: NamespaceEdit,
+    /// The moment of its answer, and whether that was yes.
+    pub answer: Option<(u64, bool)>,
+}
+
+pub type Properties = BTreeMap<String, String>;
+pub type Namespaces = BTreeMap<String, Properties>;
 
 /// The table that a name was found to stand for.
 #[derive(Debug)]
@@ -125,6 +142,7 @@ pub struct Read {
     pub keys: Range<i64>,
     /// For a cut: its lake position, and the names there.
     pub lake: Option<(Position, BTreeMap<String, TableId>)>,
+    pub namespaces: Namespaces,
     pub tables: Vec<(TableId, Result<Seen, Error>)>,
 }
 
@@ -133,4 +151,6 @@ pub struct Seen {
     pub mark: Mark,
     /// Sorted.
     pub rows: Vec<Row>,
+    /// The files without rows, by id.
+    pub padding: Vec<(FileId, String)>,
 }

@@ -21,6 +21,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
 pub use check::{Checker, Violation};
+pub use plan::FIRST_WIDE_SEED;
 use tokio::task::LocalSet;
 
 use crate::world::World;
@@ -40,10 +41,14 @@ pub struct Report {
 pub fn run(seed: u64, is_traced: bool) -> Report {
     let (report, panics) = noting_panics(|| {
         let mut builder = tokio::runtime::Builder::new_current_thread();
-        let runtime = builder.enable_time().start_paused(true).build().ok()?;
-        Some(LocalSet::new().block_on(&runtime, simulate(seed, is_traced)))
+        #[allow(
+            clippy::expect_used,
+            reason = "the panic is reported: a seed that cannot run fails"
+        )]
+        let runtime = builder.enable_time().start_paused(true).build().expect("a runtime starts");
+        LocalSet::new().block_on(&runtime, simulate(seed, is_traced))
     });
-    let mut report = report.flatten().unwrap_or_default();
+    let mut report = report.unwrap_or_default();
     let panics = panics.into_iter().map(|what| Violation { checker: Checker::Panic, what });
     report.violations.extend(panics);
     report

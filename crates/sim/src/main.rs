@@ -19,7 +19,7 @@ struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The first seed.
+    /// The first seed. Those from 4294967296 add namespaces, CREATE TABLE AS and long lists of files.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// How many to run at once. By default, one for each core.

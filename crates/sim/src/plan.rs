@@ -10,6 +10,9 @@ use ledgerline_log::Via;
 
 use crate::dice::Dice;
 
+/// Seeds from here on add definers and a padder. Lower ones keep the runs that they always had.
+pub const FIRST_WIDE_SEED: u64 = 1 << 32;
+
 /// One thing that a writer may do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {
@@ -55,6 +58,10 @@ pub struct Plan {
     /// The ways of the processes that do only long merges, and of those that only compact.
     pub mergers: Vec<Via>,
     pub compactors: Vec<Via>,
+    /// The ways of those that edit namespaces and create tables with rows, and of one that commits
+    /// thousands of files at once.
+    pub definers: Vec<Via>,
+    pub padder: Option<Via>,
     pub readers: u64,
     pub relays: u64,
     pub cleaners: u64,
@@ -110,7 +117,7 @@ pub struct Hazards {
 }
 
 impl Plan {
-    pub fn new(dice: &Dice) -> Self {
+    pub fn new(dice: &Dice, is_wide: bool) -> Self {
         // The lake log is trimmed only after ten minutes, and a failed create after an hour.
         let age = dice.chance(0.15).then(|| seconds(dice.one_of([700, 700, 4000])));
         let relays = if age.is_some() { 0 } else { dice.one_of([0, 0, 1, 2, 3]) };
@@ -131,6 +138,8 @@ impl Plan {
             writers: (0..dice.one_of([1, 2, 2, 3, 3, 4, 6])).map(writer).collect(),
             mergers: Vec::new(),
             compactors: Vec::new(),
+            definers: Vec::new(),
+            padder: None,
             readers: dice.within(1..3),
             relays,
             neglects_tables: age.is_some() && dice.chance(0.35),
@@ -151,6 +160,10 @@ impl Plan {
         if age.is_none() && dice.chance(0.04) {
             plan.mergers = ways(4);
             plan.lengthen(dice);
+        }
+        if is_wide {
+            plan.definers = ways(dice.one_of([1, 2, 3]));
+            plan.padder = ways(dice.one_of([0, 0, 0, 1])).pop();
         }
         plan
     }

@@ -5,7 +5,8 @@ use std::ops::{Bound, Range};
 use bytes::Bytes;
 use ledgerline_bucket::Bucket;
 use ledgerline_format::{
-    Bounds, ColumnBounds, ColumnId, Error, Filter, IdSet, LiveFile, Result, RowId, Value,
+    Bounds, ColumnBounds, ColumnId, DataFile, Error, FileId, Filter, IdSet, LiveFile, Location,
+    Result, RowId, Value,
 };
 use ledgerline_log::View;
 
@@ -21,6 +22,8 @@ pub const ACCOUNTS: Range<i64> = 0..3;
 pub const ARCHIVE: Range<i64> = 40..80;
 /// The keys of everything else.
 pub const GOODS: Range<i64> = 10..26;
+/// The key that files without rows claim to hold, so that only a scan of every key meets them.
+const PADDING: i64 = 99;
 pub const EVERY_KEY: Range<i64> = 0..100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +65,17 @@ pub fn bounds<'a>(rows: impl Iterator<Item = &'a Row> + Clone) -> Bounds {
     Bounds(vec![column(KEY, keys.clone().min(), keys.max())])
 }
 
+/// An imported file that is never opened. Thousands of them make a list that is stored in parcels.
+pub fn padding(name: String, revision: u32) -> DataFile {
+    let (location, bounds) =
+        (Location::Imported(name), Bounds(vec![column(KEY, Some(PADDING), Some(PADDING))]));
+    DataFile { location, bytes: 1, rows: 1, revision, bounds, stored_ids: None, amends: false }
+}
+
+pub fn padding_name(file: &DataFile) -> Option<&str> {
+    if let Location::Imported(name) = &file.location { Some(name) } else { None }
+}
+
 pub fn filter(keys: &Range<i64>) -> Filter {
     Filter::Between(
         KEY,
@@ -97,7 +111,10 @@ impl Scan {
         let dead = view.dead_rows(&Vec::from_iter(live.iter().map(LiveFile::row_range))).await?;
         let mut files = Vec::new();
         for live in live {
-            let key = live.file.location.key(view.table).unwrap_or_default();
+            let Some(key) = live.file.location.key(view.table) else {
+                files.push((live, Vec::new()));
+                continue;
+            };
             let Some(object) = world.store.get(&key, None).await? else {
                 return Err(view.explain(Error::missing(&key)).await);
             };
@@ -111,6 +128,15 @@ impl Scan {
     pub fn live(&self) -> impl Iterator<Item = (RowId, Row)> {
         let rows = self.files.iter().flat_map(|(_, rows)| rows).copied();
         rows.filter(|(id, row)| self.keys.contains(&row.key) && !self.dead.contains(*id))
+    }
+
+    /// The files without rows, by id.
+    pub fn padding(&self) -> Vec<(FileId, String)> {
+        let named =
+            |(live, _): &(LiveFile, _)| Some((live.id, padding_name(&live.file)?.to_owned()));
+        let mut padding = Vec::from_iter(self.files.iter().filter_map(named));
+        padding.sort_unstable();
+        padding
     }
 
     /// The dead rows that lie in its files.

@@ -27,6 +27,8 @@ enum Job {
     Write { callers: u64 },
     Merge,
     Compact,
+    Define,
+    Pad,
     Read,
     Clean,
 }
@@ -47,6 +49,8 @@ pub async fn play(world: &Arc<World>) {
         .map(|&(via, callers)| (Role::Writer(via), Job::Write { callers }))
         .chain(plan.mergers.iter().map(|&via| (Role::Writer(via), Job::Merge)))
         .chain(plan.compactors.iter().map(|&via| (Role::Writer(via), Job::Compact)))
+        .chain(plan.definers.iter().map(|&via| (Role::Writer(via), Job::Define)))
+        .chain(plan.padder.map(|via| (Role::Writer(via), Job::Pad)))
         .chain((0..plan.readers).map(|_| (Role::Reader, Job::Read)))
         .chain((0..plan.cleaners).map(|_| (Role::Cleaner, Job::Clean)));
     let clients = clients.map(|(role, job)| spawn_local(keep(world.clone(), role, job)));
@@ -98,6 +102,8 @@ async fn live(client: &Client, job: Job) {
     match job {
         Job::Merge => client.keep_merging().await,
         Job::Compact => client.keep_compacting().await,
+        Job::Define => client.keep_defining().await,
+        Job::Pad => client.keep_padding().await,
         Job::Read => {
             client.read().await;
             insist(client, || client.read_cut(client.banks(), Target::Latest)).await;

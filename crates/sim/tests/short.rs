@@ -1,41 +1,54 @@
 //! The short form: a few hundred seeds, which must keep every promise and reach every rare branch.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::thread;
 
-use ledgerline_sim::{Report, run};
+use ledgerline_sim::{FIRST_WIDE_SEED, Report, run};
 
 const SEEDS: u64 = 240;
+const WIDE_SEEDS: u64 = 24;
 const THREADS: u64 = 4;
 
 /// Nearly all are reached by one seed in twenty or more, so that no change of timing loses them.
 const BRANCHES: &str = include_str!("branches.txt");
+const WIDE_BRANCHES: &str = include_str!("wide-branches.txt");
 
-fn run_all() -> Vec<(u64, Report)> {
+fn run_all(Range { start, end }: Range<u64>) -> Vec<(u64, Report)> {
     let share =
-        |first| (first..SEEDS).step_by(THREADS as usize).map(|seed| (seed, run(seed, false)));
-    let threads = (0..THREADS).map(|first| thread::spawn(move || Vec::from_iter(share(first))));
+        move |first| (first..end).step_by(THREADS as usize).map(|seed| (seed, run(seed, false)));
+    let firsts = start..start + THREADS;
+    let threads = firsts.map(|first| thread::spawn(move || Vec::from_iter(share(first))));
     Vec::from_iter(threads).into_iter().flat_map(thread::JoinHandle::join).flatten().collect()
 }
 
 #[test]
 fn every_promise_is_kept_and_every_branch_is_reached() {
-    let reports = run_all();
-    assert_eq!(reports.len() as u64, SEEDS);
+    check(0..SEEDS, BRANCHES);
+}
+
+#[test]
+fn so_too_with_namespaces_filled_tables_and_parcels() {
+    check(FIRST_WIDE_SEED..FIRST_WIDE_SEED + WIDE_SEEDS, WIDE_BRANCHES);
+}
+
+fn check(seeds: Range<u64>, branches: &str) {
+    let reports = run_all(seeds.clone());
+    assert_eq!(reports.len(), seeds.count());
     for (seed, Report { violations, .. }) in &reports {
         let replay = format!("cargo run --release -p ledgerline-sim -- --replay {seed}");
         assert!(violations.is_empty(), "{violations:#?}\nreplay: {replay}");
     }
     let counts = reports.iter().flat_map(|(_, report)| &report.counts);
     let reached: BTreeSet<_> = counts.filter(|(_, count)| **count > 0).map(|(at, _)| *at).collect();
-    let missed: Vec<_> = BRANCHES.lines().filter(|branch| !reached.contains(branch)).collect();
+    let missed: Vec<_> = branches.lines().filter(|branch| !reached.contains(branch)).collect();
     assert!(missed.is_empty(), "no seed reached {missed:#?}");
 }
 
 #[test]
 fn a_seed_replays_exactly() {
     let mut digests = BTreeSet::new();
-    for seed in 0..20 {
+    for seed in (0..20).chain(FIRST_WIDE_SEED..FIRST_WIDE_SEED + 2) {
         // Another thread has other keys for its hash maps, and other chance within Tokio.
         let again = thread::spawn(move || run(seed, false));
         let report = run(seed, false);

@@ -37,6 +37,7 @@ impl Draft {
             keys: Vec::new(),
             replaces: None,
             token: None,
+            padding: Vec::new(),
         };
         Self { intent, change: Change { operation, ..Change::default() } }
     }
@@ -112,6 +113,15 @@ impl Client {
 
     pub(super) async fn upload(&self, table: TableId, rows: &[(RowId, Row)]) -> Result<DataFile> {
         let revision = self.logs.definition(table).await?.revision;
+        self.upload_at(table, revision, rows).await
+    }
+
+    pub(super) async fn upload_at(
+        &self,
+        table: TableId,
+        revision: u32,
+        rows: &[(RowId, Row)],
+    ) -> Result<DataFile> {
         let name = self.logs.data_names(table).await?();
         let (objects, bytes) = (self.logs.objects(), rows::encode(rows));
         let length = bytes.len() as u64;

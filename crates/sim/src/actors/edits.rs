@@ -126,7 +126,7 @@ impl Client {
         self.restore_to(view, &self.logs.view(view.table, target).await?).await
     }
 
-    async fn restore_to(&self, view: &View, past: &View) -> Result<Draft> {
+    pub(super) async fn restore_to(&self, view: &View, past: &View) -> Result<Draft> {
         let mut draft = Draft::after(view, Operation::Restore(past.mark.version), None);
         let now = Scan::read(&self.world, view, EVERY_KEY).await?;
         let then = Scan::read(&self.world, past, EVERY_KEY).await?;

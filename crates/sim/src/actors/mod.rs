@@ -1,10 +1,12 @@
 //! The clients. They use only public interfaces, and write down what they are told.
 
 mod compactor;
+mod definer;
 mod draft;
 mod edits;
 mod merger;
 mod names;
+mod padder;
 mod reader;
 mod stream;
 mod upkeep;

@@ -31,7 +31,7 @@ impl Client {
         }
     }
 
-    pub(super) async fn look_up(&self, name: &'static str) -> Result<()> {
+    pub(super) async fn look_up(&self, name: &'static str) -> Result<Option<TableId>> {
         let known = self.world.history().lake_known;
         let table = match self.logs.table_id(name).await {
             Ok(table) => Some(table),
@@ -40,7 +40,7 @@ impl Client {
         };
         self.process.trace(format_args!("finds {name} to be {table:x?}, lake {known} being known"));
         self.world.history().lookups.push(Lookup { name, known, table });
-        Ok(())
+        Ok(table)
     }
 
     pub(super) fn know_of(&self, lake: Position) {
@@ -48,7 +48,7 @@ impl Client {
         *known = lake.max(*known);
     }
 
-    async fn naming<T>(
+    pub(super) async fn naming<T>(
         &self,
         from: Option<&str>,
         to: Option<&str>,
@@ -67,9 +67,12 @@ impl Client {
     }
 
     async fn create(&self, name: &str) -> Result<TableId> {
+        Ok(self.logs.create_table(name, self.definition()).await?.id.table)
+    }
+
+    pub(super) fn definition(&self) -> Definition {
         let settings = &self.world.plan.settings;
         let (retention, grace) = (settings.retention, settings.grace);
-        let definition = Definition { next_column: 2, retention, grace, ..Definition::default() };
-        Ok(self.logs.create_table(name, definition).await?.id.table)
+        Definition { next_column: 2, retention, grace, ..Definition::default() }
     }
 }

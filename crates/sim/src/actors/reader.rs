@@ -8,6 +8,7 @@ use ledgerline_log::{Target, View};
 use tokio::time::sleep;
 
 use super::Client;
+use crate::check::Checker;
 use crate::history::{Read, Seen};
 use crate::plan::seconds;
 use crate::rows::{EVERY_KEY, Scan};
@@ -32,7 +33,7 @@ impl Client {
             }
             let result = match dice.within(0..10) {
                 0..2 => self.read_table(table, Target::Latest, keys).await,
-                2 => self.look_up(dice.one_of(["a", "b"])).await,
+                2 => self.look_up(dice.one_of(["a", "b"])).await.map(drop),
                 3 => self.read_table(table, Target::Version(version), keys).await,
                 4 => self.read_table(table, as_of, keys).await,
                 5 => self.list_history(table, version..=version + 10).await,
@@ -88,6 +89,7 @@ impl Client {
         let cut = self.logs.cut().await?;
         let names = cut.lake.state.catalog.names.clone().into_iter().collect();
         read.lake = Some((cut.lake.state.position, names));
+        read.namespaces = cut.lake.state.catalog.namespaces.clone().into_iter().collect();
         self.know_of(cut.lake.state.position);
         for table in tables {
             if self.world.strikes(0.3) {
@@ -101,7 +103,13 @@ impl Client {
     pub async fn list_history(&self, table: TableId, range: RangeInclusive<Version>) -> Result<()> {
         let log = self.logs.log(table);
         let head = self.logs.settled(&log).await?;
-        let commits: Vec<_> = log.commits(&head, range).try_concat().await?;
+        let commits: Vec<_> = log.commits(&head, range.clone()).try_concat().await?;
+        let versions = Vec::from_iter(commits.iter().map(|commit| commit.mark.version));
+        let newest = head.state.table.definition.as_ref().map(|_| head.state.table.mark.version);
+        if !range.clone().take_while(|at| Some(*at) <= newest).eq(versions.iter().copied()) {
+            let what = format!("the history {range:?} of {table}, at {newest:?}, was {versions:?}");
+            self.world.violate(Checker::Exact, what);
+        }
         let listed = commits.iter().map(|commit| (table, commit.mark, commit.request));
         self.world.history().listed.extend(listed);
         Ok(())
@@ -115,13 +123,14 @@ impl Client {
         let scan = Scan::read(&self.world, &view, keys.clone()).await?;
         let mut rows: Vec<_> = scan.live().map(|(_, row)| row).collect();
         rows.sort_unstable();
-        Ok(Seen { mark: view.mark, rows })
+        Ok(Seen { mark: view.mark, rows, padding: scan.padding() })
     }
 
     fn begin_read(&self, target: Target, keys: Range<i64>) -> Read {
         let (began, ended_at) = (self.world.next_number(), self.world.now());
         self.process.trace(format_args!("begins read {began} of {target:?}"));
-        Read { began, ended: began, ended_at, target, keys, lake: None, tables: Vec::new() }
+        let (lake, namespaces, tables) = Default::default();
+        Read { began, ended: began, ended_at, target, keys, lake, namespaces, tables }
     }
 
     fn end_read(&self, mut read: Read) -> Result<()> {

@@ -55,9 +55,11 @@ impl Client {
     pub async fn verify(&self, table: TableId) -> Result<()> {
         let store = &self.world.store;
         let exists = |file: DataFile| {
-            let key = file.location.key(table).unwrap_or_default();
-            async move { store.get(&key, None).await?.map(drop).ok_or_else(|| Error::missing(&key)) }
-                .boxed()
+            let look = async move {
+                let Some(key) = file.location.key(table) else { return Ok(()) };
+                store.get(&key, None).await?.map(drop).ok_or_else(|| Error::missing(&key))
+            };
+            look.boxed()
         };
         cleanup::verify(&self.logs, LogId::Table(table), &exists).await.map(drop)
     }

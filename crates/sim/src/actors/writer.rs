@@ -112,11 +112,7 @@ impl Client {
     }
 
     pub(super) async fn commit(&self, drafts: &[Draft]) -> Result<()> {
-        let intents: Vec<_> = drafts.iter().map(|draft| draft.intent.clone()).collect();
-        let write = self.world.history().writes.len();
-        self.process.trace(format_args!("sends write {write}: {intents:?}"));
-        self.world.history().writes.push(Write { intents, replies: Vec::new() });
-
+        let write = self.announce(drafts);
         let result = self.logs.commit(drafts.iter().map(|draft| draft.edit(write)).collect()).await;
         let reply = match &result {
             Ok(saved) => {
@@ -134,7 +130,16 @@ impl Client {
         result.map(drop)
     }
 
-    fn heard(&self, write: usize, reply: Reply) {
+    /// Writes down what is about to be sent, and gives it a number.
+    pub(super) fn announce(&self, drafts: &[Draft]) -> usize {
+        let intents: Vec<_> = drafts.iter().map(|draft| draft.intent.clone()).collect();
+        let (write, sent) = (self.world.history().writes.len(), self.world.now());
+        self.process.trace(format_args!("sends write {write}: {intents:?}"));
+        self.world.history().writes.push(Write { intents, sent, replies: Vec::new() });
+        write
+    }
+
+    pub(super) fn heard(&self, write: usize, reply: Reply) {
         self.process.trace(format_args!("hears of write {write}: {reply:?}"));
         self.world.history().writes[write].replies.push(reply);
     }

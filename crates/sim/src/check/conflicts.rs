@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ledgerline_format::conflict::Reason;
-use ledgerline_format::{Error, Operation, TableId};
+use ledgerline_format::{Error, Operation, Record, Refusal, TableId};
 
 use super::truth::{Commit, Table};
 use super::{Evidence, Finding, require};
@@ -84,9 +84,21 @@ pub fn refusals(evidence: &Evidence) -> Finding {
                 unseen.is_some_and(|it| share(&mine.removed_files, &it.removed_files))
             }
             Reason::Replaced | Reason::ReadChanged => unseen.is_some(),
-            Reason::Definition | Reason::Epoch | Reason::Sequence => true,
+            Reason::Definition => theirs.is_some_and(|it| it.operation == Some(Operation::Alter)),
+            Reason::Epoch => mine.token.as_ref().is_some_and(|token| {
+                let mut claims = evidence.truth.tables[&mine.table].claims.iter();
+                claims.any(|(name, epoch, _)| *name == token.name && *epoch > token.epoch)
+            }),
+            // Streams here skip no batch, which `once` holds them to.
+            Reason::Sequence => true,
         };
         require!(is_fair, "write {write} was refused for version {version} of {table}: {reason}");
+    }
+    for (id, table) in &evidence.truth.tables {
+        let mut records = table.segments.iter().flat_map(|segment| &segment.records);
+        let malformed =
+            records.find(|it| matches!(it, Record::Refused { refusal: Refusal::Malformed, .. }));
+        require!(malformed.is_none(), "nobody sends nonsense, yet {id} has {malformed:?}");
     }
     Ok(())
 }

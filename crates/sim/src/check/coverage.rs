@@ -18,6 +18,12 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
     for (_, commit) in truth.commits() {
         world.count("commits");
         world.count(operation(commit.change.operation));
+        world.add("parcels: files added", u64::from(commit.change.add.is_long()));
+        world.add("parcels: files revived", u64::from(commit.change.revive.is_long()));
+    }
+    for &table in history.fillings.keys() {
+        let is_abandoned = truth.dropped(table).is_some() && truth.commits_of(table).len() == 2;
+        world.add("filled table: dropped with no name", u64::from(is_abandoned));
     }
     let segments = truth.tables.values().flat_map(|table| &table.segments).chain(&truth.lake);
     for segment in segments {

@@ -42,6 +42,19 @@ impl Evidence<'_> {
     }
 }
 
+/// Retention runs from a commit's date, so an early date would cut it short unseen.
+pub fn dates(Evidence { truth, history, .. }: &Evidence) -> Finding {
+    for (table, commit) in truth.commits() {
+        let Some(write) = commit.write else { continue };
+        let early = history.writes[write].sent.since(commit.mark.time);
+        require!(
+            early <= CLOCK_ERROR * 2,
+            "{table} dates write {write} {early:?} before it was sent"
+        );
+    }
+    Ok(())
+}
+
 pub fn files(evidence: &Evidence, past: &Past) -> Finding {
     let Evidence { truth, history, plan } = evidence;
     let (mut committed, mut sets) = (BTreeSet::new(), BTreeSet::new());

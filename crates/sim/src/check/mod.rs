@@ -3,6 +3,7 @@
 mod conflicts;
 mod coverage;
 mod kept;
+mod namespaces;
 mod reads;
 mod reservations;
 mod truth;
@@ -107,7 +108,10 @@ pub fn all(world: &World) -> Vec<Violation> {
     coverage::count(world, &evidence, &past);
     let findings = [
         (Checker::Saved, writes::saved(&evidence)),
+        (Checker::Saved, namespaces::answered(&evidence)),
         (Checker::Exact, reads::exact(&evidence)),
+        (Checker::Exact, namespaces::read(&evidence)),
+        (Checker::Conflicts, namespaces::swapped(&evidence)),
         (Checker::Conflicts, conflicts::commits(&evidence)),
         (Checker::Conflicts, conflicts::names(&evidence)),
         (Checker::AllOrNone, writes::all_or_none(&evidence)),
@@ -116,6 +120,7 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::Fresh, reads::fresh_names(&evidence)),
         (Checker::Kept, kept::files(&evidence, &past)),
         (Checker::Kept, kept::versions(&evidence)),
+        (Checker::Kept, kept::dates(&evidence)),
         (Checker::Once, writes::once(&evidence)),
         (Checker::NotSaved, writes::not_saved(&evidence)),
         (Checker::Refusals, conflicts::refusals(&evidence)),

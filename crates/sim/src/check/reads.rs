@@ -7,7 +7,7 @@ use ledgerline_log::Target;
 
 use super::{Evidence, Finding, require};
 use crate::history::{Read, Reply, Seen};
-use crate::rows::ACCOUNTS;
+use crate::rows::{ACCOUNTS, EVERY_KEY};
 
 impl Read {
     fn seen(&self) -> impl Iterator<Item = (TableId, &Seen)> + Clone {
@@ -42,7 +42,7 @@ impl Evidence<'_> {
 
 pub fn exact(Evidence { truth, history, .. }: &Evidence) -> Finding {
     for read @ Read { began, target, keys, .. } in &history.reads {
-        for (table, Seen { mark, rows }) in read.seen() {
+        for (table, Seen { mark, rows, padding }) in read.seen() {
             let commit = truth.commit(table, mark.version).filter(|commit| commit.mark == *mark);
             let commit =
                 commit.ok_or_else(|| format!("read {began} made up {mark:?} of {table}"))?;
@@ -63,6 +63,10 @@ pub fn exact(Evidence { truth, history, .. }: &Evidence) -> Finding {
                 tags(&mut rows.iter()),
                 tags(&mut real.clone()),
             );
+            let files = commit.files.iter().map(|(id, name)| (*id, &**name));
+            let real = files.filter(|(_, name)| *keys == EVERY_KEY && !name.starts_with("tables/"));
+            let is_whole = real.eq(padding.iter().map(|(id, name)| (*id, name.as_str())));
+            require!(is_whole, "read {began} of {mark:?} of {table} got the wrong padding");
         }
         if let Some((position, names)) = &read.lake {
             let mut real = BTreeMap::new();

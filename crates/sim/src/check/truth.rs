@@ -26,7 +26,7 @@ pub struct Commit {
     pub intent: Option<Intent>,
     /// The table's rows after it, sorted.
     pub rows: Vec<Row>,
-    /// The keys of the table's files after it.
+    /// The keys of the table's files after it, or for padding their names.
     pub files: BTreeMap<FileId, Arc<str>>,
 }
 
@@ -123,6 +123,12 @@ fn segments(past: &Past, log: LogId) -> Vec<Segment> {
     lives.map_while(|life| codec::decode(&life.first).ok()).collect()
 }
 
+/// The append that fills a reserved table is built by the code under test, so it has no label.
+fn write_of(table: TableId, change: &Change, history: &History) -> Option<usize> {
+    let filling = history.fillings.get(&table).filter(|_| change.operation == Operation::Append);
+    rows::label_among(&change.taken).or(filling.copied())
+}
+
 impl Table {
     fn new(id: TableId, segments: Vec<Segment>, lake_log: &Verdicts, history: &History) -> Self {
         let mut table = Self::default();
@@ -142,7 +148,7 @@ impl Table {
             let ahead = table.commits.len();
             match action {
                 Action::Change(change) if is_held_up => {
-                    table.queued.extend(rows::label_among(&change.taken));
+                    table.queued.extend(write_of(id, change, history));
                 }
                 Action::Change(change) => table.commit(id, *request, change, (time, lake), history),
                 Action::Nothing => drop(table.only_read.insert(*request, ahead)),
@@ -166,7 +172,7 @@ impl Table {
         let (time, lake) = (time.max(before.time.next()), lake.max(before.lake));
         let mark = Mark { version: self.commits.len() as u64, time, lake };
 
-        let write = rows::label_among(&change.taken);
+        let write = write_of(id, change, history);
         let intents = write.map(|write| &history.writes[write].intents);
         let intent = intents.and_then(|all| all.iter().find(|intent| intent.table == id)).cloned();
         let mut rows = last.map(|last| last.rows.clone()).unwrap_or_default();
@@ -180,7 +186,11 @@ impl Table {
         files.retain(|file, _| !change.remove.contains(*file));
         let revived = change.revive.iter().map(|live| (live.id, &live.file));
         for (number, file) in (self.next_file..).zip(&change.add).chain(revived) {
-            files.insert(number, file.location.key(id).unwrap_or_default().into());
+            let padding = || rows::padding_name(file).map(Into::into);
+            files.insert(
+                number,
+                file.location.key(id).map(Into::into).or_else(padding).unwrap_or_default(),
+            );
         }
         self.next_file += change.add.len() as u64;
         let change = change.clone();

@@ -8,6 +8,7 @@ use ledgerline_format::{Error, Mark, Operation, Record, Ruling};
 use super::truth::Commit;
 use super::{Evidence, Finding, require};
 use crate::history::{Intent, Naming, Reply};
+use crate::rows::padding_name;
 
 impl Evidence<'_> {
     pub(super) fn replies(&self) -> impl Iterator<Item = (usize, &Reply)> {
@@ -39,6 +40,11 @@ pub fn saved(evidence: &Evidence) -> Finding {
             };
             require!(is_right, "write {write} was given {mark:?} of {table}, and is not there");
         }
+    }
+    for (table, Commit { change, intent, mark, .. }) in truth.commits() {
+        let meant = intent.iter().flat_map(|intent| &intent.padding);
+        let is_whole = change.add.iter().filter_map(padding_name).eq(meant);
+        require!(is_whole, "{mark:?} of {table} lists other padding than its writer did");
     }
     for &(table, mark, request) in &history.listed {
         let there = truth.commit(table, mark.version).map(|commit| (commit.mark, commit.request));
