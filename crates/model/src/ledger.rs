@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_format::{
-    Admission, Commit, Record, Request, RequestId, State, Tail, Time, Verdict, Version, admit,
+    Admission, Commit, Proposal, Record, Request, RequestId, State, Tail, Time, Verdict, Version,
+    admit,
 };
 use serde::Serialize;
 
@@ -33,7 +34,8 @@ impl<T: Serialize> Digested<T> {
 
 fn digest(value: &impl Serialize) -> u64 {
     let mut hasher = DefaultHasher::new();
-    rmp_serde::to_vec(value).ok().hash(&mut hasher);
+    #[allow(clippy::expect_used, reason = "values with no encoding would all pass for one state")]
+    rmp_serde::to_vec(value).expect("a state serialises").hash(&mut hasher);
     hasher.finish()
 }
 
@@ -77,6 +79,9 @@ pub struct Contents {
     #[serde(serialize_with = "encode_commits")]
     pub commits: Vec<Commit>,
     pub verdicts: Vec<Verdict>,
+    /// The proposals that wait for a verdict. The state has them too, but keeps them to itself.
+    #[serde(skip)]
+    pub waiting: Vec<Proposal>,
 }
 
 fn encode_commits<S: serde::Serializer>(commits: &[Commit], to: S) -> Result<S::Ok, S::Error> {
@@ -91,8 +96,13 @@ impl Contents {
 
     fn record(&mut self, record: &Record) {
         self.state.record(record, &mut self.commits);
-        if let Record::Verdict(verdict, _) = record {
-            self.verdicts.push(verdict.clone());
+        match record {
+            Record::Proposal(proposal) => self.waiting.push(proposal.clone()),
+            Record::Verdict(verdict, _) => {
+                self.waiting.retain(|proposal| proposal.subject.txn != verdict.txn);
+                self.verdicts.push(verdict.clone());
+            }
+            _ => {}
         }
     }
 

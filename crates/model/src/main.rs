@@ -49,7 +49,11 @@ fn passes(case: &Case, without: Option<Rule>) -> bool {
 
 fn is_as_expected(rule: Rule) -> bool {
     let (name, expected) = rule.witness();
-    let violation = Case::named(name).and_then(|case| case.run(Some(rule)).violation);
+    let Some(case) = Case::named(name) else {
+        println!("without {rule:27} {name:24} there is no such search");
+        return false;
+    };
+    let violation = case.run(Some(rule)).violation;
     match &violation {
         Some((promise, steps)) => {
             println!("without {rule:27} {name:24} {promise} breaks in {} steps", steps.len());

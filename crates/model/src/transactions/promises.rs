@@ -1,6 +1,6 @@
 //! The promises, as seen by someone who has the whole history of every log.
 
-use ledgerline_format::{Commit, Ruling, TableId};
+use ledgerline_format::{Commit, Proposal, Ruling, TableId, Undecided};
 
 use super::{Lookup, Transactions, World, is_commit, job_of, look_up};
 use crate::ledger::Ledger;
@@ -119,5 +119,18 @@ impl Transactions {
 /// Whether the lake's committer has left undone something that only it can do.
 fn is_deadlocked(world: &World) -> bool {
     let lake = &world.lake.state;
-    lake.catalog.due(lake.position, lake.time).is_some()
+    lake.catalog.due(lake.position, lake.time).is_some() || has_closed_circle(&world.lake)
+}
+
+/// Whether some proposals wait for nothing but each other. The committer does all that `due` tells
+/// it to, so only this would notice if `due` itself missed a cycle.
+fn has_closed_circle(lake: &Ledger) -> bool {
+    let is_open = |part: &Undecided| lake.state.catalog.answer(*part).is_none();
+    let mut circle = Vec::from_iter(lake.waiting.iter().filter(|it| is_open(&it.subject)));
+    loop {
+        let is_outside = |part: &Undecided| circle.iter().all(|it| it.subject.txn != part.txn);
+        let looks_out = |it: &&Proposal| it.ahead.iter().any(|at| is_open(at) && is_outside(at));
+        let Some(index) = circle.iter().position(looks_out) else { return !circle.is_empty() };
+        circle.swap_remove(index);
+    }
 }
