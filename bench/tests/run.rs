@@ -6,7 +6,8 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use serde_json::Value;
 
-const SMALL: [&str; 8] = [
+const SMALL: [&str; 9] = [
+    "limits.misspelt=1",
     "duration_s=4",
     "drain_s=120",
     "processes=2",
@@ -34,6 +35,8 @@ fn a_run_checks_out_until_a_commit_is_claimed_that_the_lake_lacks() -> Result<()
     let (code, result) = bench(folder.path(), &arguments)?;
     assert_eq!((code, &result["void"]), (Some(0), &Value::Bool(false)));
     assert!(result["figures"]["append.count"].as_f64() > Some(5.0));
+    let unmeasured = result["unmeasured"].as_array().context("no list of what was not measured")?;
+    assert!(unmeasured.contains(&"misspelt".into()) && !unmeasured.contains(&"append.p99".into()));
 
     let file = folder.path().join("records/writers-0.jsonl");
     let claimed = std::fs::read_to_string(&file)?.replacen(r#""saved":["#, r#""saved":[9"#, 1);

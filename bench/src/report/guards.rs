@@ -69,8 +69,11 @@ impl Figures {
         let failed = sum(&mut compactions.iter().map(|chore| chore.failure.iter().count() as u64));
         self.set("compaction.landed", landed);
         self.set("compaction.files", sum(&mut compactions.iter().map(|chore| chore.files)));
-        self.set("compaction.real_conflicts", sum(&mut compactions.iter().map(|c| c.conflicts)));
-        self.set("compaction.needless_refusals_percent", 100.0 * failed / (landed + failed));
+        // Nothing here tells whether a compaction's conflict was real, so none is excused.
+        let lost = sum(&mut compactions.iter().map(|chore| chore.conflicts));
+        self.set("compaction.conflicts", lost);
+        let refused = failed + lost;
+        self.set("compaction.needless_refusals_percent", 100.0 * refused / (landed + refused));
         self.set("vacuum.runs", vacuums.len() as f64);
         self.set("vacuum.failed", vacuums.iter().filter(|c| c.failure.is_some()).count() as f64);
         self.set("vacuum.files", sum(&mut vacuums.iter().map(|chore| chore.files)));
@@ -166,13 +169,15 @@ fn growth(workload: &Workload, series: impl Iterator<Item = (f64, f64)> + Clone)
 fn longest_gap(times: &[f64], from: f64, until: f64) -> f64 {
     let first = times.partition_point(|time| *time <= from).saturating_sub(1);
     let gaps = times[first..].iter().tuple_windows().take_while(|(before, _)| **before < until);
-    let longest = gaps.map(|(before, after)| after - before).fold(0.0, f64::max);
+    let before_any = times.first().map_or(0.0, |first| first - from).max(0.0);
+    let longest = gaps.map(|(before, after)| after - before).fold(before_any, f64::max);
     if times.last().is_some_and(|last| *last > until - 1.0) { longest } else { f64::INFINITY }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::record::Chore;
 
     #[test]
     fn a_gap_counts_in_full_even_where_it_leaves_the_window() {
@@ -180,5 +185,14 @@ mod tests {
         assert_eq!(longest_gap(&times, 10.0, 11.5), 2.0);
         assert_eq!(longest_gap(&times, 10.0, 15.0), 6.0);
         assert_eq!(longest_gap(&times[..4], 10.0, 15.0), f64::INFINITY);
+        assert_eq!(longest_gap(&[14.0, 14.5, 15.0], 10.0, 15.0), 4.0, "with none before the blow");
+    }
+
+    #[test]
+    fn a_compaction_that_loses_counts_against_the_limit() {
+        let chore = Chore { is_compaction: true, commits: 3, conflicts: 1, ..Chore::default() };
+        let (mut figures, chores) = (Figures::default(), vec![chore]);
+        figures.long_jobs(&Records { chores, ..Records::default() }, &Verdict::default());
+        assert_eq!(figures.0["compaction.needless_refusals_percent"], 25.0);
     }
 }

@@ -51,6 +51,13 @@ impl<'a> Report<'a> {
         missed.map(|(name, _)| name.as_str()).collect()
     }
 
+    /// The limits that were held against nothing, but for those of blows that were not planned.
+    fn unmeasured(&self) -> Vec<&str> {
+        let is_of_blow = |name: &str| name.starts_with("stall.") || name.starts_with("outage.");
+        let limits = self.plan.workload.limits.keys().map(String::as_str);
+        limits.filter(|name| !self.figures.0.contains_key(*name) && !is_of_blow(name)).collect()
+    }
+
     pub fn json(&self) -> Value {
         let workload = &self.plan.workload;
         let figures = self.figures.0.iter().map(|(name, value)| (name.clone(), number(*value)));
@@ -61,6 +68,7 @@ impl<'a> Report<'a> {
             "settings": self.plan.settings,
             "profile": workload.store.profile,
             "missed": self.misses(),
+            "unmeasured": self.unmeasured(),
             "void": !self.verdict.wrongs.is_empty(),
             "p99_ms": self.figures.0.get("append.p99").copied().map(number),
         })
@@ -104,6 +112,11 @@ impl<'a> Report<'a> {
         for (group, members) in &parts.chunk_by(|((group, _), _)| *group) {
             let members = members.map(|((_, name), value)| format!("{name} {value}")).join(", ");
             writeln!(f, "{group:<12}{members}")?;
+        }
+        for (label, names) in [("missed", self.misses()), ("unmeasured", self.unmeasured())] {
+            if !names.is_empty() {
+                writeln!(f, "{label:<12}{}", names.join(", "))?;
+            }
         }
         Ok(())
     }
