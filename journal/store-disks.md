@@ -63,3 +63,12 @@ Now a leader admits only a ninth of its room at a time, and memtables count as u
 with 93 to 96 MB free, gets go on, and deletes give the space back. For a disk that something else
 fills, the node keeps a ballast file once space is tight, and gives it up to restart. With `dd` filling
 all three disks under load, every node was serving gets again while they were still full.
+
+## The scrubber read the cache
+
+The test of rot passed on 32 cores, and failed each time on two: a follower never noticed its flipped bit. The first guess was a starved scrubber, which
+pauses for twenty times as long as it works. But it read keys, and the engine caches what is read, so each pass after the first saw memory and not the disk.
+That cache is split by the number of cores, which would explain the rest: on 32, a share is too small for the test's values.
+
+Now the scrubber first hashes each file, and compares that with the checksum that the engine notes and never uses. That also covers bytes that no read looks at.
+It still reads the keys afterwards, for the chunks' own checksums, so a pass reads everything twice.

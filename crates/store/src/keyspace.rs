@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use lsm_tree::{
     SequenceNumberCounter, Slice,
 };
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use crate::{Error, Result};
 
@@ -146,6 +146,27 @@ impl Keyspace {
         if self.tree.version_free_list_len() > 0 {
             let (_chore, oldest) = (self.chore(), self.oldest_needed());
             self.tree.get_version_history_lock().maintenance(self.folder(), oldest)?;
+        }
+        Ok(())
+    }
+
+    /// Holds each file against its checksum, with a call of `pause` after each MiB.
+    ///
+    /// To read its keys would not do: the cache answers for any that were read before.
+    pub fn check_files(&self, mut pause: impl FnMut()) -> Result<()> {
+        let (version, mut buffer) = (self.tree.current_version(), vec![0; 1 << 20]);
+        let tables = version.iter_tables().map(|table| (table.path.as_path(), table.checksum()));
+        let values = version.blob_files.iter().map(|file| (file.path(), file.checksum()));
+        for (path, checksum) in tables.chain(values) {
+            let (mut file, mut hasher) =
+                (fs::File::open(path).map_err(lsm_tree::Error::Io)?, Xxh3::new());
+            while let count @ 1.. = file.read(&mut buffer).map_err(lsm_tree::Error::Io)? {
+                hasher.update(&buffer[..count]);
+                pause();
+            }
+            if hasher.digest128() != checksum.into_u128() {
+                return Err(Error::Corrupt);
+            }
         }
         Ok(())
     }

@@ -62,3 +62,33 @@ fn a_snapshot_outlasts_the_files_that_replace_its_own() {
     }
     assert_eq!(snapshots.iter().map(index_in).collect::<Vec<_>>(), [0, 1, 2, 3]);
 }
+
+#[test]
+fn rot_is_found_in_files_whose_values_are_all_cached() {
+    let folder = tempfile::tempdir().unwrap();
+    let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
+    write(&keyspace, 1);
+    keyspace.flush().unwrap();
+    keyspace.check_files(|| ()).unwrap();
+    // Half of the values die, so that the others are moved to a new file.
+    keyspace.write((0..10).map(|key| ([key].into(), None)).collect(), 2);
+    keyspace.rewrite().and_then(|()| keyspace.release()).unwrap();
+    keyspace.check_files(|| ()).unwrap();
+    drop(keyspace);
+
+    let keyspace = Disk::open(folder.path()).unwrap().keyspace(0, 0).unwrap();
+    let read_all = || keyspace.snapshot().range(..).map(Result::unwrap).count();
+    assert_eq!(read_all(), 10);
+    for kind in ["blobs", "tables"] {
+        keyspace.check_files(|| ()).unwrap();
+        let files = fs::read_dir(keyspace.folder().join(kind)).unwrap();
+        let path = files.map(|file| file.unwrap().path()).max().unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[100] ^= 1;
+        fs::write(&path, &bytes).unwrap();
+        assert_eq!(read_all(), 10, "the cache hides it");
+        assert!(keyspace.check_files(|| ()).is_err_and(|error| error.is_corruption()), "{kind}");
+        bytes[100] ^= 1;
+        fs::write(&path, &bytes).unwrap();
+    }
+}

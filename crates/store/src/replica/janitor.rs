@@ -17,6 +17,7 @@ use crate::{Error, Result};
 /// For all of a node's shards together.
 const MEMTABLE_BYTES: u64 = 40 << 20;
 const TRIM_EVERY: Duration = Duration::from_secs(4);
+const LONGEST_SCRUB_PAUSE: Duration = Duration::from_secs(2);
 const LARGE_LOG_BYTES: usize = 64 << 20;
 /// Freeing space rewrites the shard, so it waits until there is this much, and a quarter, to gain.
 const WORTH_FREEING_BYTES: u64 = 1 << 20;
@@ -134,14 +135,17 @@ fn scrub(node: &Arc<Node>, every: Duration) -> Result<()> {
     loop {
         sleep(every.mul_f64(rand::random_range(0.5..1.0)));
         for (shard, current) in node.replicas.views() {
-            let (generation, mut pages, mut started) =
-                (current.generation, current.pages(), Instant::now());
+            let (generation, keyspace) = (current.generation, current.keyspace().clone());
+            let (mut pages, mut started) = (current.pages(), Instant::now());
             drop(current);
-            let checked = pages.try_for_each(|page| {
-                sleep(20 * started.elapsed()); // A twentieth of one core and of the disk.
+            let mut pause = || {
+                // A twentieth of one core and of the disk, but a freeze is not made up for.
+                sleep(LONGEST_SCRUB_PAUSE.min(20 * started.elapsed()));
                 started = Instant::now();
-                page.map(drop)
-            });
+            };
+            // The files show what the disk did, and the chunks what happened on the way to it.
+            let checked = (keyspace.check_files(&mut pause))
+                .and_then(|()| pages.try_for_each(|page| page.map(|_| pause())));
             if let Err(error) = checked {
                 node.replicas.damaged(shard, generation, &error);
             }
