@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Lake, ScanOptions, Target, Time, Version};
 use ledgerline_bucket::{Env, Objects, Policy};
@@ -122,6 +122,8 @@ impl Site {
     pub(super) async fn plans(&self, jobs: impl Iterator<Item = Job>) -> Result<Value> {
         let plans = stream::iter(jobs).map(async |job| self.in_new_process(&job).await);
         let plans: Vec<Planned> = plans.buffered(PLANS_AT_ONCE).try_collect().await?;
+        // Every filter is for a row that exists. A plan that lost it would be quick indeed.
+        ensure!(plans.iter().all(|plan| plan.files > 0), "a plan found no file");
         let of = |figure: fn(&Planned) -> u64, share| quantile(plans.iter().map(figure), share);
         Ok(json!({
             "ms": [of(|plan| plan.ms, 0.5), of(|plan| plan.ms, 1.0)],

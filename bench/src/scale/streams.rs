@@ -4,8 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -78,7 +77,8 @@ struct Append {
 #[derive(Default)]
 struct Shared {
     appends: Mutex<Vec<Append>>,
-    is_over: AtomicBool,
+    /// Commits that were due before this are still made, however late their writers are.
+    end: OnceLock<f64>,
 }
 
 pub struct Streams {
@@ -99,7 +99,7 @@ impl Streams {
 
     /// Waits for the commits under way. Fails if any commit did.
     pub async fn stop(self) -> Result<Appends> {
-        self.shared.is_over.store(true, Relaxed);
+        self.shared.end.get_or_init(wall_clock);
         self.writers.join_all().await.into_iter().collect::<Result<()>>()?;
         let appends = std::mem::take(&mut *self.shared.appends.lock());
         let versions: BTreeSet<_> = appends.iter().map(|append| append.version).collect();
@@ -115,7 +115,7 @@ async fn write(lake: Lake, shared: Arc<Shared>) -> Result<()> {
     until(due).await;
     let table = lake.table(&table_name(0)).await?;
     let phantoms = Phantoms::of(&table).await?;
-    while !shared.is_over.load(Relaxed) {
+    while shared.end.get().is_none_or(|end| due < *end) {
         let number = FIRST_FILE + shared.appends.lock().len() as u64;
         let add = [phantoms.numbered(number, FIRST_FILE / 1000)].into_iter().collect();
         let version = table.commit_change(Change { add, ..Change::default() }, None).await?.version;
@@ -133,6 +133,9 @@ impl Appends {
     /// The waits of those that were due in this time, and the longest gap between their ends.
     pub fn during(&self, time: Range<f64>) -> Value {
         let due = || self.0.iter().filter(|append| time.contains(&append.due));
+        if due().next().is_none() {
+            return Value::Null;
+        }
         let ms = |seconds: f64| (seconds * 1e3) as u64;
         let wait = |share| quantile(due().map(|append| ms(append.ended - append.due)), share);
         let ends = due().map(|append| ms(append.ended)).chain([ms(time.start)]).sorted();
