@@ -200,10 +200,11 @@ impl Logs {
         &self,
         table: TableId,
     ) -> Result<impl Fn() -> FileName + Clone + Send + Sync + 'static> {
-        if let Some(relays) = &self.0.relays {
-            relays.announce(table.into());
+        match &self.0.relays {
+            Some(relays) => relays.announce(table.into()),
+            None => self.objects().prepare_to_write().await?,
         }
-        self.objects().prepare_to_write().await?;
+        self.objects().prepare_to_stamp().await?;
         let log = self.log(table);
         Ok(move || log.next_data_name())
     }

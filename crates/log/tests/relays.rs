@@ -122,3 +122,18 @@ async fn a_relay_with_a_queue_is_pinged_little_and_still_left_if_it_freezes() {
     world.wires.freeze("a");
     timeout(Duration::from_secs(9), me.append(&tables)).await.unwrap().unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_whose_conditions_are_ignored_may_use_a_relay_but_claims_nothing() {
+    let world = World::new(Profile::S3, 1);
+    let table = world.process(Via::Direct).create("t").await;
+    world.start_relay("r").await;
+    let writer = world.process(Via::Auto);
+    writer.bucket.set(|faults| faults.ignores_conditions = true);
+    assert_eq!(writer.append(&[table]).await.unwrap().marks[0].version, 1);
+
+    world.wires.freeze("r");
+    assert!(writer.append(&[table]).await.is_err());
+    let head = world.process(Via::Direct).logs.log(table).refresh().await.unwrap();
+    assert_eq!(head.state.table.mark.version, 1);
+}

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Error, Result, Time};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, sleep};
 
 use crate::clock::Calibration;
@@ -76,6 +76,7 @@ pub struct Objects {
     places: Arc<Semaphore>,
     calibration: Arc<Mutex<Option<Calibration>>>,
     calibrating: Arc<tokio::sync::Mutex<()>>,
+    honours_conditions: Arc<OnceCell<()>>,
     last_stamp: Arc<Mutex<Time>>,
 }
 
@@ -93,6 +94,7 @@ impl Objects {
             places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
             calibration: Arc::default(),
             calibrating: Arc::default(),
+            honours_conditions: Arc::default(),
             last_stamp: Arc::default(),
         }
     }

@@ -12,6 +12,11 @@ use crate::clock::Calibration;
 impl Objects {
     /// Checks that the bucket honours put-if-absent, and reads its clock. Free after the first time.
     pub async fn prepare_to_write(&self) -> Result<()> {
+        futures::try_join!(self.check_put_if_absent(), self.prepare_to_stamp()).map(drop)
+    }
+
+    /// Reads the bucket's clock, which is all that a process needs while others claim for it.
+    pub async fn prepare_to_stamp(&self) -> Result<()> {
         let is_ready = || self.calibration.lock().is_some_and(|c| !c.is_stale(self.env.now()));
         if is_ready() {
             return Ok(());
@@ -55,14 +60,25 @@ impl Objects {
         let key = layout::probe(self.env.random());
         let sent = Instant::now();
         self.put(&key, Bytes::new(), Haste::Normal).await?;
-        let read = async {
-            let probe = self.get(&key, None, Haste::Normal).await?;
-            // Another writer's probe may have replaced ours, so the window ends only now.
-            let modified = probe.ok_or_else(|| Error::missing(&key))?.modified;
-            Ok(Calibration::new(sent, self.env.now(), modified))
+        let probe = self.get(&key, None, Haste::Normal).await?;
+        // Another writer's probe may have replaced ours, so the window ends only now.
+        let modified = probe.ok_or_else(|| Error::missing(&key))?.modified;
+        Ok(Calibration::new(sent, self.env.now(), modified))
+    }
+
+    /// Must pass before this process claims anything. Free after the first time.
+    pub async fn check_put_if_absent(&self) -> Result<()> {
+        let check = async || {
+            let key = layout::probe(self.env.random());
+            // In all but a new lake the key is taken already, and one try is enough.
+            for _ in 0..2 {
+                if self.create(&key, Bytes::new()).await? != Creation::Created {
+                    return Ok(());
+                }
+            }
+            Err(no_put_if_absent())
         };
-        let (calibration, creation) = futures::try_join!(read, self.create(&key, Bytes::new()))?;
-        if creation == Creation::Created { Err(no_put_if_absent()) } else { Ok(calibration) }
+        self.honours_conditions.get_or_try_init(check).await.copied()
     }
 
     /// Looks for a bucket that checks and then writes, in two steps. Worth doing once for a lake.

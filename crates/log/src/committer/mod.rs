@@ -106,6 +106,7 @@ impl Logs {
         delivery: Delivery,
     ) -> Result<Answer> {
         self.objects().prepare_to_date().await?;
+        self.objects().check_put_if_absent().await?;
         let (reply, answer) = oneshot::channel();
         let mut waiter = Waiter::new(request, Some((reply, delivery)));
         {

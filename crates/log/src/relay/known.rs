@@ -109,6 +109,9 @@ impl Relays {
         tokio::spawn(async move {
             if let Some(relay) = relays.owner(log).await {
                 relays.call(&relay, &Call::Announce(log), &Delivery::default()).await;
+            } else {
+                // Its own committer will need this, and will report a failure.
+                let _ = relays.objects.check_put_if_absent().await;
             }
         });
     }

@@ -160,7 +160,7 @@ impl Logs {
         if let (Some(relays), None) = (&self.0.relays, &naming) {
             edits.iter().for_each(|edit| relays.announce(edit.table.into()));
         }
-        self.objects().prepare_to_write().await?;
+        self.objects().prepare_to_stamp().await?;
         self.store_large_sets(&mut edits).await?;
         let deadline = Instant::now() + self.0.options.timeout;
         // A merge compares its large sets on its own time, and leaves the committer the last moments.
