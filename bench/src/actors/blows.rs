@@ -17,8 +17,9 @@ use crate::workload::{Blow, Fault, Victim};
 
 /// Long enough to tell the hottest table's sweeper by how much it sweeps.
 const WATCH_S: f64 = 0.3;
-/// By now a transaction has usually placed a part, and has no verdict yet.
-const MID_TRANSACTION_MS: std::ops::Range<u64> = 50..200;
+/// How far into a transaction it has usually placed a part and has no verdict yet. A share of the
+/// last one's time, since that is ten times longer with no relay.
+const MID_TRANSACTION: std::ops::Range<f64> = 0.2..0.9;
 
 impl Process {
     pub(super) fn faults(&self, victims: &[Victim]) -> impl Iterator<Item = Fault> {
@@ -47,13 +48,15 @@ pub struct Blows {
     process: Arc<Process>,
     /// Those that wait for one of its transactions. The processes take them in turn.
     waiting: Arc<Mutex<Vec<Fault>>>,
+    last_transaction: Arc<Mutex<Duration>>,
 }
 
 impl Blows {
     pub fn new(process: &Arc<Process>) -> Self {
         let faults = process.faults(&[Victim::Transaction]);
         let mine = faults.skip(process.part.index).step_by(process.part.of).collect();
-        Self { process: process.clone(), waiting: Arc::new(Mutex::new(mine)) }
+        let last_transaction = Arc::new(Mutex::new(Duration::from_millis(100)));
+        Self { process: process.clone(), waiting: Arc::new(Mutex::new(mine)), last_transaction }
     }
 
     pub async fn strike_sweeper(&self, lakes: &[Lake]) -> Result<()> {
@@ -77,17 +80,19 @@ impl Blows {
         commit: impl Future<Output = ()>,
     ) -> Result<()> {
         let is_target = began.kind == Kind::MultiTable && began.lots.iter().any(|l| l.table == 0);
-        let mut commit = std::pin::pin!(commit);
-        let midway = Duration::from_millis(rand::random_range(MID_TRANSACTION_MS));
-        if is_target {
-            if tokio::time::timeout(midway, &mut commit).await.is_ok() {
-                return Ok(());
-            }
+        if !is_target {
+            commit.await;
+            return Ok(());
+        }
+        let (mut commit, start) = (std::pin::pin!(commit), self.process.plan.now());
+        let midway = self.last_transaction.lock().mul_f64(rand::random_range(MID_TRANSACTION));
+        if tokio::time::timeout(midway, &mut commit).await.is_err() {
             let now = self.process.plan.now();
             let due = self.waiting.lock().extract_if(.., |fault| fault.at_s <= now).next();
             due.map(|fault| self.process.suffer(fault)).transpose()?;
+            commit.await;
         }
-        commit.await;
+        *self.last_transaction.lock() = Duration::from_secs_f64(self.process.plan.now() - start);
         Ok(())
     }
 }
