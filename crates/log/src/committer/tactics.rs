@@ -155,7 +155,8 @@ impl Tactics {
         // A new process read the log before its upload.
         self.was_tip_fresh =
             self.staleness() < self.beat() * if self.mine.is_none() { 4 } else { 1 };
-        let is_back_to_back = self.losses == 0 && self.moved.elapsed() < Duration::from_millis(2);
+        let is_back_to_back =
+            self.mine == Some(segment.parent) && self.moved.elapsed() < Duration::from_millis(2);
         self.streak = if is_back_to_back { self.streak + 1 } else { 0 };
         self.load = 0.8 * self.load + 0.2 * segment.records.len() as f64;
         match self.copies(segment) {
