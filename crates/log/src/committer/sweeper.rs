@@ -91,7 +91,9 @@ impl Sweeper {
 
     fn resize(&mut self, width: Lane) {
         let former = std::mem::replace(&mut self.width, width.clamp(NARROWEST, WIDEST));
-        self.resized = Some((Instant::now(), former));
+        if former != self.width {
+            self.resized = Some((Instant::now(), former));
+        }
     }
 
     /// The width before the last change, while posts that went by it may still be landing.
