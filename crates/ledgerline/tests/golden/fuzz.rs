@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::{LazyLock, Once};
 
+use itertools::Itertools;
 use ledgerline::Error;
 use ledgerline_format::codec::decode;
 use ledgerline_format::{Basis, Record, Request, Root, Segment, State, Tail, Write, admit};
@@ -13,6 +14,8 @@ use proptest::test_runner::{Config, RngSeed};
 
 use crate::mutate::{frames, kind, mutate, mutations, numeric_fields, set_all};
 use crate::{DAY, Objects, carry_on, load, open, releases, transcript};
+
+const THREADS: usize = 6;
 
 static LAKE: LazyLock<Objects> =
     LazyLock::new(|| load(&releases().last().unwrap().join("lake"), ""));
@@ -57,27 +60,38 @@ fn use_every_way(objects: &Objects) {
     });
 }
 
-/// Sets each numeric field to its extremes, in all the objects of a kind at once.
 #[test]
-fn no_number_is_too_large() {
-    let kinds: BTreeSet<_> = LAKE.values().filter_map(|object| kind(object)).collect();
-    let mut failures = Vec::new();
-    for wanted in kinds {
-        let chosen: Vec<_> = LAKE.iter().filter(|(_, bytes)| kind(bytes) == Some(wanted)).collect();
-        let fields: BTreeSet<_> = chosen.iter().flat_map(|(_, o)| numeric_fields(o)).collect();
-        for field in fields {
-            for number in [u64::from(u32::MAX), i64::MAX.cast_unsigned(), u64::MAX] {
-                let mut objects = LAKE.clone();
-                for (key, object) in chosen.iter().filter(|(key, _)| key.starts_with("tables/")) {
-                    objects.insert((*key).clone(), set_all(object, &field, number));
-                }
-                if std::panic::catch_unwind(|| use_every_way(&objects)).is_err() {
-                    failures.push((char::from(wanted), field.clone(), number));
-                }
-            }
+fn no_number_in_a_table_is_too_large() {
+    set_each_number("tables/");
+}
+
+/// Apart, because a lake that cannot be opened would hide its tables.
+#[test]
+fn no_number_in_the_lake_log_is_too_large() {
+    set_each_number("lake/");
+}
+
+/// Sets each numeric field to its extremes, in all of a folder's objects of a kind at once.
+fn set_each_number(folder: &str) {
+    let within = || LAKE.iter().filter(|(key, _)| key.starts_with(folder));
+    let fields = within().filter_map(|(_, object)| Some((kind(object)?, numeric_fields(object))));
+    let fields = fields.flat_map(|(kind, all)| all.into_iter().map(move |field| (kind, field)));
+    let numbers = [u64::from(u32::MAX), i64::MAX.cast_unsigned(), u64::MAX];
+    let cases = Vec::from_iter(BTreeSet::from_iter(fields).into_iter().cartesian_product(numbers));
+    let panics = |((wanted, field), number): &&((u8, String), u64)| {
+        let mut objects = LAKE.clone();
+        for (key, object) in within().filter(|(_, object)| kind(object) == Some(*wanted)) {
+            objects.insert(key.clone(), set_all(object, field, *number));
         }
-    }
-    assert_eq!(failures, []);
+        std::panic::catch_unwind(|| use_every_way(&objects)).is_err()
+    };
+    let failures: Vec<_> = std::thread::scope(|scope| {
+        let share =
+            |first| Vec::from_iter(cases.iter().skip(first).step_by(THREADS).filter(panics));
+        let threads = Vec::from_iter((0..THREADS).map(|first| scope.spawn(move || share(first))));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    assert!(!cases.is_empty() && failures.is_empty(), "{failures:?}");
 }
 
 /// Replays a segment on a state, and puts each of its records to the committer's rules as well.

@@ -22,7 +22,7 @@ use ledgerline::{
 use ledgerline_bucket::{Bucket, Env, Memory};
 use ledgerline_format::codec::decode;
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Root, Trace};
+use ledgerline_format::{Action, Location, Record, Root, Segment, Trace};
 use tokio::time::Instant;
 
 /// 2026-01-01, when the lakes were written by their own clocks.
@@ -174,4 +174,35 @@ fn the_second_lake_holds_a_reservation_and_traces() {
         }
     }
     assert!(traced > 0);
+}
+
+/// No transcript shows these either.
+#[tokio::test(start_paused = true)]
+async fn the_third_lake_holds_a_namespace_parcels_and_a_gist() {
+    let objects = load(&root().join("0.1-3/lake"), "");
+    let lake = open(&objects).await;
+    let catalog = &lake.logs().lake().refresh().await.unwrap().state.catalog;
+    assert_eq!(catalog.namespaces["sales"]["owner"], "Ada");
+
+    let segments = objects.values().filter_map(|bytes| decode::<Segment>(bytes).ok());
+    let mut lists = segments.flat_map(|it| it.records).filter_map(|record| match record {
+        Record::Accepted { action: Action::Change(change), .. } => Some(change.add.clone()),
+        _ => None,
+    });
+    let names = (0..2049).map(|n| Location::Imported(format!("s3://old/{n}")));
+    assert!(lists.find(|list| list.is_long()).unwrap().into_iter().map(|it| it.location).eq(names));
+
+    // Without the segments that a gist covers, only the gist can give the latest version.
+    let table = catalog.names["sales.filled"].into();
+    let mut cut = objects.clone();
+    assert!(cut.remove(&layout::segment(table, 6)).is_some());
+    let version = async |lake: &Lake| {
+        lake.snapshot(Some(&["sales.filled".into()]), None)
+            .await
+            .unwrap()
+            .table("sales.filled")
+            .unwrap()
+            .version()
+    };
+    assert_eq!(version(&open(&cut).await).await, version(&lake).await);
 }

@@ -1,6 +1,7 @@
 //! Writes a golden lake that uses every part of the format. `scripts/write-golden` runs it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline::arrow::array::RecordBatch;
 use ledgerline::arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
@@ -9,7 +10,9 @@ use ledgerline::{
     CompactOptions, Isolation, Lake, Result, Table, TableOptions, Target, Token, VacuumOptions,
 };
 use ledgerline_bucket::{Bucket, Haste, Memory};
-use ledgerline_format::{Action, Change, DataFile, Filter, Location, LogId, Reservation};
+use ledgerline_format::{
+    Action, Change, DataFile, Filter, Location, LogId, NamespaceEdit, Reservation, TableId,
+};
 
 use crate::{DAY, WRITTEN, env, options, root, transcript};
 
@@ -58,9 +61,11 @@ async fn fill(lake: &Lake) -> Result<()> {
     add_foreign(lake, &sparse).await?;
     reserve_all(lake, &sparse).await?;
     checkpoint(lake, sparse.id().into()).await?;
+    create_filled(lake, &sparse).await?;
     checkpoint(lake, LogId::Lake).await?;
     lake.rename_table("draft", "types").await?;
-    lake.create_table("dropped", &plain_schema(), &TableOptions::default()).await?;
+    add_parcels(&lake.create_table("dropped", &plain_schema(), &TableOptions::default()).await?)
+        .await?;
     lake.drop_table("dropped").await
 }
 
@@ -111,13 +116,45 @@ async fn change_columns(table: &Table) -> Result<()> {
 
 /// Adds a copy of the table's first file, as another engine would have written it.
 async fn add_foreign(lake: &Lake, table: &Table) -> Result<()> {
-    let objects = lake.logs().objects();
     let file = table.view(Target::Latest).await?.files(&Filter::ALL).await?.remove(0).file;
+    let add = vec![copy_as_foreign(lake, table, file, table.id()).await?].into();
+    table.commit_change(Change { add, ..Change::default() }, None).await.map(drop)
+}
+
+async fn copy_as_foreign(lake: &Lake, of: &Table, file: DataFile, to: TableId) -> Result<DataFile> {
+    let objects = lake.logs().objects();
     let location = Location::Foreign { path: "copy.parquet".to_owned(), modified: objects.now() };
-    let [from, to] = [&file.location, &location].map(|at| at.key(table.id()).unwrap());
-    let original = objects.get(&from, None, Haste::Normal).await?.unwrap();
-    objects.put(&to, original.bytes, Haste::Normal).await?;
-    let change = Change { add: vec![DataFile { location, ..file }].into(), ..Change::default() };
+    let original = objects.get(&file.location.key(of.id()).unwrap(), None, Haste::Normal).await?;
+    objects.put(&location.key(to).unwrap(), original.unwrap().bytes, Haste::Normal).await?;
+    Ok(DataFile { location, ..file })
+}
+
+/// As an engine's `CREATE TABLE AS` does, in a namespace. Then keeps it busy enough for a gist.
+async fn create_filled(lake: &Lake, like: &Table) -> Result<()> {
+    let (logs, to) = (lake.logs(), Some([("owner".to_owned(), "Ada".to_owned())].into()));
+    let edit = NamespaceEdit { name: "sales".to_owned(), from: None, to };
+    logs.record(LogId::Lake, Action::Namespace(edit)).await?.unwrap();
+
+    let id = logs.reserve_table().await?;
+    let file = like.view(Target::Latest).await?.files(&Filter::ALL).await?.remove(0).file;
+    let file = copy_as_foreign(lake, like, file, id).await?;
+    let definition = like.definition().await?.as_ref().clone();
+    logs.create_table_at(id, "sales.filled", definition, vec![file]).await?;
+    checkpoint(lake, id.into()).await?;
+    let table = lake.table("sales.filled").await?;
+    for row in 0..5 {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        table.delete(format!("id = {row}").as_str()).await?;
+    }
+    Ok(())
+}
+
+/// Adds a list long enough for parcels. Its files do not exist, so the table must not be read.
+async fn add_parcels(table: &Table) -> Result<()> {
+    let like = table.stage(plain([1])).await?.files.remove(0);
+    let file =
+        |n| DataFile { location: Location::Imported(format!("s3://old/{n}")), ..like.clone() };
+    let change = Change { add: (0..2049).map(file).collect(), ..Change::default() };
     table.commit_change(change, None).await.map(drop)
 }
 
