@@ -63,3 +63,15 @@ machines with no channel between them.
   easier. Lookups have since become cheap, and streams again open each table as a user would.
 - The first cleanup of the lake's log visits every table. With 20,000 it was unfinished after 20 s,
   which a lake in daily use would never see. The history now ends with that cleanup.
+
+## Figures that could only look good
+
+A reading of the report by someone who had not written it found these. None is known to have changed a published figure, but nobody has recomputed them.
+
+| It was | Now |
+|---|---|
+| A compaction that was refused, for whatever reason, counted as a real conflict. So only an outright error could break the limit of 1% | Every lost one counts, real conflicts too |
+| A limit with no figure, through a misspelling or an observer that timed out, passed in silence | It is listed as unmeasured, and a blow that was never dealt is a miss |
+| A stall that began before the first commit had no length | It runs from the blow |
+| The streams of the scale trials dropped their overdue commits when told to stop, and a window with none showed 0 ms | They make them, and it shows null |
+| A timed plan was never looked at | It must find a file |

@@ -74,3 +74,9 @@ with a test that failed before.
 - Removing `YieldWhenOutrun` or `HoldOnConfirmedTip` first broke nothing. Each needed one more commit, and the first also needed the
   model's cleaner to remember released pins as the real one does. A removal that breaks nothing says as much about the search as about the rule.
 - Two holders with three requests each and two cleaners had not finished after five minutes, and I stopped it.
+
+## A check that asked the accused
+
+"No cycle is left unbroken" was checked by asking the shipped `due` whether anything was due, just after the committer had done all that `due` said. With cycle detection
+removed from `due`, no promise broke: the search only complained that it had never seen a cycle broken. A `due` that missed some cycles would have passed.
+The model now looks for proposals that wait only for each other, and shows that removal in seven steps. The counts of states are the same.

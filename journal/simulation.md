@@ -90,3 +90,11 @@ had lain in the index of checkpoints through 240,000 seeds that were all too sho
 - **Two removed rules went unnoticed at first.** The patch for R6 was unreachable code. Trimming the lake log without
   notes passed 2,500 seeds, because some cleaner or writer always touched the table within the ten minutes. Some of
   the long seeds now kill every process and clean only the lake log, and 5 in 1,614 catch it.
+
+## Wide seeds
+
+Namespaces, `CREATE TABLE AS` and parcels came after the simulation. To put them on the menu would have given every seed another run, the short form's included,
+and made each slower. So they have processes of their own, in the seeds from 2^32 on. A parcel needs 2,049 files, so those are imported names that nobody opens.
+
+Reading the checkers for this found four things that could not fail: a history with a gap, a refusal for an alter or an epoch that never was, a refusal as malformed, and a commit's date.
+Each is now checked in every seed.
