@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::board::LOOK_WITHIN;
 use super::lanes::{Lanes, Letter, Slot};
-use super::sweeper::PROMISE;
+use super::sweeper::{NARROWEST, PROMISE};
 use super::tactics::beat;
 use super::{Committer, Event, Waiter};
 
@@ -272,7 +272,12 @@ impl Committer {
                 self.tactics.was_served();
             }
         }
+        let promised = if self.follower.is_promised() { self.follower.board.sweeping } else { 0 };
         self.follower.read(board);
+        // A sweeper that leaves a wide inbox is closing, and whoever wins next must carry on.
+        if promised > NARROWEST && self.follower.board.sweeping == 0 {
+            self.sweeper.start(promised);
+        }
     }
 }
 

@@ -143,3 +143,16 @@ async fn a_board_that_the_one_before_may_have_hidden_is_written_again() {
     assert!(writes_board_after(beat * 4, false).await);
     assert!(!writes_board_after(beat * 4, false).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_carries_on_for_a_busy_sweeper_that_closes_but_not_for_an_idle_one() {
+    for (lanes, inherited) in [(256, 256), (16, 0)] {
+        let mut committer = committer().await;
+        let _answer = committer.ask_after_abort(committer.new_txn());
+        let time = committer.logs.objects().now();
+        for (position, sweeping) in [(1, lanes), (2, 0)] {
+            committer.take_answers(Board { position, time, sweeping, ..Board::default() });
+        }
+        assert_eq!(committer.sweeper.width(), inherited);
+    }
+}

@@ -17,7 +17,8 @@ use super::lanes::Slot;
 use super::{Committer, Event, Waiter};
 
 pub(super) const NARROWEST: Lane = 16;
-const WIDEST: Lane = 1024;
+/// With more, the probes crowd out the sweeper's own segments.
+const WIDEST: Lane = 512;
 /// A sweeper that finds nothing resigns well within this time, so an older promise is void.
 pub(super) const PROMISE: Duration = Duration::from_secs(4);
 /// With fewer posts than this in the time of a write, writers do better by claiming for themselves.
