@@ -88,7 +88,9 @@ impl Committer {
         let is_doubted = sweeping > 0 && notices.may_be_hidden;
         let is_due =
             notices.are_owed(sweeping) || (is_awaited || is_doubted) && since > beat * PULSE;
-        if !is_due || since < beat / 2 || notices.in_flight >= MOST_IN_FLIGHT {
+        // Nothing follows a resignation, so the board before it must not land later.
+        let room = if sweeping == 0 { 1 } else { MOST_IN_FLIGHT };
+        if !is_due || since < beat / 2 || notices.in_flight >= room {
             return;
         }
 
