@@ -9,6 +9,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [one-committer.md](one-committer.md): three ways for a request to travel, and one pure function that answers it.
 - [inbox.md](inbox.md): 400 writers share one log with nothing but the bucket, in lanes that follow the load.
 - [board.md](board.md): answers on one overwritten object, so that writers in an inbox read no log.
+- [inbox-tails.md](inbox-tails.md): with no relay, the stragglers of an outage, a storm's first commits, and two ideas for transactions that lost.
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the nine changes that stopped it.
 - [relays.md](relays.md): how writers find, trust and leave relays, and what hedging buys.
 - [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.

@@ -40,5 +40,4 @@ never won a position starts at 64: 631 to 802, and $25.
 A sweeper's failure is noticed from the board and not from the log. The simulation found a writer stuck for ever on a trimmed log with a board
 ahead of it (`8da46d8`).
 
-**Left.** After a 5 s outage the last straggler takes 8 to 20 s on a real store, though about 2 s in simulated time; the cause is not yet known. Transactions with no relay are no faster: their p99 is 2 s, and appends behind them wait 1.2 to 2 s, differing from run to run. A lake with hot
-transactions wants a relay.
+**Left.** The tails of outages, first commits and transactions: see [inbox-tails.md](inbox-tails.md).
