@@ -74,4 +74,5 @@ I had guessed that the hot table's stalls were cycles between transactions. Timi
 had not been placed last at all: their writers went by a width they had seen long before, or never. Holding back only moved the queue to the cooler tables, which
 have less room for it. Taking the lake log helps the median and not the tail, and was not worth a second kind of request.
 
-**Left.** With no relay a hot transaction takes a second, and such a lake has little room to catch up: `stalls-bucket` is still behind 15 s after an outage.
+**Left.** With no relay a hot transaction takes a second. So by its figure, which counts any wait over a second, `stalls-bucket` never drains; and it does have
+little room to catch up, with waits of up to 11 s around a 5 s outage.
