@@ -95,3 +95,13 @@ less too. A chunk whose ids are dense, or in long stretches, stays in Roaring.
 
 The small chunks stay, because they are what bounds a plan when there are many more dead rows: it then takes the chunks of its own files, in a
 request each. The price is decoding id by id, where Roaring was copied. With ten million files the same plan is still over 5 MB, at 7.5, of which the runs take 2.3.
+
+I tried to bring that under 5 MB by the budget alone (one constant, at `cfe207e`; 15 plans each, side by side on a busy machine).
+
+| Ten million files, by partition | Read | GETs | ms |
+|---|---|---|---|
+| **Up to 3 MB read to save requests** | 7.6 MB (worst 7.7) | 139 | 395 |
+| Up to 0.3 MB | 4.9 MB (worst 5.02) | 561 | 470 |
+
+It gets there on average, a fifth slower and at four times the price, so the budget stays. The thousand files touch about 850 of 2,900 chunks, and only dead rows
+kept in order of partition would change that. A delete names rows by id alone, so a checkpoint would have to look up the file of every one.
