@@ -216,22 +216,30 @@ impl Catalog {
 
     /// A verdict that is due on a waiting proposal: its turn has come, or it closes a cycle (R5).
     pub fn due(&self, position: Position, now: Time) -> Option<Record> {
-        let mut considered = self.waiting.values().map(|p| self.consider(p, position, now));
-        considered.find(|record| matches!(record, Record::Verdict(..))).or_else(|| {
-            let youngest = self.waiting.values().rev().find(|p| self.waits_for_itself(p))?;
+        self.in_turn(position, now).or_else(|| {
+            let youngest = self.youngest_in_a_cycle()?;
             let verdict = Verdict { txn: youngest.subject.txn, position, ruling: Ruling::Abort };
             Some(Record::Verdict(verdict, youngest.tables.clone()))
         })
     }
 
-    fn waits_for_itself(&self, start: &Proposal) -> bool {
-        let mut seen = BTreeSet::new();
-        let mut frontier = vec![start];
-        while let Some(proposal) = frontier.pop() {
-            let unseen = proposal.ahead.iter().filter(|part| seen.insert(part.txn));
-            frontier.extend(unseen.filter_map(|part| self.waiting.get(&part.txn)));
-        }
-        seen.contains(&start.subject.txn)
+    /// The first half of [`Self::due`], which is cheap enough to ask after every record.
+    pub fn in_turn(&self, position: Position, now: Time) -> Option<Record> {
+        let is_decided = |part: &Undecided| self.answer(*part).is_some();
+        let next = self.waiting.values().find(|it| it.ahead.iter().rev().all(is_decided))?;
+        Some(self.consider(next, position, now))
+    }
+
+    fn youngest_in_a_cycle(&self) -> Option<&Proposal> {
+        let (ids, proposals): (Vec<TxnId>, Vec<_>) = self.waiting.iter().unzip();
+        let index_of = |part: &Undecided| ids.binary_search(&part.txn).ok();
+        let waits_for = |it: &&Proposal| Vec::from_iter(it.ahead.iter().filter_map(index_of));
+        let edges = Vec::from_iter(proposals.iter().map(waits_for));
+        // Most wait only for older ones, and an older one waits for the youngest of a cycle.
+        let edges_from = edges.iter().enumerate();
+        let suspects = edges_from.flat_map(|(from, to)| to.iter().filter(move |to| **to >= from));
+        let mut suspects = BTreeSet::from_iter(suspects.copied()).into_iter();
+        suspects.rfind(|start| returns_to(*start, &edges)).map(|index| proposals[index])
     }
 
     fn objection(&self, naming: &Naming) -> Option<Refusal> {
@@ -290,4 +298,14 @@ impl Catalog {
         self.horizon = horizon;
         self.generation = (position, now);
     }
+}
+
+/// Whether the edges lead from a node back to it.
+fn returns_to(start: usize, edges: &[Vec<usize>]) -> bool {
+    let (mut is_seen, mut frontier) = (vec![false; edges.len()], vec![start]);
+    while let Some(node) = frontier.pop().filter(|_| !is_seen[start]) {
+        let unseen = edges[node].iter().filter(|to| !std::mem::replace(&mut is_seen[**to], true));
+        frontier.extend(unseen);
+    }
+    is_seen[start]
 }

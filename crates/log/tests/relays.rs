@@ -6,8 +6,9 @@ mod world;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use ledgerline_bucket::Haste;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
-use ledgerline_format::Error;
+use ledgerline_format::{Error, State};
 use ledgerline_log::Via;
 use tokio::time::{sleep, timeout};
 use world::World;
@@ -136,4 +137,21 @@ async fn a_writer_whose_conditions_are_ignored_may_use_a_relay_but_claims_nothin
     assert!(writer.append(&[table]).await.is_err());
     let head = world.process(Via::Direct).logs.log(table).refresh().await.unwrap();
     assert_eq!(head.state.table.mark.version, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_transactions_is_not_begun_all_at_once() {
+    let world = World::new(Profile::S3, 7);
+    world.start_relay("a").await;
+    let me = world.process(Via::Auto);
+    let tables = [me.create("a").await, me.create("b").await];
+    futures::future::try_join_all((0..500).map(|_| me.append(&tables))).await.unwrap();
+
+    let log = me.logs.log(tables[0]);
+    let (mut state, mut most) = (State::default(), 0);
+    while let Some(segment) = log.segment(state.position + 1, Haste::Normal).await.unwrap() {
+        state.apply(&segment, &mut Vec::new());
+        most = most.max(state.undecided().count());
+    }
+    assert!((2..=128).contains(&most), "{most} were undecided at once");
 }

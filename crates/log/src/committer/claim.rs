@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ledgerline_bucket::{Claim, Failure};
 use ledgerline_format::{
-    Admission, Change, Error, LogId, Record, Result, Segment, Write, admit, codec, layout,
+    Admission, Catalog, Change, Error, LogId, Position, Record, Result, Segment, Time, Write,
+    admit, codec, layout,
 };
 use ledgerline_manifest::fetch;
 
@@ -31,9 +32,9 @@ impl Draft {
         self.segment.records.push(record);
     }
 
-    fn push_due_verdicts(&mut self) {
+    fn push_verdicts(&mut self, next: fn(&Catalog, Position, Time) -> Option<Record>) {
         let (position, time) = (self.segment.position, self.segment.time);
-        while let Some(verdict) = self.head.state.catalog.due(position, time) {
+        while let Some(verdict) = next(&self.head.state.catalog, position, time) {
             self.push(verdict);
         }
     }
@@ -89,8 +90,10 @@ impl Committer {
             draft.push(Record::Note(verdict));
         }
         let notes = draft.segment.records.len();
-        draft.push_due_verdicts();
+        draft.push_verdicts(Catalog::in_turn);
         self.admit_waiters(&mut draft);
+        // A search for cycles reads all that waits, so a segment gets only one.
+        draft.push_verdicts(Catalog::due);
         let has_news =
             moves_horizon || draft.segment.records.len() > notes || !draft.segment.lanes.is_empty();
         (has_news || is_resigning || notes > 0 && self.are_notes_due()).then_some(draft)
@@ -104,7 +107,7 @@ impl Committer {
                     load.add(&record);
                     draft.deliveries.push(waiter.delivery());
                     draft.push(record);
-                    draft.push_due_verdicts();
+                    draft.push_verdicts(Catalog::in_turn);
                 }
                 Admission::Append(_) | Admission::Logged | Admission::Blocked(None) => {}
                 Admission::Blocked(Some(part)) => {

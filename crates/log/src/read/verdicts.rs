@@ -51,6 +51,11 @@ impl Logs {
         parts: &[Undecided],
     ) -> Result<(Vec<Verdict>, Option<Arc<Head>>)> {
         let lake = self.lake();
+        // All of a relay's tables look at once when the lake log is slow, and can share one read.
+        let is_relay = self.0.relays.as_ref().is_some_and(|relays| relays.is_one());
+        if !parts.is_empty() && is_relay && lake.cached().is_some() {
+            return self.verdicts(log, parts, &*lake.refresh().await?).await;
+        }
         match young_verdicts(&lake, parts).await {
             Ok(Some(verdicts)) => Ok((verdicts, None)),
             Ok(None) | Err(Error::Corrupt { .. }) => {

@@ -1,6 +1,7 @@
 //! Being a relay.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{Error, Request, Result, Write, codec};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::intake::Intake;
@@ -28,6 +30,11 @@ const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A transaction whose writer has gone is driven on for this long.
 const DRIVE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Each undecided transaction lists those ahead of it, so a backlog that is begun all at once costs
+/// its square. The rest wait here, where they hold up no table.
+const DRIVES_AT_ONCE: usize = 128;
+/// One that takes longer gives up its turn, so that a stuck table cannot stop them all.
+const DRIVE_TURN: Duration = Duration::from_secs(3);
 const LARGEST_LOOKUP: u64 = 4096;
 
 /// A relay, without its sockets.
@@ -37,6 +44,7 @@ pub struct Relay {
     relays: Arc<Relays>,
     me: Member,
     intake: Intake,
+    drives: Arc<Semaphore>,
     /// Whether it has put itself on the roster, and is not leaving.
     is_listed: AtomicBool,
 }
@@ -53,7 +61,8 @@ impl Relay {
         let relays = Relays::new(objects.clone(), network, Some(me.clone()));
         let options = Options { via: Via::Auto, ..options };
         let logs = Logs::with_relays(objects, options, Some(relays.clone()));
-        Self { logs, relays, me, intake: Intake::new(), is_listed: AtomicBool::new(false) }
+        let (intake, drives) = (Intake::new(), Arc::new(Semaphore::new(DRIVES_AT_ONCE)));
+        Self { logs, relays, me, intake, drives, is_listed: AtomicBool::new(false) }
     }
 
     /// Its logs.
@@ -189,11 +198,18 @@ impl Relay {
             }
             Call::Drive(txn) => {
                 logs.objects().prepare_to_write().await?;
+                let turn = self.drives.clone().acquire_owned().await;
                 // A task of its own, so that a writer who hangs up leaves no part undecided.
                 let driver = logs.clone();
                 let ending = logs.0.tasks.spawn(async move {
                     let _place = place;
-                    timeout(DRIVE_TIMEOUT, driver.drive_here(&txn, &Delivery::default())).await
+                    let delivery = Delivery::default();
+                    let mut drive = pin!(driver.drive_here(&txn, &delivery));
+                    if let Ok(ending) = timeout(DRIVE_TURN, &mut drive).await {
+                        return Ok(ending);
+                    }
+                    drop(turn);
+                    timeout(DRIVE_TIMEOUT - DRIVE_TURN, drive).await
                 });
                 match ending.await {
                     Ok(Ok(ending)) => ending.map(Reply::Ending),
