@@ -10,7 +10,6 @@ use ledgerline_format::{
     Checkpoint, Checkpoints, Definition, Error, FileName, LogId, Manifest, Pin, Position, Result,
     Root, Segment, Stretch, Tail,
 };
-use ledgerline_manifest::Manifests;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -65,7 +64,7 @@ pub struct Log {
 }
 
 impl Log {
-    pub(crate) fn new(id: LogId, objects: Objects, manifests: Manifests) -> Arc<Self> {
+    pub(crate) fn new(id: LogId, objects: Objects) -> Arc<Self> {
         Arc::new_cyclic(|me| Self {
             me: me.clone(),
             id,
@@ -75,7 +74,7 @@ impl Log {
             last_gist: Mutex::default(),
             refreshed_for: tokio::sync::Mutex::default(),
             refresh_calls: AtomicU64::default(),
-            bases: Mutex::new(Bases::new(id, manifests)),
+            bases: Mutex::default(),
             last_data_name: Mutex::default(),
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),

@@ -182,7 +182,7 @@ impl Logs {
             open.pruned = now;
             open.logs.retain(|_, (log, used)| Arc::strong_count(log) > 1 || now - *used < IDLE);
         }
-        let new = || (Log::new(id, self.objects().clone(), self.manifests().clone()), now);
+        let new = || (Log::new(id, self.objects().clone()), now);
         let (log, used) = open.logs.entry(id).or_insert_with(new);
         *used = now;
         log.clone()

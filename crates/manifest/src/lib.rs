@@ -30,7 +30,7 @@ use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
-    Commit, FileName, Filter, IdSet, LiveFile, Manifest, Result, RowId, SetEdit, TableId,
+    Commit, Filter, IdSet, LiveFile, Manifest, Result, RowId, SetEdit, TableId,
 };
 
 use crate::block::Block;
@@ -171,11 +171,6 @@ impl Manifests {
             pieces.members(set, &SetEdit::default(), &Ranges::all()).await?;
         }
         Ok(())
-    }
-
-    /// Drops pieces from the cache, as they are unlikely to be read again.
-    pub fn forget(&self, table: TableId, pieces: impl IntoIterator<Item = FileName>) {
-        pieces.into_iter().for_each(|piece| self.pieces(table).forget(piece));
     }
 
     /// How much the cache holds.

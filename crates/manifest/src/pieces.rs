@@ -1,7 +1,7 @@
 //! Reading frames out of pieces, through a cache, and writing new pieces.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,10 +12,13 @@ use ledgerline_format::{Error, FileName, Piece, Result, TableId};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::Shape;
 
 const CACHE_BYTES: usize = 64 << 20;
+/// A frame that was not wanted for so long has most likely been replaced, and costs one request if not.
+const CACHE_TIME: Duration = Duration::from_secs(120);
 /// A new piece up to this long is cached, because the next checkpoint is likely to merge it.
 const YOUNG_BYTES: usize = 2 << 20;
 /// Neighbouring frames are read together, up to this length.
@@ -38,8 +41,7 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(objects: Objects, shape: Shape) -> Self {
-        let frames = LruCache::unbounded();
-        let cache = Mutex::new(Cache { frames, places: BTreeSet::new(), bytes: 0 });
+        let cache = Mutex::new(Cache { frames: LruCache::unbounded(), bytes: 0 });
         Self { objects, shape, cache, reads: Semaphore::new(READS) }
     }
 
@@ -51,30 +53,30 @@ impl Shared {
 /// A frame's table, piece and offset.
 type Place = (TableId, FileName, u64);
 
-/// Frames, still packed.
+/// Frames, still packed, and when each was last used.
 #[derive(Debug)]
 struct Cache {
-    frames: LruCache<Place, Bytes>,
-    /// Their keys in order, to find those of one piece.
-    places: BTreeSet<Place>,
+    frames: LruCache<Place, (Bytes, Instant)>,
     bytes: usize,
 }
 
 impl Cache {
-    fn keep(&mut self, place: Place, frame: &[u8]) {
-        // A copy, because a slice would keep the whole of a larger read alive.
-        let replaced = self.frames.put(place, Bytes::copy_from_slice(frame));
-        self.bytes = self.bytes + frame.len() - replaced.map_or(0, |old| old.len());
-        self.places.insert(place);
-        while self.bytes > CACHE_BYTES {
-            let Some((oldest, _)) = self.frames.peek_lru() else { return };
-            self.remove(*oldest);
-        }
+    fn get(&mut self, place: Place) -> Option<Bytes> {
+        let (frame, used) = self.frames.get_mut(&place)?;
+        *used = Instant::now();
+        Some(frame.clone())
     }
 
-    fn remove(&mut self, place: Place) {
-        self.places.remove(&place);
-        self.bytes -= self.frames.pop(&place).map_or(0, |frame| frame.len());
+    fn keep(&mut self, place: Place, frame: &[u8]) {
+        // A copy, because a slice would keep the whole of a larger read alive.
+        let replaced = self.frames.put(place, (Bytes::copy_from_slice(frame), Instant::now()));
+        self.bytes = self.bytes + frame.len() - replaced.map_or(0, |(old, _)| old.len());
+        while let Some((_, (oldest, used))) = self.frames.peek_lru()
+            && (self.bytes > CACHE_BYTES || used.elapsed() > CACHE_TIME)
+        {
+            self.bytes -= oldest.len();
+            self.frames.pop_lru();
+        }
     }
 }
 
@@ -148,11 +150,8 @@ impl Pieces<'_> {
     }
 
     fn recall(self, piece: &Piece, spans: &[Span]) -> Option<Vec<Bytes>> {
-        let frames = &mut self.shared.cache.lock().frames;
-        spans
-            .iter()
-            .map(|span| frames.get(&(self.table, piece.name, span.start)).cloned())
-            .collect()
+        let mut cache = self.shared.cache.lock();
+        spans.iter().map(|span| cache.get((self.table, piece.name, span.start))).collect()
     }
 
     fn remember(self, piece: &Piece, spans: &[Span], frames: &[Bytes]) {
@@ -162,14 +161,6 @@ impl Pieces<'_> {
             if !cache.frames.contains(&place) {
                 cache.keep(place, frame);
             }
-        }
-    }
-
-    pub fn forget(self, piece: FileName) {
-        let mut cache = self.shared.cache.lock();
-        let all = (self.table, piece, 0)..=(self.table, piece, u64::MAX);
-        while let Some(place) = cache.places.range(all.clone()).next().copied() {
-            cache.remove(place);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What each call costs in requests to the bucket.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use ledgerline::arrow::array::record_batch;
 use ledgerline::arrow::datatypes::{DataType, Field};
@@ -122,24 +122,27 @@ async fn a_reader_keeps_the_old_version_that_it_sought_and_not_each_that_was_the
     let options = Options { checkpoint_every: 4, manifest_shape, hedge, ..Options::default() };
     let lake = Lake::new(world.bucket.clone(), world.env.clone(), options);
     let (writer, reader) = (lake.table("t").await.unwrap(), world.lake().table("t").await.unwrap());
-    let plan = async |target| reader.view(target).await?.plan(&Filter::ALL).await;
-    let mut cached = Vec::new();
+    let plan = async |target| {
+        let view = reader.view(target).await?;
+        view.plan(&Filter::ALL).await.map(|_| Arc::downgrade(&view.log_view().base))
+    };
+    let (mut cached, mut bases, mut sought) = (Vec::new(), Vec::new(), Weak::new());
     for round in 0..12 {
         writer.overwrite(rows(&[]), None).await.unwrap();
         for id in 0..80 {
             writer.append(rows(&[(id, round)])).await.unwrap();
             tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         }
-        plan(Target::Latest).await.unwrap();
+        bases.push(plan(Target::Latest).await.unwrap());
         if round == 1 {
-            plan(Target::Version(60)).await.unwrap();
+            sought = plan(Target::Version(60)).await.unwrap();
         }
         cached.push(reader.lake().logs().manifests().cached_bytes());
     }
     assert!(cached[0] > 0 && cached[11] < cached[2] * 3 / 2, "{cached:?}");
+    assert_eq!(bases.iter().filter(|base| base.strong_count() > 0).count(), 1);
+    assert!(sought.upgrade().is_some());
     assert_eq!(count(&trace(&world, plan(Target::Latest)).await, Verb::Get, "/checkpoints/"), 0);
-    let view = reader.view(Target::Version(60)).await.unwrap();
-    assert_eq!(count(&trace(&world, view.plan(&Filter::ALL)).await, Verb::Get, "/"), 0);
 }
 
 #[tokio::test(start_paused = true)]
