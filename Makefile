@@ -10,7 +10,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
 .PHONY: build demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines browser develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
-.PHONY: check-faces check-trim check-corvid
+.PHONY: check-faces check-trim check-corvid check-newcomers
 .NOTPARALLEL:
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -104,6 +104,9 @@ check-zombies: build
 check-faces: build
 	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
 	.venv/bin/python -m checks lake --sql 3 --engines 2 --movers 2 --maintainers 2 --retention 45 $(ARGS)
+
+check-newcomers: build
+	.venv/bin/python -m checks lake --newcomers 3 --merge-keys 20000 --multi-table 0.2 $(ARGS)
 
 check-trim: build
 	.venv/bin/python -m checks lake --nodes 3 --tables 6 --sql 2 --movers 2 --leap 50 --seconds 70 \

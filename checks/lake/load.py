@@ -1,6 +1,6 @@
 """How much load there is, who makes it, and in which process."""
 
-from . import actors, lifecycle, readers, sql, upkeep, zombies
+from . import actors, keyed, lifecycle, newcomers, readers, sql, upkeep, zombies
 
 # Each has a small value, one for --corvid, and a meaning.
 SIZES = {
@@ -28,6 +28,7 @@ SIZES = {
         0,
         "clients that rename and drop tables; others reuse pins' names, stage, replay",
     ),
+    "newcomers": (0, 0, "shufflers of names, and of keys; four times as many readers start cold"),
     "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
     "retention": (15, 40, "seconds, for half of the tables; the others have an hour"),
     "grace": (10, 30, "seconds, likewise"),
@@ -113,6 +114,8 @@ def cast(options, kind):
     counts |= dict.fromkeys([sql.SqlWriter, sql.SqlAnalyst, sql.Sentry], options.sql)
     counts |= dict.fromkeys([lifecycle.Mover, actors.Stager], options.movers)
     counts |= {lifecycle.Repinner: options.movers, actors.Sleeper: 4 * options.movers}
+    counts |= dict.fromkeys([newcomers.Shuffler, newcomers.Archivist], options.newcomers)
+    counts |= {newcomers.Newcomer: 4 * options.newcomers, keyed.Rekeyer: options.newcomers}
     everyone = [(who, number) for who, count in counts.items() for number in _mine(options, count)]
     cleaners = options.cleaners // min(2, int(options.share.split("/")[1])) * keeps_notes(options)
     return everyone + [(upkeep.Cleaner, number) for number in range(cleaners)]

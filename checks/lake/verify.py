@@ -397,6 +397,7 @@ def _figures(history):
     figures["floors of the lake log"] = sum(e["floors"] for e in history.events["trimming"][-1:])
     figures.update(history.rate.figures())
     figures["steps in tables' lives"] = len(history.events["lifecycle"])
+    figures["own writes read back"] = len(history.events["own write"])
     figures["verified"] = len(history.events["verified"])
     return figures
 

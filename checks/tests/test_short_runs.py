@@ -19,6 +19,7 @@ RUNS = {
     "store": f"{QUICK} --processes 2 --faults {STORE_FAULTS}",
     "lake": f"{QUICK} {SMALL} --faults {LAKE_FAULTS} {ZOMBIES}",
     "faces": f"{QUICK} {SMALL} {FACES} --faults {FACE_FAULTS}",
+    "newcomers": f"{QUICK} {SMALL} --newcomers 1 --faults kill_node,lost_replies,late_puts",
     "sequences": "--sequences 2 --steps 40",
 }
 
@@ -26,6 +27,6 @@ RUNS = {
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("check", RUNS)
 def test_short_run(check):
-    verb = "lake" if check == "faces" else check
+    verb = "lake" if check in ("faces", "newcomers") else check
     command = [sys.executable, "-m", "checks", verb, *RUNS[check].split()]
     assert subprocess.run(command, cwd=ROOT).returncode == 0
