@@ -10,7 +10,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [inbox.md](inbox.md): 400 writers share one log with nothing but the bucket, in lanes that follow the load.
 - [board.md](board.md): answers on one overwritten object, so that writers in an inbox read no log.
 - [inbox-tails.md](inbox-tails.md): with no relay, the stragglers of an outage, a storm's first commits, and two ideas for transactions that lost.
-- [overload.md](overload.md): why 5,000 writers collapsed the lake, and the nine changes that stopped it.
+- [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
 - [relays.md](relays.md): how writers find, trust and leave relays, and what hedging buys.
 - [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.
 - [verdict-horizon.md](verdict-horizon.md): why the lake forgets verdicts after half a minute, and why that is safe.

@@ -36,3 +36,21 @@ which were idle. Every step below was found by running it, reading the records, 
 
 **Not built.** Writing the next segment while the last is in flight would save about 15% of the wait by my estimate, but a lost race would leave an orphan at a later position,
 which the format would have to allow. Placing the hot table's part last would shorten its waits and lengthen every transaction by a put.
+
+## Past a relay's limit
+
+Step 9 had been tried at about the relay's limit. Given eight times what its one thread could do (`ceiling`, on a busy machine), a relay saved 56 commits a second, and its writers made 279 gets of the log for each.
+
+10. **A turnstile** (`7bb6408`). The relay started every call at once, so a ping waited behind all that work, and writers took it for dead. A bound on the calls under way cannot help, since ten thousand to one table are
+    less work than a few hundred to a table each. So it lets in a few for each round of its scheduler, which needs no clock and no estimate. A writer's calls now share one ping too. I expected that to be enough. It saved 112 a second.
+11. **Peace** (`2cb2b9d`). Its profile was then 43% HTTP/2: 2,000 waiting writers, each pinging four times a second. The answer to a ping now carries the length of the queue, and a writer leaves the relay alone for twice that.
+    Guessing it from slow replies would need no new field, but a store's outage looks the same, and would delay finding a frozen relay. At a rate of 1,000, 346 a second were then saved on two-thirds of a core, with 3 gets of the log for each.
+    [machines.md](../docs/machines.md#the-most-that-relays-take) has the figures from separate machines.
+12. **A backlog of transactions** (`14534fc`). `tenfold-lake` still stopped for good at 600 reads a second, with no machine full. I had put the run before it down to the store. One relay thread at 99% gave it away, and 150 transactions a second with the store
+    frozen for 3 s showed it on one machine: 39% of appends were never saved. Each waiting proposal lists all those ahead of it, and after every record the committer searched for a cycle from each. Now it searches once a segment, and only
+    from those that an older one waits for. A relay drives 128 at once, and its tables share one read of the lake log. The three were tried together, and every commit was saved.
+
+**Lost.** Far past the limit, lookups take time from commits, so I cut their share of the turnstile from 6 a round to 4 (one constant, not kept). Two relays offered 2,000 saved 1,060 a second where they had saved 1,117. Four saved 1,777
+of 4,000 where they had saved 2,458, and 1,198 of 7,000 where they had saved 919.
+
+**Still open.** A reader that is short of CPU never reaches the head of a hot table, and its requests slow the store for the rest. Reading the gist again, in place of ever wider probes, would bound what it spends, but not make it finish.
