@@ -25,6 +25,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [data-path.md](data-path.md): rows to Parquet and back, and the damage that Parquet's decoder does not notice.
 - [row-changes.md](row-changes.md): deletes, upserts and overwrites by row id.
 - [compaction.md](compaction.md): forty compactors share a table with no coordinator.
+- [soak.md](soak.md): why half an hour of merges and compaction filled sixteen cores, and now takes one.
 - [cleanup.md](cleanup.md): cleanup that costs what expired, and not what the table holds.
 
 ## Ways in
