@@ -49,7 +49,7 @@ ended, and one had taken so long that its files were past the grace period. None
 
 With the CPU level, the hottest table's metadata swung between 445 and 973 MB. The records accounted for nearly all of it as sets of keys, and for up to three quarters as
 those of merges that had lost. A merge uploaded its keys and then looked for conflicts, and cleanup keeps a set that no commit names for the retention *and* the grace period.
-Now it looks first, and again after the upload (`c039336`). That costs a winner one more read of the log's head, and the metadata stays between 200 and 300 MB.
+Now it looks first, and again after the upload (`c039336`). That costs a winner one more read of the log's head, and the metadata stays under 300 MB, as means over three minutes.
 Having the loser delete its set was the other way, but a transaction's part in another table may still name it.
 
 ## Analysts' memory, twice
@@ -62,3 +62,6 @@ Those pieces had not been replaced. They were current, growing, and held for ten
 
 So a frame now leaves the cache after two minutes without use, replaced or not (`8c5be70`). That is less code, as the cache need know nothing of checkpoints. The cache holds packed bytes,
 so a reader that comes back later pays two rounds of requests at most, and no more decoding than before.
+
+Growth fell to 1.16. It was not free: between the two runs, the p99 of warm reads rose by 13 to 23 ms, which took reads of two tables from 397 ms to 421, over their limit.
+That is one run each, and other changes lie between them.
