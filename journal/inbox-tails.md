@@ -76,3 +76,12 @@ have less room for it. Taking the lake log helps the median and not the tail, an
 
 **Left.** With no relay a hot transaction takes a second. So by its figure, which counts any wait over a second, `stalls-bucket` never drains; and it does have
 little room to catch up, with waits of up to 11 s around a 5 s outage.
+
+## A direct writer beside a busy relay
+
+`via="direct"` never posted, and a busy relay leaves no position free. I had left that as the user's choice, until a fault check missed its rate
+and its record showed who else pays: a direct transaction places one part, starves on the other, and holds up a hot table each time it tries.
+Now a direct writer that has lost twice, last to a committer that holds the log, posts as well as claiming. Races among equals are unchanged.
+
+Simulated, with 4 of the 400 writers direct, 4 tables and 10% transactions, on four seeds. The direct writers' median fell from 15 to 21 s, with some commits never saved, to 0.5 to 0.7 s.
+The p99 of the others on the hottest table was 1,901, 181, 951 and 1,428, and is 509, 896, 1,057 and 694. So they still pay, and such writers should use `auto`.

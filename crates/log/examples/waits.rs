@@ -7,7 +7,7 @@
 //! table's relay freezes, five before a new one starts), cut_off (writers with no way to relays),
 //! outage (for so many seconds, from the tenth), hang (1 holds its requests, where 0 fails them),
 //! uploads (1 puts a data file for each commit), cold (1 counts the opening and upload of a writer's
-//! first), burst (1 fires all writers together), direct, hedge, narrow, seed.
+//! first), burst (1 fires all writers together), direct (so many writers), hedge, narrow, seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -76,6 +76,7 @@ async fn write(
         let class = match chosen[..] {
             _ if waits.is_empty() => "first",
             _ if via == Via::Inbox => "cut off",
+            _ if via == Via::Direct => "direct",
             _ if due < 4.0 => "early",
             _ if outage > 0.0 && due < 15.0 + outage => "outage",
             [table] if table == tables[0] => "hot",
@@ -124,7 +125,7 @@ async fn main() {
     world.take_counts();
 
     let via = |number| match number {
-        _ if setting("direct", 0.0) > 0.0 => Via::Direct,
+        number if number < setting("direct", 0.0) as usize => Via::Direct,
         number if number < setting("cut_off", 0.0) as usize => Via::Inbox,
         _ => Via::Auto,
     };

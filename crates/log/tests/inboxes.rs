@@ -50,3 +50,26 @@ async fn no_writer_is_left_behind_after_the_store_hangs() {
         assert!(due + wait < drained || wait < Duration::from_secs(1), "one waited {wait:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_direct_writer_is_not_starved_by_a_relay_that_never_rests() {
+    let world = World::new(Profile::S3, 1);
+    let table = world.process(Via::Direct).create("t").await;
+    world.start_relay("a").await;
+    let crowd = (0..100).map(|_| world.process(Via::Relay)).map(|me| {
+        tokio::spawn(async move {
+            while me.append(&[table]).await.is_ok() {
+                me.logs.objects().pause(Duration::from_millis(200)).await;
+            }
+        })
+    });
+    let _crowd = Vec::from_iter(crowd);
+    sleep(Duration::from_secs(2)).await;
+
+    let loner = world.process(Via::Direct);
+    for _ in 0..10 {
+        let began = Instant::now();
+        loner.append(&[table]).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(3), "it waited {:?}", began.elapsed());
+    }
+}

@@ -185,6 +185,7 @@ impl Committer {
         // If the winner makes no sense, reading it again finds out why.
         if let Some(winner) = codec::decode(winner).ok().filter(|winner| tip.state.precedes(winner))
         {
+            self.tactics.lost_to_holder = winner.holds;
             tip.apply(&winner);
         }
         self.start_read(async move { log.read_on(tip, staleness).await });

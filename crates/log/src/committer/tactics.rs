@@ -50,6 +50,8 @@ pub(super) struct Tactics {
     /// Claims lost in a row, not counting those made on an old tip.
     losses: u32,
     was_tip_fresh: bool,
+    /// Whether it last lost to a committer so steady that it holds the log.
+    pub lost_to_holder: bool,
     /// How many positions in a row it has won.
     run: u64,
     /// How many claims in a row began as the last one ended.
@@ -76,6 +78,7 @@ impl Tactics {
             is_shared: false,
             losses: 0,
             was_tip_fresh: false,
+            lost_to_holder: false,
             run: 0,
             streak: 0,
             load: 1.0,
@@ -127,9 +130,14 @@ impl Tactics {
         self.losses > 0
     }
 
-    /// Whether it should ask the winner to sweep.
+    /// Whether it should ask the winner to sweep. Even a direct writer asks a holder: it might
+    /// never win, and meanwhile its parts in other tables hold up everyone there.
     pub fn is_outpaced(&self) -> bool {
-        self.uses_inbox && self.losses >= OUTPACED
+        if self.uses_inbox {
+            self.losses >= OUTPACED
+        } else {
+            self.losses > 1 && self.lost_to_holder
+        }
     }
 
     /// A sweeper has answered it, so the races that it lost say nothing of the next.
