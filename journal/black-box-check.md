@@ -52,6 +52,11 @@ Whole-table reads were the suspect, and were the lesser cause. Of the 15,000 req
 **Reaching the lake log's trimming** takes ten minutes, which no routine run has. Faking steady clocks was not tried, as timed waits go to the kernel with
 the faked time. So the store starts 570 s behind and leaps. To a process that lives through it, that is a suspended machine, and it showed a relay that never looked at the clock again.
 
+**Short cuts that the load never took.** Readers came to go by gists and labels, but only when a handle is new, a log is busy, or a pin has over an hour left.
+The load's handles were nearly all warm, its renamed tables were idle, and its longest pin lasted exactly an hour. So `--newcomers` has one client swap, drop and reuse the names of
+busy tables and of a month's pin, while new and drowsy handles read them. With one writer the states form a line, and each read must equal one that was current while it ran. Four
+bugs were planted to see that the short cuts are reached, and [each was caught](../docs/guarantees.md#it-can-fail) in 45 s. The label of a released pin showed only twice, as it is stale only for a moment.
+
 **What went wrong.**
 
 - One proxy process for all links ran out of its 20,000 descriptors in seconds, under about 75 lake handles. Now each
