@@ -10,7 +10,7 @@ use ledgerline_log::Via;
 
 use crate::dice::Dice;
 
-/// Seeds from here on add definers and a padder. Lower ones keep the runs that they always had.
+/// Seeds from here on add definers and a padder.
 pub const FIRST_WIDE_SEED: u64 = 1 << 32;
 
 /// One thing that a writer may do next.
