@@ -174,6 +174,11 @@ impl Logs {
         &self.0.stats
     }
 
+    /// Whether this process is a relay.
+    pub(crate) fn is_relay(&self) -> bool {
+        self.0.relays.as_ref().is_some_and(|relays| relays.is_one())
+    }
+
     /// One log. Makes no request.
     pub fn log(&self, id: impl Into<LogId>) -> Arc<Log> {
         let (id, now) = (id.into(), Instant::now());

@@ -68,7 +68,7 @@ impl Tactics {
     pub fn new(logs: &Logs) -> Self {
         let (objects, now) = (logs.objects().clone(), Instant::now());
         Self {
-            is_relay: logs.0.relays.as_ref().is_some_and(|relays| relays.is_one()),
+            is_relay: logs.is_relay(),
             uses_inbox: logs.0.options.via != Via::Direct,
             is_first: logs.stats().won.load(Relaxed) + logs.stats().posted.load(Relaxed) == 0,
             mine: None,

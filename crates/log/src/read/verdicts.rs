@@ -52,8 +52,7 @@ impl Logs {
     ) -> Result<(Vec<Verdict>, Option<Arc<Head>>)> {
         let lake = self.lake();
         // All of a relay's tables look at once when the lake log is slow, and can share one read.
-        let is_relay = self.0.relays.as_ref().is_some_and(|relays| relays.is_one());
-        if !parts.is_empty() && is_relay && lake.cached().is_some() {
+        if !parts.is_empty() && self.is_relay() && lake.cached().is_some() {
             return self.verdicts(log, parts, &*lake.refresh().await?).await;
         }
         match young_verdicts(&lake, parts).await {

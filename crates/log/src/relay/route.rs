@@ -38,8 +38,7 @@ impl Logs {
         delivery: Delivery,
     ) -> BoxFuture<'_, Result<Answer>> {
         Box::pin(async move {
-            let forwarded = self.0.relays.as_ref().is_some_and(|relays| relays.is_one());
-            let call = Call::Submit { log, request: request.clone(), forwarded };
+            let call = Call::Submit { log, request: request.clone(), forwarded: self.is_relay() };
             let here =
                 async || self.submit_here(&self.log(log), request.clone(), delivery.clone()).await;
             let mut stay = FIRST_STAY;

@@ -156,8 +156,7 @@ impl Logs {
     /// Which of a transaction's tables has the busiest inbox now. What this process saw earlier is
     /// too often wrong, and then a hot table waits for a cool one.
     async fn busiest_inbox(&self, txn: &Transaction) -> Option<usize> {
-        let is_relay = self.0.relays.as_ref().is_some_and(|relays| relays.is_one());
-        if is_relay || self.0.options.via == Via::Direct || txn.naming.is_some() {
+        if self.is_relay() || self.0.options.via == Via::Direct || txn.naming.is_some() {
             return None;
         }
         let traffic = txn.writes.iter().map(|(table, ..)| inbox_traffic(self.objects(), *table));
