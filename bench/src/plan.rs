@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use ledgerline::{Lake, Options};
-use ledgerline_bucket::{Bucket, Env, Objects, Policy};
+use ledgerline_bucket::{Bucket, Env, Lobby, Objects, Policy};
 use serde::{Deserialize, Serialize};
 
 use crate::workload::Workload;
@@ -75,7 +75,9 @@ impl Plan {
         let commit = &self.workload.commit;
         let network = ledgerline_relay::Http::new(self.objects(bucket.clone()));
         let (via, hedge) = (commit.via.parse()?, commit.hedging);
-        let options = Options { via, hedge, network: Some(network), ..Options::default() };
+        // As `Lake::open` has it.
+        let lobby = Some(Lobby::shared(&self.lake));
+        let options = Options { via, hedge, network: Some(network), lobby, ..Options::default() };
         Ok(Lake::new(bucket, Env::system(), options))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use ledgerline_bucket::{Bucket, Env, Objects, Policy};
+use ledgerline_bucket::{Bucket, Env, Lobby, Objects, Policy};
 use ledgerline_data::{Folder, Shape, Source, define};
 use ledgerline_format::Location;
 use ledgerline_log::Logs;
@@ -39,6 +39,9 @@ pub struct Options {
     pub manifest_shape: ledgerline_manifest::Shape,
     /// The way to relays. [`Lake::open`] uses HTTP if none is given, and [`Lake::new`] does without.
     pub network: Option<Arc<dyn Network>>,
+    /// Where readers wait their turn. If none is given, [`Lake::open`] shares one with the other
+    /// handles on its address, and [`Lake::new`] makes its own.
+    pub lobby: Option<Lobby>,
 }
 
 impl Default for Options {
@@ -53,6 +56,7 @@ impl Default for Options {
             checkpoint_every: log.checkpoint_every,
             manifest_shape: log.manifest_shape,
             network: log.network,
+            lobby: None,
         }
     }
 }
@@ -84,6 +88,7 @@ impl Lake {
         let uri = folder.map_or_else(|| uri.to_owned(), |folder| folder.display().to_string());
         let uri = if uri.ends_with('/') { uri } else { uri + "/" };
         let objects = Objects::new(bucket, Env::system(), options.policy());
+        options.lobby.get_or_insert_with(|| Lobby::shared(&uri));
         if options.network.is_none() && !uri.starts_with("memory:") {
             options.network = Some(ledgerline_relay::Http::new(objects.clone()));
         }
@@ -97,6 +102,7 @@ impl Lake {
 
     fn at(uri: String, objects: Objects, options: Options) -> Self {
         let Options { via, timeout, checkpoint_every, manifest_shape, network, .. } = options;
+        let objects = objects.sharing(options.lobby.unwrap_or_default());
         let timeout = timeout.min(LONGEST_TIMEOUT);
         let outside = Outside::new(options.allow_imports, options.storage_options);
         let options =

@@ -61,7 +61,7 @@ impl Lake {
     pub async fn pinned(&self, pin: &str, names: Option<&[String]>) -> Result<Snapshot> {
         // A name rarely moves to another pin, so the last one seen is opened while that is checked.
         let logs = self.logs();
-        let Some(guess) = logs.last_pin_named(pin).await else {
+        let Some(guess) = logs.last_pin_named(pin).await? else {
             return self.open_pin(pin, cleanup::pin_named(logs, pin).await?, names).await;
         };
         let open_guess = self.open_pin(pin, guess.clone(), names);
@@ -69,6 +69,7 @@ impl Lake {
             // Until it expires, a name is freed only after its pins. So any of them vouches for it.
             match open_guess.await {
                 Ok(snapshot) if snapshot.is_held_by(guess.id) => return Ok(snapshot),
+                Err(error @ Error::Unavailable(_)) => return Err(error),
                 opened => (cleanup::pin_named(logs, pin).await, opened),
             }
         } else {

@@ -34,7 +34,7 @@ impl Lake {
             return Ok(Snapshot { lake: self.clone(), tables: [(name.clone(), view)].into() });
         }
         if let Some(names) = names
-            && let Some(views) = self.logs().views_by_label(names, target).await
+            && let Some(views) = self.logs().views_by_label(names, target).await?
         {
             let named = |(name, view): (&String, View)| {
                 (name.clone(), TableView::new(self.table_by_id(view.table, name), view))

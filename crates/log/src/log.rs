@@ -12,11 +12,10 @@ use ledgerline_format::{
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::bases::Bases;
 use crate::committer::Door;
-use crate::read::{Depth, Floors, Head};
+use crate::read::{Depth, Floors, Head, on_own_task, stopping};
 
 /// A process that is back within this time does better to follow the log than to skim it again.
 const RETURNING: Duration = Duration::from_secs(1);
@@ -38,6 +37,17 @@ pub struct Base {
     pub pin: Option<Pin>,
     /// The traces of its commits, and of those shortly before.
     pub stretch: Option<Arc<Stretch>>,
+}
+
+/// What a caller needs of a log's head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// All of it, and without waiting behind readers.
+    Prompt,
+    /// All of it.
+    Whole,
+    /// An abridged one will do.
+    Gist,
 }
 
 /// A log, shared by everything in the process that uses it.
@@ -95,12 +105,17 @@ impl Log {
 
     /// A head that holds everything written before this call (P5).
     pub async fn refresh(&self) -> Result<Arc<Head>> {
-        self.read_head(Depth::Whole).await
+        self.read_head(Need::Prompt).await
     }
 
-    /// As [`Self::refresh`], but the head may be abridged: good for views, and for nothing else.
+    /// As [`Self::refresh`], for a reader, who may have to wait its turn.
+    pub async fn look(&self) -> Result<Arc<Head>> {
+        self.read_head(Need::Whole).await
+    }
+
+    /// As [`Self::look`], but the head may be abridged: good for views, and for nothing else.
     pub(crate) async fn skim(&self) -> Result<Arc<Head>> {
-        self.read_head(Depth::Gist).await
+        self.read_head(Need::Gist).await
     }
 
     /// The newest head seen so far, whole or abridged. Enough to find an older version by.
@@ -109,25 +124,27 @@ impl Log {
         skimmed.into_iter().chain(self.cached()).max_by_key(|head| head.state.position)
     }
 
-    pub(crate) async fn read_head(&self, depth: Depth) -> Result<Arc<Head>> {
+    pub(crate) async fn read_head(&self, need: Need) -> Result<Arc<Head>> {
         let call = self.refresh_calls.fetch_add(1, Ordering::SeqCst) + 1;
-        // On a task of its own, or a caller that stopped being polled would hold up all the others.
-        let stopped = || Error::Unavailable("the process is stopping".to_owned());
-        let log = self.me.upgrade().ok_or_else(stopped)?;
-        let refresh =
-            AbortOnDropHandle::new(tokio::spawn(async move { log.refresh_for(call, depth).await }));
-        refresh.await.map_err(|_| stopped())?
+        let log = self.me.upgrade().ok_or_else(stopping)?;
+        on_own_task(async move { log.refresh_for(call, need).await }).await
     }
 
-    async fn refresh_for(&self, call: u64, depth: Depth) -> Result<Arc<Head>> {
+    async fn refresh_for(&self, call: u64, need: Need) -> Result<Arc<Head>> {
+        let asked = Instant::now();
         let mut refreshed_for = self.refreshed_for.lock().await;
         if let Some(head) = self.cached().filter(|_| *refreshed_for >= call) {
             return Ok(head);
         }
+        let _turn = match need {
+            Need::Prompt => None,
+            Need::Whole | Need::Gist => Some(self.objects.turn_to_read(asked).await?),
+        };
         let calls = self.refresh_calls.load(Ordering::SeqCst);
         let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
         let skimmed = self.skimmed.lock().as_ref().map(|(_, at)| at.elapsed());
-        let depth = if skimmed.is_some_and(|ago| ago < RETURNING) { Depth::Whole } else { depth };
+        let is_back = skimmed.is_some_and(|ago| ago < RETURNING);
+        let depth = if need == Need::Gist && !is_back { Depth::Gist } else { Depth::Whole };
         // Boxed because nearly every future holds this one, some several times over.
         let head = Box::pin(self.read_confirmed(from, depth)).await?;
         if head.is_abridged {

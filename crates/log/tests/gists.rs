@@ -81,14 +81,14 @@ async fn a_snapshot_needs_no_names_and_trusts_no_label() {
     let names = ["a", "b"].map(String::from);
     let saved = writer.append(&[a, b]).await.unwrap();
     let reader = world.process(Via::Direct).logs;
-    let views = reader.views_by_label(&names, Target::Latest).await.unwrap();
+    let views = reader.views_by_label(&names, Target::Latest).await.unwrap().unwrap();
     assert_eq!(Vec::from_iter(views.iter().map(|view| view.mark)), saved.marks);
     assert!(reader.log(LogId::Lake).cached().is_none(), "it read the lake's root");
 
     writer.logs.rename_table("b", "c").await.unwrap();
     writer.logs.relabel("b", Some(&b)).await;
     let reader = world.process(Via::Direct).logs;
-    assert!(reader.views_by_label(&names, Target::Latest).await.is_none());
+    assert!(reader.views_by_label(&names, Target::Latest).await.unwrap().is_none());
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,12 +11,12 @@ use bytes::Bytes;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Error, Result, Time};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
 use crate::clock::Calibration;
 use crate::race::{Budget, Plan, race};
-use crate::{Bucket, Creation, Env, Failure, Latency, Listed, Object};
+use crate::{Bucket, Creation, Env, Failure, Latency, Listed, Lobby, Object};
 
 /// Without hedging, a request is still sent again after this long, in case its server froze.
 const STUCK: Duration = Duration::from_millis(800);
@@ -74,6 +74,7 @@ pub struct Objects {
     last_answer: Arc<Mutex<Option<Instant>>>,
     budget: Arc<Budget>,
     places: Arc<Semaphore>,
+    lobby: Lobby,
     calibration: Arc<Mutex<Option<Calibration>>>,
     calibrating: Arc<tokio::sync::Mutex<()>>,
     honours_conditions: Arc<OnceCell<()>>,
@@ -92,11 +93,24 @@ impl Objects {
             last_answer: Arc::default(),
             budget: Budget::new(),
             places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
+            lobby: Lobby::default(),
             calibration: Arc::default(),
             calibrating: Arc::default(),
             honours_conditions: Arc::default(),
             last_stamp: Arc::default(),
         }
+    }
+
+    /// The same, but its readers take turns with those of other handles.
+    pub fn sharing(self, lobby: Lobby) -> Self {
+        Self { lobby, ..self }
+    }
+
+    /// Waits for the turn of a read that was asked for at `asked`. Hold it only on a task of its
+    /// own, or a caller that stopped being polled would hold up other readers.
+    pub async fn turn_to_read(&self, asked: Instant) -> Result<SemaphorePermit<'_>> {
+        let crowded = || Error::Unavailable("too many reads are waiting; try again".to_owned());
+        self.lobby.enter(asked + self.policy.patience).await.ok_or_else(crowded)
     }
 
     /// The bucket itself.
@@ -137,6 +151,8 @@ impl Objects {
         haste: Haste,
     ) -> Result<Option<Object>> {
         let bytes = range.as_ref().map_or(0, |range| range.end.saturating_sub(range.start));
+        // With readers waiting their turn, a copy gains one read less than it costs the others.
+        let haste = if self.lobby.is_full() { Haste::Idle } else { haste };
         let attempt = || {
             let (bucket, key, range) = (self.bucket.clone(), key.to_owned(), range.clone());
             async move { bucket.get(&key, range).await }

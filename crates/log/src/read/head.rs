@@ -21,8 +21,10 @@ const WIDEST: u64 = 64;
 pub(super) const NEAR: u64 = 44;
 /// Nor than this from the gist of a log that is still busy.
 const NEAR_GIST: u64 = 9;
-/// After so many positions with no end, the hint must have been wrong.
-const FAR: u64 = 128;
+/// After so many positions with no end, the hint was wrong, or the log is outrunning its reader.
+const FAR: u64 = 32;
+/// A checkpoint that is no further ahead than this costs more than it saves.
+const WORTH_A_ROOT: u64 = 16;
 /// A log may have become busy in this time, so the hint is worth a request.
 const STALE: Duration = Duration::from_secs(2);
 /// Commits older than the newest checkpoint are kept within these limits, for conflict checks.
@@ -122,7 +124,7 @@ impl Log {
         }
     }
 
-    /// Reads on to the first empty position. The result is unconfirmed.
+    /// Reads on past all that was written before this call. The result is unconfirmed.
     pub(crate) async fn read_on(&self, head: Head, staleness: Duration) -> Result<Head> {
         let floors = head.floors;
         let expected = head.positions_in(staleness, self.objects.now());
@@ -245,7 +247,7 @@ impl Log {
         let Some(hint) = hint else { return self.walk(head, 24, gaps).await };
         head.floors.note_reported(hint.floors);
         let (at, width) = (hint.checkpoint, self.width_after(hint));
-        if at.position > head.state.position + 16
+        if at.position > head.state.position + WORTH_A_ROOT
             && let Some((start, probed)) = self.start_at(at, width, head.floors).await?
         {
             let (head, ended) = self.extend(start, probed)?;
@@ -255,34 +257,58 @@ impl Log {
         self.walk(head, width.clamp(8, WIDEST), gaps).await
     }
 
+    /// Reads on to an empty position, or to one that was empty a while ago.
+    ///
+    /// A slow reader may never catch a busy log, but needs only what was there when it began. It
+    /// stops at `goal` exactly, so that the floor read also shows that `goal` had not been trimmed.
     async fn walk(&self, mut head: Head, mut width: u64, gaps: Gaps) -> Result<Head> {
-        let mut walked = 0;
+        let (mut walked, mut goal, mut short_cut) = (0, Position::MAX, None::<Checkpoint>);
         loop {
-            let probed = self.probe(head.state.position + 1, width, gaps).await?;
+            let mut start = None;
+            if let Some(later) = short_cut.take() {
+                start = self.start_at(later, NEAR.min(goal - later.position), head.floors).await?;
+            }
+            let (from, probed) = match start {
+                Some(start) => start,
+                None => {
+                    let at = head.state.position;
+                    (head, self.probe(at + 1, width.min(goal - at), gaps).await?)
+                }
+            };
+            walked += probed.segments.len() as u64;
             let ended;
-            (head, ended) = self.extend(head, probed)?;
-            if ended {
+            (head, ended) = self.extend(from, probed)?;
+            if ended || head.state.position >= goal {
                 return Ok(head);
             }
-            walked += width;
             width = walked.clamp(8, WIDEST);
             if walked > FAR {
-                (head, walked) = (self.leap(head).await?, 0);
+                (short_cut, goal) = self.look_ahead(head.state.position, goal).await?;
+                walked = 0;
             }
         }
     }
 
-    /// Moves to a much later checkpoint, if a distant segment names one. For when the hint is wrong.
-    async fn leap(&self, head: Head) -> Result<Head> {
-        let position = head.state.position;
-        let distant = (6..28).map(|leap| self.segment(position + (1 << leap), Haste::Normal));
-        let furthest = try_join_all(distant).await?.into_iter().flatten().last();
-        let later = furthest.and_then(|segment| segment.checkpoint);
-        let Some(later) = later.filter(|later| later.position > position) else { return Ok(head) };
-        match self.start_at(later, NEAR, head.floors).await? {
-            Some((start, probed)) => Ok(self.extend(start, probed)?.0),
-            None => Ok(head),
+    /// Probes ever further past `position`, short of `goal`. Returns a checkpoint that is worth
+    /// going on from, and the nearest position that is known to have been empty.
+    async fn look_ahead(
+        &self,
+        position: Position,
+        goal: Position,
+    ) -> Result<(Option<Checkpoint>, Position)> {
+        let mut later = None;
+        for leaps in [3..9, 9..28] {
+            let places = leaps.map(|leap| position.saturating_add(1 << leap));
+            let places = places.filter(|at| *at < goal);
+            let found = try_join_all(places.clone().map(|at| self.segment(at, Haste::Normal)));
+            for (at, segment) in places.zip(found.await?) {
+                let Some(segment) = segment else { return Ok((later, at)) };
+                let is_worth =
+                    |it: &Checkpoint| (position + WORTH_A_ROOT..at).contains(&it.position);
+                later = segment.checkpoint.filter(is_worth);
+            }
         }
+        Ok((later, goal))
     }
 
     /// Fetches up to `count` positions at once, and keeps those before the first empty one.

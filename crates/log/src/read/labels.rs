@@ -5,12 +5,14 @@
 
 use ledgerline_bucket::Haste;
 use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{NamedPin, TableId, layout};
+use ledgerline_format::{NamedPin, Result, TableId, layout};
+use tokio::time::Instant;
 
+use super::{on_own_task, short_cut};
 use crate::Logs;
 
 /// Something that has a name in the lake.
-pub trait Labelled: Framed {
+pub trait Labelled: Framed + Send + 'static {
     /// The folder of its labels.
     const FOLDER: &str;
 }
@@ -25,8 +27,13 @@ impl Labelled for NamedPin {
 
 impl Logs {
     /// What a name's label says.
-    pub async fn label<T: Labelled>(&self, name: &str) -> Option<T> {
-        self.objects().read(&layout::label(T::FOLDER, name), Haste::Copies(2)).await.ok()?
+    pub async fn label<T: Labelled>(&self, name: &str) -> Result<Option<T>> {
+        let (objects, key) = (self.objects().clone(), layout::label(T::FOLDER, name));
+        let read = on_own_task(async move {
+            let _turn = objects.turn_to_read(Instant::now()).await?;
+            objects.read(&key, Haste::Copies(2)).await
+        });
+        Ok(short_cut(read.await)?.flatten())
     }
 
     /// Writes a name's label, or removes it. A failure costs readers only time.

@@ -8,8 +8,9 @@ use ledgerline_format::{
 
 use super::names::may_be_redescribed;
 use super::pinned::only_pin;
-use super::{Depth, Head, Replay, Target, View, dropped};
+use super::{Head, Replay, Target, View, dropped};
 use crate::bases::RECENT;
+use crate::log::Need;
 use crate::{Base, Log, Logs};
 
 /// A cached checkpoint is used instead of a newer one, if no further behind than this.
@@ -71,7 +72,7 @@ impl Logs {
                 (view.ok(), head?)
             }
             None if target == Target::Latest => {
-                let head = self.settled_to(log, Depth::Gist).await?;
+                let head = self.settled_to(log, Need::Gist).await?;
                 return Ok((self.view_in(log, head.clone(), target, limit.lake).await, head));
             }
             None => (None, log.skim().await?),

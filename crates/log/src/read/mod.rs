@@ -10,7 +10,8 @@ mod replay;
 mod verdicts;
 mod view;
 
-use ledgerline_format::Error;
+use ledgerline_format::{Error, Result};
+use tokio_util::task::AbortOnDropHandle;
 
 pub use floors::Floors;
 pub(crate) use head::Depth;
@@ -25,4 +26,24 @@ pub(crate) fn dropped() -> Error {
 
 pub(crate) fn trimmed() -> Error {
     Error::Expired("that part of the history has expired".to_owned())
+}
+
+pub(crate) fn stopping() -> Error {
+    Error::Unavailable("the process is stopping".to_owned())
+}
+
+/// For work that others may be waiting behind, which must go on if its caller stops being polled.
+pub(crate) async fn on_own_task<T: Send + 'static>(
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    AbortOnDropHandle::new(tokio::spawn(work)).await.map_err(|_| stopping())?
+}
+
+/// A short cut that fails leaves the long way. But if the bucket or the process is overwhelmed,
+/// the long way would only make it more so.
+fn short_cut<T>(tried: Result<T>) -> Result<Option<T>> {
+    match tried {
+        Err(error @ Error::Unavailable(_)) => Err(error),
+        tried => Ok(tried.ok()),
+    }
 }

@@ -7,16 +7,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
-use ledgerline_format::{Action, Definition, NamedPin, Operation, Result, State, TableId};
+use futures::future::try_join_all;
+use ledgerline_format::{Action, Definition, Error, NamedPin, Operation, Result, State, TableId};
 
 use super::head::NEAR;
+use super::short_cut;
 use crate::write::check_name;
 use crate::{Cut, Head, Log, Logs, Target, View};
 
 /// With no more positions than this to read, following the lake log is the cheaper way.
 const FEW: u64 = 4;
 const MOST_OPENED_EARLY: usize = 100;
+/// A log that was read this lately needs no opening.
+const FRESH: Duration = Duration::from_millis(500);
 
 /// What a writer needs to know of a table.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -33,7 +36,7 @@ impl Logs {
     }
 
     async fn table_id_in_bucket(&self, name: &str) -> Result<TableId> {
-        if let Some(table) = self.guess_table(name).await
+        if let Ok(Some(table)) = self.guess_table(name).await
             && self.describe(table, false).await.is_ok_and(|it| it.name.as_deref() == Some(name))
         {
             return Ok(table);
@@ -57,13 +60,14 @@ impl Logs {
     /// The table that has this name now, at one version. Reads its log only once.
     pub async fn view_named(&self, name: &str, target: Target) -> Result<View> {
         check_name(name)?;
-        if let Some(table) = self.guess_table(name).await
-            && let Ok((view, head)) = self.view_and_head(&self.log(table), target).await
+        if let Some(table) = self.guess_table(name).await?
+            && let Some((view, head)) =
+                short_cut(self.view_and_head(&self.log(table), target).await)?
             && head.state.table.name.as_deref() == Some(name)
         {
             return view;
         }
-        self.view(self.table_id_in_lake(name).await?, target).await
+        self.view(self.lake().look().await?.state.catalog.table(name)?, target).await
     }
 
     /// Begins a consistent read of these tables, and opens their logs while it reads the lake's.
@@ -71,8 +75,8 @@ impl Logs {
         for name in names.iter().take(MOST_OPENED_EARLY) {
             let (logs, name) = (self.clone(), name.clone());
             tokio::spawn(async move {
-                let log = logs.log(logs.last_table_named(&name).await?);
-                log.recent(Duration::from_millis(500)).await.ok()
+                let log = logs.log(logs.last_table_named(&name).await.ok()??);
+                if log.staleness() > FRESH { log.look().await.ok() } else { None }
             });
         }
         self.cut().await
@@ -81,48 +85,54 @@ impl Logs {
     /// A consistent read of a few tables that needs no list of names, if their labels hold.
     ///
     /// None leaves it to [`Self::cut_of`], which also finds the right error.
-    pub async fn views_by_label(&self, names: &[String], target: Target) -> Option<Vec<View>> {
+    pub async fn views_by_label(
+        &self,
+        names: &[String],
+        target: Target,
+    ) -> Result<Option<Vec<View>>> {
         let lake = self.lake();
         let unread = |head: Arc<Head>| head.positions_in(lake.staleness(), self.objects().now());
         if names.len() > MOST_OPENED_EARLY || lake.cached().is_some_and(|head| unread(head) <= NEAR)
         {
-            return None;
+            return Ok(None);
         }
-        let guesses = join_all(names.iter().map(|name| self.last_table_named(name)));
-        let (guesses, lake) = futures::join!(guesses, lake.skim());
-        let lake = lake.ok()?;
-        let view = async |(name, guess): (&String, Option<TableId>)| {
-            let (log, cut) = (self.log(guess.ok_or(())?), lake.state.position);
-            let head = log.skim().await.map_err(drop)?;
-            let head = self.with_verdicts(&log, head, &lake).await.map_err(drop)?;
-            let table = &head.state.table;
-            if table.name.as_deref() != Some(name) || table.named_at > cut {
-                return Err(());
-            }
-            self.view_in(&log, head, target, cut).await.map_err(drop)
+        let views = async {
+            let guesses = try_join_all(names.iter().map(|name| self.last_table_named(name)));
+            let (guesses, lake) = futures::try_join!(guesses, lake.skim())?;
+            let view = async |(name, guess): (&String, Option<TableId>)| {
+                let unnamed = || Error::NotFound(format!("no table is labelled {name:?}"));
+                let (log, cut) = (self.log(guess.ok_or_else(unnamed)?), lake.state.position);
+                let head = self.with_verdicts(&log, log.skim().await?, &lake).await?;
+                let table = &head.state.table;
+                if table.name.as_deref() != Some(name) || table.named_at > cut {
+                    return Err(unnamed());
+                }
+                self.view_in(&log, head, target, cut).await
+            };
+            try_join_all(names.iter().zip(guesses).map(view)).await
         };
-        try_join_all(names.iter().zip(guesses).map(view)).await.ok()
+        short_cut(views.await)
     }
 
     /// The pin that had this name a while ago, which is good only as a guess.
-    pub async fn last_pin_named(&self, name: &str) -> Option<NamedPin> {
+    pub async fn last_pin_named(&self, name: &str) -> Result<Option<NamedPin>> {
         match self.lake().cached() {
-            Some(lake) => lake.state.catalog.pins.get(name).cloned(),
+            Some(lake) => Ok(lake.state.catalog.pins.get(name).cloned()),
             None => self.label(name).await,
         }
     }
 
     /// The table that had this name a while ago, which is good only as a guess.
-    pub(crate) async fn last_table_named(&self, name: &str) -> Option<TableId> {
+    pub(crate) async fn last_table_named(&self, name: &str) -> Result<Option<TableId>> {
         if let Some(lake) = self.lake().cached() {
-            return lake.state.catalog.names.get(name).copied();
+            return Ok(lake.state.catalog.names.get(name).copied());
         }
         if let Some(&table) = self.0.labels.lock().get(name) {
-            return Some(table);
+            return Ok(Some(table));
         }
         let table = self.label(name).await?;
-        self.0.labels.lock().insert(name.to_owned(), table);
-        Some(table)
+        self.0.labels.lock().extend(table.map(|table| (name.to_owned(), table)));
+        Ok(table)
     }
 
     async fn table_id_in_lake(&self, name: &str) -> Result<TableId> {
@@ -143,10 +153,10 @@ impl Logs {
     }
 
     /// The table that had this name a while ago, unless the lake log is quiet enough to just read.
-    async fn guess_table(&self, name: &str) -> Option<TableId> {
+    async fn guess_table(&self, name: &str) -> Result<Option<TableId>> {
         let (lake, now) = (self.lake(), self.objects().now());
         if lake.cached().is_some_and(|head| head.positions_in(lake.staleness(), now) <= FEW) {
-            return None;
+            return Ok(None);
         }
         self.last_table_named(name).await
     }

@@ -51,7 +51,7 @@ impl Client {
         let is_uncached = |log: LogId| u64::from(self.logs.log(log).cached().is_none());
         let pin = self.some_pin().filter(|_| dice.chance(0.2));
         if let Some(name) = pin.map(|number| self.world.history().pins[number].name.clone())
-            && let Some(pin) = self.logs.last_pin_named(&name).await
+            && let Some(pin) = self.logs.last_pin_named(&name).await?
             && let Some((table, version)) = dice.pick(&Vec::from_iter(pin.tables.into_values()))
         {
             let mut read = self.begin_read(Target::Version(version), EVERY_KEY);
@@ -66,7 +66,7 @@ impl Client {
         }
         let (mut read, banks) = (self.begin_read(target, EVERY_KEY), self.banks());
         let names = Vec::from_iter((0..banks.len()).map(|number| format!("bank-{number}")));
-        let Some(views) = self.logs.views_by_label(&names, target).await else { return Ok(()) };
+        let Some(views) = self.logs.views_by_label(&names, target).await? else { return Ok(()) };
         self.world.add("read: a cut from the lake's gist", is_uncached(LogId::Lake));
         for (table, view) in banks.into_iter().zip(views) {
             read.tables.push((table, self.see(Ok(view), &read.keys).await));
