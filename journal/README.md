@@ -16,6 +16,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [verdict-horizon.md](verdict-horizon.md): why the lake forgets verdicts after half a minute, and why that is safe.
 - [opening.md](opening.md): five steps that cut the requests it takes to open a table.
 - [gists.md](gists.md): one overwritten object that halves the cost of a cold read of a busy table.
+- [crowds.md](crowds.md): readers that chased the head for ever, and why one that was empty a while ago is far enough.
 - [late-merges.md](late-merges.md): checking a write against a million commits that it missed, without reading them.
 - [giant-commits.md](giant-commits.md): a commit of 300,000 files, and how long the table's other writers wait for it.
 

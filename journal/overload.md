@@ -53,4 +53,4 @@ Step 9 had been tried at about the relay's limit. Given eight times what its one
 **Lost.** Far past the limit, lookups take time from commits, so I cut their share of the turnstile from 6 a round to 4 (one constant, not kept). Two relays offered 2,000 saved 1,060 a second where they had saved 1,117. Four saved 1,777
 of 4,000 where they had saved 2,458, and 1,198 of 7,000 where they had saved 919.
 
-**Still open.** A reader that is short of CPU never reaches the head of a hot table, and its requests slow the store for the rest. Reading the gist again, in place of ever wider probes, would bound what it spends, but not make it finish.
+Readers that were short of CPU had [a collapse of their own](crowds.md).

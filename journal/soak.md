@@ -68,7 +68,7 @@ That is one run each, and other changes lie between them.
 
 ## A stall that readers did not get over
 
-**This is not fixed.** In one run on a busy machine with a single store node, everything stalled for a minute, and the machine ran out of ports. What began it is not known.
+**[Since fixed](crowds.md).** In one run on a busy machine with a single store node, everything stalled for a minute, and the machine ran out of ports. What began it is not known.
 The writers then caught up, but hardly a read succeeded in the 100 s until I stopped the run.
 
 So I froze the whole store for 30 s under the same load, at `e649534`, on the four machines of the last run. Commits were back to their usual waits about 20 s after the thaw.
@@ -78,4 +78,4 @@ filled its one thread, their memory went from 0.5 GB to 13, and every store node
 
 The likely cause, not profiled: the outage lines up all 3,000 analysts, 375 to a thread, and each has its own limit on requests. A read then takes so long that the log outruns it,
 or its requests time out and are sent again. The runner makes it worse, as an analyst goes on to every read that it missed. Real analysts would not share threads,
-but a server with a handle for each user would. A limit on reads under way in a process is the thing to try.
+but a server with a handle for each user would.
