@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::bases::Bases;
 use crate::committer::Door;
-use crate::read::{Depth, Floors, Head, on_own_task, stopping};
+use crate::read::{Floors, Head, Need, on_own_task, stopping};
 
 /// A process that is back within this time does better to follow the log than to skim it again.
 const RETURNING: Duration = Duration::from_secs(1);
@@ -37,17 +37,6 @@ pub struct Base {
     pub pin: Option<Pin>,
     /// The traces of its commits, and of those shortly before.
     pub stretch: Option<Arc<Stretch>>,
-}
-
-/// What a caller needs of a log's head.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Need {
-    /// All of it, and without waiting behind readers.
-    Prompt,
-    /// All of it.
-    Whole,
-    /// An abridged one will do.
-    Gist,
 }
 
 /// A log, shared by everything in the process that uses it.
@@ -144,9 +133,9 @@ impl Log {
         let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
         let skimmed = self.skimmed.lock().as_ref().map(|(_, at)| at.elapsed());
         let is_back = skimmed.is_some_and(|ago| ago < RETURNING);
-        let depth = if need == Need::Gist && !is_back { Depth::Gist } else { Depth::Whole };
+        let need = if is_back { Need::Whole } else { need };
         // Boxed because nearly every future holds this one, some several times over.
-        let head = Box::pin(self.read_confirmed(from, depth)).await?;
+        let head = Box::pin(self.read_confirmed(from, need)).await?;
         if head.is_abridged {
             let tail = Tail::new(head.state.table.mark.version);
             let kept = Head { state: head.state.clone(), tail, ..head };

@@ -46,9 +46,12 @@ pub struct Head {
     pub(crate) is_abridged: bool,
 }
 
-/// How much of a log's state is wanted.
+/// What a caller needs of a log's head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Depth {
+pub(crate) enum Need {
+    /// All of it, and without waiting behind readers.
+    Prompt,
+    /// All of it.
     Whole,
     /// An abridged one will do.
     Gist,
@@ -103,14 +106,14 @@ impl Log {
     pub(crate) async fn read_confirmed(
         &self,
         from: Option<(Head, Duration)>,
-        depth: Depth,
+        need: Need,
     ) -> Result<Head> {
         let is_far = |(head, staleness): &(Head, Duration)| {
             head.positions_in(*staleness, self.objects.now()) > NEAR
         };
         let mut head = match from {
-            _ if depth == Depth::Gist && from.as_ref().is_none_or(is_far) => {
-                self.open_to(Floors::default(), depth).await?
+            _ if need == Need::Gist && from.as_ref().is_none_or(is_far) => {
+                self.open_to(Floors::default(), need).await?
             }
             Some((head, staleness)) => self.read_on(head, staleness).await?,
             None => self.open(Floors::default()).await?,
@@ -149,16 +152,16 @@ impl Log {
 
     /// Finds the head with no earlier one to go by. The result is unconfirmed.
     pub(crate) async fn open(&self, floors: Floors) -> Result<Head> {
-        self.open_to(floors, Depth::Whole).await
+        self.open_to(floors, Need::Whole).await
     }
 
-    async fn open_to(&self, floors: Floors, depth: Depth) -> Result<Head> {
+    async fn open_to(&self, floors: Floors, need: Need) -> Result<Head> {
         let mut floors = floors.or_later(*self.last_floors.lock());
         loop {
             if floors.last == Some(Floor::Gone) {
                 return Err(super::dropped());
             }
-            let result = self.open_above(floors, depth).await;
+            let result = self.open_above(floors, need).await;
             if !matches!(result, Err(Error::Corrupt { .. })) {
                 return result;
             }
@@ -170,12 +173,12 @@ impl Log {
         }
     }
 
-    async fn open_above(&self, mut floors: Floors, depth: Depth) -> Result<Head> {
+    async fn open_above(&self, mut floors: Floors, need: Need) -> Result<Head> {
         let lowest = floors.checkpoint();
         // Most logs are short and have no hint, so their first segments are fetched meanwhile.
         // But most reads are of the busy ones.
-        let first = if depth == Depth::Whole && lowest.is_none() { 6 } else { 0 };
-        let gist = async { if depth == Depth::Gist { self.gist(floors).await } else { Ok(None) } };
+        let first = if need != Need::Gist && lowest.is_none() { 6 } else { 0 };
+        let gist = async { if need == Need::Gist { self.gist(floors).await } else { Ok(None) } };
         let (hint, first, gist) =
             futures::join!(self.hint(), self.probe(1, first, Gaps::Detect), gist);
         let hint = hint?.filter(|hint| !floors.cover(hint.checkpoint.position));

@@ -8,9 +8,8 @@ use ledgerline_format::{
 
 use super::names::may_be_redescribed;
 use super::pinned::only_pin;
-use super::{Head, Replay, Target, View, dropped};
+use super::{Head, Need, Replay, Target, View, dropped};
 use crate::bases::RECENT;
-use crate::log::Need;
 use crate::{Base, Log, Logs};
 
 /// A cached checkpoint is used instead of a newer one, if no further behind than this.

@@ -14,8 +14,8 @@ use ledgerline_format::{Error, Result};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use floors::Floors;
-pub(crate) use head::Depth;
 pub use head::Head;
+pub(crate) use head::Need;
 pub(crate) use names::Description;
 pub use replay::{Replay, Run};
 pub use view::{Cut, Target, View};

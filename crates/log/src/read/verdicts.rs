@@ -7,8 +7,7 @@ use ledgerline_bucket::Haste;
 use ledgerline_format::{Answer, Error, GENERATION, Record, Result, Ruling, Undecided, Verdict};
 
 use super::head::{Gaps, Probed};
-use super::{Floors, Head};
-use crate::log::Need;
+use super::{Floors, Head, Need};
 use crate::{Log, Logs};
 
 /// A process that has read the lake log this lately can read it again for next to nothing.
