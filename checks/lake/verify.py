@@ -316,7 +316,7 @@ def _replay_came_too_late(history, attempt):
         if token and other["token"].get("writer") == token["writer"]:
             later = other["token"]["sequence"] > token["sequence"] and other["at"] < at
             if later and history.writes[other["tag"]].versions:
-                forgetful |= other["steps"].keys()
+                forgetful |= other["steps"].keys() - other.get("unnamed", [])
     return any(_may_expire(history, t, min(versions[t]), at) for t in forgetful & set(versions))
 
 

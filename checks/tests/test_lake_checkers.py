@@ -160,6 +160,19 @@ def replay_transfer(at, unnamed):
     return doctor
 
 
+def replay_after_a_transaction(unnamed):
+    """Likewise, after a next batch that went to both tables. Only "a" can have expired."""
+
+    def doctor(record):
+        replay(at=700, next_batch=False)(record)
+        record.find("send", tag=TRANSFER).update(
+            token={"writer": "w", "sequence": 5}, unnamed=unnamed
+        )
+        record.find("claim")["sequence"] = 5
+
+    return doctor
+
+
 def unversioned_reply(record):
     """The catalog says "saved" and no more, and a later read lacks the commit."""
     record.find("reply", attempt=APPEND)["commits"] = {}
@@ -272,6 +285,7 @@ DOCTORED = {
         "a transaction with the name on every write": replay_transfer(at=700, unnamed=[]),
         "a retained part without the name": replay_transfer(at=70, unnamed=["a"]),
         "only a part with the name expired": replay_transfer(at=700, unnamed=["b"]),
+        "the next batch came without the name": replay_after_a_transaction(unnamed=["a"]),
         "an unnamed append exists": refuse_append("AlreadyExistsError"),
         "a panic": refuse_append("PanicException"),
     },
@@ -282,6 +296,7 @@ HONEST = {
     "as it is": lambda record: None,
     "an old batch has expired": replay(at=700, next_batch=True),
     "a part without the name has expired": replay_transfer(at=700, unnamed=["a"]),
+    "the next batch came with the name": replay_after_a_transaction(unnamed=["b"]),
     "one saw the other": watch_each_other(saw=1),
     "an engine's rewrite": rewrite("iceberg"),
     "a stall within a fault": stream([*range(40), *range(50, 80)], faults=[(40, 45)]),

@@ -136,6 +136,11 @@ async fn a_reader_keeps_the_old_version_that_it_sought_and_not_each_that_was_the
         bases.push(plan(Target::Latest).await.unwrap());
         if round == 1 {
             sought = plan(Target::Version(60)).await.unwrap();
+            plan(Target::Version(140)).await.unwrap();
+        } else if round > 1 {
+            // One that is read every 80 s keeps its frames too, while the latest moves on.
+            let view = reader.view(Target::Version(140)).await.unwrap();
+            assert_eq!(count(&trace(&world, view.plan(&Filter::ALL)).await, Verb::Get, "/"), 0);
         }
         cached.push(reader.lake().logs().manifests().cached_bytes());
     }
