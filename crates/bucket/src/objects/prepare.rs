@@ -27,7 +27,7 @@ impl Objects {
         }
         let mut calibration = self.look().await?;
         if calibration.is_rough() {
-            calibration = self.look().await?.after(calibration);
+            calibration = self.probe().await?.after(calibration);
         }
         *self.calibration.lock() = Some(calibration);
         Ok(())

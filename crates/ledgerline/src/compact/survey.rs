@@ -39,6 +39,24 @@ impl Horizon {
     }
 }
 
+/// A file with dead rows in the range of its ids. They may be rows of other files.
+struct Touched {
+    live: LiveFile,
+    in_range: u64,
+}
+
+impl Touched {
+    fn of(live: LiveFile, dead: &IdSet) -> Option<Self> {
+        let in_range = dead.range_cardinality(live.row_range());
+        (in_range > 0).then_some(Self { live, in_range })
+    }
+
+    fn fills_its_range(&self) -> bool {
+        let range = self.live.row_range();
+        range.end().saturating_sub(*range.start()) < self.live.file.rows
+    }
+}
+
 /// What was read of a file whose ids are spread among those of other files.
 #[derive(Debug)]
 enum Wear {
@@ -75,51 +93,53 @@ impl Surveyor {
         let mut groups: Vec<_> =
             partitions.iter().flat_map(|files| rules.merges(files, reserved)).collect();
         let busy = groups.iter().flatten().map(|live| live.id).collect::<IdSet>() | reserved;
-        let in_range = |live: &LiveFile| dead.range_cardinality(live.row_range());
-        let files = Vec::from_iter(partitions.into_iter().flatten());
-        let touched: IdSet = files.iter().filter(|f| in_range(f) > 0).map(|f| f.id).collect();
-        self.wear.retain(|file, _| touched.contains(*file));
-        let suspects = Vec::from_iter(files.into_iter().filter(|live| {
+        let files = partitions.into_iter().flatten();
+        let mut touched = Vec::from_iter(files.filter_map(|live| Touched::of(live, &dead)));
+        let ids: IdSet = touched.iter().map(|file| file.live.id).collect();
+        self.wear.retain(|file, _| ids.contains(*file));
+        touched.retain(|Touched { live, in_range }| {
             !busy.contains(live.id)
                 && rules.is_ripe(live)
-                && rules.is_worn(in_range(live), live.file.rows)
-        }));
-        let unknown = suspects.iter().filter(|live| self.dead_in(live, &dead).is_none());
-        let reads = Vec::from_iter(unknown.map(|live| read_wear(view, live, &dead)));
+                && rules.is_worn(*in_range, live.file.rows)
+        });
+        let unknown = touched.iter().filter(|file| !self.knows(file));
+        let reads = Vec::from_iter(unknown.map(|file| read_wear(view, file, &dead)));
         let read: Vec<_> = stream::iter(reads).buffered(COUNTS_AT_ONCE).try_collect().await?;
         self.wear.extend(read);
-        let is_worn = |live: &LiveFile| {
-            self.dead_in(live, &dead).is_some_and(|dead| rules.is_worn(dead, live.file.rows))
-        };
-        groups.extend(suspects.into_iter().filter(is_worn).map(|live| vec![live]));
+        touched.retain(|file| rules.is_worn(self.dead_in(file, &dead), file.live.file.rows));
+        groups.extend(touched.into_iter().map(|file| vec![file.live]));
         Ok(groups)
     }
 
-    /// How many of a file's rows are dead, unless it takes a read to tell.
-    fn dead_in(&self, live: &LiveFile, dead: &IdSet) -> Option<u64> {
-        let (range, rows) = (live.row_range(), live.file.rows);
-        let now_in_range = dead.range_cardinality(range.clone());
-        if range.end().saturating_sub(*range.start()) < rows {
-            return Some(now_in_range);
-        }
-        match self.wear.get(&live.id)? {
-            Wear::Ids(ids) => Some(ids.intersection_len(dead)),
-            Wear::Counted { in_range, in_file } => {
-                (in_range.abs_diff(now_in_range) <= rows / 20).then_some(*in_file)
+    /// Whether it can tell how many of a file's rows are dead without a read.
+    fn knows(&self, file: &Touched) -> bool {
+        match self.wear.get(&file.live.id) {
+            None => file.fills_its_range(),
+            Some(Wear::Ids(_)) => true,
+            Some(Wear::Counted { in_range, .. }) => {
+                in_range.abs_diff(file.in_range) <= file.live.file.rows / 20
             }
+        }
+    }
+
+    /// How many rows are dead in a file that it knows.
+    fn dead_in(&self, file: &Touched, dead: &IdSet) -> u64 {
+        match self.wear.get(&file.live.id) {
+            None => file.in_range,
+            Some(Wear::Ids(ids)) => ids.intersection_len(dead),
+            Some(Wear::Counted { in_file, .. }) => *in_file,
         }
     }
 }
 
-async fn read_wear(view: &TableView, live: &LiveFile, dead: &IdSet) -> Result<(FileId, Wear)> {
+async fn read_wear(view: &TableView, file: &Touched, dead: &IdSet) -> Result<(FileId, Wear)> {
+    let Touched { live, in_range } = file;
     let mut ids = view.row_ids(slice::from_ref(live)).await?;
     ids.optimize();
     if ids.serialized_size() as u64 <= live.file.bytes / IDS_SHARE {
         return Ok((live.id, Wear::Ids(ids)));
     }
-    let (in_range, in_file) =
-        (dead.range_cardinality(live.row_range()), ids.intersection_len(dead));
-    Ok((live.id, Wear::Counted { in_range, in_file }))
+    Ok((live.id, Wear::Counted { in_range: *in_range, in_file: ids.intersection_len(dead) }))
 }
 
 /// An imported file that this process may not read stays as it is, and the rest are compacted.
