@@ -54,7 +54,9 @@ Now every flip outside the four leading magic bytes, which nothing reads, gives 
 ## DataFusion's numbers
 
 `delete("p = 12345678901234567.89")` deleted nothing from a decimal column that held that value: the literal is a float by default. The setting that makes
-literals decimals also makes `n / 3.0` a decimal division with few digits. So a literal stays a decimal beside a decimal, and is a float elsewhere.
+literals decimals also makes `n / 3.0` a decimal division with few digits. So at first a literal stayed a decimal beside a decimal, and was a float elsewhere.
+That was wrong three ways: `g = 0.1` missed a 32-bit float, `id IN (9007199254740993, 0.5)` matched its neighbour, and a `CASE` of literals reached a decimal column through a float.
+Now a literal is exact except beside a float, whose width it takes, and in a division or a function.
 And `update({"n": "n * 4"})` stored 0 for 2^62, as integers wrap by default. Both were found by trying the Python package by hand, and no test had come near them.
 
 A filter goes into the log with an overwrite or a serializable write, so its size and depth are capped. That came from reasoning: a condition of thousands of

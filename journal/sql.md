@@ -31,6 +31,11 @@ in a wider type and checks the total. Wide decimals and durations wrapped too, a
 Trying some 50 other expressions on the extreme values found three more. `-n` wrapped. `date + n` gave the day before, for the largest `n`. And a table's own `update` stored a wrapped
 `9223372036854775807 + 1`, because constants were folded before its check was switched on. SQL and the table's methods now share one rewrite, `checked.rs`.
 
+Floats stayed wrong for longest. DataFusion's common type for a float and a decimal is a decimal of 15 places, and with exact literals `0.0` is a decimal. We had mended that for
+`f = 0.1`, and taken the job for done. But `UPDATE t SET f = coalesce(f, 0.0)` stored 0 for 1e-20 and cut every other value to 15 places, and so did `CASE`, `greatest` and `UNION`; `IN` and `BETWEEN` matched
+the wrong rows. The random statements never met it, as their numbers were short. A rewrite in the analyser comes too late, since a result's types have been told by then. So `floats.rs` is applied to the
+plan first. Going back to float literals would have mended this too, and broken decimals again.
+
 ## What the checks found
 
 - 1,186 random statements (nulls, correlated subqueries, merges of up to four clauses) were run beside DuckDB 1.5.5. One differed:

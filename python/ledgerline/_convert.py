@@ -6,10 +6,12 @@ megabytes, and a machine may run hundreds of writers.
 
 from __future__ import annotations
 
+import math
 import numbers
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, timedelta, timezone
+from decimal import Decimal
 from typing import Any, Protocol, TypeAlias
 
 from . import _native
@@ -82,11 +84,27 @@ def _to_arrow(rows: Any) -> Any:
                 raise InvalidInputError(
                     f"the column {name!r} must be a list of values: put a single row in a list"
                 )
-        return pa.table(dict(rows))
+        table = pa.table(dict(rows))
+        for field, values in zip(table.schema, rows.values(), strict=True):
+            if pa.types.is_temporal(field.type) and isinstance(values, list | tuple):
+                _check_times(field.name, values)
+        return table
     if _is_row_list(rows):
         columns = dict.fromkeys(name for row in rows for name in row)
-        return pa.table({name: [row.get(name) for row in rows] for name in columns})
+        return _to_arrow({name: [row.get(name) for row in rows] for name in columns})
     raise _not_rows(rows)
+
+
+def _check_times(name: str, values: Sequence[Any]) -> None:
+    """pyarrow cuts the values of a list to microseconds, and to the kind of the first."""
+    times = [value for value in values if value is not None]
+    kinds = {(isinstance(it, datetime), getattr(it, "tzinfo", None) is None) for it in times}
+    if len(kinds) > 1:
+        raise InvalidInputError(
+            f"the column {name!r} mixes dates and times, or times with and without a zone"
+        )
+    if any(getattr(it, "nanosecond", 0) or getattr(it, "nanoseconds", 0) for it in times):
+        raise InvalidInputError(f"the column {name!r} has nanoseconds: give it in a frame")
 
 
 def _is(value: object, module: str, kind: str) -> bool:
@@ -147,9 +165,14 @@ def assignments(values: Assignments) -> list[tuple[str, str]]:
     def sql(value: object) -> str:
         if value is None or isinstance(value, str):
             return "NULL" if value is None else value
-        if isinstance(value, numbers.Number):
+        if isinstance(value, Decimal) and value.is_finite():
+            return f"{value:f}"  # With an exponent, it would be read as a float.
+        if isinstance(value, numbers.Integral):
+            return str(value)
+        if isinstance(value, numbers.Real | Decimal):
             # Bare, `inf` and `nan` would be the names of columns.
-            return f"'{value}'::DOUBLE" if str(value).lstrip("-") in ("inf", "nan") else str(value)
+            number = float(value)
+            return repr(number) if math.isfinite(number) else f"'{number}'::DOUBLE"
         raise InvalidInputError(f'expected a SQL expression such as "kg * 2", not {value!r}')
 
     return [(column, sql(value)) for column, value in values.items()]

@@ -2,9 +2,10 @@
 
 import pickle
 import socket
-from datetime import datetime
+from datetime import UTC, date, datetime
 
 import ledgerline as ll
+import pandas as pd
 import pyarrow as pa
 import pytest
 from conftest import SCHEMA, ids, rows
@@ -136,3 +137,19 @@ def test_changes_do_not_hide_a_column_of_the_table(table):
     table.add_column(pa.field("_change_type", pa.string()))
     with pytest.raises(Invalid, match="_change_type"):
         table.changes(after=0)
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        [date(2027, 1, 1), datetime(2027, 1, 1, 9)],
+        [datetime(2027, 1, 1), datetime(2027, 1, 1, tzinfo=UTC)],
+        [None, pd.Timestamp("2027-01-01 00:00:00.000000001")],
+    ],
+)
+def test_a_list_of_times_is_not_cut_to_fit(lake, times):
+    table = lake.create_table("seen", pa.schema([("at", pa.timestamp("ns"))]))
+    for given in {"at": times}, [{"at": time} for time in times]:
+        with pytest.raises(Invalid, match="'at'"):
+            table.append(given)
+    assert table.append({"at": [datetime(2027, 1, 1), None]}).version == 1

@@ -3,6 +3,7 @@
 import pickle
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
+from fractions import Fraction
 
 import ledgerline as ll
 import numpy as np
@@ -178,3 +179,11 @@ def test_an_update_takes_any_plain_number(table, value):
 def test_a_tilde_is_the_home_folder(tmp_path, monkeypatch):
     monkeypatch.setenv("HOME", str(tmp_path))
     assert ll.open("~/lake").uri == f"{tmp_path}/lake/"
+
+
+def test_an_update_takes_a_decimal_or_a_fraction_for_what_it_is(lake):
+    schema = pa.schema([("rate", pa.decimal128(38, 30)), ("share", pa.float64())])
+    table, rate = lake.create_table("rates", schema), Decimal("1.23456789012345678901E-7")
+    table.append({"share": [1.0]})
+    table.update({"rate": rate, "share": Fraction(1, 4)})
+    assert table.scan().to_arrow().to_pylist() == [{"rate": rate, "share": 0.25}]

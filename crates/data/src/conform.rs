@@ -8,7 +8,7 @@ use arrow::array::{
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Field as ArrowField, Fields, SchemaRef};
+use arrow::datatypes::{DataType, Decimal128Type, Field as ArrowField, Fields, SchemaRef};
 use arrow::error::ArrowError;
 use ledgerline_format::{ColumnId, Field, FormerName, Result, Type};
 
@@ -166,10 +166,15 @@ impl Conform<'_> {
 
     fn leaf(self, array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
         let wanted = self.form.data_type(&field.kind);
+        let misfit = |error| invalid(format!("{:?} must be {wanted}: {error}", field.name));
         if *array.data_type() == wanted {
+            // A sum's type cannot grow past 38 digits, though its value can.
+            if let (Origin::User, DataType::Decimal128(38, _)) = (self.origin, &wanted) {
+                let decimals = array.as_primitive::<Decimal128Type>();
+                decimals.validate_decimal_precision(38).map_err(misfit)?;
+            }
             return Ok(array.clone());
         }
-        let misfit = |error| invalid(format!("{:?} must be {wanted}: {error}", field.name));
         if !matches!(self.origin, Origin::User) {
             return cast(&in_utc(array, &wanted).map_err(misfit)?, &wanted).map_err(misfit);
         }

@@ -14,6 +14,7 @@ mod define;
 mod encode;
 pub mod evolve;
 mod expr;
+pub mod floats;
 mod footer;
 mod ids;
 mod int96;

@@ -5,15 +5,14 @@ use std::sync::LazyLock;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, DataFusionError, ScalarValue};
+use datafusion::common::{DFSchema, DataFusionError};
 use datafusion::execution::{SessionState, SessionStateBuilder};
-use datafusion::logical_expr::{Expr, ExprSchemable, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, VisitMut, VisitorMut};
 use ledgerline_format::Result;
 
-use crate::conform::cast;
-use crate::{Shape, invalid};
+use crate::{Shape, floats, invalid};
 
 const DEEPEST: usize = 128;
 
@@ -56,23 +55,49 @@ pub fn tidy(sql: &mut impl VisitMut) -> Result<()> {
     Err(invalid(format!("it nests more than {DEEPEST} deep")))
 }
 
-/// A number such as 0.1 stays an exact decimal beside a decimal, and is a float anywhere else.
+/// A number such as 0.1 is an exact decimal, but a float beside a float. In a division or a function
+/// it is a float too, unless a decimal column is there.
 ///
 /// As a float it would match the wrong decimals, and as a decimal it would cut `n / 3.0` short.
 fn settle_fractions(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>, DataFusionError> {
-    let is_decimal = |expr: &Expr| expr.get_type(schema).is_ok_and(|kind| kind.is_decimal());
-    let mut is_exact = matches!(expr, Expr::Cast(_) | Expr::TryCast(_));
-    expr.apply_children(|child| {
-        is_exact |= !matches!(child, Expr::Literal(..)) && is_decimal(child);
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    expr.map_children(|child| match &child {
-        Expr::Literal(value, _) if !is_exact && is_decimal(&child) => {
-            let float = cast(&value.to_array()?, &DataType::Float64)?;
-            Ok(Transformed::yes(lit(ScalarValue::try_from_array(&float, 0)?)))
-        }
-        _ => Ok(Transformed::no(child)),
+    let expr = floats::prefer(expr, schema)?;
+    let may_round = match &expr {
+        Expr::BinaryExpr(binary) => binary.op == Operator::Divide,
+        Expr::ScalarFunction(call) => !floats::blends(call),
+        _ => false,
+    };
+    if !may_round || any_child(&expr, |child| is_declared_decimal(child, schema)) {
+        return Ok(Transformed::yes(expr));
+    }
+    expr.map_children(|child| match is_decimal(&child, schema) {
+        true => floats::convert(&child, &DataType::Float64).map(Transformed::yes),
+        false => Ok(Transformed::no(child)),
     })
+}
+
+fn is_decimal(expr: &Expr, schema: &DFSchema) -> bool {
+    expr.get_type(schema).is_ok_and(|kind| kind.is_decimal())
+}
+
+/// Whether it is a decimal because of a column or a cast, and not only by how a number is spelt.
+fn is_declared_decimal(expr: &Expr, schema: &DFSchema) -> bool {
+    is_decimal(expr, schema)
+        && match expr {
+            Expr::Literal(..) => false,
+            Expr::BinaryExpr(_) | Expr::Case(_) | Expr::Negative(_) => {
+                any_child(expr, |child| is_declared_decimal(child, schema))
+            }
+            Expr::ScalarFunction(call) if floats::blends(call) => {
+                call.args.iter().any(|argument| is_declared_decimal(argument, schema))
+            }
+            _ => true,
+        }
+}
+
+fn any_child(expr: &Expr, test: impl Fn(&Expr) -> bool) -> bool {
+    let stop =
+        |child| Ok(if test(child) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue });
+    matches!(expr.apply_children(stop), Ok(TreeNodeRecursion::Stop))
 }
 
 /// Balances long runs of AND or of OR, and cuts off whatever is still too deep. Also marks numbers

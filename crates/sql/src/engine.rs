@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableWithJoins}
 use datafusion::sql::sqlparser::parser::Parser;
 use ledgerline::{Result, Time};
 
-use crate::arithmetic::Arithmetic;
+use crate::arithmetic::{Arithmetic, prefer_floats};
 use crate::dialect::Ledgerline;
 use crate::sum::ExactSum;
 use crate::tables::quoted;
@@ -49,13 +49,16 @@ impl Engine {
     }
 
     pub async fn plan(&self, statement: ast::Statement) -> Result<LogicalPlan> {
-        self.0.state().statement_to_plan(Parsed::Statement(statement.into())).await.map_err(failed)
+        let plan = self.0.state().statement_to_plan(Parsed::Statement(statement.into())).await;
+        plan.and_then(prefer_floats).map_err(failed)
     }
 
     /// Its rows are computed when they are read. It refuses a plan with any effect of its own.
     pub fn answer(&self, plan: LogicalPlan) -> Result<Answer> {
         let reading = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false);
         reading.with_allow_statements(false).verify_plan(&plan).map_err(failed)?;
+        // Once more, for the casts that a write has added since planning.
+        let plan = prefer_floats(plan).map_err(failed)?;
         Ok(Answer::query(DataFrame::new(self.0.state(), plan)))
     }
 

@@ -30,3 +30,29 @@ fn numbers_mean_what_was_written() {
     assert_eq!(update(p, f), Ok(row(p, f)));
     assert!(matches!(update("p", "n + 9223372036854775807"), Err(Error::InvalidInput(_))));
 }
+
+#[test]
+fn a_fraction_is_as_exact_as_what_it_meets() {
+    let schema = schema(&[("p", "Decimal128(38, 18)"), ("g", "Float32"), ("n", "Int64")]);
+    let row = |p: &str, g: &str| {
+        json(&schema, &format!(r#"{{"p": "{p}", "g": {g}, "n": 9007199254740992}}"#))
+    };
+    let before = row("0.3", "0.1");
+    let shape = Fixture::new(&before, &[]).shape;
+    let holds = |sql| {
+        let predicate = Predicate::new(&shape, parse(&shape, sql).unwrap(), Time(0)).unwrap();
+        predicate.holds_for(&before).unwrap()
+    };
+    assert!(holds("g = 0.1") && holds("g in (0.1, 7)") && !holds("g > 0.1"));
+    assert!(!holds("n = 9007199254740993.0") && !holds("n in (9007199254740993, 0.5)"));
+    assert!(holds("p = 0.1 + 0.2") && holds("sqrt(0.25) = 0.5"));
+
+    let update = |p: &str, g: &str| {
+        let pairs =
+            [("p", p), ("g", g)].map(|(name, sql)| (name.into(), parse(&shape, sql).unwrap()));
+        Assignments::new(&shape, pairs.to_vec(), Time(0))?.apply(&before)
+    };
+    let (p, g) = ("case when n > 0 then 1.1 else 0 end", "case when p > 0 then 1.0 end / 3");
+    assert_eq!(update(p, g), Ok(row("1.1", "0.33333334")));
+    assert!(matches!(update("p + 99999999999999999999.9", "g"), Err(Error::InvalidInput(_))));
+}
