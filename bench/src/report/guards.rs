@@ -96,6 +96,12 @@ impl Figures {
                 });
                 let last = backlog.map(|attempt| attempt.began.scheduled + whole_wait(attempt));
                 self.raise("outage.drain_s".to_owned(), last.fold(over, f64::max) - over);
+                let held_up = records.reads.iter().filter(|read| {
+                    read.due < later.unwrap_or(f64::MAX) - BACKLOGGED_S
+                        && read.at - read.due > BACKLOGGED_S
+                });
+                let last = held_up.map(|read| read.at).fold(over, f64::max);
+                self.raise("outage.reads_drain_s".to_owned(), last - over);
             } else {
                 let until = (over + AFTERMATH_S).min(workload.duration_s);
                 self.raise(
