@@ -46,7 +46,7 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
         return Admission::Logged;
     }
     match request {
-        Request::Outcome(..) => Admission::Logged,
+        Request::Outcome(..) | Request::Drive(_) => Admission::Logged,
         Request::Propose(proposal) if state.catalog.is_waiting(proposal.subject.txn) => {
             Admission::Logged
         }

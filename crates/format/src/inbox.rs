@@ -1,16 +1,24 @@
 //! What passes through a log's inbox: posts on the way in, and the board on the way out.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Answer, Lane, Position, Question, Request, Time};
 
+/// A sweeper that finds nothing resigns well within this time, so an older promise is void.
+pub const PROMISE: Duration = Duration::from_secs(4);
+
 /// The requests in one slot of an inbox.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Post {
     /// Random, so that its writer knows it after a lost reply.
     pub id: u64,
     /// The requests.
     pub requests: Vec<Request>,
+    /// Whether its writer drives the lake's transactions, and asks to take over the sweeping.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub relieves: bool,
 }
 
 /// What a sweeper tells the writers who post to it, so that they need not read the log.
@@ -34,6 +42,11 @@ pub struct Board {
 }
 
 impl Board {
+    /// Whether its sweeper could be counted on at this time.
+    pub fn is_promised(&self, at: Time) -> bool {
+        self.sweeping > 0 && at.since(self.time) < PROMISE
+    }
+
     /// The answer to a question, if it is here.
     pub fn answer(&self, question: Question) -> Option<&Answer> {
         let fits = |(asked, answer): &&(Question, Answer)| {

@@ -32,6 +32,7 @@ mod state;
 mod stretch;
 mod table;
 mod tail;
+mod transaction;
 
 pub use admit::{Admission, CLOCK_LEAD, admit};
 pub use bounds::{Bounds, ColumnBounds, Filter, Value};
@@ -50,7 +51,7 @@ pub use ids::{
     ClientId, ColumnId, FileId, FileName, LogId, Position, RequestId, RowId, TableId, Time, TxnId,
     Version,
 };
-pub use inbox::{Board, Post};
+pub use inbox::{Board, PROMISE, Post};
 pub use list::List;
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
 pub use record::{Action, Fence, Lane, Part, Pin, Pinned, Record, Refusal, Segment, Swept};
@@ -61,3 +62,4 @@ pub use state::{Entry, Outcome, State};
 pub use stretch::{STRETCH, Stretch, Trace, TraceName};
 pub use table::{Import, Stream, Table};
 pub use tail::Tail;
+pub use transaction::{Ending, Transaction};

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Filter, Mark, Part, Position, Proposal, Refusal, RequestId, Time, TxnId, Verdict,
-    Version,
+    Action, Ending, Filter, Mark, Part, Position, Proposal, Refusal, RequestId, Time, Transaction,
+    TxnId, Verdict, Version,
 };
 
 /// Any request may be sent any number of times, to any committers.
@@ -24,6 +24,8 @@ pub enum Request {
     Propose(Proposal),
     /// To the lake log: abort this transaction unless it has a verdict.
     Abort(Undecided),
+    /// To the lake log's sweeper: drive this transaction. It takes no record of that log.
+    Drive(Transaction),
 }
 
 /// What the sender of a request wants to know. Requests that ask the same have the same answers.
@@ -36,6 +38,8 @@ pub enum Question {
     Place(TxnId),
     /// What is this part's verdict?
     Verdict(Undecided),
+    /// How did this transaction end, in all its tables?
+    Ending(RequestId),
 }
 
 impl Request {
@@ -50,6 +54,7 @@ impl Request {
             Self::Outcome(txn, _) => Question::Outcome(txn.request, Some(txn.attempt)),
             Self::Propose(proposal) => Question::Verdict(proposal.subject),
             Self::Abort(part) => Question::Verdict(*part),
+            Self::Drive(txn) => Question::Ending(txn.id),
         }
     }
 }
@@ -59,7 +64,7 @@ impl Question {
     pub(crate) fn request(self) -> Option<RequestId> {
         match self {
             Self::Outcome(request, _) | Self::Place(TxnId { request, .. }) => Some(request),
-            Self::Verdict(_) => None,
+            Self::Verdict(_) | Self::Ending(_) => None,
         }
     }
 }
@@ -122,6 +127,8 @@ pub enum Answer {
     Aborted(u32),
     /// The transaction's verdict.
     Decided(Verdict),
+    /// How the transaction ended. None if its writer must drive it, and find out.
+    Driven(Option<Ending>),
     /// It can no longer be saved, but the log's state no longer says whether it was.
     Forgotten,
 }

@@ -201,6 +201,7 @@ impl State {
                 .answer_attempt(txn.request, Some(txn.attempt))
                 .or_else(|| self.ticket(txn).map(Answer::Placed)),
             Question::Verdict(part) => self.catalog.answer(part),
+            Question::Ending(_) => None,
         }
     }
 

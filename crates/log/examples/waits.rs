@@ -7,7 +7,10 @@
 //! table's relay freezes, five before a new one starts), cut_off (writers with no way to relays),
 //! outage (for so many seconds, from the tenth), hang (1 holds its requests, where 0 fails them),
 //! uploads (1 puts a data file for each commit), cold (1 counts the opening and upload of a writer's
-//! first), burst (1 fires all writers together), direct (so many writers), hedge, narrow, seed.
+//! first), burst (1 fires all writers together), direct (so many writers), wide (1 is the black-box
+//! check's load: a writer has a home table, and a transaction about four), capacity (the store's
+//! requests a second), kill (a second at which the busiest sweeper dies), every (prints the rate
+//! saved in each span of so many seconds), hedge, narrow, near (1 adds no latency), seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -44,6 +47,34 @@ fn pick(env: &Env, tables: &[TableId]) -> TableId {
     tables[rank.min(tables.len() - 1)]
 }
 
+/// The tables of one commit.
+fn choose(env: &Env, tables: &[TableId], home: Option<TableId>) -> Vec<TableId> {
+    let mut chosen = vec![home.filter(|_| uniform(env) < 0.7).unwrap_or_else(|| pick(env, tables))];
+    if uniform(env) < setting("multi", 0.0) {
+        chosen.push(pick(env, tables));
+        if home.is_some() {
+            let busy = || tables[env.random() as usize % tables.len().min(6)];
+            chosen.extend([pick(env, tables), busy(), busy()]);
+            chosen.sort();
+        }
+        chosen.dedup();
+    }
+    chosen
+}
+
+/// One commit: its class, when it was due in seconds, and how long it waited in milliseconds.
+struct Wait {
+    class: &'static str,
+    due: f64,
+    ms: f64,
+}
+
+impl Wait {
+    fn end(&self) -> f64 {
+        self.due + self.ms / 1e3
+    }
+}
+
 /// Uploads keep to their schedule whatever becomes of the commits, and shape a process's timers.
 async fn upload(me: Process, gap: Duration) {
     loop {
@@ -53,14 +84,10 @@ async fn upload(me: Process, gap: Duration) {
     }
 }
 
-async fn write(
-    me: Process,
-    via: Via,
-    tables: Arc<[TableId]>,
-    start: Instant,
-) -> Vec<(&'static str, f64, f64)> {
+async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) -> Vec<Wait> {
     let env = me.logs.objects().env().clone();
-    let (gap, multi) = (setting("writers", 400.0) / setting("rate", 300.0), setting("multi", 0.0));
+    let gap = setting("writers", 400.0) / setting("rate", 300.0);
+    let home = (setting("wide", 0.0) > 0.0).then(|| pick(&env, &tables));
     let (end, is_burst) = (setting("seconds", 60.0), setting("burst", 0.0) > 0.0);
     let (mut due, mut waits) = (if is_burst { 0.0 } else { gap * uniform(&env) }, Vec::new());
     let outage = setting("outage", 0.0);
@@ -68,11 +95,7 @@ async fn write(
         tokio::spawn(upload(me.clone(), Duration::from_secs_f64(gap)));
     }
     while due < end {
-        let mut chosen = vec![pick(&env, &tables)];
-        if uniform(&env) < multi {
-            chosen.push(pick(&env, &tables));
-            chosen.dedup();
-        }
+        let chosen = choose(&env, &tables, home);
         let class = match chosen[..] {
             _ if waits.is_empty() => "first",
             _ if via == Via::Inbox => "cut off",
@@ -97,11 +120,8 @@ async fn write(
         }
         sleep_until(due_at).await;
         let is_saved = due_at.elapsed().as_secs() < 30 && me.logs.commit(edits).await.is_ok();
-        waits.push((
-            class,
-            if is_saved { due_at.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY },
-            due,
-        ));
+        let ms = if is_saved { due_at.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY };
+        waits.push(Wait { class, due, ms });
         due += if is_burst { gap } else { gap * (0.75 + 0.5 * uniform(&env)) };
     }
     waits
@@ -109,7 +129,11 @@ async fn write(
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
-    let profile = if setting("narrow", 0.0) > 0.0 { Profile::S3Narrow } else { Profile::S3 };
+    let profile = match () {
+        () if setting("near", 0.0) > 0.0 => Profile::None,
+        () if setting("narrow", 0.0) > 0.0 => Profile::S3Narrow,
+        () => Profile::S3,
+    };
     let mut world = World::new(profile, setting("seed", 1.0) as u64);
     world.hedge = setting("hedge", 1.0) > 0.0;
     let founder = world.process(Via::Direct);
@@ -130,10 +154,21 @@ async fn main() {
         _ => Via::Auto,
     };
     let start = Instant::now() + Duration::from_millis(50);
-    let writers = (0..setting("writers", 400.0) as usize).map(|number| {
-        tokio::spawn(write(world.process(via(number)), via(number), tables.clone(), start))
-    });
-    let writers: Vec<_> = writers.collect();
+    let vias = (0..setting("writers", 400.0) as usize).map(via);
+    let mut writers = Vec::from_iter(vias.map(|via| {
+        let process = world.process(via);
+        (process.clone(), tokio::spawn(write(process, via, tables.clone(), start)))
+    }));
+    if setting("capacity", 0.0) > 0.0 {
+        world.limit(setting("capacity", 0.0));
+    }
+    if setting("kill", 0.0) > 0.0 {
+        sleep(Duration::from_secs_f64(setting("kill", 0.0))).await;
+        writers.sort_by_key(|(process, _)| process.logs.stats().swept.load(Relaxed));
+        let (busiest, writer) = writers.pop().unwrap();
+        busiest.bucket.set(|faults| faults.errors = 1.0);
+        writer.abort();
+    }
     if setting("freeze", 0.0) > 0.0 {
         sleep(Duration::from_secs_f64(setting("freeze", 0.0))).await;
         let busiest =
@@ -147,18 +182,41 @@ async fn main() {
         let span = Duration::from_secs_f64(setting("outage", 0.0));
         if setting("hang", 0.0) > 0.0 { world.freeze(span).await } else { world.outage(span).await }
     }
-    let mut waits = BTreeMap::<_, Vec<f64>>::new();
-    let mut last_slow = 0f64;
-    for (class, wait, due) in join_all(writers).await.into_iter().flat_map(Result::unwrap) {
-        waits.entry(class).or_default().push(wait);
-        last_slow = last_slow.max(if wait > 1e3 { due + wait / 1e3 } else { 0.0 });
-    }
+    let waits = join_all(writers.into_iter().map(|(_, writer)| writer)).await;
+    let waits = Vec::from_iter(waits.into_iter().flat_map(Result::unwrap));
+    report_progress(&waits);
+    report_waits(&waits);
+    let (counts, commits) = (world.take_counts(), waits.len() as f64);
+    let (puts, gets) =
+        ((counts.creates + counts.puts) as f64 / commits, counts.gets as f64 / commits);
+    println!("a commit: {puts:.2} puts, {gets:.1} gets; ${:.2} a million", puts * 5.0 + gets * 0.4);
+}
+
+fn report_progress(waits: &[Wait]) {
     if setting("outage", 0.0) > 0.0 {
+        let last_slow = waits.iter().filter(|it| it.ms > 1e3).map(Wait::end).fold(0.0, f64::max);
         println!("drained in {:.1} s", last_slow - 10.0 - setting("outage", 0.0));
     }
+    if setting("kill", 0.0) > 0.0 {
+        let mut ends = Vec::from_iter(waits.iter().filter(|it| it.class == "hot").map(Wait::end));
+        ends.retain(|end| *end < setting("seconds", 60.0));
+        ends.sort_by(f64::total_cmp);
+        let gap = ends.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max);
+        println!("longest gap on the hottest table {gap:.2} s");
+    }
+    let span = setting("every", 0.0);
+    if span > 0.0 {
+        let saved = |n| waits.iter().filter(|it| (it.end() / span) as usize == n).count();
+        let spans = 0..(setting("seconds", 60.0) / span) as usize;
+        let rates = spans.map(|n| (saved(n) as f64 / span).round() as usize);
+        println!("saved a second: {:?}", Vec::from_iter(rates));
+    }
+}
 
-    let commits = waits.values().map(Vec::len).sum::<usize>() as f64;
-    for (class, mut waits) in waits {
+fn report_waits(waits: &[Wait]) {
+    let mut classes = BTreeMap::<_, Vec<f64>>::new();
+    waits.iter().for_each(|wait| classes.entry(wait.class).or_default().push(wait.ms));
+    for (class, mut waits) in classes {
         waits.sort_by(f64::total_cmp);
         let [p50, p99, p999, max] =
             [0.5, 0.99, 0.999, 1.0].map(|q| waits[((waits.len() - 1) as f64 * q) as usize]);
@@ -167,8 +225,4 @@ async fn main() {
             waits.len()
         );
     }
-    let counts = world.take_counts();
-    let (puts, gets) =
-        ((counts.creates + counts.puts) as f64 / commits, counts.gets as f64 / commits);
-    println!("a commit: {puts:.2} puts, {gets:.1} gets; ${:.2} a million", puts * 5.0 + gets * 0.4);
 }

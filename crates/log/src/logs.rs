@@ -15,8 +15,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::Log;
+use crate::committer::Driver;
 use crate::relay::{Network, Relays};
-use crate::write::Clients;
+use crate::write::{Clients, Turns};
 
 /// A log that nothing has used for this long is forgotten.
 const IDLE: Duration = Duration::from_secs(600);
@@ -116,6 +117,8 @@ pub(crate) struct Shared {
     pub labels: Mutex<BTreeMap<String, TableId>>,
     /// How long parts wait for their verdicts, in whichever logs this process leads.
     pub verdict_wait: Arc<Latency>,
+    pub driver: Arc<Driver>,
+    pub turns: Turns,
     pub stats: Stats,
     /// Work that `close` waits for.
     pub tasks: TaskTracker,
@@ -152,6 +155,8 @@ impl Logs {
             clients: Clients::default(),
             labels: Mutex::default(),
             verdict_wait: Latency::new(Duration::from_millis(150)),
+            driver: Arc::default(),
+            turns: Turns::default(),
             stats: Stats::default(),
             tasks: TaskTracker::new(),
             closing: CancellationToken::new(),

@@ -108,7 +108,7 @@ impl Requests {
                 Some(commit.map_or(Heard::NotSaved, |commit| Heard::Saved(commit.mark.version)))
             }
             Answer::Aborted(_) => Some(Heard::NotSaved),
-            Answer::Placed(_) | Answer::Decided(_) => None,
+            Answer::Placed(_) | Answer::Decided(_) | Answer::Driven(_) => None,
         }
     }
 

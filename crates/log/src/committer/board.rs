@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_bucket::{Haste, Objects};
-use ledgerline_format::{Answer, Board, Lane, Question, TableId, Tail, Version, codec, layout};
+use ledgerline_format::{
+    Answer, Board, Lane, LogId, Question, TableId, Tail, Version, codec, layout,
+};
 use tokio::time::Instant;
 
-use super::sweeper::PROMISE;
 use super::tactics::beat;
 use super::{Committer, Event};
 
@@ -48,9 +49,15 @@ impl Notices {
         self.has_news || lanes != self.promised
     }
 
+    /// Whether it has resigned, and said so for the last time.
+    pub fn are_closed(&self) -> bool {
+        !self.are_owed(0) && !self.may_be_hidden
+    }
+
     /// Leaves the board to another sweeper.
     pub fn abandon(&mut self) {
         (self.has_news, self.promised, self.heir) = (false, 0, None);
+        self.may_be_hidden = false;
     }
 
     pub fn published(&mut self) {
@@ -72,22 +79,29 @@ impl Notices {
 pub(crate) async fn inbox_traffic(objects: &Objects, table: TableId) -> Option<usize> {
     let key = layout::board(table.into());
     let board: Board = objects.read_advice(&key, Haste::Prompt).await.ok()??;
-    (board.sweeping > 0 && objects.now().since(board.time) < PROMISE).then_some(board.answers.len())
+    board.is_promised(objects.now()).then_some(board.answers.len())
 }
 
 impl Committer {
     pub(super) fn publish_if_due(&mut self) {
+        // One that has been displaced has not resigned, and a board that said so would start a race.
+        if self.is_following() {
+            return self.notices.abandon();
+        }
         let (notices, objects) = (&mut self.notices, self.log.objects.clone());
         let (now, beat, sweeping) = (Instant::now(), beat(&objects), self.sweeper.width());
         let Some(tip) = self.tip.as_ref().map(|tip| &tip.state) else { return notices.abandon() };
         if !self.tactics.leads(tip) && notices.promised == 0 && !notices.has_news {
-            return;
+            return notices.abandon();
         }
         let since = notices.sent.map_or(Duration::MAX, |sent| now - sent);
-        let is_awaited = sweeping > 0 && (self.waiters.iter()).any(|waiter| !waiter.is_own());
-        let is_doubted = sweeping > 0 && notices.may_be_hidden;
-        let is_due =
-            notices.are_owed(sweeping) || (is_awaited || is_doubted) && since > beat * PULSE;
+        // The driver is dear to replace, and so never leaves a new follower in doubt.
+        let has_guests = self.log.id == LogId::Lake || self.waiters.iter().any(|it| !it.is_own());
+        // Nor may the last posts of a sweeper that it has relieved wait for news of others.
+        let is_heir = notices.heir.is_some_and(|(began, _)| now - began < beat * SHOWN_FOR / 2);
+        let is_awaited = sweeping > 0 && (has_guests || is_heir && self.tactics.is_driver());
+        let is_due = notices.are_owed(sweeping)
+            || (is_awaited || notices.may_be_hidden) && since > beat * PULSE;
         // Nothing follows a resignation, so the board before it must not land later.
         let room = if sweeping == 0 { 1 } else { MOST_IN_FLIGHT };
         if !is_due || since < beat / 2 || notices.in_flight >= room {
@@ -103,8 +117,10 @@ impl Committer {
         }
         notices.answers.retain(|(at, ..)| now - *at < beat * SHOWN_FOR);
         notices.answers.drain(..notices.answers.len().saturating_sub(MOST_ANSWERS));
+        // A spare copy of the last board may still be out, and writers would post to nobody.
+        let resigns = sweeping == 0 && notices.promised > 0;
+        notices.may_be_hidden = since < beat * if resigns { PULSE * 2 } else { 2 };
         (notices.has_news, notices.promised, notices.sent) = (false, sweeping, Some(now));
-        notices.may_be_hidden = since < beat * 2;
         notices.number += 1;
         notices.in_flight += 1;
         let board = Board {

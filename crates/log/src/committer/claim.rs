@@ -66,6 +66,7 @@ impl Committer {
         if head.state.sweeping > 0 && self.tactics.takes_over(&head.state) {
             self.sweeper.start(head.state.sweeping);
         }
+        self.start_driving_if_due();
         let objects = &self.log.objects;
         let segment = Segment {
             position: head.state.position + 1,
@@ -80,7 +81,7 @@ impl Committer {
             lanes: self.sweeper.taken(&head.state),
             records: Vec::new(),
         };
-        let is_resigning = self.is_resigning();
+        let changes_hands = self.is_resigning() || self.succeeds_driver();
         let horizon = head.state.catalog.horizon();
         head.state.begin(&segment);
         // Moving the horizon answers requests without a record, but only if it reaches the log.
@@ -96,12 +97,12 @@ impl Committer {
         draft.push_verdicts(Catalog::due);
         let has_news =
             moves_horizon || draft.segment.records.len() > notes || !draft.segment.lanes.is_empty();
-        (has_news || is_resigning || notes > 0 && self.are_notes_due()).then_some(draft)
+        (has_news || changes_hands || notes > 0 && self.are_notes_due()).then_some(draft)
     }
 
     fn admit_waiters(&mut self, draft: &mut Draft) {
         let mut load = Load::default();
-        for waiter in in_turn(&mut self.waiters) {
+        for waiter in in_turn(&mut self.waiters, self.tactics.is_driver()) {
             match admit(&draft.head.state, &draft.head.tail, &waiter.request) {
                 Admission::Append(record) if load.has_room(&record) && waiter.delivery().send() => {
                     load.add(&record);
@@ -194,11 +195,14 @@ impl Committer {
 
 /// The order of a segment. Whatever follows a part waits for its verdict, so parts go last, and by
 /// age, as they do in their other tables. Not so if one has read the table: it might then conflict.
-fn in_turn(waiters: &mut [Waiter]) -> Vec<&mut Waiter> {
+///
+/// A driver hands each transaction's parts to all its committers at once, so they came in one order.
+/// To sort them would put them in another wherever two tables' segments divide them differently.
+fn in_turn(waiters: &mut [Waiter], is_driver: bool) -> Vec<&mut Waiter> {
     let mut ready = Vec::from_iter(waiters.iter_mut().filter(|waiter| !waiter.is_fetching));
     let has_read = |part: &Write| part.basis.is_some();
     if !ready.iter().filter_map(|waiter| waiter.part()).any(has_read) {
-        ready.sort_by_key(|waiter| waiter.part().map(|part| part.id));
+        ready.sort_by_key(|waiter| waiter.part().map(|part| (!is_driver).then_some(part.id)));
     }
     ready
 }

@@ -8,15 +8,20 @@ use std::time::Duration;
 
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::{
-    Answer, Board, Lane, Position, Post, Question, Request, Result, State, Time, codec, layout,
+    Answer, Board, Lane, LogId, Position, Post, Question, Request, Result, State, Time, codec,
+    layout,
 };
 use tokio::time::Instant;
 
 use super::board::LOOK_WITHIN;
 use super::lanes::{Lanes, Letter, Slot};
-use super::sweeper::{NARROWEST, PROMISE};
+use super::sweeper::NARROWEST;
 use super::tactics::beat;
 use super::{Committer, Event, Waiter};
+use crate::write::DRIVE_TIMEOUT;
+
+/// A sweeper that lives is seldom silent for this many beats.
+const LONG_SILENCE: u32 = 5;
 
 /// The end of a post: the waiters in it, and its slot unless it failed.
 pub(super) struct Posted(Vec<u64>, Option<Slot>);
@@ -39,6 +44,8 @@ pub(super) struct Follower {
     held_up: Instant,
     /// For how many beats it lets a sweeper be silent. Random, so that one of many steps in.
     tolerance: f64,
+    /// How long its last look took.
+    look_took: Duration,
     is_looking: bool,
     /// Whether a post has failed since its last look.
     is_outdated: bool,
@@ -48,8 +55,10 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub fn new(objects: Objects) -> Self {
+    pub fn new(objects: Objects, log: LogId) -> Self {
         let now = Instant::now();
+        // The lake log has few followers to step in, and its tables wait until one has.
+        let spread = Duration::from_secs(if log == LogId::Lake { 4 } else { 10 });
         Self {
             board: Board::default(),
             lanes: Lanes::default(),
@@ -57,7 +66,8 @@ impl Follower {
             expecting: now,
             held_up: now,
             woke: objects.now(),
-            tolerance: 5.0 + objects.env().jitter(Duration::from_secs(10)).as_secs_f64(),
+            tolerance: f64::from(LONG_SILENCE) + objects.env().jitter(spread).as_secs_f64(),
+            look_took: Duration::ZERO,
             is_looking: false,
             is_outdated: false,
             next_look: now,
@@ -65,6 +75,12 @@ impl Follower {
             last_post: None,
             objects,
         }
+    }
+
+    /// About one write, as things are now. A follower writes too seldom for its estimate to keep up
+    /// with a store that is slowing down, and would take a sweeper that is as slow for dead.
+    fn beat(&self) -> Duration {
+        beat(&self.objects).max(self.look_took)
     }
 
     /// The furthest position that it has heard of.
@@ -84,8 +100,10 @@ impl Follower {
         if state.position <= self.board.position {
             return;
         }
-        // A sweeper that has died was likely a segment or two ahead of its board.
-        if state.position > self.board.position + 2 || self.board.sweeping == 0 {
+        // A sweeper that has died was likely a segment or two ahead of its board. One that comes
+        // long after the board is its heir's.
+        let is_heirs = state.time.since(self.board.time) > self.beat() * LONG_SILENCE;
+        if is_heirs || state.position > self.board.position + 2 || self.board.sweeping == 0 {
             self.expecting = now;
         }
         self.lanes.advance(state.lanes.iter().map(|(&lane, &next)| (lane, next)));
@@ -102,17 +120,22 @@ impl Follower {
 
     /// A promise that held when it began to wait ends only by silence, which an outage is not.
     fn is_promised(&self) -> bool {
-        self.board.sweeping > 0 && self.woke.since(self.board.time) < PROMISE
+        self.board.is_promised(self.woke)
     }
 
     /// Whether another committer has promised to sweep, and has not been found silent.
     pub fn trusts_sweeper(&self) -> bool {
+        self.is_promised() && !self.is_silent()
+    }
+
+    /// Whether a sweeper has promised, and then shown no sign of life for too long.
+    pub fn is_silent(&self) -> bool {
         let silence = self.checked.map_or(Duration::ZERO, |checked| checked - self.expecting);
-        self.is_promised() && silence < beat(&self.objects).mul_f64(self.tolerance)
+        self.is_promised() && silence >= self.beat().mul_f64(self.tolerance)
     }
 
     fn is_fresh(&self) -> bool {
-        let is_recent = |checked: Instant| checked.elapsed() < beat(&self.objects) * 6;
+        let is_recent = |checked: Instant| checked.elapsed() < self.beat() * 6;
         !self.is_outdated && self.checked.is_some_and(is_recent)
     }
 
@@ -134,7 +157,10 @@ impl Follower {
     fn needs_post(&self, waiter: &Waiter) -> bool {
         let is_astray = |(at, lane): (Instant, Option<Lane>)| {
             let is_unswept = self.board.sweeping > 0 && lane >= Some(self.board.sweeping);
-            at.elapsed() > self.overdue() / if is_unswept { 5 } else { 1 }
+            // A driver that has died took it along, and its tables wait until the next one has it.
+            let alarm = self.expecting + self.beat() * LONG_SILENCE;
+            let is_orphan = waiter.is_transaction() && at < alarm && Some(alarm) < self.checked;
+            is_orphan || at.elapsed() > self.overdue() / if is_unswept { 5 } else { 1 }
         };
         waiter.is_own() && waiter.posted.is_none_or(is_astray)
     }
@@ -142,12 +168,14 @@ impl Follower {
     /// Whether boards have gone on coming without this answer, even after a second post.
     fn is_neglected(&self, waiter: &Waiter) -> bool {
         let since = waiter.arrived.max(self.held_up);
-        self.checked.is_some_and(|checked| checked - since > self.overdue() * 2)
+        let limit = self.overdue() * 2
+            + if waiter.is_transaction() { DRIVE_TIMEOUT } else { Duration::ZERO };
+        self.checked.is_some_and(|checked| checked - since > limit)
     }
 
     /// A posted request with no answer after this long has gone astray.
     fn overdue(&self) -> Duration {
-        beat(&self.objects) * 24
+        self.beat() * 24
     }
 
     /// Whether the sweeper will answer this unasked, as it does the outcomes of the parts that it places.
@@ -157,18 +185,34 @@ impl Follower {
 }
 
 impl Committer {
+    /// Even a direct writer leaves a transaction to the driver, or it would cross all the others.
+    fn may_follow(&self) -> bool {
+        self.tactics.may_follow() || self.waiters.iter().any(Waiter::is_transaction)
+    }
+
     /// Whether it leaves its requests to a sweeper. A relay may post, but never stops claiming.
     pub(super) fn is_following(&self) -> bool {
         let is_stuck = |waiter: &Waiter| self.follower.is_neglected(waiter);
-        self.tactics.may_follow()
+        self.may_follow()
             && self.follower.trusts_sweeper()
             && (self.tactics.has_lost() || !self.waiters.iter().any(is_stuck))
+    }
+
+    /// Whether it should see the board before it does anything for its requests.
+    pub(super) fn must_look_first(&self) -> bool {
+        // A transaction that is given back will not come here again to lose a race and find out.
+        let is_in_doubt = || {
+            !self.follower.is_fresh()
+                && !self.sweeper.is_on()
+                && self.waiters.iter().any(|it| it.is_transaction() && it.posted.is_none())
+        };
+        self.may_follow() && (self.follower.should_look_first() || is_in_doubt())
     }
 
     /// Posts what needs posting, and looks at the board when there is reason to.
     pub(super) fn follow(&mut self) {
         let (follower, now) = (&self.follower, Instant::now());
-        let looks_first = self.tactics.may_follow() && follower.should_look_first();
+        let looks_first = self.must_look_first();
         let posts = self.is_following() || self.tactics.is_outpaced();
         if !(posts || looks_first) || !self.waiters.iter().any(Waiter::is_own) {
             return;
@@ -198,7 +242,11 @@ impl Committer {
             log: self.log.id,
             width: follower.board.sweeping,
             lanes: follower.lanes.clone(),
-            bytes: codec::encode(&Post { id: objects.env().random(), requests }),
+            bytes: codec::encode(&Post {
+                id: objects.env().random(),
+                requests,
+                relieves: self.tactics.is_driver(),
+            }),
         };
         let (now, beat) = (Instant::now(), beat(objects));
         if !self.waiters.iter().any(|waiter| waiter.posted.is_some()) {
@@ -230,7 +278,8 @@ impl Committer {
 
     /// A new process read the log before its upload, and a storm may have begun since.
     pub(super) fn look_while_claiming(&mut self) {
-        if self.tactics.may_follow() && self.tactics.is_new() && !self.follower.is_looking {
+        if self.tactics.may_follow() && self.tactics.has_yet_to_race() && !self.follower.is_looking
+        {
             self.look();
         }
     }
@@ -252,6 +301,7 @@ impl Committer {
         if now - began > (beat * 6).max(follower.objects.usual_read() * 4) {
             (follower.expecting, follower.held_up) = (now, now);
         }
+        follower.look_took = now - began;
         let waited = self.waiters.first().map_or(Duration::ZERO, |it| now - it.arrived);
         follower.next_look = now + LOOK_WITHIN.min((waited / 16).clamp(beat / 2, beat * 4));
         (follower.is_looking, follower.is_outdated, follower.checked) = (false, false, Some(now));

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use ledgerline_bucket::{Env, Memory, Policy};
-use ledgerline_format::{Action, Part, Ruling, TableId, TxnId, Verdict, Write};
+use ledgerline_format::{Action, PROMISE, Part, Ruling, TableId, TxnId, Verdict, Write};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -38,6 +38,28 @@ impl Committer {
             self.handle(event);
             self.step();
         }
+    }
+
+    async fn run_for(&mut self, span: Duration) {
+        let end = Instant::now() + span;
+        while Instant::now() < end {
+            self.step();
+            let tick = Duration::from_millis(5);
+            match timeout(tick, futures::StreamExt::next(&mut self.work)).await {
+                Ok(Some(event)) => self.handle(event),
+                _ => sleep(tick).await,
+            }
+        }
+    }
+
+    fn nothing(&self) -> Request {
+        let id = self.new_txn().request;
+        Request::Write(Write { id, action: Action::Nothing, basis: None, part: None })
+    }
+
+    async fn stored_board(&self) -> Board {
+        let key = layout::board(TABLE.into());
+        self.log.objects.read(&key, Haste::Idle).await.unwrap().unwrap()
     }
 
     fn ask_after_abort(&mut self, txn: TxnId) -> oneshot::Receiver<Result<Answer>> {
@@ -155,4 +177,47 @@ async fn a_follower_carries_on_for_a_busy_sweeper_that_closes_but_not_for_an_idl
         }
         assert_eq!(committer.sweeper.width(), inherited);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweeper_is_not_taken_for_dead_when_the_whole_store_slows_down() {
+    let mut committer = committer().await;
+    committer.show_board(1, Vec::new());
+    let slow = beat(committer.logs.objects()) * 5;
+    for _ in 0..6 {
+        let began = Instant::now();
+        sleep(slow).await;
+        committer.looked(Looked(began, Ok(None)));
+    }
+    assert!(committer.is_following());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweeper_that_is_displaced_does_not_say_that_nobody_sweeps() {
+    let mut committer = committer().await;
+    committer.sweeper.start(NARROWEST);
+    committer.settle(committer.nothing()).await;
+    committer.run_for(Duration::from_millis(50)).await;
+    committer.show_board(100, Vec::new());
+    committer.run_for(Duration::from_millis(200)).await;
+    assert_eq!(committer.stored_board().await.sweeping, NARROWEST);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resignation_outlasts_a_late_copy_of_the_board_before_it() {
+    let mut committer = committer().await;
+    committer.sweeper.start(NARROWEST);
+    committer.settle(committer.nothing()).await;
+    committer.run_for(Duration::from_millis(30)).await;
+    let promise = committer.stored_board().await;
+    assert_eq!(promise.sweeping, NARROWEST);
+
+    committer.sweeper.stop();
+    committer.run_for(Duration::from_millis(50)).await;
+    assert_eq!(committer.stored_board().await.sweeping, 0);
+    let key = layout::board(TABLE.into());
+    committer.log.objects.put(&key, codec::encode(&promise), Haste::Idle).await.unwrap();
+    committer.run_for(Duration::from_millis(500)).await;
+    assert_eq!(committer.stored_board().await.sweeping, 0);
+    assert!(committer.is_idle());
 }

@@ -11,6 +11,7 @@
 
 mod board;
 mod claim;
+mod driver;
 mod follower;
 mod lanes;
 mod load;
@@ -19,6 +20,7 @@ mod sweeper;
 mod tactics;
 mod waiter;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -28,7 +30,7 @@ use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_bucket::Haste;
 use ledgerline_format::{
-    Answer, Error, Position, Question, Request, Result, State, Verdict, layout,
+    Answer, Ending, Error, Position, Question, Request, RequestId, Result, State, Verdict, layout,
 };
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -36,6 +38,7 @@ use tokio::time::{Instant, sleep_until};
 use self::board::Notices;
 pub(crate) use self::board::inbox_traffic;
 use self::claim::Claimed;
+pub(crate) use self::driver::Driver;
 use self::follower::{Follower, Looked, Posted};
 use self::parts::Parts;
 use self::sweeper::{Found, Sweeper};
@@ -66,6 +69,7 @@ enum Event {
     Posted(Posted),
     Looked(Box<Looked>),
     Swept(Found),
+    Driven(RequestId, Option<Ending>),
     Published,
 }
 
@@ -91,6 +95,8 @@ struct Committer {
     parts: Parts,
     sweeper: Sweeper,
     notices: Notices,
+    /// The transactions from the inbox that it is driving.
+    driving: BTreeSet<RequestId>,
     follower: Follower,
     tactics: Tactics,
     is_checkpoint_due: bool,
@@ -128,8 +134,8 @@ impl Logs {
 impl Committer {
     fn new(logs: Logs, log: Arc<Log>) -> Self {
         Self {
-            tactics: Tactics::new(&logs),
-            follower: Follower::new(logs.objects().clone()),
+            tactics: Tactics::new(&logs, log.id),
+            follower: Follower::new(logs.objects().clone(), log.id),
             logs,
             log,
             tip: None,
@@ -144,6 +150,7 @@ impl Committer {
             parts: Parts::default(),
             sweeper: Sweeper::default(),
             notices: Notices::default(),
+            driving: BTreeSet::new(),
             is_checkpoint_due: false,
             work: FuturesUnordered::new(),
         }
@@ -182,7 +189,7 @@ impl Committer {
         self.waiters.is_empty()
             && self.work.is_empty()
             && !self.sweeper.is_on()
-            && !self.notices.are_owed(0)
+            && self.notices.are_closed()
             && !self.owes_notes()
     }
 
@@ -215,11 +222,14 @@ impl Committer {
         self.sweep_if_due();
         self.publish_if_due();
         self.follow();
+        self.return_transactions();
+        self.note_if_driver();
         if self.is_moving {
             return self.stop_reading_if_useless();
         }
         self.waiters.retain(Waiter::is_wanted);
         let next = self.next_move();
+        self.note_if_driver();
         if !matches!(next, Move::Wait) {
             let (position, waiters) =
                 (self.tip.as_ref().map(|tip| tip.state.position), self.waiters.len());
@@ -275,6 +285,9 @@ impl Committer {
             }
             waiter.finish(Ok(answer));
         }
+        if !proposals.is_empty() && !placed.is_empty() {
+            self.logs.0.driver.volunteer();
+        }
         proposals.into_iter().for_each(|proposal| self.ask_lake(Request::Propose(proposal)));
         // Their writers will want to know, and need not post again to ask.
         placed
@@ -294,6 +307,7 @@ impl Committer {
             Event::Posted(posted) => self.posted(posted),
             Event::Looked(looked) => self.looked(*looked),
             Event::Swept(found) => self.swept(found),
+            Event::Driven(id, ending) => self.driven(id, ending),
             Event::Published => self.notices.published(),
         }
     }

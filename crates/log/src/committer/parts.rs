@@ -127,7 +127,7 @@ impl Committer {
     }
 
     fn look_for_verdicts(&mut self, now: Instant, longest_wait: Duration) {
-        let wait = if self.tactics.is_relay { RELAY_LOOKS_AFTER } else { Duration::ZERO };
+        let wait = if self.tactics.is_hub() { RELAY_LOOKS_AFTER } else { Duration::ZERO };
         let every = (longest_wait / 4).clamp(LOOK_EVERY, PATIENCE);
         let parts = &mut self.parts;
         if parts.is_looking

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_bucket::Haste;
-use ledgerline_format::{Error, Lane, Post, Request, State, layout};
+use ledgerline_format::{Error, Lane, LogId, Post, Request, State, layout};
 use tokio::time::Instant;
 
 use super::lanes::Slot;
@@ -19,10 +19,10 @@ use super::{Committer, Event, Waiter};
 pub(super) const NARROWEST: Lane = 16;
 /// With more, the probes crowd out the sweeper's own segments.
 const WIDEST: Lane = 512;
-/// A sweeper that finds nothing resigns well within this time, so an older promise is void.
-pub(super) const PROMISE: Duration = Duration::from_secs(4);
 /// With fewer posts than this in the time of a write, writers do better by claiming for themselves.
 const WORTH_SWEEPING: f64 = 0.3;
+/// The same for the lake log, where a post stands for several in its tables.
+const WORTH_DRIVING: f64 = 0.005;
 /// The fewest lanes for each post that comes in the time of a write. With fewer, posts collide.
 const LANES_PER_POST: f64 = 6.0;
 /// The rate of posts is averaged over about this many writes.
@@ -34,7 +34,7 @@ pub(super) const BELL: Lane = 0;
 const BELL_EVERY: Duration = Duration::from_millis(200);
 
 /// What a probe of a slot found. A damaged post has no requests.
-pub(super) struct Found(Slot, Option<Vec<Request>>);
+pub(super) struct Found(Slot, Option<Post>);
 
 /// A committer's side of the inbox.
 #[derive(Default)]
@@ -121,7 +121,7 @@ impl Sweeper {
     }
 
     /// Ends a round. Keeps most lanes free, and stops when few posts come.
-    fn adapt(&mut self, beat: Duration) {
+    fn adapt(&mut self, beat: Duration, worth: f64) {
         let Some(last) = self.last_round.replace(Instant::now()).filter(|_| self.is_on()) else {
             return;
         };
@@ -133,7 +133,7 @@ impl Sweeper {
             (last.elapsed().div_duration_f64(beat), std::mem::take(&mut self.found));
         self.rate = self.rate * (-beats / MEMORY).exp() + found as f64 / MEMORY;
         let width = f64::from(self.width);
-        if self.rate < WORTH_SWEEPING {
+        if self.rate < worth {
             self.width = 0;
         } else if self.rate * LANES_PER_POST > width {
             self.resize(self.width * 2);
@@ -167,12 +167,18 @@ impl Committer {
             return;
         }
         let (leads, beat) = (self.leads(), self.tactics.beat());
+        let worth = match self.log.id {
+            LogId::Table(_) if self.tactics.is_driver() => WORTH_SWEEPING / 3.0,
+            LogId::Table(_) => WORTH_SWEEPING,
+            LogId::Lake if self.driving.is_empty() => WORTH_DRIVING,
+            LogId::Lake => 0.0,
+        };
         let sweeper = &mut self.sweeper;
         let listens = sweeper.is_on() || self.tactics.is_unbeatable();
         let is_due = sweeper.last_round.is_none_or(|last| last.elapsed() >= sweeper.period(beat));
         if leads && listens && is_due {
             let was_on = sweeper.is_on();
-            sweeper.adapt(beat);
+            sweeper.adapt(beat, worth);
             let width = sweeper.width.max(sweeper.former_width(beat).unwrap_or(0));
             self.probe(0..if was_on { width } else { BELL + 1 });
         }
@@ -187,25 +193,33 @@ impl Committer {
             let (objects, key) =
                 (self.log.objects.clone(), layout::inbox_slot(self.log.id, lane, slot));
             self.work.push(Box::pin(async move {
-                let requests = match objects.read::<Post>(&key, Haste::Idle).await {
-                    Ok(post) => post.map(|post| post.requests),
-                    Err(Error::Corrupt { .. }) => Some(Vec::new()),
+                let post = match objects.read::<Post>(&key, Haste::Idle).await {
+                    Ok(post) => post,
+                    Err(Error::Corrupt { .. }) => Some(Post::default()),
                     Err(_) => None,
                 };
-                Event::Swept(Found((lane, slot), requests))
+                Event::Swept(Found((lane, slot), post))
             }));
         }
     }
 
-    pub(super) fn swept(&mut self, Found((lane, slot), requests): Found) {
+    pub(super) fn swept(&mut self, Found((lane, slot), post): Found) {
         self.sweeper.probing.remove(&lane);
         // While it is winning the log back, its last segment is not the tip.
         let leads = self.leads();
         let is_wanted = (leads || self.sweeper.is_on()) && self.may_sweep();
-        let Some(requests) = requests.filter(|_| is_wanted) else { return };
+        let Some(post) = post.filter(|_| is_wanted) else { return };
         self.logs.stats().swept.fetch_add(1, Relaxed);
         self.sweeper.cursors.insert(lane, slot + 1);
-        requests.into_iter().for_each(|request| self.enter(Waiter::new(request, None)));
+        if post.relieves {
+            self.tactics.give_way();
+        }
+        for request in post.requests {
+            match request {
+                Request::Drive(txn) => self.drive(txn),
+                request => self.enter(Waiter::new(request, None)),
+            }
+        }
         self.tactics.try_again();
         let width = self.sweeper.width;
         if self.sweeper.note_post() {

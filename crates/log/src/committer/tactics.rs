@@ -1,14 +1,15 @@
 //! What a committer does next: claim, read or wait. This decides speed and cost, never safety.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_bucket::{Haste, Objects};
-use ledgerline_format::{Lane, Position, Record, Segment, State};
+use ledgerline_format::{Lane, LogId, PROMISE, Position, Record, Segment, State};
 use tokio::time::Instant;
 
-use super::sweeper::{NARROWEST, PROMISE};
-use super::{Committer, Waiter};
+use super::sweeper::NARROWEST;
+use super::{Committer, Driver, Waiter};
 use crate::read::Floors;
 use crate::{Logs, Via};
 
@@ -16,6 +17,8 @@ use crate::{Logs, Via};
 const NOTE_AFTER: Duration = Duration::from_millis(500);
 /// After this many losses in a row, the winner is too quick to beat and is asked to sweep.
 const OUTPACED: u32 = 3;
+/// For how many beats a sweeper stands back, when the driver of transactions asks to relieve it.
+const GIVE_WAY: u32 = 6;
 const MOST_KEPT: usize = 1024;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -36,9 +39,11 @@ pub(super) fn beat(objects: &Objects) -> Duration {
 pub(super) struct Tactics {
     objects: Objects,
     pub is_relay: bool,
+    /// None in the lake log, where even the driver follows a sweeper that has displaced it.
+    driver: Option<Arc<Driver>>,
     uses_inbox: bool,
     /// Whether its process had yet to claim or post anywhere when it began.
-    is_first: bool,
+    is_process_new: bool,
     /// The id of the last segment that it won.
     mine: Option<u64>,
     /// The tip's position, when it got there, and when it was last known to be the head.
@@ -65,12 +70,13 @@ pub(super) struct Tactics {
 }
 
 impl Tactics {
-    pub fn new(logs: &Logs) -> Self {
+    pub fn new(logs: &Logs, log: LogId) -> Self {
         let (objects, now) = (logs.objects().clone(), Instant::now());
         Self {
             is_relay: logs.is_relay(),
+            driver: (log != LogId::Lake).then(|| logs.0.driver.clone()),
             uses_inbox: logs.0.options.via != Via::Direct,
-            is_first: logs.stats().won.load(Relaxed) + logs.stats().posted.load(Relaxed) == 0,
+            is_process_new: logs.stats().won.load(Relaxed) + logs.stats().posted.load(Relaxed) == 0,
             mine: None,
             position: 0,
             moved: now,
@@ -118,11 +124,27 @@ impl Tactics {
     }
 
     pub fn may_follow(&self) -> bool {
-        self.uses_inbox && !self.is_relay
+        self.uses_inbox && !self.is_hub()
+    }
+
+    pub fn is_driver(&self) -> bool {
+        self.driver.as_ref().is_some_and(|driver| driver.is_on())
+    }
+
+    /// Whether the commits of many pass through its process, which should therefore have the log.
+    pub fn is_hub(&self) -> bool {
+        self.is_relay || self.is_driver()
+    }
+
+    /// Leaves the next position free for long enough that a rival can find it and claim it.
+    pub fn give_way(&mut self) {
+        if !self.is_hub() {
+            self.not_before = Instant::now() + self.beat() * GIVE_WAY;
+        }
     }
 
     /// Whether it has yet to win or lose a position.
-    pub fn is_new(&self) -> bool {
+    pub fn has_yet_to_race(&self) -> bool {
         self.mine.is_none() && self.losses == 0
     }
 
@@ -142,7 +164,7 @@ impl Tactics {
 
     /// A sweeper has answered it, so the races that it lost say nothing of the next.
     pub fn was_served(&mut self) {
-        if !self.is_relay {
+        if !self.is_hub() {
             self.losses = 0;
         }
     }
@@ -198,10 +220,10 @@ impl Tactics {
         };
         match () {
             () if segment.records.iter().all(|record| matches!(record, Record::Note(_))) => 0,
-            () if self.load >= 3.0 || self.is_relay && segment.records.iter().any(holds_others) => {
+            () if self.load >= 3.0 || self.is_hub() && segment.records.iter().any(holds_others) => {
                 3
             }
-            () if self.load >= 1.5 || self.is_relay => 2,
+            () if self.load >= 1.5 || self.is_hub() => 2,
             () => 1,
         }
     }
@@ -213,7 +235,7 @@ impl Tactics {
             return None;
         }
         self.losses += 1;
-        if !self.is_relay && self.losses > 1 {
+        if !self.is_hub() && self.losses > 1 {
             let slots = if self.uses_inbox { 2 } else { 1 << self.losses.min(8) };
             let backoff = (self.objects.usual_write() * slots).min(LONGEST_BACKOFF);
             self.not_before = Instant::now() + self.objects.env().jitter(backoff) - backoff / 2;
@@ -221,7 +243,9 @@ impl Tactics {
         // One loss is bad luck, but for a new process it is often the first sign of a storm.
         match self.mine {
             _ if !self.uses_inbox => None,
-            None if !self.is_relay => Some(if self.is_first { NARROWEST * 8 } else { NARROWEST }),
+            None if !self.is_hub() => {
+                Some(if self.is_process_new { NARROWEST * 8 } else { NARROWEST })
+            }
             _ => (self.losses > 1).then_some(NARROWEST),
         }
     }
@@ -263,8 +287,7 @@ impl Committer {
             self.waiters.retain(Waiter::is_own);
         }
         // With no request it will not look, so its chores must not wait for that.
-        let looks_first = self.tactics.may_follow() && self.follower.should_look_first();
-        if is_following || looks_first && !self.waiters.is_empty() {
+        if is_following || self.must_look_first() && !self.waiters.is_empty() {
             return Move::Wait;
         }
         let Some(tip) = &self.tip else {

@@ -52,7 +52,7 @@ impl Logs {
     ) -> Result<(Vec<Verdict>, Option<Arc<Head>>)> {
         let lake = self.lake();
         // All of a relay's tables look at once when the lake log is slow, and can share one read.
-        if !parts.is_empty() && self.is_relay() && lake.cached().is_some() {
+        if !parts.is_empty() && (self.is_relay() || self.is_driver()) && lake.cached().is_some() {
             return self.verdicts(log, parts, &*lake.refresh().await?).await;
         }
         match young_verdicts(&lake, parts).await {

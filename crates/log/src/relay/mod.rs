@@ -17,7 +17,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{Answer, LogId, Request, TableId};
+use ledgerline_format::{Answer, Ending, LogId, Request, TableId, Transaction};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::known::Relays;
@@ -25,7 +25,6 @@ pub use self::room::{Place, Room};
 pub use self::roster::{Member, roster};
 pub use self::server::Relay;
 use crate::read::Description;
-use crate::write::{Ending, Transaction};
 
 /// Carries calls to relays.
 #[async_trait]

@@ -4,14 +4,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
-use ledgerline_format::{Answer, Error, LogId, Request, Result, TableId};
+use ledgerline_format::{Answer, Ending, Error, LogId, Request, Result, TableId, Transaction};
 use tokio::time::Instant;
 
 use super::known::{CALL_TIMEOUT, PING_AFTER};
 use super::{Call, Reply};
 use crate::committer::Delivery;
 use crate::read::Description;
-use crate::write::{Ending, Transaction};
 use crate::{Logs, Via};
 
 /// How long a request stays with the bucket before it goes back to a relay that answers again.
@@ -62,6 +61,7 @@ impl Logs {
     pub(crate) async fn drive(&self, txn: &Transaction, delivery: &Delivery) -> Result<Ending> {
         match self.insist(LogId::Lake, &Call::Drive(txn.clone()), delivery).await? {
             Asked::Replied(Reply::Ending(ending)) => Ok(ending),
+            Asked::Nobody => self.drive_by_bucket(txn, delivery).await,
             _ => self.drive_here(txn, delivery).await,
         }
     }

@@ -1,7 +1,6 @@
 //! Being a relay.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,15 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::Objects;
-use ledgerline_format::{Error, Request, Result, Write, codec};
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use ledgerline_format::{Error, Request, Result, Transaction, Write, codec};
+use tokio::time::{Instant, sleep};
 
 use super::intake::Intake;
 use super::roster::Roster;
 use super::{Call, Member, Network, Place, Relays, Reply};
 use crate::committer::Delivery;
-use crate::write::Transaction;
 use crate::{Logs, Options, Via};
 
 const BEAT: Duration = Duration::from_millis(300);
@@ -28,13 +25,6 @@ const STRIKE_AFTER: Duration = Duration::from_secs(2);
 const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
 /// Well within the time that writers give a ping.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
-/// A transaction whose writer has gone is driven on for this long.
-const DRIVE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Each undecided transaction lists those ahead of it, so a backlog that is begun all at once costs
-/// its square. The rest wait here, where they hold up no table.
-const DRIVES_AT_ONCE: usize = 128;
-/// One that takes longer gives up its turn, so that a stuck table cannot stop them all.
-const DRIVE_TURN: Duration = Duration::from_secs(3);
 const LARGEST_LOOKUP: u64 = 4096;
 
 /// A relay, without its sockets.
@@ -44,7 +34,6 @@ pub struct Relay {
     relays: Arc<Relays>,
     me: Member,
     intake: Intake,
-    drives: Arc<Semaphore>,
     /// Whether it has put itself on the roster, and is not leaving.
     is_listed: AtomicBool,
 }
@@ -61,8 +50,8 @@ impl Relay {
         let relays = Relays::new(objects.clone(), network, Some(me.clone()));
         let options = Options { via: Via::Auto, ..options };
         let logs = Logs::with_relays(objects, options, Some(relays.clone()));
-        let (intake, drives) = (Intake::new(), Arc::new(Semaphore::new(DRIVES_AT_ONCE)));
-        Self { logs, relays, me, intake, drives, is_listed: AtomicBool::new(false) }
+        let intake = Intake::new();
+        Self { logs, relays, me, intake, is_listed: AtomicBool::new(false) }
     }
 
     /// Its logs.
@@ -198,23 +187,14 @@ impl Relay {
             }
             Call::Drive(txn) => {
                 logs.objects().prepare_to_write().await?;
-                let turn = self.drives.clone().acquire_owned().await;
+                let drive = logs.take_turn_to_drive(txn).await;
                 // A task of its own, so that a writer who hangs up leaves no part undecided.
-                let driver = logs.clone();
                 let ending = logs.0.tasks.spawn(async move {
                     let _place = place;
-                    let delivery = Delivery::default();
-                    let mut drive = pin!(driver.drive_here(&txn, &delivery));
-                    if let Ok(ending) = timeout(DRIVE_TURN, &mut drive).await {
-                        return Ok(ending);
-                    }
-                    drop(turn);
-                    timeout(DRIVE_TIMEOUT - DRIVE_TURN, drive).await
+                    drive.await
                 });
-                match ending.await {
-                    Ok(Ok(ending)) => ending.map(Reply::Ending),
-                    _ => Err(Error::Unavailable("the transaction took too long".to_owned())),
-                }
+                let stopped = |_| Error::Unavailable("the relay is stopping".to_owned());
+                ending.await.map_err(stopped)?.map(Reply::Ending)
             }
         }
     }

@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
-    Action, Answer, Basis, Change, CommitId, DataFile, Definition, Error, Filter, LogId, Mark,
-    Naming, Operation, Refusal, Request, Result, TableId, Write, is_valid_name,
+    Action, Answer, Basis, Change, CommitId, DataFile, Definition, Ending, Error, Filter, LogId,
+    Mark, Naming, Operation, Refusal, Request, Result, TableId, Transaction, Write, is_valid_name,
 };
 use ledgerline_manifest::{detach_large_sets, holds_large_sets};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Ending, Transaction};
 use crate::Logs;
 use crate::committer::Delivery;
 

@@ -10,4 +10,4 @@ mod transaction;
 pub(crate) use clients::Clients;
 pub(crate) use commit::check_name;
 pub use commit::{Edit, Saved, explain};
-pub(crate) use transaction::{Ending, Transaction};
+pub(crate) use transaction::{DRIVE_TIMEOUT, Turns};

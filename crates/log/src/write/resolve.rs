@@ -8,13 +8,13 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesOrdered, StreamExt};
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
-    Answer, CLOCK_LEAD, Checkpoint, Commit, CommitId, Error, Mark, Request, RequestId, Result,
-    TableId, Token, Version,
+    Answer, CLOCK_LEAD, Checkpoint, Commit, CommitId, Ending, Error, Mark, Request, RequestId,
+    Result, TableId, Token, Transaction, Version,
 };
 use tokio::time::timeout;
 
 use super::commit::timed_out;
-use super::{Edit, Ending, Saved, Transaction};
+use super::{Edit, Saved};
 use crate::committer::Delivery;
 use crate::read::trimmed;
 use crate::{Head, Log, Logs, Target};

@@ -100,6 +100,17 @@ impl World {
         sleep(span).await;
     }
 
+    /// From now on the store serves so many requests a second, and the rest wait their turn.
+    pub fn limit(&self, rate: f64) {
+        let free = Arc::new(Mutex::new(Instant::now()));
+        let queue = move |_, _: &str| {
+            let (mut free, now) = (free.lock(), Instant::now());
+            *free = now.max(*free) + Duration::from_secs_f64(1.0 / rate);
+            Some(Fault::Stall(*free - now))
+        };
+        self.buckets.lock().iter().for_each(|bucket| bucket.script(queue.clone()));
+    }
+
     /// The requests of every process since the last call.
     pub fn take_counts(&self) -> Counts {
         self.buckets.lock().iter().map(|bucket| bucket.take_counts()).fold(

@@ -1,0 +1,46 @@
+//! A transaction as it is handed to a driver, and how it ends.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, Answer, Basis, Mark, Naming, Refusal, RequestId, TableId};
+
+/// One request over one or more tables.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transaction {
+    /// Shared by its parts.
+    pub id: RequestId,
+    /// What it does to each table, and what it saw there.
+    pub writes: Vec<(TableId, Action, Option<Basis>)>,
+    /// Its change of names.
+    pub naming: Option<Naming>,
+}
+
+/// How a request ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    /// With its mark in each table.
+    Saved(Vec<Mark>),
+    /// By the table at this index.
+    Refused(usize, Refusal),
+    /// Only history can say.
+    Forgotten,
+}
+
+impl Ending {
+    /// What the answers of all the tables add up to. None calls for another attempt.
+    pub fn of(answers: &[Answer]) -> Option<Self> {
+        let mut marks = Vec::new();
+        for (index, answer) in answers.iter().enumerate() {
+            match answer {
+                Answer::Saved(mark) => marks.push(*mark),
+                Answer::Refused(refusal) => return Some(Self::Refused(index, refusal.clone())),
+                _ => {}
+            }
+        }
+        if marks.len() == answers.len() {
+            return Some(Self::Saved(marks));
+        }
+        answers.contains(&Answer::Forgotten).then_some(Self::Forgotten)
+    }
+}
