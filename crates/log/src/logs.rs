@@ -92,6 +92,8 @@ pub struct Stats {
     pub posted: AtomicU64,
     /// Inbox slots taken.
     pub swept: AtomicU64,
+    /// Transactions that it took from the inbox to drive.
+    pub driven: AtomicU64,
     /// Transactions that it tried to abort.
     pub aborts: AtomicU64,
     /// Times that a floor showed its work to be on trimmed positions.

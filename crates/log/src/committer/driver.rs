@@ -76,6 +76,7 @@ impl Committer {
         if !self.driving.insert(txn.id) {
             return;
         }
+        self.logs.stats().driven.fetch_add(1, Relaxed);
         let (logs, id) = (self.logs.clone(), txn.id);
         self.work.push(Box::pin(async move {
             let must_leave = logs.0.closing.cancelled().then(|()| sleep(LAST_CHANCE));

@@ -52,6 +52,7 @@ pub fn collect_stats(world: &World, logs: &Logs) {
         ("committer: lost a position", &stats.lost),
         ("committer: posted to an inbox", &stats.posted),
         ("committer: swept an inbox slot", &stats.swept),
+        ("committer: drove a posted transaction", &stats.driven),
         ("committer: gave up on a part", &stats.aborts),
         ("committer: found itself under a floor", &stats.trimmed),
         ("committer: recorded a checkpoint", &stats.checkpoints),
