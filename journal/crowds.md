@@ -25,7 +25,7 @@ This also serves a lone reader on a slow link, and a committer that is short of 
 ## A lobby
 
 I expected that to be most of the cure. It was not: each read ends, but a slow one costs several times as much, which keeps a busy thread behind for good.
-So a reader now waits for one of 32 places for each thread before it reads a label or a head. All the handles on one lake in a process share those places. A committer never waits for one.
+So a reader now waits for one of 32 places for each thread before it reads a label or a head. All the handles on one lake in a process share those places. A committer never waits for one. At first it could, behind a reader of the same handle who held the log's lock while it waited; a review found that.
 
 One thread is offered 100 reads a second, about 70% of what it can make, and the store freezes from second 3 to second 10. One run each, on twelve cores of a machine that had other work.
 
@@ -53,4 +53,5 @@ A read tries a short cut first, such as a label, and on any error went the long 
 A short cut that fails for overload or an outage now fails the read. One that has waited 30 s for a place is refused with `Unavailable`.
 
 **What it costs.** While the lobby is full, a process's own commits lose the second copies of their reads too, and a writer that opens a table with no relay waits in line for its label.
+A table's `version` and `history` share their code with writers, and so take no turn.
 A read is still about 40 requests and 7 ms of CPU, and no part of that is large.

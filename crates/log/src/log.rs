@@ -51,9 +51,12 @@ pub struct Log {
     skimmed: Mutex<Option<(Arc<Head>, Instant)>>,
     /// Where and when this process last considered writing a gist.
     pub(crate) last_gist: Mutex<Option<(Position, Instant)>>,
-    /// Held while refreshing. Holds the number of calls that the last refresh is fresh enough for.
-    refreshed_for: tokio::sync::Mutex<u64>,
+    /// Held by the one reader who waits for a turn, or has it. The rest will share what it reads.
+    first_reader: tokio::sync::Mutex<()>,
+    refreshing: tokio::sync::Mutex<()>,
     refresh_calls: AtomicU64,
+    /// How many of those calls the last refresh is fresh enough for.
+    refreshed_for: AtomicU64,
     bases: Mutex<Bases>,
     last_data_name: Mutex<Option<FileName>>,
     pub(crate) told_definition: Mutex<Option<Arc<Definition>>>,
@@ -71,8 +74,10 @@ impl Log {
             known: Mutex::default(),
             skimmed: Mutex::default(),
             last_gist: Mutex::default(),
-            refreshed_for: tokio::sync::Mutex::default(),
+            first_reader: tokio::sync::Mutex::default(),
+            refreshing: tokio::sync::Mutex::default(),
             refresh_calls: AtomicU64::default(),
+            refreshed_for: AtomicU64::default(),
             bases: Mutex::default(),
             last_data_name: Mutex::default(),
             told_definition: Mutex::default(),
@@ -115,24 +120,34 @@ impl Log {
 
     pub(crate) async fn read_head(&self, need: Need) -> Result<Arc<Head>> {
         let call = self.refresh_calls.fetch_add(1, Ordering::SeqCst) + 1;
-        let log = self.me.upgrade().ok_or_else(stopping)?;
-        on_own_task(async move { log.refresh_for(call, need).await }).await
+        let (log, asked) = (self.me.upgrade().ok_or_else(stopping)?, Instant::now());
+        on_own_task(async move {
+            if need == Need::Prompt {
+                return log.refresh_for(call, need, asked).await;
+            }
+            let _first = log.first_reader.lock().await;
+            if let Some(head) = log.fresh_for(call) {
+                return Ok(head);
+            }
+            let _turn = log.objects.turn_to_read(asked).await?;
+            log.refresh_for(call, need, asked).await
+        })
+        .await
     }
 
-    async fn refresh_for(&self, call: u64, need: Need) -> Result<Arc<Head>> {
-        let asked = Instant::now();
-        let mut refreshed_for = self.refreshed_for.lock().await;
-        if let Some(head) = self.cached().filter(|_| *refreshed_for >= call) {
+    /// The shared head, if it was read since this call was made.
+    fn fresh_for(&self, call: u64) -> Option<Arc<Head>> {
+        (self.refreshed_for.load(Ordering::SeqCst) >= call).then(|| self.cached())?
+    }
+
+    async fn refresh_for(&self, call: u64, need: Need, asked: Instant) -> Result<Arc<Head>> {
+        let _refreshing = self.refreshing.lock().await;
+        if let Some(head) = self.fresh_for(call) {
             return Ok(head);
         }
-        let _turn = match need {
-            Need::Prompt => None,
-            Need::Whole | Need::Gist => Some(self.objects.turn_to_read(asked).await?),
-        };
         let calls = self.refresh_calls.load(Ordering::SeqCst);
         let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
-        let skimmed = self.skimmed.lock().as_ref().map(|(_, at)| at.elapsed());
-        let is_back = skimmed.is_some_and(|ago| ago < RETURNING);
+        let is_back = self.skimmed.lock().as_ref().is_some_and(|(_, at)| asked < *at + RETURNING);
         let need = if is_back { Need::Whole } else { need };
         // Boxed because nearly every future holds this one, some several times over.
         let head = Box::pin(self.read_confirmed(from, need)).await?;
@@ -142,8 +157,10 @@ impl Log {
             *self.skimmed.lock() = Some((Arc::new(kept), Instant::now()));
             return Ok(Arc::new(head));
         }
-        *refreshed_for = calls;
-        Ok(self.publish(head))
+        // In this order, or a caller could take the last head for this one.
+        let head = self.publish(head);
+        self.refreshed_for.store(calls, Ordering::SeqCst);
+        Ok(head)
     }
 
     /// A head that was the newest no more than `age` ago.

@@ -108,7 +108,15 @@ async fn a_full_lobby_refuses_readers_and_lets_commits_by() {
         assert!(matches!(refused, Err(Error::Unavailable(_))), "{refused:?}");
         assert!(began.elapsed() <= process.logs.objects().policy().patience, "it tried twice");
         assert!(process.logs.log(LogId::Lake).cached().is_none(), "it went the long way");
-        process.append(&[table]).await.unwrap();
+        let write = async {
+            sleep(Duration::from_secs(1)).await;
+            process.append(&[table]).await.unwrap();
+            process.logs.log(table).refresh().await.unwrap();
+        };
+        tokio::select! {
+            _ = process.logs.view(table, Target::Latest) => panic!("a writer waited behind a reader"),
+            () = write => {}
+        }
     };
     tokio::select! {
         biased;
