@@ -136,3 +136,21 @@ async fn a_writer_hears_why_the_driver_could_not_save_its_transaction() {
     let result = timeout(SECOND * 3, me.append(&[crowd.tables[0], gone])).await.unwrap();
     assert!(matches!(result, Err(Error::NotFound(_))), "{result:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_has_met_a_direct_writer_drives_its_transactions() {
+    let world = World::new(Profile::S3, 1);
+    let (loner, client) = (world.process(Via::Direct), world.process(Via::Relay));
+    let tables = [loner.create("a").await, loner.create("b").await];
+    let relay = world.start_relay("relay").await;
+    for writer in [&client, &loner, &client] {
+        writer.append(&tables).await.unwrap();
+    }
+    sleep(SECOND * 30).await;
+    loner.append(&tables).await.unwrap();
+    assert_eq!(relay.logs().stats().driven.load(Relaxed), 1);
+
+    sleep(SECOND * 90).await;
+    loner.append(&tables).await.unwrap();
+    assert_eq!(relay.logs().stats().driven.load(Relaxed), 1, "it swept for ever");
+}

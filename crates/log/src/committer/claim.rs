@@ -187,6 +187,7 @@ impl Committer {
         if let Some(winner) = codec::decode(winner).ok().filter(|winner| tip.state.precedes(winner))
         {
             self.tactics.lost_to_holder = winner.holds;
+            self.volunteer_if_bypassed(&winner);
             tip.apply(&winner);
         }
         self.start_read(async move { log.read_on(tip, staleness).await });

@@ -10,7 +10,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use ledgerline_format::{Answer, Ending, LogId, Question, Request, RequestId, Transaction};
+use ledgerline_format::{
+    Answer, Ending, LogId, Question, Record, Request, RequestId, Segment, Transaction,
+};
 use tokio::time::sleep;
 
 use super::{Committer, Event, Waiter};
@@ -48,9 +50,19 @@ impl Logs {
 impl Committer {
     /// Lets this process's other committers know whether it is the driver.
     pub(super) fn note_if_driver(&self) {
-        if self.log.id == LogId::Lake {
+        if self.log.id == LogId::Lake && !self.tactics.is_relay {
             let is_driver = self.sweeper.is_on() && (self.leads() || self.logs.is_driver());
             self.logs.0.driver.is_on.store(is_driver, Relaxed);
+        }
+    }
+
+    /// A relay that finds a writer driving for itself opens the inbox, for the next to post to.
+    pub(super) fn volunteer_if_bypassed(&self, winner: &Segment) {
+        let spans_tables =
+            |it: &Record| matches!(it, Record::Verdict(_, tables) if tables.len() > 1);
+        // Relays hold their logs.
+        if self.tactics.is_relay && !winner.holds && winner.records.iter().any(spans_tables) {
+            self.logs.0.driver.volunteer();
         }
     }
 

@@ -21,8 +21,12 @@ pub(super) const NARROWEST: Lane = 16;
 const WIDEST: Lane = 512;
 /// With fewer posts than this in the time of a write, writers do better by claiming for themselves.
 const WORTH_SWEEPING: f64 = 0.3;
-/// The same for the lake log, where a post stands for several in its tables.
-const WORTH_DRIVING: f64 = 0.005;
+/// The driver stays for fewer. Each race that it lost there would hold up other tables too.
+const WORTH_SWEEPING_TO_A_DRIVER: f64 = 0.1;
+/// The lake log is swept for this long after its last post, which saved several in its tables.
+const DRIVER_STAYS: Duration = Duration::from_secs(3);
+/// One transaction driven beside a relay holds up all of the relay's, so a relay stays longer.
+const RELAY_STAYS: Duration = Duration::from_secs(60);
 /// The fewest lanes for each post that comes in the time of a write. With fewer, posts collide.
 const LANES_PER_POST: f64 = 6.0;
 /// The rate of posts is averaged over about this many writes.
@@ -52,6 +56,8 @@ pub(super) struct Sweeper {
     /// When the last round of probes began, and how many posts have been found since.
     last_round: Option<Instant>,
     found: usize,
+    /// When it last started, or found a post.
+    last_use: Option<Instant>,
 }
 
 impl Sweeper {
@@ -69,7 +75,7 @@ impl Sweeper {
             self.resize(inherited);
             self.rate = f64::from(self.width) / 32.0;
             self.found = 0;
-            self.last_round = None;
+            (self.last_round, self.last_use) = (None, Some(Instant::now()));
         }
     }
 
@@ -111,6 +117,7 @@ impl Sweeper {
     fn note_post(&mut self) -> bool {
         self.start(0);
         self.found += 1;
+        self.last_use = Some(Instant::now());
         let is_crowded = self.found * 2 > usize::from(self.width) && self.width < WIDEST;
         if is_crowded {
             // Lanes that are full say little of how many writers have yet to find room.
@@ -121,7 +128,7 @@ impl Sweeper {
     }
 
     /// Ends a round. Keeps most lanes free, and stops when few posts come.
-    fn adapt(&mut self, beat: Duration, worth: f64) {
+    fn adapt(&mut self, beat: Duration, least_rate: f64) {
         let Some(last) = self.last_round.replace(Instant::now()).filter(|_| self.is_on()) else {
             return;
         };
@@ -133,7 +140,7 @@ impl Sweeper {
             (last.elapsed().div_duration_f64(beat), std::mem::take(&mut self.found));
         self.rate = self.rate * (-beats / MEMORY).exp() + found as f64 / MEMORY;
         let width = f64::from(self.width);
-        if self.rate < worth {
+        if self.rate < least_rate {
             self.width = 0;
         } else if self.rate * LANES_PER_POST > width {
             self.resize(self.width * 2);
@@ -161,24 +168,30 @@ impl Committer {
         !self.logs.0.closing.is_cancelled() && !self.is_following()
     }
 
+    /// How many posts must come in the time of a write for it to go on sweeping.
+    fn least_rate(&self) -> f64 {
+        let stay = if self.tactics.is_relay { RELAY_STAYS } else { DRIVER_STAYS };
+        let is_in_use = || self.sweeper.last_use.is_some_and(|used| used.elapsed() < stay);
+        match self.log.id {
+            LogId::Lake if !self.driving.is_empty() || is_in_use() => 0.0,
+            _ if self.tactics.is_driver() => WORTH_SWEEPING_TO_A_DRIVER,
+            _ => WORTH_SWEEPING,
+        }
+    }
+
     pub(super) fn sweep_if_due(&mut self) {
         if !self.may_sweep() {
             self.sweeper.width = 0;
             return;
         }
         let (leads, beat) = (self.leads(), self.tactics.beat());
-        let worth = match self.log.id {
-            LogId::Table(_) if self.tactics.is_driver() => WORTH_SWEEPING / 3.0,
-            LogId::Table(_) => WORTH_SWEEPING,
-            LogId::Lake if self.driving.is_empty() => WORTH_DRIVING,
-            LogId::Lake => 0.0,
-        };
+        let least_rate = self.least_rate();
         let sweeper = &mut self.sweeper;
         let listens = sweeper.is_on() || self.tactics.is_unbeatable();
         let is_due = sweeper.last_round.is_none_or(|last| last.elapsed() >= sweeper.period(beat));
         if leads && listens && is_due {
             let was_on = sweeper.is_on();
-            sweeper.adapt(beat, worth);
+            sweeper.adapt(beat, least_rate);
             let width = sweeper.width.max(sweeper.former_width(beat).unwrap_or(0));
             self.probe(0..if was_on { width } else { BELL + 1 });
         }
