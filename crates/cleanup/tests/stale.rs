@@ -96,6 +96,23 @@ async fn a_writer_gets_past_a_stray_segment_with_no_hint_to_help() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_recheck_does_not_take_a_trimmed_position_for_the_end_of_the_log() {
+    let world = World::new(1);
+    let (idle, other) = (world.process(), world.process());
+    let table = other.create("t", SECOND, SECOND).await;
+    let log = idle.logs.log(table);
+    let next = log.refresh().await.unwrap().state.position + 1;
+    for _ in 0..3 {
+        other.append(table).await.unwrap();
+    }
+    sleep(SECOND * 10).await;
+    other.vacuum(table).await;
+    assert!(log.segment(next, Haste::Idle).await.unwrap().is_none());
+
+    assert_eq!(log.recheck().await.unwrap().state.table.mark.version, 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_writer_gets_past_an_old_floor_whose_checkpoint_is_still_there() {
     let world = World::new(1);
     let (writer, other) = (world.process(), world.process());

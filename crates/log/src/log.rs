@@ -19,6 +19,8 @@ use crate::read::{Floors, Head, Need, on_own_task, stopping};
 
 /// A process that is back within this time does better to follow the log than to skim it again.
 const RETURNING: Duration = Duration::from_secs(1);
+/// A log with a segment this young may well have another by now.
+const LIVELY: Duration = Duration::from_millis(250);
 /// A table remembers an origin's numbers until the origin falls silent, so none lasts for ever.
 const NAMES_PER_ORIGIN: u32 = 1 << 16;
 
@@ -57,6 +59,7 @@ pub struct Log {
     refresh_calls: AtomicU64,
     /// How many of those calls the last refresh is fresh enough for.
     refreshed_for: AtomicU64,
+    rechecking: tokio::sync::Mutex<()>,
     bases: Mutex<Bases>,
     last_data_name: Mutex<Option<FileName>>,
     pub(crate) told_definition: Mutex<Option<Arc<Definition>>>,
@@ -78,6 +81,7 @@ impl Log {
             refreshing: tokio::sync::Mutex::default(),
             refresh_calls: AtomicU64::default(),
             refreshed_for: AtomicU64::default(),
+            rechecking: tokio::sync::Mutex::default(),
             bases: Mutex::default(),
             last_data_name: Mutex::default(),
             told_definition: Mutex::default(),
@@ -100,6 +104,21 @@ impl Log {
     /// A head that holds everything written before this call (P5).
     pub async fn refresh(&self) -> Result<Arc<Head>> {
         self.read_head(Need::Prompt).await
+    }
+
+    /// As [`Self::refresh`], for a process that writes most of this log's segments itself. If the
+    /// log has not moved it takes two requests and not six, and otherwise a round longer.
+    pub async fn recheck(&self) -> Result<Arc<Head>> {
+        let is_quiet = |head: &Arc<Head>| self.objects.now().since(head.state.time) > LIVELY;
+        // A crowd does better to share one refresh.
+        if let Some(head) = self.cached().filter(is_quiet)
+            && let Ok(_alone) = self.rechecking.try_lock()
+            && let Ok(None) = self.segment(head.state.position + 1, Haste::Prompt).await
+            && !self.floors(head.floors, Haste::Prompt).await?.cover(head.state.position)
+        {
+            return Ok(head);
+        }
+        self.refresh().await
     }
 
     /// As [`Self::refresh`], for a reader, who may have to wait its turn.

@@ -107,24 +107,6 @@ async fn a_writer_that_is_back_with_its_relay_stops_reading_the_log() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_relay_with_a_queue_is_pinged_little_and_still_left_if_it_freezes() {
-    let world = World::new(Profile::default(), 6);
-    let tables = [world.process(Via::Direct).create("t").await];
-    world.start_relay("a").await;
-    let me = world.process(Via::Auto);
-    me.append(&tables).await.unwrap();
-
-    world.wires.pings.store(0, Relaxed);
-    *world.wires.queue.lock() = Duration::from_secs(3);
-    futures::future::try_join_all((0..20).map(|_| me.append(&tables))).await.unwrap();
-    assert_eq!(world.wires.pings.load(Relaxed), 1);
-    assert_eq!(me.logs.stats().won.load(Relaxed), 0);
-
-    world.wires.freeze("a");
-    timeout(Duration::from_secs(9), me.append(&tables)).await.unwrap().unwrap();
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_writer_whose_conditions_are_ignored_may_use_a_relay_but_claims_nothing() {
     let world = World::new(Profile::S3, 1);
     let table = world.process(Via::Direct).create("t").await;

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use reqwest::{Client, Response, StatusCode};
 use tokio::time::Instant;
 
-use crate::{CALL, ORDINARY_CALL, QUEUE, READ, pass};
+use crate::{CALL, ORDINARY_CALL, PEACE, QUEUE, READ, pass};
 
 /// A pass's secret, once its object is written.
 type Pass = Shared<BoxFuture<'static, Option<Arc<str>>>>;
@@ -85,10 +85,12 @@ impl Network for Http {
     async fn health(&self, address: &str) -> Option<Health> {
         let response =
             self.client(address, 0).ok()?.get(format!("{address}/health")).send().await.ok()?;
-        let queue = response.headers().get(QUEUE).and_then(|ms| ms.to_str().ok()?.parse().ok());
-        let queue = Duration::from_millis(queue.unwrap_or(0));
+        let [queue, peace] = [QUEUE, PEACE].map(|name| {
+            let ms = response.headers().get(name).and_then(|ms| ms.to_str().ok()?.parse().ok());
+            Duration::from_millis(ms.unwrap_or(0))
+        });
         let is_up = response.status().is_success();
-        response.bytes().await.ok().map(|_| Health { is_up, queue })
+        response.bytes().await.ok().map(|_| Health { is_up, queue, peace })
     }
 
     async fn call_as_reader(

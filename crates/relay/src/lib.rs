@@ -16,5 +16,7 @@ const CALL: &str = "/v1/call";
 const READ: &str = "/v1/read";
 /// The header in which `/health` says how many milliseconds calls are waiting for their turn.
 const QUEUE: &str = "ledgerline-queue-ms";
+/// The one in which it says after how many the caller may ask again.
+const PEACE: &str = "ledgerline-peace-ms";
 /// Larger calls have connections and room of their own, so they never hold up ordinary commits.
 const ORDINARY_CALL: u64 = 256 << 10;

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use ledgerline_bucket::Objects;
 use ledgerline_format::Result;
 use ledgerline_log::Options;
-use ledgerline_log::relay::{Relay, Room};
+use ledgerline_log::relay::{Health, Relay, Room};
 use ledgerline_serve::{Listen, bearer};
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout};
 use crate::metrics::Metrics;
 use crate::pass::{self, Gate};
 use crate::turnstile::Turnstile;
-use crate::{CALL, Http, ORDINARY_CALL, QUEUE, READ};
+use crate::{CALL, Http, ORDINARY_CALL, PEACE, QUEUE, READ};
 
 const LARGEST_CALL: usize = 64 << 20;
 const LARGEST_READ: usize = 1024;
@@ -77,8 +77,8 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         calls: Semaphore::new(CALLS_AT_ONCE),
         room: Room::new(ORDINARY_CALL, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
         reads: Semaphore::new(CALLS_AT_ONCE / 4),
-        call_turnstile: Turnstile::new(CALLS_A_ROUND),
-        read_turnstile: Turnstile::new(READS_A_ROUND),
+        call_turnstile: Turnstile::new(objects.clone(), CALLS_A_ROUND),
+        read_turnstile: Turnstile::new(objects.clone(), READS_A_ROUND),
     });
     let routes = Router::new()
         .route(CALL, post(call))
@@ -110,9 +110,11 @@ async fn tidy_passes(gate: &Gate, objects: &Objects) -> std::convert::Infallible
 }
 
 async fn health(State(service): State<Arc<Service>>) -> impl IntoResponse {
-    let (status, text) = ledgerline_serve::health(service.relay.is_healthy().await);
     let queue = service.call_turnstile.queue().max(service.read_turnstile.queue());
-    (status, [(QUEUE, queue.as_millis().to_string())], text)
+    let Health { is_up, queue, peace } = service.relay.health(queue).await;
+    let (status, text) = ledgerline_serve::health(is_up);
+    let spans = [(QUEUE, queue), (PEACE, peace)];
+    (status, spans.map(|(name, span)| (name, span.as_millis().to_string())), text)
 }
 
 async fn call(

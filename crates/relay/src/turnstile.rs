@@ -6,14 +6,17 @@
 //! No count of calls under way can prevent that: ten thousand to one table are less work than a
 //! few hundred to a table each. So a few are let in for each round of the scheduler. The more there
 //! is to run, the longer a round takes, and the rest wait here, where they cost nothing.
+//! They also wait here while earlier calls are waiting to send their requests to the bucket.
 
 use std::time::Duration;
 
+use ledgerline_bucket::Objects;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 pub struct Turnstile {
+    objects: Objects,
     turns: Semaphore,
     /// How long the last call waited.
     waited: Mutex<Duration>,
@@ -21,14 +24,15 @@ pub struct Turnstile {
 
 impl Turnstile {
     /// Lets in so many calls a round, for each of the runtime's threads.
-    pub fn new(calls: usize) -> Self {
+    pub fn new(objects: Objects, calls: usize) -> Self {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
-        Self { turns: Semaphore::new(calls * threads), waited: Mutex::default() }
+        Self { objects, turns: Semaphore::new(calls * threads), waited: Mutex::default() }
     }
 
     pub async fn pass(&self) {
         let came = Instant::now();
         let _turn = self.turns.acquire().await;
+        self.objects.await_room().await;
         *self.waited.lock() = came.elapsed();
         tokio::task::yield_now().await;
     }
@@ -44,11 +48,40 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+    use ledgerline_bucket::testing::{Fault, Faults, Faulty};
+    use ledgerline_bucket::{Env, Haste, Memory, Policy};
+
     use super::*;
+
+    const SLOW: Duration = Duration::from_millis(500);
+
+    fn slow_bucket() -> Objects {
+        let env = Env::simulated(1, Instant::now());
+        let bucket =
+            Faulty::new(Arc::new(Memory::new(env.clone())), env.clone(), Faults::default());
+        bucket.script(|_, _| Some(Fault::Stall(SLOW)));
+        Objects::new(bucket, env, Policy { hedge: false, ..Policy::default() })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_wait_outside_while_the_bucket_has_a_backlog() {
+        let objects = slow_bucket();
+        let turnstile = Arc::new(Turnstile::new(objects.clone(), 8));
+        for _ in 0..10_000 {
+            let (turnstile, objects) = (turnstile.clone(), objects.clone());
+            tokio::spawn(async move {
+                turnstile.pass().await;
+                objects.get("key", None, Haste::Normal).await
+            });
+        }
+        tokio::time::sleep(SLOW * 5).await;
+        assert!(turnstile.queue() >= SLOW * 4, "{:?}", turnstile.queue());
+    }
 
     #[tokio::test]
     async fn other_work_goes_ahead_of_a_crowd_of_calls() {
-        let (turnstile, served) = (Arc::new(Turnstile::new(8)), Arc::new(AtomicUsize::new(0)));
+        let turnstile = Arc::new(Turnstile::new(slow_bucket(), 8));
+        let served = Arc::new(AtomicUsize::new(0));
         let calls = Vec::from_iter((0..1000).map(|_| {
             let (turnstile, served) = (turnstile.clone(), served.clone());
             tokio::spawn(async move {

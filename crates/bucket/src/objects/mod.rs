@@ -73,6 +73,7 @@ pub struct Objects {
     writes: Arc<Latency>,
     last_answer: Arc<Mutex<Option<Instant>>>,
     budget: Arc<Budget>,
+    thrifty_until: Arc<Mutex<Option<Instant>>>,
     places: Arc<Semaphore>,
     lobby: Lobby,
     calibration: Arc<Mutex<Option<Calibration>>>,
@@ -92,6 +93,7 @@ impl Objects {
             writes: Latency::new(Duration::from_millis(60)),
             last_answer: Arc::default(),
             budget: Budget::new(),
+            thrifty_until: Arc::default(),
             places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
             lobby: Lobby::default(),
             calibration: Arc::default(),
@@ -141,6 +143,17 @@ impl Objects {
     /// Whether the bucket has answered any request in the last `span`.
     pub fn answered_within(&self, span: Duration) -> bool {
         self.last_answer.lock().is_some_and(|at| at.elapsed() < span)
+    }
+
+    /// For so long, sends a copy only of a request that is unusually slow, whatever its haste.
+    /// A process that is short of CPU loses more time by copies than they win.
+    pub fn be_thrifty(&self, span: Duration) {
+        *self.thrifty_until.lock() = Some(Instant::now() + span);
+    }
+
+    /// Waits until every request that has been asked for has also been sent.
+    pub async fn await_room(&self) {
+        drop(self.places.acquire().await);
     }
 
     /// Reads an object, or a range of it.
@@ -268,10 +281,12 @@ impl Objects {
         let transfer = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
         let usual = latency.usual();
         let stuck = STUCK.max(usual * 8);
+        let is_thrifty = self.thrifty_until.lock().is_some_and(|until| Instant::now() < until);
         let (copies, delay) = match haste {
             _ if !self.bucket.is_remote() => (1, self.policy.patience),
             _ if !self.policy.hedge => (1, stuck),
             Haste::Idle => (1, stuck),
+            _ if is_thrifty => (1, usual * 2),
             Haste::Normal => (1, usual * 2),
             Haste::Prompt => (1, usual),
             Haste::Copies(copies) => (if is_small { copies.max(1) } else { 1 }, usual * 2),

@@ -224,10 +224,11 @@ impl Committer {
         self.follow();
         self.return_transactions();
         self.note_if_driver();
+        // Also during a move, which may be stuck: a relay has given their room to other calls.
+        self.waiters.retain(Waiter::is_wanted);
         if self.is_moving {
             return self.stop_reading_if_useless();
         }
-        self.waiters.retain(Waiter::is_wanted);
         let next = self.next_move();
         self.note_if_driver();
         if !matches!(next, Move::Wait) {

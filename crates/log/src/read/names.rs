@@ -175,7 +175,7 @@ impl Logs {
     }
 
     pub(crate) async fn describe_here(&self, log: &Log) -> Result<Description> {
-        let mut head = log.refresh().await?;
+        let mut head = if self.is_relay() { log.recheck().await } else { log.refresh().await }?;
         if may_be_redescribed(&head.state) {
             head = self.with_latest_verdicts(log, head).await?;
         }

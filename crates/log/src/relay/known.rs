@@ -10,8 +10,9 @@ use futures::future::join_all;
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::{LogId, Result, codec, layout};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use super::contact::Contact;
 use super::roster::{Key, Roster};
 use super::{Call, Health, Member, Network, Reply, Unreachable};
 use crate::committer::Delivery;
@@ -24,12 +25,12 @@ const SUSPECT_ROSTER_LIFE: Duration = Duration::from_secs(1);
 /// A call that takes longer than this is followed by pings, to tell a slow relay from a dead one.
 pub(super) const PING_AFTER: Duration = Duration::from_millis(250);
 const PING_TIMEOUT: Duration = Duration::from_millis(350);
-/// A relay with a queue is left in peace for twice its length, up to this.
-const LONGEST_PEACE: Duration = Duration::from_secs(5);
 /// A bucket that takes longer than this to answer is no better than a silent relay.
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(2);
 /// Even a relay that answers pings is given up on after this long.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Or after this long, if it has a queue: so many writers would only do worse through the bucket.
+const QUEUED_CALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// A relay keeps a log open for much longer than this.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(120);
 
@@ -52,18 +53,8 @@ struct Known {
     is_rereading: bool,
     /// Those that failed to answer, and have not answered a ping since.
     suspects: BTreeSet<Member>,
-    /// When each last replied to a call, or said that it was well.
-    replied: BTreeMap<Member, Instant>,
-    /// Held during a ping of that relay.
-    pings: BTreeMap<Member, Arc<tokio::sync::Mutex<Option<Pinged>>>>,
+    contacts: BTreeMap<Member, Arc<Contact>>,
     announced: BTreeMap<LogId, Instant>,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Pinged {
-    ended: Instant,
-    /// Pings from thousands of writers would take all the time of a relay that is short of it.
-    peace: Duration,
 }
 
 impl Known {
@@ -108,7 +99,9 @@ impl Relays {
         let relays = self.clone();
         tokio::spawn(async move {
             if let Some(relay) = relays.owner(log).await {
-                relays.call(&relay, &Call::Announce(log), &Delivery::default()).await;
+                if !relays.contact(&relay).has_queue() {
+                    relays.call(&relay, &Call::Announce(log), &Delivery::default()).await;
+                }
             } else {
                 // Its own committer will need this, and will report a failure.
                 let _ = relays.objects.check_put_if_absent().await;
@@ -182,8 +175,7 @@ impl Relays {
         let roster = Roster::read(&self.objects).await?;
         let mut known = self.known.lock();
         known.suspects.retain(|suspect| roster.relays.contains(suspect));
-        known.replied.retain(|relay, _| roster.relays.contains(relay));
-        known.pings.retain(|relay, _| roster.relays.contains(relay));
+        known.contacts.retain(|relay, _| roster.relays.contains(relay));
         (known.roster, known.read_at) = (roster.clone(), Some(Instant::now()));
         Ok(roster)
     }
@@ -202,43 +194,44 @@ impl Relays {
     ///
     /// All who ask meanwhile share the answer, or a slow relay would get a ping for every call.
     pub(super) async fn ping(&self, relay: &Member) -> bool {
-        let asked = Instant::now();
-        let turn = self.known.lock().pings.entry(relay.clone()).or_default().clone();
-        let mut last = turn.lock().await;
-        match *last {
-            Some(last) if last.ended > asked => return !self.suspects().contains(relay),
-            Some(last) if !self.is_one() => sleep_until(last.ended + last.peace).await,
+        let (asked, contact) = (Instant::now(), self.contact(relay));
+        let _alone = contact.pinging.lock().await;
+        match contact.last_ping() {
+            Some((ended, _)) if ended > asked => return !self.is_suspect(relay),
+            Some((ended, last)) if !self.is_one() => sleep_until(ended + last.peace).await,
             _ => {}
         }
-        let lately = last.filter(|last| last.ended.elapsed() < LONGEST_PEACE * 2);
-        let patience = PING_TIMEOUT + lately.map_or(Duration::ZERO, |last| last.peace);
-        let Health { is_up, queue } = self.judge(relay, patience).await;
-        let peace = queue.saturating_mul(2).min(LONGEST_PEACE);
-        *last = Some(Pinged { ended: Instant::now(), peace });
-        is_up
+        let health = self.judge(relay).await;
+        contact.note_ping(health);
+        health.is_up
+    }
+
+    pub(super) fn contact(&self, relay: &Member) -> Arc<Contact> {
+        self.known.lock().contacts.entry(relay.clone()).or_default().clone()
+    }
+
+    fn is_suspect(&self, relay: &Member) -> bool {
+        self.known.lock().suspects.contains(relay)
     }
 
     /// A relay is left only for doing worse than the bucket. When the store, the network or this
     /// process is what is slow, every writer would leave at once, and make it slower.
-    async fn judge(&self, relay: &Member, patience: Duration) -> Health {
+    async fn judge(&self, relay: &Member) -> Health {
         let mut health = pin!(self.network.health(&relay.address));
-        let answer = match timeout(patience, &mut health).await {
+        let answer = match timeout(PING_TIMEOUT, &mut health).await {
             Ok(answer) => answer,
             Err(_) => tokio::select! {
                 biased;
                 answer = health => answer,
                 is_outdone = self.outwait_bucket() => match is_outdone {
                     true => None,
-                    false => {
-                        let is_up = !self.suspects().contains(relay);
-                        return Health { is_up, queue: Duration::ZERO };
-                    }
+                    false => return Health { is_up: !self.is_suspect(relay), ..Health::default() },
                 },
             },
         };
         let is_up = match answer.map(|health| health.is_up) {
             Some(true) => {
-                self.known.lock().replied.insert(relay.clone(), Instant::now());
+                self.contact(relay).note_reply();
                 true
             }
             Some(false) => {
@@ -247,7 +240,7 @@ impl Relays {
             None => false,
         };
         self.set_suspect(relay, !is_up);
-        Health { is_up, queue: answer.map_or(Duration::ZERO, |health| health.queue) }
+        Health { is_up, ..answer.unwrap_or_default() }
     }
 
     /// A quicker judgement than [`Self::ping`], which is not remembered.
@@ -304,29 +297,13 @@ impl Relays {
         call: &Call,
         delivery: &Delivery,
     ) -> Option<Reply> {
-        let watch = async {
-            let began = Instant::now();
-            loop {
-                // The longer a relay takes, the less it needs to be pestered.
-                let pause = PING_AFTER.max(began.elapsed() / 4);
-                sleep(pause).await;
-                let (is_suspect, replied) = {
-                    let known = self.known.lock();
-                    (known.suspects.contains(relay), known.replied.get(relay).copied())
-                };
-                let is_replying = replied.is_some_and(|at| at.elapsed() < pause / 2);
-                if is_suspect || !is_replying && !self.ping(relay).await {
-                    return;
-                }
-            }
-        };
         if !delivery.send() {
             return None;
         }
         let reply = tokio::select! {
             biased;
             reply = self.send(relay, call) => reply,
-            _ = timeout(CALL_TIMEOUT, watch) => {
+            () = self.watch(relay) => {
                 self.set_suspect(relay, true);
                 return None;
             }
@@ -340,9 +317,27 @@ impl Relays {
         let reply = reply.ok().and_then(|bytes| codec::decode(&bytes).ok());
         self.set_suspect(relay, reply.is_none());
         if reply.as_ref().is_some_and(|reply| !matches!(reply, Reply::Busy | Reply::Ready)) {
-            self.known.lock().replied.insert(relay.clone(), Instant::now());
+            self.contact(relay).note_reply();
         }
         reply
+    }
+
+    /// Ends when a call that has just been sent is no longer worth waiting for.
+    async fn watch(&self, relay: &Member) {
+        let (began, contact) = (Instant::now(), self.contact(relay));
+        let silence = || contact.silence_since(began);
+        let is_alive = async || {
+            // A relay that cannot say that it is well is waiting for the store, which pings load.
+            let pause = PING_AFTER.max(silence() / 4);
+            sleep(pause).await;
+            !self.is_suspect(relay) && (silence() < pause / 2 || self.ping(relay).await)
+        };
+        let mut deadline = began + CALL_TIMEOUT;
+        while timeout_at(deadline, is_alive()).await == Ok(true) {
+            if contact.has_queue() {
+                deadline = (Instant::now() + CALL_TIMEOUT).min(began + QUEUED_CALL_TIMEOUT);
+            }
+        }
     }
 
     async fn send(&self, relay: &Member, call: &Call) -> Result<Bytes, Unreachable> {

@@ -4,8 +4,10 @@
 //! So everything here, from the roster to the choice of a relay, may be wrong at no cost but time.
 //! This module has the logic; a [`Network`] carries its bytes.
 
+mod contact;
 mod intake;
 mod known;
+mod pacer;
 mod room;
 mod roster;
 mod route;
@@ -26,6 +28,9 @@ pub use self::roster::{Member, roster};
 pub use self::server::Relay;
 use crate::read::Description;
 
+/// A relay whose calls wait longer than this for it is overloaded.
+const LONG_QUEUE: Duration = Duration::from_millis(250);
+
 /// Carries calls to relays.
 #[async_trait]
 pub trait Network: Debug + Send + Sync + 'static {
@@ -43,23 +48,25 @@ pub trait Network: Debug + Send + Sync + 'static {
         self.call(address, call).await.map(Some)
     }
 
-    /// What [`Relay::is_healthy`] says at `address`, unless it cannot be asked. May hang for ever.
+    /// What [`Relay::health`] says at `address`, unless it cannot be asked. May hang for ever.
     ///
     /// This must not wait on the bucket, or a slow store would pass for the death of every relay.
     async fn health(&self, address: &str) -> Option<Health> {
         let reply = self.call(address, codec::encode(&Call::Ping)).await.ok()?;
         let is_up = matches!(codec::decode(&reply).ok()?, Reply::Ready);
-        Some(Health { is_up, queue: Duration::ZERO })
+        Some(Health { is_up, ..Health::default() })
     }
 }
 
 /// A relay's answer to a ping.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Health {
     /// Whether it is serving, and can reach the bucket.
     pub is_up: bool,
     /// How long calls are waiting for it to have time for them.
     pub queue: Duration,
+    /// How long to wait before pinging it again.
+    pub peace: Duration,
 }
 
 /// Why a call got no reply.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use ledgerline_format::{Answer, Ending, Error, LogId, Request, Result, TableId, Transaction};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::known::{CALL_TIMEOUT, PING_AFTER};
 use super::{Call, Reply};
@@ -100,9 +100,15 @@ impl Logs {
             in_bucket.as_mut().await
         };
         let (call, delivery) = (Call::Find(name.to_owned()), Delivery::default());
+        let ask = async {
+            let contact = relays.contact(&relay);
+            let turn = timeout(self.0.options.timeout, contact.turn_to_look_up()).await;
+            let _turn = turn.map_err(|_| overloaded())?;
+            Ok::<_, Error>(self.ask(log, &call, &delivery).await)
+        };
         let asked = tokio::select! {
             biased;
-            asked = self.ask(log, &call, &delivery) => asked,
+            asked = ask => asked?,
             table = meanwhile => return table,
         };
         let Asked::Replied(Reply::Found(table, description)) = asked else {
@@ -144,7 +150,11 @@ impl Logs {
         while let Some(relay) = relays.owner(log).await {
             match relays.call(&relay, call, delivery).await {
                 Some(Reply::Failed(why)) => return Asked::Failed(why),
-                Some(Reply::Busy) if began.elapsed() > CALL_TIMEOUT => break,
+                Some(Reply::Busy)
+                    if began.elapsed() > CALL_TIMEOUT && !relays.contact(&relay).has_queue() =>
+                {
+                    break;
+                }
                 // A second committer would only slow the log that the first is busy with.
                 Some(Reply::Busy) => {
                     if relays.ping(&relay).await {
@@ -158,4 +168,8 @@ impl Logs {
         }
         Asked::Nobody
     }
+}
+
+fn overloaded() -> Error {
+    Error::Unavailable("the relays are overloaded; try again, or start more".to_owned())
 }

@@ -13,8 +13,9 @@ use ledgerline_format::{Error, Request, Result, Transaction, Write, codec};
 use tokio::time::{Instant, sleep};
 
 use super::intake::Intake;
+use super::pacer::Pacer;
 use super::roster::Roster;
-use super::{Call, Member, Network, Place, Relays, Reply};
+use super::{Call, Health, LONG_QUEUE, Member, Network, Place, Relays, Reply};
 use crate::committer::Delivery;
 use crate::{Logs, Options, Via};
 
@@ -26,6 +27,8 @@ const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
 /// Well within the time that writers give a ping.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const LARGEST_LOOKUP: u64 = 4096;
+/// How long it goes without hedging once it has told of a long queue.
+const THRIFT: Duration = Duration::from_secs(1);
 
 /// A relay, without its sockets.
 #[derive(Debug)]
@@ -34,6 +37,7 @@ pub struct Relay {
     relays: Arc<Relays>,
     me: Member,
     intake: Intake,
+    pacer: Pacer,
     /// Whether it has put itself on the roster, and is not leaving.
     is_listed: AtomicBool,
 }
@@ -50,8 +54,8 @@ impl Relay {
         let relays = Relays::new(objects.clone(), network, Some(me.clone()));
         let options = Options { via: Via::Auto, ..options };
         let logs = Logs::with_relays(objects, options, Some(relays.clone()));
-        let intake = Intake::new();
-        Self { logs, relays, me, intake, is_listed: AtomicBool::new(false) }
+        let (intake, pacer) = (Intake::new(), Pacer::new());
+        Self { logs, relays, me, intake, pacer, is_listed: AtomicBool::new(false) }
     }
 
     /// Its logs.
@@ -64,8 +68,17 @@ impl Relay {
         self.is_listed.load(Relaxed) && self.logs.objects().answered_within(CUT_OFF_AFTER)
     }
 
+    /// Its answer to a ping, given how long calls are waiting to be served. Those who wait ping
+    /// it, so this is also where it learns that it is overloaded.
+    pub async fn health(&self, queue: Duration) -> Health {
+        if queue > LONG_QUEUE {
+            self.logs.objects().be_thrifty(THRIFT);
+        }
+        Health { is_up: self.is_healthy().await, queue, peace: self.pacer.book() }
+    }
+
     /// Whether it has started, is not leaving, and can reach the bucket.
-    pub async fn is_healthy(&self) -> bool {
+    async fn is_healthy(&self) -> bool {
         self.is_ready()
             || self.is_listed.load(Relaxed) && self.relays.reaches_bucket(PROBE_TIMEOUT).await
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledgerline_bucket::testing::{Counts, Fault, Faults, Faulty, Profile};
+use ledgerline_bucket::testing::{Counts, Fault, Faults, Faulty, Profile, Verb};
 use ledgerline_bucket::{Env, Memory, Objects, Policy};
 use ledgerline_format::{
     Basis, Bounds, Change, ColumnBounds, DataFile, Definition, Location, Operation, Result,
@@ -111,6 +111,19 @@ impl World {
         self.buckets.lock().iter().for_each(|bucket| bucket.script(queue.clone()));
     }
 
+    /// From now on every request takes a moment, and those of this kind within `table` are counted.
+    pub fn count_requests(&self, kind: Verb, table: TableId) -> Arc<AtomicU64> {
+        let count = Arc::new(AtomicU64::new(0));
+        for bucket in self.buckets.lock().iter() {
+            let (count, table) = (count.clone(), table.to_string());
+            bucket.script(move |verb, key| {
+                count.fetch_add((verb == kind && key.contains(&table)).into(), Ordering::Relaxed);
+                Some(Fault::Stall(Duration::from_millis(1)))
+            });
+        }
+        count
+    }
+
     /// The requests of every process since the last call.
     pub fn take_counts(&self) -> Counts {
         self.buckets.lock().iter().map(|bucket| bucket.take_counts()).fold(
@@ -200,6 +213,7 @@ pub struct Wires {
     /// What the relays say of their queues.
     pub queue: Mutex<Duration>,
     pub pings: AtomicU64,
+    pub calls: AtomicU64,
 }
 
 impl Wires {
@@ -230,11 +244,12 @@ impl Wires {
 impl Network for Wires {
     async fn health(&self, address: &str) -> Option<Health> {
         self.pings.fetch_add(1, Ordering::Relaxed);
-        let is_up = self.carry(address, async |relay| relay.is_healthy().await).await;
-        Some(Health { is_up, queue: *self.queue.lock() })
+        let queue = *self.queue.lock();
+        Some(self.carry(address, async |relay| relay.health(queue).await).await)
     }
 
     async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
+        self.calls.fetch_add(1, Ordering::Relaxed);
         let queue = *self.queue.lock();
         if !queue.is_zero() {
             sleep(queue).await;

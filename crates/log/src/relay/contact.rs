@@ -1,0 +1,67 @@
+//! What a process has lately heard from one relay.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::MutexGuard;
+use tokio::time::{Instant, sleep};
+
+use super::pacer::LONGEST_PEACE;
+use super::{Health, LONG_QUEUE};
+
+/// A relay that has not been pinged for this long, beyond its peace, may no longer have a queue.
+const NEWS_LIFE: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(super) struct Contact {
+    /// When it last replied to a call, or said that it was well.
+    replied: Mutex<Option<Instant>>,
+    /// When the last ping ended, and what came of it.
+    pinged: Mutex<Option<(Instant, Health)>>,
+    /// Held during a ping.
+    pub pinging: tokio::sync::Mutex<()>,
+    /// Held during a lookup, while it has a queue.
+    looking_up: tokio::sync::Mutex<()>,
+}
+
+impl Contact {
+    pub fn note_reply(&self) {
+        *self.replied.lock() = Some(Instant::now());
+    }
+
+    /// For how much of the time since `start` nothing good has been heard of it.
+    pub fn silence_since(&self, start: Instant) -> Duration {
+        self.replied.lock().map_or(start, |at| at.max(start)).elapsed()
+    }
+
+    pub fn note_ping(&self, health: Health) {
+        let peace = health.peace.min(LONGEST_PEACE);
+        *self.pinged.lock() = Some((Instant::now(), Health { peace, ..health }));
+    }
+
+    pub fn last_ping(&self) -> Option<(Instant, Health)> {
+        *self.pinged.lock()
+    }
+
+    /// Whether it is well, but has more calls than it has time for.
+    pub fn has_queue(&self) -> bool {
+        self.last_ping().is_some_and(|(ended, health)| {
+            health.is_up && health.queue > LONG_QUEUE && ended.elapsed() < health.peace + NEWS_LIFE
+        })
+    }
+
+    /// Waits until this process may look up a name. While the relay has a queue they go one at a
+    /// time, so that a backlog waits here, where it costs the relay nothing and keeps its order.
+    pub async fn turn_to_look_up(&self) -> Option<MutexGuard<'_, ()>> {
+        let queue_ends = async {
+            while self.has_queue() {
+                sleep(NEWS_LIFE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = queue_ends => None,
+            turn = self.looking_up.lock() => self.has_queue().then_some(turn),
+        }
+    }
+}
