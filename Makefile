@@ -10,7 +10,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
 .PHONY: build demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines browser develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
-.PHONY: check-faces check-trim check-corvid check-newcomers
+.PHONY: check-faces check-trim check-corvid check-newcomers check-crowds
 .NOTPARALLEL:
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -107,6 +107,10 @@ check-faces: build
 
 check-newcomers: build
 	.venv/bin/python -m checks lake --newcomers 3 --merge-keys 20000 --multi-table 0.2 $(ARGS)
+
+check-crowds: build
+	.venv/bin/python -m checks lake --nodes 3 --crowd 375 --stragglers 2 --streams 100 --rate 200 --sustain \
+		--thorough 0.03 --via auto --seconds 0 --calm 50 --freeze 35 --faults freeze_store,long_outage $(ARGS)
 
 check-trim: build
 	.venv/bin/python -m checks lake --nodes 3 --tables 6 --sql 2 --movers 2 --leap 50 --seconds 70 \

@@ -26,12 +26,12 @@ class Actor:
     read_only = False
     speaks = Client
     last_turn = float("inf")
+    timeouts = (2, 10, None)  # a short one is what turns an outage into unknown outcomes
 
     def __init__(self, place, recorder, options, number=0, via=None):
         self.options, self.number = options, number
         via = via or _draw(options.via)
-        # A short timeout is what turns an outage into unknown outcomes.
-        timeout = random.choice([2, 10, None])
+        timeout = random.choice(self.timeouts)
         role = type(self).__name__
         self.connect = partial(self.speaks, place, recorder, via, timeout, self.read_only, role)
         self.client = self.connect()

@@ -15,7 +15,7 @@ from .. import record
 from ..rig import faults
 from ..rig.cluster import Cluster
 from ..rig.process import FAKETIME, Process, wait_until
-from . import load, sequences, tables, zombies
+from . import crowds, load, sequences, tables, zombies
 from .verify import faces_that_saved, verify
 
 HUNG_SECONDS = 600
@@ -27,6 +27,7 @@ def add_commands(command):
     shared.add_rig(whole, faults.STORE + faults.LAKE + faults.SERVERS, store_skew=2)
     whole.add_argument("--relays", type=int, default=2)
     whole.add_argument("--maintainers", type=int, default=0)
+    whole.add_argument("--stragglers", type=int, default=0, help="readers' processes on slow links")
     whole.add_argument("--leap", type=float, help="after so many seconds, 9.5 minutes pass at once")
     for parser in (part, set_up, finish):
         shared.add_target(parser)
@@ -62,6 +63,7 @@ def _starter(options, keys, folder, endpoints, stack):
         orders |= {"kind": kind, "index": index, "count": count, "out": folder}
         orders["endpoints"] = endpoints[index % len(endpoints)]
         command, env = shared.child(keys, "lake-client", json.dumps(orders, default=str))
+        env |= {"LEDGERLINE_THREADS": "1"} if kind == "crowd" else {}
         process = Process(f"{kind}{index}", command, folder, env, skewable=skewable)
         stack.callback(process.kill)
         return process.start()
@@ -78,6 +80,7 @@ def _clients(options, start, recorder):
     demands = {"rate": load.offered(options), "sustain": options.sustain}
     recorder.note("load", site=options.site, faces=load.faces(options), **demands)
     clients = start("client", options.processes) + start("engine", options.engines)
+    clients += start("crowd", bool(options.crowd))
     auditors = start("auditor", 2 if load.keeps_notes(options) else 0)
     return clients, start("zombie", options.zombies), auditors
 
@@ -130,6 +133,11 @@ def _under_faults(options, cluster, recorder):
         endpoints = [cluster.endpoints(site) for site in sites]
         start = _starter(options, cluster.keys, cluster.folder, endpoints, stack)
         clients, undead, auditors = _clients(options, start, recorder)
+        slow = [
+            cluster.endpoints(f"far{n}", crowds.round_trip(n)) for n in range(options.stragglers)
+        ]
+        start = _starter(options, cluster.keys, cluster.folder, slow, stack)
+        clients += start("straggler", options.stragglers)
         dealer = faults.Faults(cluster, recorder, options, relays, clients, sites, servers)
         if options.sql or options.engines:  # slow starters, whom early faults would miss
             wanted = set(load.faces(options))

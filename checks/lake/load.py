@@ -1,6 +1,6 @@
 """How much load there is, who makes it, and in which process."""
 
-from . import actors, keyed, lifecycle, newcomers, readers, sql, upkeep, zombies
+from . import actors, crowds, keyed, lifecycle, newcomers, readers, sql, upkeep, zombies
 
 # Each has a small value, one for --corvid, and a meaning.
 SIZES = {
@@ -29,6 +29,8 @@ SIZES = {
         "clients that rename and drop tables; others reuse pins' names, stage, replay",
     ),
     "newcomers": (0, 0, "shufflers of names, and of keys; four times as many readers start cold"),
+    "crowd": (0, 0, "readers in one process of one thread, each with its own handle"),
+    "crowd_reads": (20, 20, "their reads a second"),
     "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
     "retention": (15, 40, "seconds, for half of the tables; the others have an hour"),
     "grace": (10, 30, "seconds, likewise"),
@@ -97,6 +99,11 @@ def cast(options, kind):
     """Everyone in this site's processes of one kind, as (class, number)."""
     if kind == "auditor":
         return [(upkeep.Auditor, number) for number in range(len(upkeep.audited(options)))]
+    if kind == "straggler":
+        return [(crowds.Straggler, number) for number in range(4 * options.count)]
+    if kind == "crowd":
+        counts = {crowds.Visitor: options.crowd, crowds.Host: crowds.WRITERS}
+        return [(who, number) for who, count in counts.items() for number in range(count)]
     if kind == "engine":
         from . import iceberg  # only these need PyIceberg
 

@@ -27,7 +27,7 @@ class Rate:
         if loads and ends:
             firsts = {load["site"]: load["at"] for load in reversed(loads)}
             self._span = max(firsts.values()), min(end["at"] for end in ends)
-            self._windows = list(_calm(*self._span, [*spells, *_dealt(history)]))
+            self._windows = list(_calm(*self._span, [*spells, *dealt(history)]))
         self.calm_seconds = sum(end - start for start, end in self._windows)
 
     def _saved(self, *windows):
@@ -54,7 +54,7 @@ class Rate:
                 yield f"{saved:.0f} of {self.offered:.0f} a second, from {start:.0f} to {end:.0f} s"
 
 
-def _dealt(history):
+def dealt(history):
     """The rig's own faults. A zombie is no excuse: it must hold nobody up."""
     heals = history.events["healed"]
     for fault in history.events["fault"]:

@@ -9,6 +9,7 @@ from . import rows
 from .history import Highest, History
 from .model import Model
 from .rate import WINDOW, Rate
+from .waits import Waits
 
 PASSING_ERRORS = {"UnavailableError", "CommitUnknownError"}
 
@@ -343,9 +344,14 @@ def sustained(history):
     yield from history.rate.shortfalls()
 
 
+def timely(history):
+    """The calls of slow readers and of crowds end, and are refused only around a fault."""
+    yield from history.waits.faults()
+
+
 CHECKERS = [
     saved, receipts, once, named_writers, exact, conflicts, serializable, statements, lifecycles,
-    all_or_none, bank, fresh, times, kept, sound, sustained,
+    all_or_none, bank, fresh, times, kept, sound, sustained, timely,
 ]  # fmt: skip
 
 
@@ -357,6 +363,8 @@ def faces_that_saved(events):
 def _doubts(history, trimmed):
     if history.rate.demanded and history.rate.calm_seconds < WINDOW:
         yield "there was too little calm between the faults to judge the rate"
+    for who in history.waits.unanswered():
+        yield f"no {who} had an answer in the calm"
     if trimmed and not any(event["start_is_gone"] for event in history.events["trimming"]):
         yield "the lake log was never trimmed"
     wanted = {face for load in history.events["load"] for face in load.get("faces", [])}
@@ -395,7 +403,7 @@ def _figures(history):
         figures["rows read"] += read["count"] if read["digest"] else 0
     figures["statements over several tables"] = len(history.events["statement"])
     figures["floors of the lake log"] = sum(e["floors"] for e in history.events["trimming"][-1:])
-    figures.update(history.rate.figures())
+    figures.update(history.rate.figures() | history.waits.figures())
     figures["steps in tables' lives"] = len(history.events["lifecycle"])
     figures["own writes read back"] = len(history.events["own write"])
     figures["verified"] = len(history.events["verified"])
@@ -405,6 +413,7 @@ def _figures(history):
 def verify(events, clock_error=0.0, spells=(), trimmed=False):
     history = History(events, clock_error)
     history.rate, history.last_with = Rate(history, spells), {}
+    history.waits = Waits(history, spells)
     history.replayed = [found for table in history.tables for found in _replay(history, table)]
     report = Report(_figures(history), doubts=list(_doubts(history, trimmed)))
     report.count_faults(events)

@@ -20,10 +20,10 @@ class Network:
     def __init__(self):
         self._links = {}
 
-    def link(self, source, target, address):
+    def link(self, source, target, address, delay=0):
         """Gives the address at which the source reaches the target."""
         pipe, env = subprocess.PIPE, {"GOMAXPROCS": "2"}
-        command = [go_tool("link"), address]
+        command = [go_tool("link"), address, f"{delay}s"]
         proxy = subprocess.Popen(command, stdin=pipe, stdout=pipe, env=env, text=True, bufsize=1)
         self._links[source, target] = proxy
         return proxy.stdout.readline().strip()
@@ -114,9 +114,9 @@ class Cluster(ExitStack):
         self.callback(node.kill)
         self.nodes.append(node.start())
 
-    def endpoints(self, party):
+    def endpoints(self, party, delay=0):
         """The URLs by which a party reaches the store, which partitions can cut."""
-        links = (self.network.link(party, node.name, node.address) for node in self.nodes)
+        links = (self.network.link(party, node.name, node.address, delay) for node in self.nodes)
         return ",".join(f"http://{link}" for link in links)
 
     def recovered(self):

@@ -220,6 +220,18 @@ class Faults:
     def outage(self):
         self._cloud(outage=True)
 
+    def long_outage(self):
+        self.cluster.set_cloud(outage=True)
+        self._wait(self.options.freeze)
+        self.cluster.set_cloud(heal=True)
+
+    def freeze_store(self):
+        for node in self.nodes:
+            node.freeze()
+        self._wait(self.options.freeze)
+        for node in self.nodes:
+            node.thaw()
+
     def lagging_listing(self):
         self.cluster.set_cloud(listing_lag_ms=self.random.choice([5_000, 30_000]))
 

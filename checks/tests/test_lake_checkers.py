@@ -173,6 +173,21 @@ def replay_after_a_transaction(unnamed):
     return doctor
 
 
+def call(asked, answered, error=None):
+    """A reader's call that may take 5 s, beside a fault from 100 to 130 s."""
+
+    def doctor(record):
+        record.note("fault", 100, name="outage")
+        record.note("healed", 130, thaw=0)
+        record.note("load ended", 200)
+        for name, start, end, failure in [("good", 1, 2, None), ("other", asked, answered, error)]:
+            record.note("asked", start, call=name, who="Visitor", within=5)
+            if end:
+                record.note("answered", end, call=name, error=failure)
+
+    return doctor
+
+
 def unversioned_reply(record):
     """The catalog says "saved" and no more, and a later read lacks the commit."""
     record.find("reply", attempt=APPEND)["commits"] = {}
@@ -248,6 +263,12 @@ DOCTORED = {
         "a stall": stream([*range(40), *range(50, 80)]),
         "no recovery": stream(range(40), faults=[(40, 45)]),
     },
+    "timely": {
+        "a slow answer": call(50, 56),
+        "no answer": call(110, None),
+        "a slow recovery": call(110, 156),
+        "a refusal in the calm": call(151, 152, "UnavailableError"),
+    },
     "all or none": {
         "a torn snapshot": change("snapshot", LATEST, versions={"a": 2, "b": 1}),
         "a part is missing": change(
@@ -299,6 +320,9 @@ HONEST = {
     "the next batch came with the name": replay_after_a_transaction(unnamed=["b"]),
     "one saw the other": watch_each_other(saw=1),
     "an engine's rewrite": rewrite("iceberg"),
+    "a wait through a fault": call(98, 152),
+    "a refusal in a fault": call(98, 128, "UnavailableError"),
+    "a call that the end cut off": call(197, None),
     "a stall within a fault": stream([*range(40), *range(50, 80)], faults=[(40, 45)]),
 }
 

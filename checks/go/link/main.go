@@ -1,5 +1,6 @@
-// Command link is a TCP proxy to one address, which can be cut in either direction. It prints where
-// it listens, takes one order a line on stdin, and ends with its input.
+// Command link is a TCP proxy to one address, which can be cut in either direction. Its second
+// argument delays all that goes to the address. It prints where it listens, takes one order a line on
+// stdin, and ends with its input.
 //
 //	out    holds whatever goes to the address
 //	back   holds whatever comes from it
@@ -20,6 +21,7 @@ var (
 	lock   sync.Mutex
 	healed = sync.NewCond(&lock)
 	cut    = map[string]bool{}
+	delay  time.Duration
 )
 
 func awaitOpen(way string) {
@@ -35,6 +37,9 @@ func carry(way string, from, to net.Conn) {
 	buffer := make([]byte, 16<<10)
 	for {
 		n, readErr := from.Read(buffer)
+		if way == "out" {
+			time.Sleep(delay)
+		}
 		awaitOpen(way)
 		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
 			return
@@ -65,6 +70,9 @@ func serve(listener net.Listener, address string) {
 func main() {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
+		log.Fatal(err)
+	}
+	if delay, err = time.ParseDuration(os.Args[2]); err != nil {
 		log.Fatal(err)
 	}
 	fmt.Println(listener.Addr())
