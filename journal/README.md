@@ -10,6 +10,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [inbox.md](inbox.md): 400 writers share one log with nothing but the bucket, in lanes that follow the load.
 - [board.md](board.md): answers on one overwritten object, so that writers in an inbox read no log.
 - [inbox-tails.md](inbox-tails.md): with no relay, the stragglers of an outage, a storm's first commits, and two ideas for transactions that lost.
+- [driver.md](driver.md): why transactions collapsed with no relay, and the one writer that now drives them all.
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
 - [relays.md](relays.md): how writers find, trust and leave relays, and what hedging buys.
 - [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.

@@ -75,7 +75,7 @@ had not been placed last at all: their writers went by a width they had seen lon
 have less room for it. Taking the lake log helps the median and not the tail, and was not worth a second kind of request.
 
 **Left.** With no relay a hot transaction takes a second. So by its figure, which counts any wait over a second, `stalls-bucket` never drains; and it does have
-little room to catch up, with waits of up to 11 s around a 5 s outage.
+little room to catch up, with waits of up to 11 s around a 5 s outage. See [driver.md](driver.md) for what did help.
 
 ## A direct writer beside a busy relay
 
