@@ -12,6 +12,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [inbox-tails.md](inbox-tails.md): with no relay, the stragglers of an outage, a storm's first commits, and two ideas for transactions that lost.
 - [driver.md](driver.md): why transactions collapsed with no relay, and the one writer that now drives them all.
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
+- [relay-overload.md](relay-overload.md): a relay past its limit for minutes, frozen there, and flooded with large calls.
 - [relays.md](relays.md): how writers find, trust and leave relays, and what hedging buys.
 - [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.
 - [verdict-horizon.md](verdict-horizon.md): why the lake forgets verdicts after half a minute, and why that is safe.

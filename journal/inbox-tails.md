@@ -85,3 +85,7 @@ Now a direct writer that has lost twice, last to a committer that holds the log,
 
 Simulated, with 4 of the 400 writers direct, 4 tables and 10% transactions, on four seeds. The direct writers' median fell from 15 to 21 s, with some commits never saved, to 0.5 to 0.7 s.
 The p99 of the others on the hottest table was 1,901, 181, 951 and 1,428, and is 509, 896, 1,057 and 694. So they still pay, and such writers should use `auto`.
+
+A fault check with one writer in five direct then saved 14 commits a second, where it had saved 23, both on an overloaded machine. So I simulated its mix with the rule on and off
+(`waits relays=2 writers=40 rate=40 direct=8 cut_off=16 tables=12 multi=0.2`, four seeds). Every class of writer had a lower median with it, on every seed: the direct ones 276 to 322 ms against 611 to 1,244,
+and the others on the hottest table 103 to 133 against 160 to 173. That does not blame the rule, though simulated time has CPU to spare, and that machine had none.
