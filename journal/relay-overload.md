@@ -21,7 +21,7 @@ Each of N waiting writers has to hear something every second, and a ping costs t
 | **Book each ping** | Every answer names the first free moment in a schedule of 2,500 a second for each thread |
 
 The old rule went by the length of the queue, which says nothing of how many are asking. A schedule needs no count of them: ten writers get no peace at all, and 2,000 get 0.8 s.
-Their pings are also evenly spread, so some find out at once. The longer patience went too, as the turnstile keeps pings prompt enough: in five runs of overload with no fault, of 30 to 90 s, writers left the relay twice in all.
+Their pings are also evenly spread, so some find out at once. The longer patience went too, as the turnstile keeps pings prompt enough: in seven runs of overload with no fault, of 30 to 90 s, writers left the relay twice in all.
 
 The price is about 18% of a thread while 2,000 wait on it, going by its profile. Beyond 2,000 a thread, the last writer finds out later than 1.5 s.
 
