@@ -22,6 +22,10 @@ After 32 positions with no end, it now probes 8, 16, 32 and more positions ahead
 
 This also serves a lone reader on a slow link, and a committer that is short of CPU.
 
+It was not quite the end of it. The black-box check put readers behind a round trip of 2 s, on a table with a retention of 15 s. A floor then covered every goal before it was confirmed,
+and each time the read began again. After 30 s of that, a reader now gets `Expired`, as any scan that outlasts the retention does.
+The test for that still ran for ever, because the search for the highest floor chased its end as well. It now stops in the same way.
+
 ## A lobby
 
 I expected that to be most of the cure. It was not: each read ends, but a slow one costs several times as much, which keeps a busy thread behind for good.

@@ -313,3 +313,23 @@ async fn a_writer_that_waits_behind_a_trimmed_part_learns_from_the_board_that_th
 
     assert_eq!(timeout(MINUTE, writer.append(tables[0])).await, Ok(Ok(last + 1)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_is_slower_than_the_retention_is_told_so() {
+    let world = World::new(1);
+    let (slow, other) = (world.process(), world.process());
+    let table = other.create("t", SECOND, SECOND).await;
+    let churn = async {
+        loop {
+            other.append(table).await.unwrap();
+            other.vacuum(table).await;
+            sleep(MINUTE * 10).await;
+        }
+    };
+    slow.faulty.script(|_, _| Some(Fault::Stall(HOUR * 3)));
+    let read = timeout(HOUR * 100, slow.logs.view_named("t", Target::Latest));
+    tokio::select! {
+        read = read => assert!(matches!(read, Ok(Err(Error::Expired(_)))), "{read:?}"),
+        never = churn => never,
+    }
+}

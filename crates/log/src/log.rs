@@ -167,7 +167,7 @@ impl Log {
         let calls = self.refresh_calls.load(Ordering::SeqCst);
         let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
         let is_back = self.skimmed.lock().as_ref().is_some_and(|(_, at)| asked < *at + RETURNING);
-        let need = if is_back { Need::Whole } else { need };
+        let need = if is_back && need == Need::Gist { Need::Whole } else { need };
         // Boxed because nearly every future holds this one, some several times over.
         let head = Box::pin(self.read_confirmed(from, need)).await?;
         if head.is_abridged {

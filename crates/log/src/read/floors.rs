@@ -1,8 +1,11 @@
 //! Finding the highest floor (R1).
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
 use ledgerline_bucket::Haste;
-use ledgerline_format::{Checkpoint, Floor, Position, Result, layout};
+use ledgerline_format::{Checkpoint, Error, Floor, Position, Result, layout};
+use tokio::time::Instant;
 
 use crate::Log;
 
@@ -46,6 +49,30 @@ impl Floors {
     }
 }
 
+/// A read begins again whenever a floor overtakes it. One that takes longer than the log's
+/// retention would do so for ever. By default there is no limit: a writer has its own timeout.
+#[derive(Default)]
+pub(super) struct Restarts {
+    until: Option<Instant>,
+    count: u32,
+}
+
+impl Restarts {
+    pub fn within(span: Duration) -> Self {
+        Self { until: Some(Instant::now() + span), count: 0 }
+    }
+
+    /// The first is always allowed, as the process may only have been paused.
+    pub fn allow(&mut self) -> Result<()> {
+        self.count += 1;
+        if self.count == 1 || self.until.is_none_or(|until| Instant::now() < until) {
+            return Ok(());
+        }
+        let why = "versions expire faster than this process reads them: lengthen the retention";
+        Err(Error::Expired(why.to_owned()))
+    }
+}
+
 impl Log {
     /// Every floor published before this call. One request, unless there is a new one.
     pub async fn floors(&self, known: Floors, haste: Haste) -> Result<Floors> {
@@ -54,18 +81,24 @@ impl Log {
             reported if reported > known.count => vec![reported - 1, reported],
             _ => vec![known.count],
         };
-        // Each round probes further apart (0, 1, 4, 13, ...), until the next number is missing.
+        // Each round probes further apart (0, 1, 4, 13, ...), until it has all the floors before one
+        // that it has seen missing. That one may be there by now, and so on for ever.
+        let mut missing = u64::MAX;
         for leaps in [1, 4].into_iter().chain(std::iter::repeat(12)) {
             let keys: Vec<_> =
                 numbers.iter().map(|&number| layout::floor(self.id, number)).collect();
             let found = try_join_all(keys.iter().map(|key| self.objects.read(key, haste))).await?;
-            for (&number, floor) in numbers.iter().zip(&found) {
-                floor.inspect(|floor| known.saw(number, *floor));
+            for (&number, floor) in numbers.iter().zip(found) {
+                match floor {
+                    Some(floor) => known.saw(number, floor),
+                    None => missing = missing.min(number),
+                }
             }
-            if numbers.iter().zip(&found).any(|(&n, floor)| n == known.count && floor.is_none()) {
+            if known.count >= missing {
                 break;
             }
-            numbers = (0..leaps).map(|leap| known.count + 3u64.pow(leap) / 2).collect();
+            let ahead = (0..leaps).map(|leap| known.count + 3u64.pow(leap) / 2);
+            numbers = ahead.filter(|number| *number < missing).collect();
         }
         let mut last = self.last_floors.lock();
         *last = known.or_later(*last);

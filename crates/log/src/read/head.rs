@@ -12,7 +12,7 @@ use ledgerline_format::{
     Checkpoint, Error, Floor, Hint, Position, Result, Segment, State, Tail, Time, layout,
 };
 
-use super::Floors;
+use super::floors::{Floors, Restarts};
 use crate::Log;
 
 /// The most positions probed at once.
@@ -111,24 +111,38 @@ impl Log {
         let is_far = |(head, staleness): &(Head, Duration)| {
             head.positions_in(*staleness, self.objects.now()) > NEAR
         };
+        let restarts = &mut match need {
+            Need::Prompt => Restarts::default(),
+            Need::Whole | Need::Gist => Restarts::within(self.objects.policy().patience),
+        };
         let mut head = match from {
             _ if need == Need::Gist && from.as_ref().is_none_or(is_far) => {
-                self.open_to(Floors::default(), need).await?
+                self.open_to(Floors::default(), need, restarts).await?
             }
-            Some((head, staleness)) => self.read_on(head, staleness).await?,
-            None => self.open(Floors::default()).await?,
+            Some((head, staleness)) => self.catch_up(head, staleness, restarts).await?,
+            None => self.open_to(Floors::default(), Need::Whole, restarts).await?,
         };
         loop {
             head.floors = self.floors(head.floors, Haste::Copies(2)).await?;
             if !head.floors.cover(head.state.position) {
                 return Ok(head);
             }
-            head = self.open(head.floors).await?;
+            restarts.allow()?;
+            head = self.open_to(head.floors, Need::Whole, restarts).await?;
         }
     }
 
     /// Reads on past all that was written before this call. The result is unconfirmed.
     pub(crate) async fn read_on(&self, head: Head, staleness: Duration) -> Result<Head> {
+        self.catch_up(head, staleness, &mut Restarts::default()).await
+    }
+
+    async fn catch_up(
+        &self,
+        head: Head,
+        staleness: Duration,
+        restarts: &mut Restarts,
+    ) -> Result<Head> {
         let floors = head.floors;
         let expected = head.positions_in(staleness, self.objects.now());
         let result = async {
@@ -144,7 +158,7 @@ impl Log {
         match result.await {
             // Perhaps only the work of a paused writer, on positions that were trimmed.
             Err(Error::Corrupt { .. }) => {
-                self.open(self.floors(floors, Haste::Normal).await?).await
+                self.open_to(self.floors(floors, Haste::Normal).await?, Need::Whole, restarts).await
             }
             result => result,
         }
@@ -152,10 +166,10 @@ impl Log {
 
     /// Finds the head with no earlier one to go by. The result is unconfirmed.
     pub(crate) async fn open(&self, floors: Floors) -> Result<Head> {
-        self.open_to(floors, Need::Whole).await
+        self.open_to(floors, Need::Whole, &mut Restarts::default()).await
     }
 
-    async fn open_to(&self, floors: Floors, need: Need) -> Result<Head> {
+    async fn open_to(&self, floors: Floors, need: Need, restarts: &mut Restarts) -> Result<Head> {
         let mut floors = floors.or_later(*self.last_floors.lock());
         loop {
             if floors.last == Some(Floor::Gone) {
@@ -170,6 +184,7 @@ impl Log {
             if floors.count == count {
                 return result;
             }
+            restarts.allow()?;
         }
     }
 

@@ -39,11 +39,11 @@ pub(crate) async fn on_own_task<T: Send + 'static>(
     AbortOnDropHandle::new(tokio::spawn(work)).await.map_err(|_| stopping())?
 }
 
-/// A short cut that fails leaves the long way. But if the bucket or the process is overwhelmed,
-/// the long way would only make it more so.
+/// A short cut that fails leaves the long way. But if it failed because the bucket or the process
+/// is too slow, the long way would only make them slower.
 fn short_cut<T>(tried: Result<T>) -> Result<Option<T>> {
     match tried {
-        Err(error @ Error::Unavailable(_)) => Err(error),
+        Err(error @ (Error::Unavailable(_) | Error::Expired(_))) => Err(error),
         tried => Ok(tried.ok()),
     }
 }
