@@ -9,6 +9,9 @@ use tokio::time::Instant;
 
 use crate::Log;
 
+/// Two restarts in less time than this may be only bad luck.
+const RESTARTS_FOR: Duration = Duration::from_secs(30);
+
 /// What is known of a log's floors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Floors {
@@ -58,8 +61,8 @@ pub(super) struct Restarts {
 }
 
 impl Restarts {
-    pub fn within(span: Duration) -> Self {
-        Self { until: Some(Instant::now() + span), count: 0 }
+    pub fn limited() -> Self {
+        Self { until: Some(Instant::now() + RESTARTS_FOR), count: 0 }
     }
 
     /// The first is always allowed, as the process may only have been paused.

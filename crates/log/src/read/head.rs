@@ -113,7 +113,7 @@ impl Log {
         };
         let restarts = &mut match need {
             Need::Prompt => Restarts::default(),
-            Need::Whole | Need::Gist => Restarts::within(self.objects.policy().patience),
+            Need::Whole | Need::Gist => Restarts::limited(),
         };
         let mut head = match from {
             _ if need == Need::Gist && from.as_ref().is_none_or(is_far) => {
