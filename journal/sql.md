@@ -36,6 +36,9 @@ Floats stayed wrong for longest. DataFusion's common type for a float and a deci
 the wrong rows. The random statements never met it, as their numbers were short. A rewrite in the analyser comes too late, since a result's types have been told by then. So `floats.rs` is applied to the
 plan first. Going back to float literals would have mended this too, and broken decimals again.
 
+Mending one form at a time left subqueries, `VALUES`, tuples and every function of lists. The first two are now mended as well. For the rest, and for whatever we have not thought of, the casts from a float to a decimal
+are counted before and after DataFusion's coercion, and a statement that has gained one is refused.
+
 ## What the checks found
 
 - 1,186 random statements (nulls, correlated subqueries, merges of up to four clauses) were run beside DuckDB 1.5.5. One differed:

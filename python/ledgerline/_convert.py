@@ -64,11 +64,23 @@ def _capsule(rows: Any) -> object:
     try:
         if _is(rows, "pandas", "DataFrame") or not hasattr(rows, "__arrow_c_stream__"):
             rows = _to_arrow(rows)
+        if _has_null_rows(rows):
+            raise InvalidInputError("a whole row cannot be null: drop it, or make its fields null")
         return rows.__arrow_c_stream__()
     except InvalidInputError:
         raise
     except (TypeError, ValueError, OverflowError, NotImplementedError) as error:
         raise InvalidInputError(f"these rows cannot be read as Arrow: {error}") from error
+
+
+def _has_null_rows(rows: Any) -> bool:
+    """A column of structs passes for rows, but its stream forgets which of them were null."""
+    if _is(rows, "polars", "Series"):
+        return bool(rows.null_count())
+    if _is(rows, "pandas", "Series"):
+        return bool(rows.hasnans)
+    nulls = getattr(rows, "null_count", 0)
+    return isinstance(nulls, int) and nulls > 0
 
 
 def _to_arrow(rows: Any) -> Any:

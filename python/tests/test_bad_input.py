@@ -6,6 +6,7 @@ from datetime import UTC, date, datetime
 
 import ledgerline as ll
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pytest
 from conftest import SCHEMA, ids, rows
@@ -153,3 +154,12 @@ def test_a_list_of_times_is_not_cut_to_fit(lake, times):
         with pytest.raises(Invalid, match="'at'"):
             table.append(given)
     assert table.append({"at": [datetime(2027, 1, 1), None]}).version == 1
+
+
+def test_a_null_row_is_not_stored_as_zeros(lake):
+    table = lake.create_table("counts", pa.schema([("n", pa.int64())]))
+    given = pa.chunked_array([[{"n": 1}, None]])
+    for column in given, pl.Series(given), pd.Series(pd.arrays.ArrowExtensionArray(given)):
+        with pytest.raises(Invalid, match="whole row"):
+            table.append(column)
+    assert table.append(given.drop_null()).version == 1

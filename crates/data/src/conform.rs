@@ -236,7 +236,7 @@ fn trim(list: ListArray) -> Result<ListArray, ArrowError> {
     ListArray::try_new(item, offsets, values.slice(first, last - first), nulls)
 }
 
-fn item_of(list: &DataType) -> Option<Arc<ArrowField>> {
+pub fn item_of(list: &DataType) -> Option<Arc<ArrowField>> {
     match list {
         DataType::List(item)
         | DataType::LargeList(item)

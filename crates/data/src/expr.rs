@@ -16,7 +16,7 @@ use ledgerline_format::{Bounds, Error, Field, Filter, Result, Time};
 use crate::conform::{Conform, Origin, cast};
 use crate::prune::filter_against;
 use crate::types::{Form, is_nested};
-use crate::{Shape, arrow_type, checked, filter_for, invalid};
+use crate::{Shape, arrow_type, checked, filter_for, floats, invalid};
 
 /// A condition on rows.
 #[derive(Clone, Debug)]
@@ -136,7 +136,11 @@ fn resolve(shape: &Shape, expr: Expr, now: Time) -> Result<Expr> {
     });
     let check = |expr| Ok(checked(&expr, &schema).map_or(Transformed::no(expr), Transformed::yes));
     let safe = unqualified.and_then(|expr| expr.data.transform_up(check));
-    let coerced = safe.and_then(|expr| simplifier.coerce(expr.data, &schema));
+    let coerced = safe.and_then(|expr| {
+        let written = floats::roundings(&expr.data, &schema)?;
+        let coerced = simplifier.coerce(expr.data, &schema)?;
+        floats::refuse_unasked(written, floats::roundings(&coerced, &schema)?).map(|()| coerced)
+    });
     coerced.and_then(|expr| simplifier.simplify(expr)).map_err(bad_expression)
 }
 

@@ -1,14 +1,15 @@
 //! Where a float meets a decimal, the float's type wins.
 //!
 //! DataFusion would cast the float to a decimal of 15 places, so that `coalesce(f, 0.0)` rounds
-//! every value, and `f IN (0.0)` matches 1e-20.
+//! every value, and `f IN (0.0)` matches 1e-20. Inside lists and tuples, that is refused instead.
 
 use arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Between, BinaryExpr, Case, Cast, Expr, ExprSchemable, cast, lit};
 
-use crate::conform;
+use crate::conform::{self, item_of};
 
 /// Whether a function only picks among its arguments or gathers them, and so gives them one type.
 pub(crate) fn blends(call: &ScalarFunction) -> bool {
@@ -50,6 +51,42 @@ pub fn widest<'a>(kinds: impl Iterator<Item = &'a DataType>) -> Option<&'a DataT
 pub(crate) fn convert(decimal: &Expr, float: &DataType) -> Result<Expr> {
     let Some(value) = decimal.as_literal() else { return Ok(cast(decimal.clone(), float.clone())) };
     Ok(lit(ScalarValue::try_from_array(&conform::cast(&value.to_array()?, float)?, 0)?))
+}
+
+/// How many of the casts in `expr` make a float a decimal.
+pub fn roundings(expr: &Expr, schema: &DFSchema) -> Result<usize> {
+    let mut count = 0;
+    expr.apply(|expr| {
+        if let Expr::Cast(Cast { expr, field }) = expr {
+            let from = expr.get_type(schema);
+            count += usize::from(from.is_ok_and(|from| rounds(&from, field.data_type())));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(count)
+}
+
+/// Fails if coercion has made more [`roundings`] than were written.
+pub fn refuse_unasked(written: usize, coerced: usize) -> Result<()> {
+    if coerced > written {
+        return plan_err!(
+            "a float would be rounded to meet a decimal: cast one to the other's type"
+        );
+    }
+    Ok(())
+}
+
+fn rounds(from: &DataType, to: &DataType) -> bool {
+    match (from, to, item_of(from).zip(item_of(to))) {
+        (.., Some((from, to))) => rounds(from.data_type(), to.data_type()),
+        (DataType::Struct(from), DataType::Struct(to), _) => {
+            from.iter().zip(to).any(|(by_place, to)| {
+                let from = from.find(to.name()).map_or(by_place, |(_, by_name)| by_name);
+                rounds(from.data_type(), to.data_type())
+            })
+        }
+        _ => from.is_floating() && to.is_decimal(),
+    }
 }
 
 /// The operands of `expr`, in groups that must each come to one type.

@@ -14,8 +14,9 @@ use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableWithJoins}
 use datafusion::sql::sqlparser::parser::Parser;
 use ledgerline::{Result, Time};
 
-use crate::arithmetic::{Arithmetic, prefer_floats};
+use crate::arithmetic::Arithmetic;
 use crate::dialect::Ledgerline;
+use crate::floats::{prefer_floats, refuse_rounding, unround_values};
 use crate::sum::ExactSum;
 use crate::tables::quoted;
 use crate::{Answer, failed, invalid};
@@ -50,7 +51,7 @@ impl Engine {
 
     pub async fn plan(&self, statement: ast::Statement) -> Result<LogicalPlan> {
         let plan = self.0.state().statement_to_plan(Parsed::Statement(statement.into())).await;
-        plan.and_then(prefer_floats).map_err(failed)
+        plan.and_then(unround_values).and_then(prefer_floats).map_err(failed)
     }
 
     /// Its rows are computed when they are read. It refuses a plan with any effect of its own.
@@ -59,7 +60,9 @@ impl Engine {
         reading.with_allow_statements(false).verify_plan(&plan).map_err(failed)?;
         // Once more, for the casts that a write has added since planning.
         let plan = prefer_floats(plan).map_err(failed)?;
-        Ok(Answer::query(DataFrame::new(self.0.state(), plan)))
+        let state = self.0.state();
+        refuse_rounding(&plan, state.config_options()).map_err(failed)?;
+        Ok(Answer::query(DataFrame::new(state, plan)))
     }
 
     /// The value of a constant, as a time.

@@ -12,6 +12,7 @@ mod create;
 mod dialect;
 mod edits;
 mod engine;
+mod floats;
 mod session;
 mod statement;
 mod sum;

@@ -45,6 +45,8 @@ fn a_fraction_is_as_exact_as_what_it_meets() {
     };
     assert!(holds("g = 0.1") && holds("g in (0.1, 7)") && !holds("g > 0.1"));
     assert!(!holds("n = 9007199254740993.0") && !holds("n in (9007199254740993, 0.5)"));
+    let rounded = Predicate::new(&shape, parse(&shape, "[g] = [0.1]").unwrap(), Time(0));
+    assert!(matches!(rounded, Err(Error::InvalidInput(why)) if why.contains("would be rounded")));
     assert!(holds("p = 0.1 + 0.2") && holds("sqrt(0.25) = 0.5"));
 
     let update = |p: &str, g: &str| {
