@@ -51,6 +51,10 @@ The first trial, with its freeze of 25 s, now takes 39 requests a read, and its 
 | A place for the whole of a read | Many callers of one handle share a single look at the head, and would each take a place for it |
 | Share one look among a process's handles | They may have different credentials |
 
+**On a quiet machine** of 32 cores, `crowd` ran three times on `f92f0f4` and on `7d0742c`, in turn. Before, the reads' backlog outlasted the 35 s that were left, and 3,034, 2,438 and 171 reads never finished.
+After, it drained in 6.69, 5.75 and 6.17 s, and all finished. The analysts' memory went from 10,945, 9,457 and 8,361 MB to 1,896, 1,818 and 2,159, and the commits' backlog from 7.16, 5.03 and 5.73 s to 4.31, 4.12 and 4.27.
+In plain `corvid` the appends' p99 was higher each time: 130, 130 and 128 ms before, and 136, 170 and 135 after. Which change did that, if any, is not known.
+
 ## A third fault, found by reading
 
 A read tries a short cut first, such as a label, and on any error went the long way, through the lake's whole list of names. So a read that timed out came straight back as a dearer one.

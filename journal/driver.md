@@ -90,6 +90,10 @@ With real processes, `stalls-bucket` was run with its store on 8 cores of a busy
 
 There 20 s of `storm-bucket` gave 283 / 592 and $17.5 before, and 281 / 573 and $17.6 after.
 
+**On a quiet machine** of 32 cores, 30 s of `corvid` with no relay ran three times on `f92f0f4` and on `7d0742c`, in turn. Transactions went from 1,000 / 2,115, 1,034 / 2,692 and 939 / 2,808 to 364 / 1,329, 381 / 982 and 399 / 1,447.
+Appends went from 377 / 1,117, 408 / 1,270 and 349 / 1,115 to 278 / 875, 281 / 671 and 293 / 1,163, and the cost from $36 to $33 or $34. Both saved every commit: **the old code did not collapse here**, so this does not show that the collapse is cured.
+The second old run was [void](../docs/performance.md#a-void-run). One `stalls-bucket` of `7d0742c` drained its backlog in **5.6 s**.
+
 **What it costs.** The start of a storm is slower, while the first transactions drive for themselves and the tables change hands: the p99 of writers' first commits went from 1,105 to 1,224,
 and with the check's load from 2,092 to 2,551. A small lake that has a driver pays about a tenth more.
 
