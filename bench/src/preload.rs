@@ -60,6 +60,8 @@ pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time
     let tables = create_tables(&lake, workload).await?;
     for tick in 0..TICKS {
         if !past.tick.is_zero() {
+            // A checkpoint may be reading the clock, and a leap meanwhile would leave it behind.
+            lake.logs().objects().prepare_to_stamp().await?;
             *behind.lock() = Env::system().now().since(dawn + past.tick * tick as u32);
         }
         let spells = |rank| past.spells(rank, tick)..past.spells(rank, tick + 1);
