@@ -62,13 +62,13 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
         Request::Withdraw(id) => {
             Admission::Append(Record::Refused { id: *id, refusal: Refusal::Withdrawn })
         }
-        Request::Write(write) | Request::LastPart(write, _) if state.is_queued(write.id) => {
+        Request::Write(write) if state.is_queued(write.id) => {
             match write.part {
                 Some(_) => Admission::Blocked(None),
                 None => Admission::Logged,
             }
         }
-        Request::Write(write) | Request::LastPart(write, _) => match check(state, tail, write) {
+        Request::Write(write) => match check(state, tail, write) {
             Ok(()) => {
                 let Write { id, action, part, .. } = write.clone();
                 Admission::Append(Record::Accepted { id, action, part })

@@ -13,9 +13,6 @@ use crate::{
 pub enum Request {
     /// Put this in the log.
     Write(Write),
-    /// The same, for a transaction's last part. With the tickets of its others, a committer that
-    /// takes it from the inbox can ask for the verdict long before its writer could.
-    LastPart(Write, Vec<Ticket>),
     /// Refuse this request unless it already has an outcome, and give the outcome.
     Withdraw(RequestId),
     /// Give the outcome of a part. The verdict, if the sender has it, saves a look at the lake log.
@@ -46,7 +43,7 @@ impl Request {
     /// What it asks.
     pub fn question(&self) -> Question {
         match self {
-            Self::Write(write) | Self::LastPart(write, _) => match &write.part {
+            Self::Write(write) => match &write.part {
                 None => Question::Outcome(write.id, None),
                 Some(part) => Question::Place(TxnId { request: write.id, attempt: part.attempt }),
             },

@@ -7,8 +7,8 @@
 //! goes on from it as from a root, and confirms the result by a floor.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_bucket::Haste;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{
@@ -16,15 +16,9 @@ use ledgerline_format::{
 };
 use ledgerline_manifest::CommitColumns;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
-use crate::{Base, Floors, Head, Log, Logs};
+use crate::{Base, Floors, Head, Log};
 
-const GISTS_PER_CHECKPOINT: u64 = 8;
-/// A log whose positions are further apart than this is not worth a gist's put.
-const BUSY: Duration = Duration::from_millis(250);
-/// However quick the store, gists are no closer than this.
-const SOONEST: Duration = Duration::from_millis(80);
 const MOST_BYTES: usize = 2 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,38 +41,15 @@ impl Framed for Gist {
     const KIND: u8 = b'J';
 }
 
-impl Logs {
-    /// Call it with each confirmed head whose last segment this process wrote.
-    pub(crate) fn write_gist_if_due(&self, log: &Arc<Log>, head: &Arc<Head>) {
-        let (position, now) = (head.state.position, Instant::now());
-        let every = self.0.options.checkpoint_every.div_ceil(GISTS_PER_CHECKPOINT).max(1);
-        let mut last = log.last_gist.lock();
-        if position % every != 0 || last.is_some_and(|(_, at)| now - at < SOONEST) {
-            return;
-        }
-        let is_busy = |(earlier, at): (Position, Instant)| {
-            (now - at).div_duration_f64(BUSY) <= position.saturating_sub(earlier) as f64
-        };
-        if last.replace((position, now)).is_some_and(is_busy) && !head.is_heavy() {
-            let (log, head) = (log.clone(), head.clone());
-            // Nothing waits for it, not even a process that is closing.
-            tokio::spawn(async move {
-                if let Err(error) = log.write_gist(&head).await {
-                    tracing::debug!(log = ?log.id, %error, "a gist was not written");
-                }
-            });
-        }
-    }
-}
-
 impl Log {
-    async fn write_gist(&self, head: &Head) -> Result<()> {
-        let Some(checkpoint) = head.state.checkpoints.newest() else { return Ok(()) };
-        let Some(commits) = head.tail.after(checkpoint.mark.version) else { return Ok(()) };
+    /// The gist of a confirmed head, encoded, unless it can have none.
+    pub async fn gist_of(&self, head: &Head) -> Result<Option<Bytes>> {
+        let Some(checkpoint) = head.state.checkpoints.newest() else { return Ok(None) };
+        let Some(commits) = head.tail.after(checkpoint.mark.version) else { return Ok(None) };
         let base = self.base(Some(checkpoint)).await?;
         if self.id != LogId::Lake && base.definition.is_none() {
             // The checkpoint is from before the table's creation, so version 0 would be left out.
-            return Ok(());
+            return Ok(None);
         }
         let gist = codec::encode(&Gist {
             log: self.id,
@@ -90,10 +61,7 @@ impl Log {
             stretch: base.stretch.clone(),
             commits: commits.iter().collect(),
         });
-        if gist.len() > MOST_BYTES {
-            return Ok(());
-        }
-        self.objects.put(&layout::gist(self.id), gist, Haste::Idle).await
+        Ok((gist.len() <= MOST_BYTES).then_some(gist))
     }
 
     /// The abridged head that the gist holds, if there is one and it makes sense.

@@ -1,28 +1,19 @@
-//! Follows a lake's logs, and commits to them. Knows nothing of rows.
+//! Reads a lake's logs. It cannot write a segment, and knows nothing of rows.
 //!
-//! ```text
-//! Logs ─ read/       heads, floors, views of any version, consistent cuts
-//!      ├ write/      commits, transactions, unknown outcomes, checkpoints
-//!      ├ gist        a short cut to the head of a busy log, for readers
-//!      ├ relay/      finding relays, choosing one, and being one
-//!      └ committer/  the one loop that claims positions, and the inbox
-//! ```
+//! A [`Log`] finds its [`Head`] by probing positions, and never by listing. [`Logs`] has them all, and
+//! gives a [`View`] of a table at any retained version, or of several at one instant.
 //!
-//! Two invariants hold throughout. Nothing leaves this crate until a later floor read has
-//! confirmed it (R1). And clocks decide only when to wait, retry or give up.
+//! A head counts only once a later read of the floor has shown that its position was not trimmed
+//! (R1). Every function here returns such a *confirmed* head, unless it says otherwise.
 
 #![warn(clippy::disallowed_methods)]
 
 mod bases;
-mod committer;
 mod gist;
 mod log;
 mod logs;
 mod read;
-pub mod relay;
-mod write;
 
 pub use log::{Base, Log};
-pub use logs::{Logs, Options, Stats, Via};
-pub use read::{Cut, Floors, Head, Replay, Run, Target, View};
-pub use write::{Edit, Saved, explain};
+pub use logs::Logs;
+pub use read::{Cut, Floors, Head, Replay, Run, Target, View, check_name, trimmed};

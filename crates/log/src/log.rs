@@ -1,28 +1,25 @@
 //! One log, and what this process knows of it.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Checkpoint, Checkpoints, Definition, Error, FileName, LogId, Manifest, Pin, Position, Result,
+    Checkpoint, Checkpoints, Definition, Error, LogId, Manifest, Pin, Position, Result,
     Root, Segment, Stretch, Tail,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::bases::Bases;
-use crate::committer::Door;
 use crate::read::{Floors, Head, Need, on_own_task, stopping};
 
 /// A process that is back within this time does better to follow the log than to skim it again.
 const RETURNING: Duration = Duration::from_secs(1);
 /// A log with a segment this young may well have another by now.
 const LIVELY: Duration = Duration::from_millis(250);
-/// A table remembers an origin's numbers until the origin falls silent, so none lasts for ever.
-const NAMES_PER_ORIGIN: u32 = 1 << 16;
 
 /// What a reader needs of a checkpoint's root.
 #[derive(Debug, Default)]
@@ -51,8 +48,6 @@ pub struct Log {
     known: Mutex<Option<(Arc<Head>, Instant)>>,
     /// The last abridged head, less its commits, and when it was read.
     skimmed: Mutex<Option<(Arc<Head>, Instant)>>,
-    /// Where and when this process last considered writing a gist.
-    pub(crate) last_gist: Mutex<Option<(Position, Instant)>>,
     /// Held by the one reader who waits for a turn, or has it. The rest will share what it reads.
     first_reader: tokio::sync::Mutex<()>,
     refreshing: tokio::sync::Mutex<()>,
@@ -61,11 +56,8 @@ pub struct Log {
     refreshed_for: AtomicU64,
     rechecking: tokio::sync::Mutex<()>,
     bases: Mutex<Bases>,
-    last_data_name: Mutex<Option<FileName>>,
     pub(crate) told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
-    pub(crate) door: Mutex<Option<Door>>,
-    pub(crate) is_checkpointing: AtomicBool,
 }
 
 impl Log {
@@ -76,18 +68,14 @@ impl Log {
             objects,
             known: Mutex::default(),
             skimmed: Mutex::default(),
-            last_gist: Mutex::default(),
             first_reader: tokio::sync::Mutex::default(),
             refreshing: tokio::sync::Mutex::default(),
             refresh_calls: AtomicU64::default(),
             refreshed_for: AtomicU64::default(),
             rechecking: tokio::sync::Mutex::default(),
             bases: Mutex::default(),
-            last_data_name: Mutex::default(),
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),
-            door: Mutex::default(),
-            is_checkpointing: AtomicBool::default(),
         })
     }
 
@@ -177,7 +165,7 @@ impl Log {
             return Ok(Arc::new(head));
         }
         // In this order, or a caller could take the last head for this one.
-        let head = self.publish(head);
+        let head = self.publish(Arc::new(head));
         self.refreshed_for.store(calls, Ordering::SeqCst);
         Ok(head)
     }
@@ -196,31 +184,25 @@ impl Log {
         read.into_iter().chain(self.told_definition.lock().clone()).max_by_key(|it| it.revision)
     }
 
-    pub(crate) fn staleness(&self) -> Duration {
+    /// The floors seen so far. Makes no request.
+    pub fn known_floors(&self) -> Floors {
+        *self.last_floors.lock()
+    }
+
+    /// How long ago the cached head was known to be the newest.
+    pub fn staleness(&self) -> Duration {
         self.known.lock().as_ref().map_or(Duration::MAX, |(_, checked)| checked.elapsed())
     }
 
     /// Shares a confirmed head, and returns the newest one known.
-    pub(crate) fn publish(&self, head: Head) -> Arc<Head> {
+    pub fn publish(&self, head: Arc<Head>) -> Arc<Head> {
         let mut known = self.known.lock();
         let newest = match known.take() {
             Some((other, _)) if other.state.position > head.state.position => other,
-            _ => Arc::new(head),
+            _ => head,
         };
         *known = Some((newest.clone(), Instant::now()));
         newest
-    }
-
-    /// A name for a new data file. Their numbers run on, so the table remembers them cheaply.
-    pub(crate) fn next_data_name(&self) -> FileName {
-        let mut last = self.last_data_name.lock();
-        let name = match *last {
-            Some(last) if last.number < NAMES_PER_ORIGIN => {
-                FileName { stamp: self.objects.now_or_later(), number: last.number + 1, ..last }
-            }
-            _ => self.objects.upload_name(),
-        };
-        *last.insert(name)
     }
 
     /// The segment at a position. It counts for nothing until a floor read confirms it.
@@ -261,7 +243,8 @@ impl Log {
         self.bases.lock().get(checkpoint)
     }
 
-    pub(crate) fn keep_base(&self, checkpoint: Checkpoint, root: &Root) -> Arc<Base> {
+    /// Caches what readers need of a root.
+    pub fn keep_base(&self, checkpoint: Checkpoint, root: &Root) -> Arc<Base> {
         self.keep(Base {
             checkpoint: Some(checkpoint),
             manifest: root.manifest.clone(),

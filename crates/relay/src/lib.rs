@@ -1,22 +1,110 @@
-//! The relay over HTTP. Its logic is in [`ledgerline_log::relay`]; here are its server, its client
-//! and the passes by which one admits the other.
+//! Relays: processes that run committers for many writers.
+//!
+//! A relay holds nothing that is not in the bucket, and it is only ever one more racing committer.
+//! So everything here, from the roster to the choice of a relay, may be wrong at no cost but time.
+//! This module has the logic; a [`Network`] carries its bytes.
 
-mod client;
-mod metrics;
-mod pass;
+#![warn(clippy::disallowed_methods)]
+
+mod contact;
+#[cfg(feature = "http")]
+pub mod http;
+mod intake;
+mod known;
+mod pacer;
+mod room;
+mod roster;
+mod route;
 mod server;
-mod turnstile;
 
-pub use client::Http;
-pub use server::{Args, serve};
+use std::fmt::Debug;
+use std::time::Duration;
 
-/// The path that calls are posted to.
-const CALL: &str = "/v1/call";
-/// The path for calls that need no pass, and only read.
-const READ: &str = "/v1/read";
-/// The header in which `/health` says how many milliseconds calls are waiting for their turn.
-const QUEUE: &str = "ledgerline-queue-ms";
-/// The one in which it says after how many the caller may ask again.
-const PEACE: &str = "ledgerline-peace-ms";
-/// Larger calls have connections and room of their own, so they never hold up ordinary commits.
-const ORDINARY_CALL: u64 = 256 << 10;
+use async_trait::async_trait;
+use bytes::Bytes;
+use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::{Answer, LogId, Request};
+use serde::{Deserialize, Serialize};
+
+use self::known::Relays;
+pub use self::room::{Place, Room};
+pub use self::roster::{Member, roster};
+pub use self::route::{Router, Via};
+pub use self::server::Relay;
+
+/// A relay whose calls wait longer than this for it is overloaded.
+const LONG_QUEUE: Duration = Duration::from_millis(250);
+
+/// Carries calls to relays.
+#[async_trait]
+pub trait Network: Debug + Send + Sync + 'static {
+    /// Hands `call` to [`Relay::serve`] at `address`, and returns its reply. May hang for ever.
+    async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable>;
+
+    /// What [`Relay::health`] says at `address`, unless it cannot be asked. May hang for ever.
+    ///
+    /// This must not wait on the bucket, or a slow store would pass for the death of every relay.
+    async fn health(&self, address: &str) -> Option<Health> {
+        let reply = self.call(address, codec::encode(&Call::Ping)).await.ok()?;
+        let is_up = matches!(codec::decode(&reply).ok()?, Reply::Ready);
+        Some(Health { is_up, ..Health::default() })
+    }
+}
+
+/// A relay's answer to a ping.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Health {
+    /// Whether it is serving, and can reach the bucket.
+    pub is_up: bool,
+    /// How long calls are waiting for it to have time for them.
+    pub queue: Duration,
+    /// How long to wait before pinging it again.
+    pub peace: Duration,
+}
+
+/// Why a call got no reply.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{reason}")]
+pub struct Unreachable {
+    /// What went wrong.
+    pub reason: String,
+    /// False only if the relay cannot have acted on it.
+    pub may_have_arrived: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "lives only to be encoded or taken apart")]
+enum Call {
+    /// Are you there, and can you reach the bucket?
+    Ping,
+    /// A commit to this log is coming.
+    Announce(LogId),
+    /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
+    Submit {
+        log: LogId,
+        request: Request,
+        forwarded: bool,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Reply {
+    Ready,
+    Answer(Answer),
+    /// Come back soon.
+    Busy,
+    /// The table is gone, files and all.
+    Gone,
+    /// Try elsewhere.
+    Failed(String),
+}
+
+impl Framed for Call {
+    const KIND: u8 = b'c';
+}
+
+impl Framed for Reply {
+    const KIND: u8 = b'r';
+}

@@ -1,177 +1,202 @@
-//! The relay's HTTP face.
+//! Being a relay.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use axum::Router;
-use axum::body::{Body, Bytes, HttpBody, to_bytes};
-use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
-use axum::response::IntoResponse;
-use axum::routing::{get, post};
-use futures::StreamExt;
-use ledgerline_bucket::Objects;
-use ledgerline_format::Result;
-use ledgerline_log::Options;
-use ledgerline_log::relay::{Health, Relay, Room};
-use ledgerline_serve::{Listen, bearer};
-use sha2::{Digest, Sha256};
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use bytes::Bytes;
+use futures::future::join_all;
+use ledgerline_commit::{Delivery, Options, Route, Writer};
+use ledgerline_format::{Answer, Error, Request, Result, Transaction, Write, codec};
+use ledgerline_log::Logs;
+use tokio::time::{Instant, sleep};
 
-use crate::metrics::Metrics;
-use crate::pass::{self, Gate};
-use crate::turnstile::Turnstile;
-use crate::{CALL, Http, ORDINARY_CALL, PEACE, QUEUE, READ};
+use super::intake::Intake;
+use super::pacer::Pacer;
+use super::roster::Roster;
+use super::{Call, Health, LONG_QUEUE, Member, Network, Place, Relays, Reply};
+use crate::{Router, Via};
 
-const LARGEST_CALL: usize = 64 << 20;
-const LARGEST_READ: usize = 1024;
-/// The bytes of all calls under way, as they were sent. The relay also bounds what they unpack to.
-const ALL_ORDINARY_CALLS: usize = 256 << 20;
-const ALL_LARGE_CALLS: usize = 512 << 20;
-const CALLS_AT_ONCE: usize = 32_768;
-/// For each thread. A lookup usually comes before a commit, so commits get the larger share.
-const CALLS_A_ROUND: usize = 16;
-const READS_A_ROUND: usize = 6;
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a stopping relay spends on leaving the roster, and later on its last checkpoints.
-const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+const BEAT: Duration = Duration::from_millis(300);
+/// A peer that has answered no ping for this long is struck from the roster.
+const STRIKE_AFTER: Duration = Duration::from_secs(2);
+/// A relay that has not reached the bucket for this long sends writers elsewhere.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
+/// Well within the time that writers give a ping.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long it goes without hedging once it has told of a long queue.
+const THRIFT: Duration = Duration::from_secs(1);
 
-/// How to run a relay.
-#[derive(Clone, Debug, clap::Args)]
-pub struct Args {
-    /// Where it listens.
-    #[command(flatten)]
-    pub listen: Listen,
-    /// The URL at which writers reach it, if that is not where it listens.
-    #[arg(long, value_name = "URL")]
-    pub advertise: Option<String>,
+/// A relay, without its sockets.
+#[derive(Debug)]
+pub struct Relay {
+    writer: Writer,
+    router: Arc<Router>,
+    relays: Arc<Relays>,
+    me: Member,
+    intake: Intake,
+    pacer: Pacer,
+    /// Whether it has put itself on the roster, and is not leaving.
+    is_listed: AtomicBool,
 }
 
-struct Service {
-    relay: Relay,
-    gate: Gate,
-    metrics: Metrics,
-    calls: Semaphore,
-    room: Room,
-    /// Apart, so that readers cannot crowd out commits.
-    reads: Semaphore,
-    call_turnstile: Turnstile,
-    read_turnstile: Turnstile,
-}
+impl Relay {
+    /// A relay that others call at `address`. It serves once [`Self::run`] has reached the bucket.
+    pub fn new(
+        logs: Logs,
+        options: Options,
+        network: Arc<dyn Network>,
+        address: &str,
+    ) -> Self {
+        let me = Member { address: address.to_owned() };
+        let relays = Relays::new(logs.objects().clone(), network, Some(me.clone()));
+        let router = Router::with_relays(logs.objects().clone(), Via::Auto, Some(relays.clone()));
+        let writer = Writer::new(logs, router.clone(), Options { is_server: true, ..options });
+        let (intake, pacer) = (Intake::new(), Pacer::new());
+        Self { writer, router, relays, me, intake, pacer, is_listed: AtomicBool::new(false) }
+    }
 
-/// Runs a relay until `stop` is done, then leaves the roster and finishes what it has begun.
-pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>) -> Result<()> {
-    let server = args.listen.bind(true).await?;
-    let address = args.advertise.unwrap_or_else(|| server.url());
-    ledgerline_bucket::refuse_credentials(&address)?;
-    let network = Http::new(objects.clone());
-    let relay =
-        Relay::new(objects.clone(), Options::default(), network, address.trim_end_matches('/'));
-    let (metrics, registry) = Metrics::new(relay.logs().clone());
-    let service = Arc::new(Service {
-        relay,
-        gate: Gate::new(objects.clone()),
-        metrics,
-        calls: Semaphore::new(CALLS_AT_ONCE),
-        room: Room::new(ORDINARY_CALL, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
-        reads: Semaphore::new(CALLS_AT_ONCE / 4),
-        call_turnstile: Turnstile::new(objects.clone(), CALLS_A_ROUND),
-        read_turnstile: Turnstile::new(objects.clone(), READS_A_ROUND),
-    });
-    let routes = Router::new()
-        .route(CALL, post(call))
-        .route(READ, post(read))
-        .route("/health", get(health))
-        .route("/metrics", ledgerline_serve::metrics(registry))
-        .with_state(service.clone());
+    /// The handle through which it commits.
+    pub fn writer(&self) -> &Writer {
+        &self.writer
+    }
 
-    let mut ended = Ok(());
-    let life = async {
-        ended = tokio::select! {
-            error = service.relay.run() => Err(error),
-            never = tidy_passes(&service.gate, &objects) => match never {},
-            () = stop => timeout(LEAVE_TIMEOUT, service.relay.leave()).await.unwrap_or(Ok(())),
-        };
-    };
-    server.run(routes, life).await?;
-    let _ = timeout(CLOSE_TIMEOUT, service.relay.logs().close()).await;
-    ended
-}
+    /// Its route to other relays, and to the inboxes of writers who cannot call it.
+    pub fn router(&self) -> &Router {
+        &self.router
+    }
 
-async fn tidy_passes(gate: &Gate, objects: &Objects) -> std::convert::Infallible {
-    loop {
-        objects.pause(pass::LIFETIME / 2).await;
-        if let Err(error) = gate.tidy().await {
-            tracing::warn!(%error, "old passes could not be deleted");
+    /// Whether it is on the roster and in touch with the bucket.
+    pub fn is_ready(&self) -> bool {
+        self.is_listed.load(Relaxed) && self.writer.objects().answered_within(CUT_OFF_AFTER)
+    }
+
+    /// Its answer to a ping, given how long calls are waiting to be served. Those who wait ping
+    /// it, so this is also where it learns that it is overloaded.
+    pub async fn health(&self, queue: Duration) -> Health {
+        if queue > LONG_QUEUE {
+            self.writer.objects().be_thrifty(THRIFT);
+        }
+        Health { is_up: self.is_healthy().await, queue, peace: self.pacer.book() }
+    }
+
+    /// Whether it has started, is not leaving, and can reach the bucket.
+    async fn is_healthy(&self) -> bool {
+        self.is_ready()
+            || self.is_listed.load(Relaxed) && self.relays.reaches_bucket(PROBE_TIMEOUT).await
+    }
+
+    /// Keeps itself on the roster and dead peers off it. Returns only if the bucket rejects it.
+    pub async fn run(&self) -> Error {
+        let mut silent = BTreeMap::new();
+        loop {
+            match self.beat(&mut silent).await {
+                Ok(()) => {}
+                Err(Error::Unavailable(why)) => tracing::warn!(why, "the bucket is out of reach"),
+                Err(error) => return error,
+            }
+            sleep(BEAT).await;
         }
     }
-}
 
-async fn health(State(service): State<Arc<Service>>) -> impl IntoResponse {
-    let queue = service.call_turnstile.queue().max(service.read_turnstile.queue());
-    let Health { is_up, queue, peace } = service.relay.health(queue).await;
-    let (status, text) = ledgerline_serve::health(is_up);
-    let spans = [(QUEUE, queue), (PEACE, peace)];
-    (status, spans.map(|(name, span)| (name, span.as_millis().to_string())), text)
-}
+    async fn beat(&self, silent: &mut BTreeMap<Member, Instant>) -> Result<()> {
+        let objects = self.writer.objects();
+        objects.prepare_to_write().await?;
+        let listed = self.relays.read_roster().await?;
+        let is_kept =
+            |peer: &&Member| silent.get(peer).is_none_or(|at| at.elapsed() < STRIKE_AFTER);
+        let mut members: Vec<_> =
+            listed.relays.iter().filter(is_kept).chain([&self.me]).cloned().collect();
+        members.sort();
+        members.dedup();
+        let mut roster = Roster { relays: members.clone(), ..listed.clone() };
+        roster.renew_key(objects.now(), objects.env());
+        if roster != listed {
+            roster.write(objects).await?;
+            self.relays.read_roster().await?;
+        }
+        self.is_listed.store(true, Relaxed);
 
-async fn call(
-    State(service): State<Arc<Service>>,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Bytes, StatusCode> {
-    let began = Instant::now();
-    let Ok(_place) = service.calls.try_acquire() else { return Ok(service.turn_away()) };
-    let secret = bearer(&headers).ok_or_else(|| service.refuse())?;
-    match service.gate.admits(secret).await {
-        Ok(true) => {}
-        Ok(false) => return Err(service.refuse()),
-        Err(_) => return Ok(service.turn_away()),
-    }
-    let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(LARGEST_CALL as u64);
-    let Some(_room) = service.room.take(bytes) else {
-        // A caller that is cut off while it sends would take the relay for dead.
-        let _ = timeout(UPLOAD_TIMEOUT, body.into_data_stream().count()).await;
-        return Ok(service.turn_away());
-    };
-    let call = receive(body, LARGEST_CALL).await?;
-    service.call_turnstile.pass().await;
-    let reply = service.relay.serve(&call).await;
-    service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());
-    Ok(reply)
-}
-
-async fn read(
-    State(service): State<Arc<Service>>,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Bytes, StatusCode> {
-    // Comparing hashes takes no longer for a nearer guess.
-    let shown = bearer(&headers).map(Sha256::digest);
-    if !service.relay.reader_keys().any(|key| Some(Sha256::digest(key)) == shown) {
-        return Err(service.refuse());
-    }
-    let Ok(_place) = service.reads.try_acquire() else { return Ok(service.turn_away()) };
-    let call = receive(body, LARGEST_READ).await?;
-    service.read_turnstile.pass().await;
-    service.relay.serve_reader(&call).await.ok_or(StatusCode::FORBIDDEN)
-}
-
-async fn receive(body: Body, largest: usize) -> Result<Bytes, StatusCode> {
-    let call = timeout(UPLOAD_TIMEOUT, to_bytes(body, largest)).await;
-    call.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)
-}
-
-impl Service {
-    fn refuse(&self) -> StatusCode {
-        self.metrics.unauthorized.inc();
-        StatusCode::UNAUTHORIZED
+        let peers = members.iter().filter(|peer| **peer != self.me);
+        join_all(peers.map(|peer| self.relays.ping(peer))).await;
+        let since =
+            |peer: Member| (peer.clone(), silent.get(&peer).copied().unwrap_or_else(Instant::now));
+        *silent = self
+            .relays
+            .suspects()
+            .into_iter()
+            .filter(|peer| members.contains(peer))
+            .map(since)
+            .collect();
+        Ok(())
     }
 
-    fn turn_away(&self) -> Bytes {
-        self.metrics.overloaded.inc();
-        Relay::busy()
+    /// Takes itself off the roster. Stop [`Self::run`] first.
+    pub async fn leave(&self) -> Result<()> {
+        self.is_listed.store(false, Relaxed);
+        let mut roster = self.relays.read_roster().await?;
+        roster.relays.retain(|member| *member != self.me);
+        roster.write(self.writer.objects()).await
+    }
+
+    /// Answers a call from someone who has shown that they may write to the lake.
+    pub async fn serve(&self, call: &[u8]) -> Bytes {
+        let reply = match self.intake.admit(call).await {
+            Ok((call, place)) => self.answer(call, place).await,
+            Err(error) => Err(error),
+        };
+        codec::encode(&reply.unwrap_or_else(|error| match error {
+            Error::NotFound(_) => Reply::Gone,
+            Error::Unavailable(_) => Reply::Busy,
+            error => Reply::Failed(error.to_string()),
+        }))
+    }
+
+    /// The reply that has a writer wait and call again.
+    pub fn busy() -> Bytes {
+        codec::encode(&Reply::Busy)
+    }
+
+    async fn answer(&self, call: Call, place: Place) -> Result<Reply> {
+        let (log, request, forwarded) = match call {
+            Call::Ping if self.is_healthy().await => return Ok(Reply::Ready),
+            Call::Ping => {
+                return Err(Error::Unavailable("the relay cannot reach the bucket".to_owned()));
+            }
+            Call::Announce(log) => {
+                let log = self.writer.logs().log(log);
+                tokio::spawn(async move { log.recent(Duration::from_secs(3600)).await });
+                return Ok(Reply::Ready);
+            }
+            Call::Submit { log, request, forwarded } => (log, request, forwarded),
+        };
+        let writer = &self.writer;
+        if let Request::Drive(Transaction { id, .. }) | Request::Write(Write { id, .. }) = &request {
+            writer.objects().hear_of(id.stamp);
+        }
+        writer.objects().prepare_to_write().await?;
+        let answer = match request {
+            Request::Drive(txn) => self.coordinate(txn, place).await,
+            _ if forwarded => {
+                self.router.inbox().submit(writer, log, request, &Delivery::default()).await
+            }
+            _ => writer.ask(log, request).await,
+        };
+        answer.map(Reply::Answer)
+    }
+
+    /// The lake log's relay coordinates all transactions. That puts their parts in the same order in
+    /// every table, and leaves a frozen writer holding nothing up.
+    async fn coordinate(&self, txn: Transaction, place: Place) -> Result<Answer> {
+        let work = self.writer.take_turn_to_coordinate(txn).await;
+        // A task of its own, so that a writer who hangs up leaves no part undecided.
+        let ending = self.writer.spawn(async move {
+            let _place = place;
+            work.await
+        });
+        let stopped = |_| Error::Unavailable("the relay is stopping".to_owned());
+        Ok(Answer::Driven(Some(ending.await.map_err(stopped)??)))
     }
 }

@@ -42,7 +42,7 @@ impl Floors {
     }
 
     /// Whichever has seen more.
-    pub(crate) fn or_later(self, other: Self) -> Self {
+    pub fn or_later(self, other: Self) -> Self {
         if other.count > self.count { Self { reported: self.reported, ..other } } else { self }
     }
 

@@ -58,13 +58,15 @@ pub(crate) enum Need {
 }
 
 impl Head {
-    pub(crate) fn apply(&mut self, segment: &Segment) {
+    /// Replays the next segment.
+    pub fn apply(&mut self, segment: &Segment) {
         self.state.apply(segment, &mut self.tail);
         self.floors.note_reported(segment.floors);
         self.trim();
     }
 
-    pub(crate) fn trim(&mut self) {
+    /// Drops the commits that a checkpoint covers, but for some recent ones.
+    pub fn trim(&mut self) {
         if let Some(newest) = self.state.checkpoints.newest() {
             self.tail.trim(newest.mark.version, self.state.time - SPARE_TIME, SPARE_COMMITS);
         }
@@ -133,7 +135,7 @@ impl Log {
     }
 
     /// Reads on past all that was written before this call. The result is unconfirmed.
-    pub(crate) async fn read_on(&self, head: Head, staleness: Duration) -> Result<Head> {
+    pub async fn read_on(&self, head: Head, staleness: Duration) -> Result<Head> {
         self.catch_up(head, staleness, &mut Restarts::default()).await
     }
 
@@ -165,7 +167,7 @@ impl Log {
     }
 
     /// Finds the head with no earlier one to go by. The result is unconfirmed.
-    pub(crate) async fn open(&self, floors: Floors) -> Result<Head> {
+    pub async fn open(&self, floors: Floors) -> Result<Head> {
         self.open_to(floors, Need::Whole, &mut Restarts::default()).await
     }
 

@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use floors::Floors;
 pub use head::Head;
 pub(crate) use head::Need;
-pub(crate) use names::Description;
+pub use names::check_name;
 pub use replay::{Replay, Run};
 pub use view::{Cut, Target, View};
 
@@ -24,7 +24,8 @@ pub(crate) fn dropped() -> Error {
     Error::NotFound("the table was dropped".to_owned())
 }
 
-pub(crate) fn trimmed() -> Error {
+/// The error for a part of a log that cleanup has deleted.
+pub fn trimmed() -> Error {
     Error::Expired("that part of the history has expired".to_owned())
 }
 

@@ -12,7 +12,6 @@ use ledgerline_format::{Action, Definition, Error, NamedPin, Operation, Result, 
 
 use super::head::NEAR;
 use super::short_cut;
-use crate::write::check_name;
 use crate::{Cut, Head, Log, Logs, Target, View};
 
 /// With no more positions than this to read, following the lake log is the cheaper way.
@@ -32,7 +31,7 @@ impl Logs {
     /// The table that has this name now.
     pub async fn table_id(&self, name: &str) -> Result<TableId> {
         check_name(name)?;
-        self.find(name, Box::pin(self.table_id_in_bucket(name))).await
+        self.table_id_in_bucket(name).await
     }
 
     async fn table_id_in_bucket(&self, name: &str) -> Result<TableId> {
@@ -42,19 +41,6 @@ impl Logs {
             return Ok(table);
         }
         self.table_id_in_lake(name).await
-    }
-
-    /// In a relay: the table that has this name now. The table's own relay confirms the guess.
-    pub(crate) async fn find_for_others(&self, name: &str) -> Result<(TableId, Description)> {
-        let lake = self.lake().recent(Duration::MAX / 2).await?;
-        if let Some(&table) = lake.state.catalog.names.get(name)
-            && let Ok(description) = self.describe(table, true).await
-            && description.name.as_deref() == Some(name)
-        {
-            return Ok((table, description));
-        }
-        let table = self.table_id_in_lake(name).await?;
-        Ok((table, self.describe(table, true).await?))
     }
 
     /// The table that has this name now, at one version. Reads its log only once.
@@ -164,18 +150,14 @@ impl Logs {
     /// A writer asks the table's relay, which has the log open and saves it dozens of requests.
     async fn describe(&self, table: TableId, will_write: bool) -> Result<Description> {
         let log = self.log(table);
-        let is_writer = will_write || self.0.relays.as_ref().is_some_and(|it| it.is_in_use());
-        let told = if is_writer { self.description_from_relay(table).await } else { None };
-        let description = match told {
-            Some(description) => description,
-            None => self.describe_here(&log).await?,
-        };
+        let _ = will_write;
+        let description = self.describe_here(&log).await?;
         *log.told_definition.lock() = Some(description.definition.clone());
         Ok(description)
     }
 
     pub(crate) async fn describe_here(&self, log: &Log) -> Result<Description> {
-        let mut head = if self.is_relay() { log.recheck().await } else { log.refresh().await }?;
+        let mut head = log.refresh().await?;
         if may_be_redescribed(&head.state) {
             head = self.with_latest_verdicts(log, head).await?;
         }
@@ -194,4 +176,14 @@ pub(super) fn may_be_redescribed(state: &State) -> bool {
         }
         action => matches!(action, Action::Nothing),
     })
+}
+
+/// Fails unless a table may have this name.
+pub fn check_name(name: &str) -> Result<()> {
+    if ledgerline_format::is_valid_name(name) {
+        return Ok(());
+    }
+    Err(Error::InvalidInput(format!(
+        "{name:?} is not a valid name: use letters, digits, '_', '-' and '.', and start with neither '-' nor '.'"
+    )))
 }

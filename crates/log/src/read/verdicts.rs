@@ -44,17 +44,30 @@ impl Logs {
         Ok(noted(later.unwrap_or(head), &verdicts))
     }
 
+    /// The verdicts that these parts of `log` have by now.
+    ///
+    /// A process that `follows_lake` anyway reads it whole, so that all its tables share one read.
+    pub async fn verdicts_on(
+        &self,
+        log: &Log,
+        parts: &[Undecided],
+        follows_lake: bool,
+    ) -> Result<Vec<Verdict>> {
+        let lake = self.lake();
+        let found = match follows_lake && lake.cached().is_some() {
+            true => self.verdicts(log, parts, &*lake.refresh().await?).await,
+            false => self.latest_verdicts(log, parts).await,
+        };
+        Ok(found?.0)
+    }
+
     /// As [`Self::verdicts`], by the lake log as it is now.
-    pub(crate) async fn latest_verdicts(
+    async fn latest_verdicts(
         &self,
         log: &Log,
         parts: &[Undecided],
     ) -> Result<(Vec<Verdict>, Option<Arc<Head>>)> {
         let lake = self.lake();
-        // All of a relay's tables look at once when the lake log is slow, and can share one read.
-        if !parts.is_empty() && (self.is_relay() || self.is_driver()) && lake.cached().is_some() {
-            return self.verdicts(log, parts, &*lake.refresh().await?).await;
-        }
         match young_verdicts(&lake, parts).await {
             Ok(Some(verdicts)) => Ok((verdicts, None)),
             Ok(None) | Err(Error::Corrupt { .. }) => {

@@ -1,0 +1,124 @@
+//! Writing checkpoints, which no commit waits for.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline_bucket::Haste;
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{
+    Action, Checkpoint, Commit, Error, FileName, Hint, LogId, Manifest, Result, Root, Stretch,
+    TableId, codec,
+};
+use ledgerline_log::{Base, Head, Log};
+
+use crate::Writer;
+
+impl Writer {
+    /// Checkpoints a log at `head`, which must come from [`Log::refresh`].
+    ///
+    /// Returns None if another checkpoint came first, or there was nothing new to cover.
+    pub async fn checkpoint(&self, log: &Log, head: &Head) -> Result<Option<Checkpoint>> {
+        let number = head.state.checkpoints.next_number();
+        match self.write_checkpoint(log, head).await {
+            // Once another has come first, cleanup may delete what this one was to be made of.
+            Err(Error::Corrupt { .. })
+                if log.refresh().await?.state.checkpoints.next_number() > number =>
+            {
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
+    async fn write_checkpoint(&self, log: &Log, head: &Head) -> Result<Option<Checkpoint>> {
+        let (objects, state) = (self.objects(), &head.state);
+        let parent = state.checkpoints.newest();
+        if state.position <= parent.map_or(0, |parent| parent.position) {
+            return Ok(None);
+        }
+        objects.prepare_to_write().await?;
+        let checkpoint = Checkpoint {
+            number: state.checkpoints.next_number(),
+            position: state.position,
+            mark: state.table.mark,
+            // Named first, so that the fence's check of this name covers the pieces too.
+            root: objects.unique_name_after(parent.map(|c| c.root.stamp).unwrap_or_default()),
+        };
+        let base = log.base(parent).await?;
+        let covered = parent.map_or(0, |parent| parent.mark.version);
+        let Some(mut commits) = head.tail.after(covered) else { return Ok(None) };
+        if base.definition.is_none() {
+            // The parent is from before the table's creation, so it does not cover version 0.
+            commits = head.tail.commits().clone();
+        }
+        let (manifest, stretch) = match log.id() {
+            LogId::Lake => (base.manifest.clone(), None),
+            LogId::Table(table) => {
+                self.write_pieces(table, &base, &Vec::from_iter(commits), checkpoint.root).await?
+            }
+        };
+        let root = Root { log: log.id(), state: state.clone(), manifest, stretch };
+        objects.put(&log.root_key(checkpoint), codec::encode(&root), Haste::Idle).await?;
+        if self.record(log.id(), Action::Checkpoint(checkpoint)).await?.is_err() {
+            return Ok(None);
+        }
+        self.stats().checkpoints.fetch_add(1, Relaxed);
+        log.keep_base(checkpoint, &root);
+        let floors = log.floors(head.floors, Haste::Idle).await?.count;
+        let hint = Hint::new(checkpoint, &state.checkpoints, floors);
+        objects.put(&layout::hint(log.id()), codec::encode(&hint), Haste::Idle).await?;
+        // Now and then, in case whoever named the table died before labelling it.
+        if let (LogId::Table(table), Some(name)) = (log.id(), &state.table.name)
+            && checkpoint.number.is_power_of_two()
+        {
+            self.logs().relabel(name, Some(&table)).await;
+        }
+        Ok(Some(checkpoint))
+    }
+
+    /// Writes all that a table's root names.
+    async fn write_pieces(
+        &self,
+        table: TableId,
+        base: &Base,
+        commits: &[Commit],
+        root: FileName,
+    ) -> Result<(Arc<Manifest>, Option<Arc<Stretch>>)> {
+        let manifest = async {
+            match commits {
+                [] => Ok(base.manifest.clone()),
+                _ => self.logs().manifests().extend(table, &base.manifest, commits).await.map(Arc::new),
+            }
+        };
+        let stretch = async {
+            let mut stretch = Stretch::following(base.checkpoint, base.stretch.as_deref());
+            // With its root's stamp, cleanup takes it when it takes the root.
+            let name = FileName { number: root.number + 1, ..root };
+            if let Some(trace) = stretch.extend(commits, name) {
+                let key = layout::file(table.into(), Area::Checkpoints, name);
+                self.objects().put(&key, codec::encode(&trace), Haste::Idle).await?;
+            }
+            Ok(Some(Arc::new(stretch)))
+        };
+        futures::try_join!(manifest, stretch)
+    }
+
+    /// Checkpoints a log for its committer. It goes on if a giant commit lands meanwhile, since there
+    /// may be no later commit to set off the next checkpoint.
+    pub(crate) async fn checkpoint_until_light(self, log: Arc<Log>, mut head: Arc<Head>) {
+        let checkpoints = async {
+            while self.checkpoint(&log, &head).await?.is_some()
+                && log.cached().is_some_and(|later| later.is_heavy())
+            {
+                head = log.refresh().await?;
+                if !head.is_heavy() {
+                    break;
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        if let Err(error) = checkpoints.await {
+            tracing::warn!(log = ?log.id(), %error, "a checkpoint failed; a later one will cover it");
+        }
+    }
+}

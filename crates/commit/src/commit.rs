@@ -1,0 +1,305 @@
+//! The ways to ask for a commit, and what their endings mean to the caller.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use ledgerline_format::{
+    Action, Answer, Basis, Change, CommitId, DataFile, Definition, Ending, Error, Filter, LogId,
+    Mark, Naming, Operation, Refusal, Request, Result, TableId, Transaction, Write,
+};
+use ledgerline_log::check_name;
+use ledgerline_manifest::{detach_large_sets, holds_large_sets};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::{Delivery, Writer};
+
+const MOST_TABLES: usize = 100;
+/// A table's other writers wait while a commit's list of files is stored. This is half a second.
+const MOST_LISTED_BYTES: usize = 40 << 20;
+/// A commit that is saved does not wait longer for its label.
+const LABEL_WITHIN: Duration = Duration::from_secs(2);
+/// How long past its timeout a commit may take to find out that it was not saved.
+const WITHDRAW_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What a commit does to one table.
+#[derive(Clone, Debug)]
+pub struct Edit {
+    /// The table.
+    pub table: TableId,
+    /// Its name, for errors.
+    pub name: String,
+    /// None for a table that was only read.
+    pub change: Option<Arc<Change>>,
+    /// What was seen of the table. Only a blind change needs none.
+    pub basis: Option<Basis>,
+}
+
+impl Edit {
+    fn blind(table: TableId, name: &str, change: Option<Change>) -> Self {
+        Self { table, name: name.to_owned(), change: change.map(Arc::new), basis: None }
+    }
+
+    fn has_large_sets(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.set_files().next().is_some())
+    }
+}
+
+/// A saved commit.
+#[derive(Clone, Debug)]
+pub struct Saved {
+    /// Its id.
+    pub id: CommitId,
+    /// Its place in each table, in the order of the edits. A table that was only read keeps no
+    /// record of it, so once that version has expired its mark is the default.
+    pub marks: Vec<Mark>,
+    /// Whether its named writer had saved it before, so that this call added nothing.
+    pub replayed: bool,
+}
+
+impl Writer {
+    /// Commits to one table, or to several as a transaction.
+    pub async fn commit(&self, edits: Vec<Edit>) -> Result<Saved> {
+        self.commit_naming(edits, None).await
+    }
+
+    /// Creates a table, whose version 0 this is.
+    pub async fn create_table(&self, name: &str, definition: Definition) -> Result<Saved> {
+        let table = TableId(self.objects().env().random());
+        self.create_table_at(table, name, definition, Vec::new()).await
+    }
+
+    /// An id under which to write the files of a table that is yet to be created.
+    ///
+    /// Its log is begun, so that cleanup will take the folder if the table never comes.
+    pub async fn reserve_table(&self) -> Result<TableId> {
+        let table = TableId(self.objects().env().random());
+        let outcome = self.record(table.into(), Action::Nothing).await?;
+        outcome.map(|_| table).map_err(|refusal| explain("a new table", refusal))
+    }
+
+    /// Creates a table with this id. Any `files` are its version 1, and nobody finds it without them.
+    pub async fn create_table_at(
+        &self,
+        table: TableId,
+        name: &str,
+        definition: Definition,
+        files: Vec<DataFile>,
+    ) -> Result<Saved> {
+        check_name(name)?;
+        self.objects().prepare_to_write().await?;
+        if self.logs().lake().recent(Duration::from_secs(60)).await?.state.position == 0 {
+            self.objects().test_racing_writes().await?;
+        }
+        let only = |change| vec![Edit::blind(table, name, Some(change))];
+        let naming = Some(Naming { table, from: None, to: Some(name.to_owned()) });
+        let definition = Some(Arc::new(definition));
+        let create = Change { operation: Operation::Create, definition, ..Change::default() };
+        if files.is_empty() {
+            return self.commit_naming(only(create), naming).await;
+        }
+        self.commit(only(create)).await?;
+        let append = Change { add: files.into(), ..Change::default() };
+        let saved = self.commit_naming(only(append), naming).await;
+        if let Err(Error::AlreadyExists(_)) = saved {
+            // If this fails too, cleanup does it later.
+            let _ = self.drop_unnamed(table).await;
+        }
+        saved
+    }
+
+    /// Drops a table that is waiting for its first rows and its name. It conflicts with their coming.
+    pub async fn drop_unnamed(&self, table: TableId) -> Result<()> {
+        let change = Change { operation: Operation::Drop, ..Change::default() };
+        let basis = Some(Basis { version: 0, read: Some(Filter::ALL) });
+        let edit = Edit { basis, ..Edit::blind(table, "a table with no name", Some(change)) };
+        self.commit_naming(vec![edit], Some(Naming { table, from: None, to: None })).await.map(drop)
+    }
+
+    /// Renames a table.
+    pub async fn rename_table(&self, from: &str, to: &str) -> Result<()> {
+        check_name(to)?;
+        let table = self.logs().table_id(from).await?;
+        let naming = Naming { table, from: Some(from.to_owned()), to: Some(to.to_owned()) };
+        self.commit_naming(vec![Edit::blind(table, from, None)], Some(naming)).await.map(drop)
+    }
+
+    /// Drops a table. Cleanup removes its files once its retention is over.
+    pub async fn drop_table(&self, name: &str) -> Result<()> {
+        let table = self.logs().table_id(name).await?;
+        let change = Change { operation: Operation::Drop, ..Change::default() };
+        let naming = Naming { table, from: Some(name.to_owned()), to: None };
+        self.commit_naming(vec![Edit::blind(table, name, Some(change))], Some(naming))
+            .await
+            .map(drop)
+    }
+
+    /// Appends a bookkeeping record. Saved means that every part ahead of it has a verdict (R6).
+    ///
+    /// After an error the record may still land.
+    pub async fn record(&self, log: LogId, action: Action) -> Result<Result<Mark, Refusal>> {
+        self.objects().prepare_to_write().await?;
+        let id = self.0.clients.begin(self.objects());
+        let request = Request::Write(Write { id, action, basis: None, part: None });
+        let answer =
+            timeout(self.options().timeout, self.ask(log, request));
+        let outcome = match answer.await.map_err(|_| timed_out())?? {
+            Answer::Saved(mark) => Ok(mark),
+            Answer::Refused(refusal) => Err(refusal),
+            _ => return Err(timed_out()),
+        };
+        self.0.clients.end(id);
+        Ok(outcome)
+    }
+
+    async fn commit_naming(&self, mut edits: Vec<Edit>, naming: Option<Naming>) -> Result<Saved> {
+        check_tables(&edits)?;
+        check_size(&edits)?;
+        for edit in edits.iter().filter(|_| naming.is_none()) {
+            self.0.route.prepare(self, edit.table.into()).await?;
+        }
+        self.objects().prepare_to_stamp().await?;
+        self.store_large_sets(&mut edits).await?;
+        let deadline = Instant::now() + self.options().timeout;
+        // A merge compares its large sets on its own time, and leaves the committer the last moments.
+        let mut is_behind = edits.iter().any(Edit::has_large_sets);
+        loop {
+            if is_behind {
+                try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
+            }
+            let (id, ending) = self.send(&edits, naming.clone(), deadline).await?;
+            match ending {
+                Ending::Saved(marks) => {
+                    self.move_label(naming.as_ref()).await;
+                    return Ok(Saved { id, marks, replayed: false });
+                }
+                Ending::Refused(_, Refusal::Behind) => is_behind = true,
+                Ending::Refused(index, Refusal::Replayed(_, last)) => {
+                    return self.first_answer(&edits, index, last).await;
+                }
+                Ending::Refused(index, refusal) => {
+                    return Err(explain(edits.get(index).map_or("", |edit| &edit.name), refusal));
+                }
+                Ending::Forgotten => return self.search_for(&edits, id).await,
+            }
+        }
+    }
+
+    /// Looks for a conflict first, since cleanup keeps a loser's sets for longer than a winner's.
+    async fn store_large_sets(&self, edits: &mut [Edit]) -> Result<()> {
+        if !edits.iter().filter_map(|edit| edit.change.as_deref()).any(holds_large_sets) {
+            return Ok(());
+        }
+        try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
+        let store = async |edit: &mut Edit| {
+            if let Some(change) = edit.change.take().map(Arc::unwrap_or_clone) {
+                let change = detach_large_sets(self.objects(), edit.table, change).await?;
+                edit.change = Some(Arc::new(change));
+            }
+            Ok(())
+        };
+        try_join_all(edits.iter_mut().map(store)).await.map(drop)
+    }
+
+    async fn move_label(&self, naming: Option<&Naming>) {
+        let Some(Naming { table, from, to }) = naming else { return };
+        let labels = [(from, None), (to, Some(table))];
+        let changes =
+            labels.iter().filter_map(|(name, id)| Some(self.logs().relabel(name.as_ref()?, *id)));
+        let _ = timeout(LABEL_WITHIN, join_all(changes)).await;
+    }
+
+    async fn send(
+        &self,
+        edits: &[Edit],
+        naming: Option<Naming>,
+        deadline: Instant,
+    ) -> Result<(CommitId, Ending)> {
+        let request = self.0.clients.begin(self.objects());
+        let writes = edits.iter().map(|edit| {
+            let action = edit.change.clone().map_or(Action::Nothing, Action::Change);
+            (edit.table, action, edit.basis.clone())
+        });
+        let txn = Transaction { id: request, writes: writes.collect(), naming };
+        let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);
+        let id = CommitId { table: changed.table, request, is_versioned: changed.change.is_some() };
+
+        let delivery = Delivery::default();
+        let error = match timeout_at(deadline, self.deliver(&txn, &delivery)).await {
+            Ok(Ok(Ending::Forgotten)) => return Ok((id, Ending::Forgotten)),
+            Ok(Ok(ending)) => {
+                self.0.clients.end(request);
+                return Ok((id, ending));
+            }
+            Ok(Err(error)) => error,
+            Err(_) => timed_out(),
+        };
+        if !delivery.cancel() {
+            return Err(error);
+        }
+        match timeout(WITHDRAW_TIMEOUT.min(self.options().timeout), self.withdraw(&txn)).await {
+            Ok(Some(Ending::Refused(_, Refusal::Withdrawn))) => Err(error),
+            Ok(Some(ending)) => Ok((id, ending)),
+            Ok(None) | Err(_) => Err(Error::CommitUnknown(id)),
+        }
+    }
+
+    async fn deliver(&self, txn: &Transaction, delivery: &Delivery) -> Result<Ending> {
+        let ([(table, action, basis)], None) = (txn.writes.as_slice(), &txn.naming) else {
+            return self.transact(txn, delivery).await;
+        };
+        let write = Write { id: txn.id, action: action.clone(), basis: basis.clone(), part: None };
+        let answer = self.submit((*table).into(), Request::Write(write), delivery).await?;
+        Ok(Ending::of(&[answer]).unwrap_or(Ending::Forgotten))
+    }
+}
+
+fn check_tables(edits: &[Edit]) -> Result<()> {
+    let tables: BTreeSet<_> = edits.iter().map(|edit| edit.table).collect();
+    if tables.len() == edits.len() && (1..=MOST_TABLES).contains(&edits.len()) {
+        return Ok(());
+    }
+    Err(Error::InvalidInput(format!("a commit takes from 1 to {MOST_TABLES} different tables")))
+}
+
+/// This also packs any long list, so that no committer has to.
+fn check_size(edits: &[Edit]) -> Result<()> {
+    let changes = || edits.iter().filter_map(|edit| edit.change.as_ref());
+    let bytes: usize = changes().map(|c| c.add.packed_bytes() + c.revive.packed_bytes()).sum();
+    if bytes <= MOST_LISTED_BYTES {
+        return Ok(());
+    }
+    let files: usize = changes().map(|change| change.listed()).sum();
+    Err(Error::InvalidInput(format!(
+        "a commit has room for about {} files like these, and this one has {files}: \
+         commit them in several parts",
+        (files as u128 * MOST_LISTED_BYTES as u128 / bytes as u128)
+    )))
+}
+
+pub(crate) fn timed_out() -> Error {
+    Error::Unavailable("no committer answered in time; try again".to_owned())
+}
+
+/// The error for a refusal by the table with this name.
+pub fn explain(table: &str, refusal: Refusal) -> Error {
+    let message = format!("the commit to {table:?} was refused: {refusal}");
+    match refusal {
+        Refusal::Conflict(version, reason) => {
+            Error::Conflict { table: table.to_owned(), version, reason }
+        }
+        Refusal::BehindFence | Refusal::NotRetained(_) => Error::Expired(message),
+        Refusal::NoTable | Refusal::NameGone(_) => Error::NotFound(message),
+        Refusal::FileCommitted | Refusal::NameTaken(_) | Refusal::Replayed(..) => {
+            Error::AlreadyExists(message)
+        }
+        Refusal::Behind
+        | Refusal::Outrun
+        | Refusal::Taken
+        | Refusal::Withdrawn
+        | Refusal::ClockAhead => Error::Unavailable(format!("{message}; try again")),
+        Refusal::Unsupported(_) => Error::Unsupported(message),
+        Refusal::Malformed => Error::InvalidInput(message),
+    }
+}

@@ -1,0 +1,374 @@
+//! A committer: the [`Machine`], the [`Tactics`] that prompt it, and the I/O that it asks for.
+//!
+//! Nothing here decides what a segment says or what a request is answered. It has one duty to safety:
+//! each action is carried out as given, and reported as it ended.
+
+mod tactics;
+mod upkeep;
+mod watchdog;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::{AbortHandle, BoxFuture, abortable};
+use futures::stream::{FuturesUnordered, StreamExt};
+use ledgerline_bucket::{Claim, Failure};
+use ledgerline_format::{
+    Answer, Error, LogId, Request, Result, Segment, State, Verdict, codec, layout,
+};
+use ledgerline_log::{Floors, Head, Log};
+use tokio::time::timeout;
+
+use self::tactics::Move;
+pub use self::tactics::{Orders, Stance, Tactics, write_time};
+use self::upkeep::Upkeep;
+use self::watchdog::{ABORT_TIMEOUT, Watchdog};
+use crate::machine::{Action, Event, Machine, Notice, Number, Plan, Start};
+use crate::{Delivery, Waiter, Worker, Writer};
+
+/// More waiting requests than this are turned away.
+const MOST_WAITERS: usize = 16_384;
+
+/// Commits to one log, for whoever hands it requests.
+pub struct Committer {
+    writer: Writer,
+    log: Arc<Log>,
+    machine: Machine,
+    tactics: Tactics,
+    watchdog: Watchdog,
+    upkeep: Upkeep,
+    waiters: BTreeMap<Number, Arc<Waiter>>,
+    next_number: Number,
+    /// The requests whose sets of rows or keys are being fetched.
+    fetching: BTreeSet<Number>,
+    /// Gives up the read that is under way.
+    reading: Option<AbortHandle>,
+    work: FuturesUnordered<BoxFuture<'static, Done>>,
+}
+
+/// The end of some I/O.
+enum Done {
+    /// None if it was given up.
+    Read(Option<Result<Box<Head>>>),
+    Put(Box<Segment>, Result<Claim, Failure>),
+    Floors(u64, Result<Floors>),
+    Fetch(Number, Result<()>),
+    Lookup(Result<Vec<Verdict>>),
+    Abort(Option<Verdict>),
+}
+
+/// What a committer's owner may want to act on.
+#[derive(Debug)]
+pub enum Setback {
+    /// It lost a position to this segment. False if it had only claimed on an old tip, which is no
+    /// sign of a race.
+    Lost(Option<Box<Segment>>, bool),
+    /// The bucket failed it.
+    Failed(Error),
+}
+
+impl Committer {
+    /// Makes no request.
+    pub fn new(writer: &Writer, log: LogId) -> Self {
+        Self {
+            writer: writer.clone(),
+            log: writer.logs().log(log),
+            machine: Machine::new(writer.process()),
+            tactics: Tactics::new(writer.objects().clone(), writer.options().is_server),
+            watchdog: Watchdog::new(writer),
+            upkeep: Upkeep::default(),
+            waiters: BTreeMap::new(),
+            next_number: 0,
+            fetching: BTreeSet::new(),
+            reading: None,
+            work: FuturesUnordered::new(),
+        }
+    }
+
+    /// What it knows of the log.
+    pub fn machine(&self) -> &Machine {
+        &self.machine
+    }
+
+    /// What it knows of its rivals.
+    pub fn tactics(&self) -> &Tactics {
+        &self.tactics
+    }
+
+    /// The same, to give it advice.
+    pub fn tactics_mut(&mut self) -> &mut Tactics {
+        &mut self.tactics
+    }
+
+    /// Whether it wrote the last segment that it knows of.
+    pub fn wrote_tip(&self) -> bool {
+        self.tactics.wrote_tip(&self.machine)
+    }
+
+    /// The first half of a step: takes in what this process's readers have seen, and gives answers.
+    pub fn answer(&mut self) {
+        self.waiters.retain(|number, waiter| {
+            let is_wanted = waiter.is_wanted();
+            if !is_wanted {
+                self.machine.handle(Event::Abandoned(*number));
+            }
+            is_wanted
+        });
+        let floors = self.log.known_floors();
+        if let Some(head) = self.log.cached().filter(|head| !floors.cover(head.state.position)) {
+            let before = self.machine.tip().map(|tip| tip.state.segment);
+            self.machine.handle(Event::Shared(head));
+            if let Some(tip) = self.machine.tip().filter(|tip| Some(tip.state.segment) != before) {
+                self.tactics.saw(&tip.state, self.log.staleness());
+            }
+        }
+        self.tell(Event::SawFloors(floors));
+    }
+
+    /// The second half: reads, claims or waits. `notice` is asked what a segment on top of a given
+    /// state should tell other writers. Returns whether it began a claim.
+    pub fn advance(&mut self, orders: Orders, notice: impl FnOnce(&State) -> Notice) -> bool {
+        self.tactics.obey(orders, !self.waiters.is_empty(), self.writer.is_closing());
+        self.watch_parts();
+        match self.tactics.next_move(&self.machine) {
+            Move::Wait => {}
+            Move::StopReading => self.reading.iter().for_each(AbortHandle::abort),
+            Move::Read => self.tell(Event::Read),
+            Move::Claim => {
+                self.claim(notice);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Waits for the end of some I/O, and takes it in. Safe to cancel.
+    pub async fn next(&mut self) -> Option<Setback> {
+        let Some(done) = self.work.next().await else { return std::future::pending().await };
+        self.finish(done).unwrap_or_else(|error| {
+            self.fail(&error);
+            Some(Setback::Failed(error))
+        })
+    }
+
+    /// Takes note of an error. Requests outlast an outage, and leave when their own time is up. Any
+    /// other error is their answer.
+    pub fn fail(&mut self, error: &Error) {
+        tracing::warn!(log = ?self.log.id(), %error, "the committer cannot go on");
+        self.tactics.failed();
+        if !matches!(error, Error::Unavailable(_)) {
+            self.waiters.values().for_each(|waiter| waiter.finish(Err(error.clone())));
+        }
+    }
+
+    fn claim(&mut self, notice: impl FnOnce(&State) -> Notice) {
+        let Some(tip) = self.machine.tip() else { return };
+        let (objects, notice) = (self.writer.objects(), notice(&tip.state));
+        let ready = self.waiters.iter().filter(|(number, _)| !self.fetching.contains(number));
+        self.tell(Event::Claim(Plan {
+            id: objects.env().random(),
+            time: objects.now(),
+            requests: self.tactics.order(ready.map(|(number, waiter)| (*number, waiter.part()))),
+            holds: self.tactics.wants_to_hold(&tip.state),
+            even_if_empty: !notice.lanes.is_empty() || self.tactics.must_write(&self.machine),
+            notice,
+        }));
+        if !self.machine.is_moving() {
+            self.tactics.had_nothing_to_write();
+        }
+    }
+
+    /// Gives the machine an event, and does what it then asks.
+    fn tell(&mut self, event: Event) {
+        self.machine.handle(event);
+        while let Some(action) = self.machine.poll() {
+            self.carry_out(action);
+        }
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        let (writer, log) = (self.writer.clone(), self.log.clone());
+        match action {
+            Action::Read(start) => {
+                let staleness = self.tactics.staleness();
+                let (read, handle) = abortable(async move {
+                    let head = match start {
+                        Start::After(head) => log.read_on(*head, staleness).await,
+                        Start::Above(floors) => log.open(floors).await,
+                    };
+                    head.map(Box::new)
+                });
+                self.reading = Some(handle);
+                self.start(async move { Done::Read(read.await.ok()) });
+            }
+            Action::Put(segment, requests) => self.put(segment, &requests),
+            Action::ReadFloors(segment, known) => {
+                let haste = self.tactics.confirming(segment);
+                self.start(async move { Done::Floors(segment, log.floors(known, haste).await) });
+            }
+            Action::Answer(number, answer) => {
+                self.waiters.remove(&number).inspect(|waiter| waiter.finish(Ok(answer)));
+            }
+            Action::Publish(head) => {
+                let head = log.publish(head);
+                self.upkeep.confirmed(&writer, &log, &head, self.tactics.wrote(&head.state));
+            }
+            Action::Fetch(number, changes) => {
+                self.fetching.insert(number);
+                self.start(async move {
+                    Done::Fetch(number, writer.fetch_sets(log.id(), &changes).await)
+                });
+            }
+            Action::Blocked(number, by) => {
+                if let Some(part) = self.waiters.get(&number).and_then(|waiter| waiter.part()) {
+                    self.watchdog.blocks(by, part.id);
+                }
+            }
+            Action::Trimmed(stray) => {
+                writer.stats().trimmed.fetch_add(1, Relaxed);
+                if let Some(key) = stray.map(|position| layout::segment(log.id(), position)) {
+                    self.writer.spawn(async move { writer.objects().delete(&[key]).await });
+                }
+            }
+        }
+    }
+
+    fn put(&mut self, segment: Segment, requests: &[Number]) {
+        let waiters = requests.iter().filter_map(|number| self.waiters.get(number));
+        let deliveries = waiters.map(|waiter| waiter.delivery.clone());
+        let sent: Vec<_> = deliveries.filter(Delivery::send).collect();
+        if sent.len() < requests.len() {
+            // A writer has given up this very moment, and been told that nothing was sent.
+            sent.iter().for_each(Delivery::bounced);
+            return self.machine.handle(Event::PutFailed);
+        }
+        let (objects, haste) = (self.writer.objects().clone(), self.tactics.claiming(&segment));
+        let key = layout::segment(self.log.id(), segment.position);
+        self.start(async move {
+            let result = objects.claim(&key, codec::encode(&segment), haste).await;
+            if let Err(Failure::Rejected(_)) = result {
+                sent.iter().for_each(Delivery::bounced);
+            }
+            Done::Put(Box::new(segment), result)
+        });
+    }
+
+    fn start(&self, work: impl Future<Output = Done> + Send + 'static) {
+        self.work.push(Box::pin(work));
+    }
+
+    fn finish(&mut self, done: Done) -> Result<Option<Setback>> {
+        match done {
+            Done::Read(head) => self.was_read(head.transpose())?,
+            Done::Put(segment, Ok(Claim::Won)) => self.won(&segment),
+            Done::Put(_, Ok(Claim::Lost(winner))) => return Ok(Some(self.lost(&winner))),
+            Done::Put(_, Err(failure)) => {
+                self.tell(Event::PutFailed);
+                return Err(failure.into());
+            }
+            Done::Floors(segment, floors) => {
+                self.machine.handle(Event::FloorsRead(segment, floors.as_ref().ok().copied()));
+                floors?;
+            }
+            Done::Fetch(number, result) => {
+                self.fetching.remove(&number);
+                self.tactics.try_again();
+                if let (Some(waiter), Err(error)) = (self.waiters.get(&number), result) {
+                    waiter.finish(Err(error));
+                }
+            }
+            Done::Lookup(verdicts) => {
+                self.watchdog.looked_up();
+                self.learn(verdicts?);
+            }
+            Done::Abort(verdict) => self.learn(Vec::from_iter(verdict)),
+        }
+        Ok(None)
+    }
+
+    fn was_read(&mut self, result: Result<Option<Box<Head>>>) -> Result<()> {
+        self.reading = None;
+        let head = result.inspect_err(|_| self.machine.handle(Event::WasRead(None)))?;
+        let is_in_doubt = head.as_ref().is_some_and(|head| self.tactics.read(&head.state));
+        self.machine.handle(Event::WasRead(head));
+        if is_in_doubt {
+            self.machine.handle(Event::Confirm);
+        }
+        Ok(())
+    }
+
+    fn won(&mut self, segment: &Segment) {
+        self.writer.stats().won.fetch_add(1, Relaxed);
+        self.writer.stats().records.fetch_add(segment.records.len() as u64, Relaxed);
+        self.tactics.won(segment);
+        self.machine.handle(Event::Won);
+        if let Some(tip) = self.machine.tip() {
+            self.upkeep.won(&self.writer, segment, tip);
+        }
+    }
+
+    fn lost(&mut self, winner: &[u8]) -> Setback {
+        self.writer.stats().lost.fetch_add(1, Relaxed);
+        let winner = codec::decode::<Segment>(winner).ok();
+        let was_race = self.tactics.lost();
+        self.tell(Event::Lost(winner.clone()));
+        Setback::Lost(winner.map(Box::new), was_race)
+    }
+
+    fn learn(&mut self, verdicts: Vec<Verdict>) {
+        if !verdicts.is_empty() {
+            self.machine.handle(Event::Decided(verdicts));
+            self.tactics.try_again();
+        }
+    }
+
+    /// Looks up the verdicts of the parts that hold up the table, and aborts those that are overdue.
+    fn watch_parts(&mut self) {
+        if !self.tactics.needs_verdicts(&self.machine) {
+            return;
+        }
+        self.watchdog.watch(self.machine.undecided());
+        let is_hub = self.tactics.is_hub();
+        if let Some(parts) = self.watchdog.to_look_up(is_hub) {
+            let (logs, log) = (self.writer.logs().clone(), self.log.clone());
+            self.start(async move { Done::Lookup(logs.verdicts_on(&log, &parts, is_hub).await) });
+        }
+        for part in self.watchdog.to_abort() {
+            self.writer.stats().aborts.fetch_add(1, Relaxed);
+            let writer = self.writer.clone();
+            self.start(async move {
+                let verdict = timeout(ABORT_TIMEOUT, writer.abort(part)).await;
+                Done::Abort(verdict.ok().and_then(Result::ok).flatten())
+            });
+        }
+    }
+}
+
+impl Worker for Committer {
+    fn enter(&mut self, waiter: Arc<Waiter>) {
+        if let Request::Drive(_) = *waiter.request {
+            return waiter.finish(Ok(Answer::Driven(None)));
+        }
+        if self.waiters.len() >= MOST_WAITERS {
+            return waiter.finish(Err(Error::Unavailable("too many commits are waiting".into())));
+        }
+        self.machine.handle(Event::Submitted(self.next_number, waiter.request.clone()));
+        self.waiters.insert(self.next_number, waiter);
+        self.next_number += 1;
+        self.tactics.try_again();
+    }
+
+    async fn complete(&mut self) {
+        self.next().await;
+    }
+
+    fn step(&mut self) {
+        self.answer();
+        self.advance(Orders::default(), |_| Notice::default());
+    }
+
+    fn is_idle(&self) -> bool {
+        self.waiters.is_empty() && self.work.is_empty() && !self.tactics.has_chores(&self.machine)
+    }
+}

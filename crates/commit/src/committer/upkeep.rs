@@ -1,0 +1,80 @@
+//! When a committer writes checkpoints and summaries. No commit waits for either.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_bucket::Haste;
+use ledgerline_format::{Position, Record, Segment, layout};
+use ledgerline_log::{Head, Log};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use crate::Writer;
+use crate::batch::is_giant;
+
+const GISTS_PER_CHECKPOINT: u64 = 8;
+/// A log whose positions are further apart than this is not worth a gist's put.
+const BUSY: Duration = Duration::from_millis(250);
+/// However quick the store, gists are no closer than this.
+const SOONEST: Duration = Duration::from_millis(80);
+
+#[derive(Default)]
+pub(super) struct Upkeep {
+    is_checkpoint_due: bool,
+    checkpointing: Option<JoinHandle<()>>,
+    /// Where and when it last considered writing a gist.
+    last_gist: Option<(Position, Instant)>,
+}
+
+impl Upkeep {
+    /// The committer has won with `segment`, which makes `tip`.
+    pub fn won(&mut self, writer: &Writer, segment: &Segment, tip: &Head) {
+        let (every, lag) = (writer.options().checkpoint_every, checkpoint_lag(tip));
+        // Only at every few positions, so that racing committers seldom write the same checkpoint.
+        self.is_checkpoint_due |= lag >= every && lag % every.div_ceil(4) == 0;
+        // A giant commit counts from its own record, or from the note that lets it out of the queue.
+        let may_add_many = |record| is_giant(record) || matches!(record, Record::Note(_));
+        self.is_checkpoint_due |= segment.records.iter().any(may_add_many) && tip.is_heavy();
+    }
+
+    /// The committer has confirmed `head`, whose last segment may be its own.
+    pub fn confirmed(&mut self, writer: &Writer, log: &Arc<Log>, head: &Arc<Head>, is_own: bool) {
+        let every = writer.options().checkpoint_every;
+        if std::mem::take(&mut self.is_checkpoint_due)
+            && (checkpoint_lag(head) + 1 >= every || head.is_heavy())
+            && self.checkpointing.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            let checkpoint = writer.clone().checkpoint_until_light(log.clone(), head.clone());
+            self.checkpointing = Some(writer.spawn(checkpoint));
+        }
+        if is_own && self.is_gist_due(head.state.position, every) && !head.is_heavy() {
+            // Not even a process that is closing waits for it.
+            tokio::spawn(write_gist(writer.clone(), log.clone(), head.clone()));
+        }
+    }
+
+    fn is_gist_due(&mut self, position: Position, checkpoint_every: u64) -> bool {
+        let (now, every) = (Instant::now(), checkpoint_every.div_ceil(GISTS_PER_CHECKPOINT).max(1));
+        if position % every != 0 || self.last_gist.is_some_and(|(_, at)| now - at < SOONEST) {
+            return false;
+        }
+        self.last_gist.replace((position, now)).is_some_and(|(earlier, at)| {
+            (now - at).div_duration_f64(BUSY) <= position.saturating_sub(earlier) as f64
+        })
+    }
+}
+
+/// How many positions follow the newest checkpoint.
+fn checkpoint_lag(head: &Head) -> u64 {
+    head.state.position - head.state.checkpoints.newest().map_or(0, |newest| newest.position)
+}
+
+async fn write_gist(writer: Writer, log: Arc<Log>, head: Arc<Head>) {
+    let write = async {
+        let Some(gist) = log.gist_of(&head).await? else { return Ok(()) };
+        writer.objects().put(&layout::gist(log.id()), gist, Haste::Idle).await
+    };
+    if let Err(error) = write.await {
+        tracing::debug!(log = ?log.id(), %error, "a gist was not written");
+    }
+}

@@ -1,0 +1,106 @@
+//! When to look up the verdict of a part that holds up a table, and when to ask for its abort.
+//!
+//! Asking is always safe: the lake log gives a transaction only one verdict, and the first stands.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_format::{RequestId, Time, Undecided};
+use tokio::time::Instant;
+
+use crate::Writer;
+
+/// A first attempt that has no verdict after this long is taken for dead, unless most are slow.
+const PATIENCE: Duration = Duration::from_millis(800);
+/// A hub is usually told verdicts by their coordinators. It looks for itself only after this long.
+const HUB_LOOKS_AFTER: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(60);
+/// How far the log's times may be from this process's.
+const SKEW: Duration = Duration::from_secs(2);
+/// An abort that has brought no verdict in this time is sent again.
+pub(super) const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct Watchdog {
+    writer: Writer,
+    watched: BTreeMap<Undecided, Watch>,
+    /// When the last lookup ended.
+    looked: Option<Instant>,
+    is_looking: bool,
+}
+
+struct Watch {
+    since: Instant,
+    /// When it is to be aborted.
+    due: Instant,
+    /// When that was last asked for.
+    aborted: Option<Instant>,
+}
+
+impl Watchdog {
+    pub fn new(writer: &Writer) -> Self {
+        Self { writer: writer.clone(), watched: BTreeMap::new(), looked: None, is_looking: false }
+    }
+
+    /// These are now the undecided parts, each with the time at which it was written.
+    pub fn watch(&mut self, parts: impl Iterator<Item = (Undecided, Time)>) {
+        let mut former = std::mem::take(&mut self.watched);
+        for (part, written) in parts {
+            let watch = former.remove(&part).unwrap_or_else(|| self.begin(part, written));
+            self.watched.insert(part, watch);
+        }
+        for decided in former.into_values() {
+            self.writer.verdict_wait().observe(decided.since.elapsed());
+        }
+    }
+
+    fn begin(&self, part: Undecided, written: Time) -> Watch {
+        let (objects, now) = (self.writer.objects(), Instant::now());
+        // Aborting transactions that are merely slow would have them all start again, and be slower.
+        let patience = PATIENCE.max(self.writer.verdict_wait().usual() * 4);
+        // Later attempts get longer, so that a slow transaction finishes in the end.
+        let patience = patience * (1 + part.txn.attempt.min(8));
+        let patience = patience + objects.env().jitter(patience / 8);
+        let due = now + patience.saturating_sub(objects.now().since(written + SKEW));
+        Watch { since: now, due, aborted: None }
+    }
+
+    /// `part` conflicts with a part of the transaction `waiting`. This is the wound-wait rule: an
+    /// older transaction does not wait for a younger one, so two cannot wait for each other.
+    pub fn blocks(&mut self, part: Undecided, waiting: RequestId) {
+        if waiting < part.txn.request {
+            let now = Instant::now();
+            self.watched.entry(part).or_insert(Watch { since: now, due: now, aborted: None }).due = now;
+        }
+    }
+
+    /// The parts to look up now, if any. Call [`Self::looked_up`] afterwards.
+    pub fn to_look_up(&mut self, is_hub: bool) -> Option<Vec<Undecided>> {
+        let now = Instant::now();
+        let longest = self.watched.values().map(|watch| now - watch.since).max()?;
+        let every = (longest / 4).clamp(LOOK_EVERY, PATIENCE);
+        let is_wanted = !is_hub
+            || longest >= HUB_LOOKS_AFTER
+            || self.watched.values().any(|watch| now >= watch.due);
+        if !is_wanted || self.is_looking || self.looked.is_some_and(|at| now - at < every) {
+            return None;
+        }
+        self.is_looking = true;
+        Some(self.watched.keys().copied().collect())
+    }
+
+    pub fn looked_up(&mut self) {
+        (self.is_looking, self.looked) = (false, Some(Instant::now()));
+    }
+
+    /// The parts whose abort to ask for now.
+    pub fn to_abort(&mut self) -> Vec<Undecided> {
+        let (now, mut overdue) = (Instant::now(), Vec::new());
+        for (part, watch) in &mut self.watched {
+            if now >= watch.due && watch.aborted.is_none_or(|at| now - at >= ABORT_TIMEOUT) {
+                watch.aborted = Some(now);
+                overdue.push(*part);
+            }
+        }
+        overdue
+    }
+}

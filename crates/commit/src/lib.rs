@@ -1,0 +1,39 @@
+//! How a change gets into a log, exactly once.
+//!
+//! ```text
+//! Writer        gives a commit its request id, and settles its outcome whatever happens
+//!   │             commit.rs, clients.rs, transaction.rs, resolve.rs, catch_up.rs
+//! Route         takes the request to a committer, here or in another process
+//!   │             route.rs, worker.rs
+//! Committer     does the I/O, and chooses when
+//!   │             committer/
+//! Machine       decides what each segment says, and what each request is answered
+//!                 machine.rs
+//! ```
+//!
+//! Safety rests on the two ends alone. Start with [`machine`], which opens with the invariants and
+//! says why a commit is neither lost nor doubled. Then read [`Writer`], for what the caller is told.
+//! Everything between them may be wrong at no cost but time.
+
+#![warn(clippy::disallowed_methods)]
+
+mod batch;
+mod catch_up;
+mod checkpoint;
+mod clients;
+mod commit;
+mod committer;
+pub mod machine;
+mod resolve;
+mod route;
+mod transaction;
+mod worker;
+mod writer;
+
+pub use commit::{Edit, Saved, explain};
+pub use committer::{Committer, Orders, Setback, Stance, Tactics, write_time};
+pub use machine::Notice;
+pub use route::{Delivery, Local, Route};
+pub use transaction::COORDINATION_TIMEOUT;
+pub use worker::{Reply, Waiter, Worker, Workers};
+pub use writer::{Options, Stats, Writer};

@@ -1,0 +1,541 @@
+//! The committer's safety, as a state machine with no I/O, no clock and no randomness.
+//!
+//! A log is a run of *segments* at positions 1, 2, 3 and so on. A committer takes the requests that
+//! are waiting, decides a record for each, and *claims* the next position by writing them there with
+//! put-if-absent. Any number of committers may race on one log, and be sent the same requests.
+//!
+//! Whoever runs a [`Machine`] tells it of [`Event`]s and carries out its [`Action`]s. The events may
+//! come in any order and after any delay. That changes only how soon the requests are answered.
+//!
+//! # Invariants
+//!
+//! The machine has two views of the log. The *tip* is the furthest that it has read or written, and
+//! may be false. The *confirmed head* is known to be part of the one true log.
+//!
+//! 1. **A segment is built on the tip, and names it as its parent.** Each of its records is decided
+//!    by [`admit`] against the state that all earlier records give.
+//! 2. **A request is admitted once.** That state remembers what became of each request, and `admit`
+//!    gives no second record to one that it remembers, or that is too old to be remembered.
+//! 3. **Answers come from the confirmed head alone,** by [`State::answer`], and never from the result
+//!    of a put. It makes no difference which committer wrote the record.
+//! 4. **A tip is confirmed by a read of the floor that began after the tip was seen,** if that floor
+//!    is below it. Cleanup *trims* a log by publishing a floor and only then deleting the segments up
+//!    to it, so a position above the floor has never been emptied, and holds the first segment ever
+//!    written there. By 1, that segment's ancestors are true as well.
+//! 5. **Or by a hold.** A segment may ask to *hold* the next position. If another process takes that
+//!    position, cleanup leaves it filled ([`State::kept`]). So if the holder's segment is confirmed,
+//!    and its first claim of the next position succeeds, it is the first to have written there.
+//!
+//! # Why a commit is neither lost nor doubled
+//!
+//! **The process is paused** between building a segment and writing it. If another committer has
+//! taken the position meanwhile, the put fails, and this one reads on and decides again (1).
+//!
+//! **A reply is lost,** the store's or a committer's, so the put may have landed or may yet land. The
+//! request is simply tried again, here or by any other committer. A second try at the same position
+//! races the first, and only one of them fills it. A try at a later position is built on whichever
+//! did, and if that has the request it gets no second record (2), only its first answer (3).
+//!
+//! **The log is trimmed** during such a pause, so that the put finds the position empty again, and
+//! succeeds. Nobody will ever read that segment, since readers begin at the floor. The floor read
+//! then shows the position to be covered, so nothing is answered from it (4). The machine drops its
+//! tip and starts again from the floor's checkpoint, which has the state of 2. There the request is
+//! admitted if it never got in, and gets its first answer if it did. If it is too old to be
+//! remembered, the answer is [`Answer::Forgotten`], and its writer searches the table's history.
+//!
+//! # Transactions
+//!
+//! A transaction writes a *part* in each of its tables, and then gets one *verdict* in the lake log.
+//! A part, and whatever follows it in its table, has no answer until that verdict is known. Verdicts
+//! never change, so the machine uses one as soon as it is told, and *notes* it in its next segment.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use ledgerline_format::{
+    Admission, Answer, Catalog, Change, Commit, Lane, Position, Record, Request, Segment, State,
+    Time, TxnId, Undecided, Verdict, admit,
+};
+use ledgerline_log::{Floors, Head};
+
+use crate::batch::Batch;
+
+/// Stands for a waiting request. Two copies of one request have different numbers.
+pub type Number = u64;
+
+/// Something that has happened, or that the committer's tactics have chosen to do.
+#[derive(Debug)]
+pub enum Event {
+    /// A request has come.
+    Submitted(Number, Arc<Request>),
+    /// Nobody waits for this request any longer. A copy that was sent may still be saved.
+    Abandoned(Number),
+    /// These verdicts were found in the lake log's confirmed head.
+    Decided(Vec<Verdict>),
+    /// A reader in this process has confirmed this head.
+    Shared(Arc<Head>),
+    /// A reader in this process has seen these floors.
+    SawFloors(Floors),
+
+    /// Read the log to its end. Ignored while a read or a claim is under way.
+    Read,
+    /// Claim the next position, if there is anything to write. Ignored likewise.
+    Claim(Plan),
+    /// Read the floor, to find out whether the tip is true.
+    Confirm,
+
+    /// [`Action::Read`] has ended. None if it failed or was given up.
+    WasRead(Option<Box<Head>>),
+    /// [`Action::Put`] found the position empty, or holding this very segment.
+    Won,
+    /// [`Action::Put`] found another segment there. None if it could not be decoded.
+    Lost(Option<Segment>),
+    /// [`Action::Put`] failed. It may have landed, and may still land.
+    PutFailed,
+    /// [`Action::ReadFloors`] for this segment has ended. None if it failed.
+    FloorsRead(u64, Option<Floors>),
+}
+
+/// Something for the machine's owner to do.
+#[derive(Debug)]
+pub enum Action {
+    /// Read on from this head to the end of the log. Ends in [`Event::WasRead`].
+    Read(Start),
+    /// Put this segment if its position is empty. It has records for these requests. Ends in
+    /// [`Event::Won`], [`Event::Lost`] or [`Event::PutFailed`].
+    Put(Segment, Vec<Number>),
+    /// Read the floors that follow these, for the segment with this id. Ends in [`Event::FloorsRead`].
+    ReadFloors(u64, Floors),
+    /// Give this request its answer. The machine has then forgotten it.
+    Answer(Number, Answer),
+    /// This head is confirmed, and others may use it.
+    Publish(Arc<Head>),
+    /// This request can be decided only once the sets of rows and keys in these changes are fetched.
+    Fetch(Number, Vec<Arc<Change>>),
+    /// This request can be decided only once this part has a verdict.
+    Blocked(Number, Undecided),
+    /// The tip turned out to be under the floor. If it is this committer's own, and may be deleted,
+    /// this is its position.
+    Trimmed(Option<Position>),
+}
+
+/// Where a read of the log begins.
+#[derive(Debug)]
+pub enum Start {
+    /// After this head.
+    After(Box<Head>),
+    /// At a checkpoint that is no lower than these floors.
+    Above(Floors),
+}
+
+/// What may be chosen freely about a segment. No choice can break an invariant.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    /// The segment's id, which must be new.
+    pub id: u64,
+    /// The time now.
+    pub time: Time,
+    /// The requests to consider, in order.
+    pub requests: Vec<Number>,
+    /// Whether to hold the next position.
+    pub holds: bool,
+    /// Whether to write it even if no request gets a record.
+    pub even_if_empty: bool,
+    /// What it says to other writers.
+    pub notice: Notice,
+}
+
+/// What a segment tells other writers of the log's inbox. The committer only carries it.
+#[derive(Clone, Debug, Default)]
+pub struct Notice {
+    /// See [`Segment::sweeping`].
+    pub sweeping: Lane,
+    /// See [`Segment::lanes`].
+    pub lanes: Vec<(Lane, u64)>,
+}
+
+/// The one read or claim that may be under way.
+#[derive(Clone, Debug)]
+enum Move {
+    Reading,
+    Claiming {
+        /// The tip, should the claim succeed.
+        next: Box<Head>,
+        /// The id of the claimed segment's parent, if this is the first claim of a held position.
+        held_by: Option<u64>,
+    },
+}
+
+/// One committer's knowledge of one log, and the requests that wait for it.
+#[derive(Debug, Default)]
+pub struct Machine {
+    /// The random id of this process, by which the log keeps track of holds.
+    process: u64,
+    /// None until the log is opened.
+    tip: Option<Head>,
+    confirmed: Option<Arc<Head>>,
+    /// The former tips whose floor reads are under way, by the ids of their segments.
+    confirming: BTreeMap<u64, Head>,
+    moving: Option<Move>,
+    /// The id of the last segment that it won.
+    won: Option<u64>,
+    /// The same, if that segment holds the next position and no claim of it has been made.
+    hold: Option<u64>,
+    requests: BTreeMap<Number, Arc<Request>>,
+    /// The verdicts that it knows, for parts that the log has as undecided.
+    verdicts: BTreeMap<TxnId, Verdict>,
+    /// Whether some request may have an answer that has not been looked for.
+    has_news: bool,
+    actions: VecDeque<Action>,
+}
+
+impl Machine {
+    /// A machine that knows nothing of its log, in the process with this random id.
+    pub fn new(process: u64) -> Self {
+        Self { process, ..Self::default() }
+    }
+
+    /// Takes in an event. Call [`Self::poll`] afterwards, or after a batch of them.
+    pub fn handle(&mut self, event: Event) {
+        match event {
+            Event::Submitted(number, request) => self.submit(number, request),
+            Event::Abandoned(number) => drop(self.requests.remove(&number)),
+            Event::Decided(verdicts) => self.learn(verdicts),
+            Event::Shared(head) => self.adopt(head),
+            Event::SawFloors(floors) => self.note_floors(floors),
+            Event::Read => self.read(),
+            Event::Claim(plan) => self.claim(plan),
+            Event::Confirm => self.confirm(),
+            Event::WasRead(head) => self.was_read(head),
+            Event::Won => self.win(),
+            Event::Lost(winner) => self.lose(winner),
+            Event::PutFailed => drop(self.end_move()),
+            Event::FloorsRead(segment, floors) => self.floors_read(segment, floors),
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Action> {
+        if std::mem::take(&mut self.has_news) {
+            self.answer();
+            self.confirm_if_useful();
+            self.forget_verdicts();
+        }
+        self.actions.pop_front()
+    }
+
+    /// The furthest that it has read or written. Nothing may be answered from this.
+    pub fn tip(&self) -> Option<&Head> {
+        self.tip.as_ref()
+    }
+
+    /// The furthest that is known to be true.
+    pub fn confirmed(&self) -> Option<&Head> {
+        self.confirmed.as_deref()
+    }
+
+    /// Whether a read or a claim is under way.
+    pub fn is_moving(&self) -> bool {
+        self.moving.is_some()
+    }
+
+    /// The tip's parts whose verdicts it does not know, each with the time of its segment.
+    pub fn undecided(&self) -> impl Iterator<Item = (Undecided, Time)> {
+        let queue = self.tip.iter().flat_map(|tip| &tip.state.queue);
+        let parts = queue.filter_map(|entry| Some((entry.undecided()?, entry.time)));
+        parts.filter(|(part, _)| self.verdict_on(*part).is_none())
+    }
+
+    /// Whether it knows verdicts that the tip has yet to note.
+    pub fn has_notes(&self) -> bool {
+        self.tip.as_ref().is_some_and(|tip| self.notes_for(&tip.state).next().is_some())
+    }
+
+    // Requests and their answers (invariant 3).
+
+    fn submit(&mut self, number: Number, request: Arc<Request>) {
+        if let Request::Outcome(_, verdict) = &*request {
+            self.learn(verdict.clone());
+        }
+        // Looking for answers takes a pass over all requests. A write nearly never has one when it
+        // comes, so it can wait for the pass that follows every move.
+        self.has_news |= !self.is_moving() || !matches!(*request, Request::Write(_));
+        self.requests.insert(number, request);
+    }
+
+    fn answer(&mut self) {
+        let Some(confirmed) = &self.confirmed else { return };
+        let state = self.with_notes(&confirmed.state);
+        self.requests.retain(|number, request| {
+            let Some(answer) = state.answer(request) else { return true };
+            self.actions.push_back(Action::Answer(*number, answer));
+            false
+        });
+    }
+
+    // Reading.
+
+    fn read(&mut self) {
+        if self.is_moving() {
+            return;
+        }
+        let start = match self.tip.take_if(|tip| is_trimmed(tip)) {
+            Some(trimmed) => Start::Above(trimmed.floors),
+            None => match self.tip.clone() {
+                Some(tip) => Start::After(Box::new(tip)),
+                None => Start::Above(Floors::default()),
+            },
+        };
+        self.start_read(start);
+    }
+
+    fn start_read(&mut self, start: Start) {
+        self.moving = Some(Move::Reading);
+        self.actions.push_back(Action::Read(start));
+    }
+
+    fn was_read(&mut self, head: Option<Box<Head>>) {
+        if let (Some(Move::Reading), Some(head)) = (self.end_move(), head) {
+            self.tip = Some(*head);
+        }
+    }
+
+    fn end_move(&mut self) -> Option<Move> {
+        self.has_news = true;
+        self.moving.take()
+    }
+
+    // Claiming (invariants 1 and 2).
+
+    fn claim(&mut self, plan: Plan) {
+        let Some(tip) = self.tip.as_ref().filter(|_| !self.is_moving()) else { return };
+        let mut draft = NextSegment::on(tip, &plan, self.process);
+        // The lake log answers some requests by forgetting old verdicts as time passes. That takes
+        // no record, but counts only once a segment with the new time is in the log.
+        let has_forgotten = draft.head.state.catalog.horizon() > tip.state.catalog.horizon();
+        for verdict in self.notes_for(&tip.state) {
+            draft.push(Record::Note(verdict.clone()));
+        }
+        let notes = draft.segment.records.len();
+        draft.push_verdicts(Catalog::in_turn);
+        let admitted = self.admit_into(&mut draft, &plan.requests);
+        // This also searches for transactions that wait in a cycle, which is worth doing only once.
+        draft.push_verdicts(Catalog::due);
+
+        let NextSegment { segment, head } = draft;
+        if plan.even_if_empty || has_forgotten || segment.records.len() > notes {
+            // A hold is good for one claim. If that claim's reply is lost, it may have landed and
+            // been trimmed: only a position that another process took is left filled.
+            let held_by = self.hold.take().filter(|hold| *hold == segment.parent);
+            self.moving = Some(Move::Claiming { next: Box::new(head), held_by });
+            self.actions.push_back(Action::Put(segment, admitted));
+        }
+    }
+
+    /// Gives a record to each of these requests that can have one, and returns those.
+    fn admit_into(&mut self, draft: &mut NextSegment, numbers: &[Number]) -> Vec<Number> {
+        let (mut admitted, mut batch) = (Vec::new(), Batch::default());
+        for &number in numbers {
+            let Some(request) = self.requests.get(&number) else { continue };
+            match admit(&draft.head.state, &draft.head.tail, request) {
+                Admission::Append(record) if batch.take(&record) => {
+                    admitted.push(number);
+                    draft.push(record);
+                    draft.push_verdicts(Catalog::in_turn);
+                }
+                Admission::Append(_) | Admission::Logged | Admission::Blocked(None) => {}
+                Admission::Blocked(Some(part)) => {
+                    self.actions.push_back(Action::Blocked(number, part));
+                }
+                Admission::Fetch(changes) => self.actions.push_back(Action::Fetch(number, changes)),
+            }
+        }
+        admitted
+    }
+
+    fn win(&mut self) {
+        let Some(Move::Claiming { mut next, held_by }) = self.end_move() else { return };
+        next.trim();
+        if let Some(parent) = &self.tip {
+            next.floors = next.floors.or_later(parent.floors);
+        }
+        self.won = Some(next.state.segment);
+        self.hold = self.won.filter(|_| next.state.holder == Some(self.process));
+        self.tip = Some(Head::clone(&next));
+
+        let confirmed = self.confirmed.as_ref().map(|head| head.state.segment);
+        if held_by.is_some() && held_by == confirmed {
+            self.accept(*next);
+        } else {
+            // The next claim need not wait for this: by invariant 3, no harm comes of a false tip.
+            self.confirm();
+        }
+    }
+
+    fn lose(&mut self, winner: Option<Segment>) {
+        let (Some(Move::Claiming { .. }), Some(mut head)) = (self.end_move(), self.tip.clone())
+        else {
+            return;
+        };
+        // A winner with another parent shows that the tip is false. The read will find that out.
+        if let Some(winner) = winner.filter(|winner| head.state.precedes(winner)) {
+            head.apply(&winner);
+        }
+        self.start_read(Start::After(Box::new(head)));
+    }
+
+    // Confirming (invariants 4 and 5).
+
+    fn confirm(&mut self) {
+        let Some(tip) = self.unconfirmed_tip().cloned() else { return };
+        self.actions.push_back(Action::ReadFloors(tip.state.segment, tip.floors));
+        self.confirming.insert(tip.state.segment, tip);
+    }
+
+    /// A tip that another committer wrote is worth a floor read only if it would answer something.
+    fn confirm_if_useful(&mut self) {
+        let Some(tip) = self.unconfirmed_tip() else { return };
+        if self.confirmed().is_some_and(|confirmed| confirmed.state.segment == tip.state.segment) {
+            return;
+        }
+        let state = self.with_notes(&tip.state);
+        if self.requests.values().any(|request| state.answer(request).is_some()) {
+            self.confirm();
+        }
+    }
+
+    /// The tip, unless its floor read is under way or it is known to be trimmed.
+    fn unconfirmed_tip(&self) -> Option<&Head> {
+        self.tip().filter(|tip| !is_trimmed(tip) && !self.confirming.contains_key(&tip.state.segment))
+    }
+
+    fn floors_read(&mut self, segment: u64, floors: Option<Floors>) {
+        self.has_news = true;
+        let (Some(mut head), Some(floors)) = (self.confirming.remove(&segment), floors) else {
+            return;
+        };
+        head.floors = floors;
+        self.note_floors(floors);
+        if !is_trimmed(&head) {
+            return self.accept(head);
+        }
+        // Deleting its own stray segment is only tidiness, and must not empty a kept position.
+        let position = head.state.position;
+        let is_stray = self.won == Some(segment) && !head.state.keeps(position);
+        self.actions.push_back(Action::Trimmed(is_stray.then_some(position)));
+    }
+
+    fn note_floors(&mut self, floors: Floors) {
+        if let Some(tip) = &mut self.tip {
+            tip.floors = floors.or_later(tip.floors);
+        }
+    }
+
+    fn accept(&mut self, head: Head) {
+        let head = Arc::new(head);
+        self.actions.push_back(Action::Publish(head.clone()));
+        self.raise_confirmed(head);
+    }
+
+    fn adopt(&mut self, head: Arc<Head>) {
+        if !self.is_moving() && self.tip().is_none_or(|tip| is_ahead(&head, tip)) {
+            self.tip = Some(Head::clone(&head));
+        }
+        self.raise_confirmed(head);
+    }
+
+    fn raise_confirmed(&mut self, head: Arc<Head>) {
+        if self.confirmed().is_none_or(|confirmed| is_ahead(&head, confirmed)) {
+            (self.confirmed, self.has_news) = (Some(head), true);
+        }
+    }
+
+    // Verdicts.
+
+    fn learn(&mut self, verdicts: impl IntoIterator<Item = Verdict>) {
+        self.verdicts.extend(verdicts.into_iter().map(|verdict| (verdict.txn, verdict)));
+        self.has_news = true;
+    }
+
+    fn verdict_on(&self, part: Undecided) -> Option<&Verdict> {
+        self.verdicts.get(&part.txn).filter(|verdict| verdict.decides(part))
+    }
+
+    /// The verdicts that it knows and `state` has yet to note.
+    fn notes_for(&self, state: &State) -> impl Iterator<Item = &Verdict> {
+        state.undecided().filter_map(|part| self.verdict_on(part))
+    }
+
+    /// `state` as it will be once it has noted them.
+    fn with_notes(&self, state: &State) -> State {
+        let mut noted = state.clone();
+        for verdict in self.notes_for(state) {
+            noted.note(verdict, &mut Vec::<Commit>::new());
+        }
+        noted
+    }
+
+    /// Keeps only the verdicts that a head or a request has a use for. Any can be looked up again.
+    fn forget_verdicts(&mut self) {
+        if self.verdicts.is_empty() {
+            return;
+        }
+        let heads = self.tip().into_iter().chain(self.confirmed());
+        let queued = heads.flat_map(|head| head.state.undecided()).map(|part| part.txn);
+        let asked = self.requests.values().filter_map(|request| match **request {
+            Request::Outcome(txn, _) => Some(txn),
+            _ => None,
+        });
+        let useful = BTreeSet::from_iter(queued.chain(asked));
+        self.verdicts.retain(|txn, _| useful.contains(txn));
+    }
+}
+
+/// A segment being built, and the head that it would make.
+struct NextSegment {
+    segment: Segment,
+    head: Head,
+}
+
+impl NextSegment {
+    fn on(tip: &Head, plan: &Plan, process: u64) -> Self {
+        let segment = Segment {
+            position: tip.state.position + 1,
+            id: plan.id,
+            parent: tip.state.segment,
+            time: plan.time.max(tip.state.time),
+            by: process,
+            holds: plan.holds,
+            checkpoint: tip.state.checkpoints.newest(),
+            floors: tip.floors.count,
+            sweeping: plan.notice.sweeping,
+            lanes: plan.notice.lanes.clone(),
+            records: Vec::new(),
+        };
+        let mut head = tip.clone();
+        head.state.begin(&segment);
+        Self { segment, head }
+    }
+
+    fn push(&mut self, record: Record) {
+        self.head.state.record(&record, &mut self.head.tail);
+        self.segment.records.push(record);
+    }
+
+    /// In the lake log: adds the verdicts that the records so far make possible.
+    fn push_verdicts(&mut self, next: fn(&Catalog, Position, Time) -> Option<Record>) {
+        let (position, time) = (self.segment.position, self.segment.time);
+        while let Some(verdict) = next(&self.head.state.catalog, position, time) {
+            self.push(verdict);
+        }
+    }
+}
+
+fn is_ahead(head: &Head, of: &Head) -> bool {
+    head.state.position > of.state.position
+}
+
+/// Whether cleanup may have emptied this head's position, so that what lies there proves nothing.
+pub(crate) fn is_trimmed(head: &Head) -> bool {
+    head.floors.cover(head.state.position)
+}

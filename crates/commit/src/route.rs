@@ -1,0 +1,84 @@
+//! The ways by which a request may reach a committer.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use ledgerline_format::{Answer, LogId, Request, Result};
+use parking_lot::Mutex;
+
+use crate::{Committer, Workers, Writer};
+
+/// Hands requests to some committer, in this process or another, and brings back their answers.
+///
+/// A route may lose a request, delay it, or deliver it any number of times to any committers. It has
+/// two duties: to give only answers that a committer gave, and to count its copies in `delivery`.
+#[async_trait]
+pub trait Route: Debug + Send + Sync + 'static {
+    /// Gets a request of `from` answered. The caller gives up by dropping the future.
+    async fn submit(
+        &self,
+        from: &Writer,
+        log: LogId,
+        request: Request,
+        delivery: &Delivery,
+    ) -> Result<Answer>;
+
+    /// Says that a request for this log is coming, so that the route can get ready meanwhile.
+    async fn prepare(&self, from: &Writer, _log: LogId) -> Result<()> {
+        from.objects().prepare_to_write().await
+    }
+}
+
+/// The simplest route: to a committer in this process, however many others race with it.
+#[derive(Debug, Default)]
+pub struct Local(Workers);
+
+#[async_trait]
+impl Route for Local {
+    async fn submit(
+        &self,
+        from: &Writer,
+        log: LogId,
+        request: Request,
+        delivery: &Delivery,
+    ) -> Result<Answer> {
+        self.0.submit(from, log, request, delivery, || Committer::new(from, log)).await
+    }
+}
+
+/// Counts the copies of a request that have left this process.
+///
+/// When a commit runs out of time with none out, it is certainly not saved. With any out, only the
+/// log can say.
+#[derive(Clone, Debug, Default)]
+pub struct Delivery(Arc<Mutex<Copies>>);
+
+#[derive(Debug, Default)]
+struct Copies {
+    out: u32,
+    is_cancelled: bool,
+}
+
+impl Delivery {
+    /// Counts a copy that is about to leave. False if its writer has given up, and it must not.
+    #[must_use]
+    pub fn send(&self) -> bool {
+        let mut copies = self.0.lock();
+        copies.out += u32::from(!copies.is_cancelled);
+        !copies.is_cancelled
+    }
+
+    /// Uncounts a copy that is known to have had no effect.
+    pub fn bounced(&self) {
+        let mut copies = self.0.lock();
+        copies.out = copies.out.saturating_sub(1);
+    }
+
+    /// Lets no more copies leave, and says whether any is out.
+    pub(crate) fn cancel(&self) -> bool {
+        let mut copies = self.0.lock();
+        copies.is_cancelled = true;
+        copies.out > 0
+    }
+}

@@ -1,0 +1,162 @@
+//! One task for each log that a process commits to, started on demand.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ledgerline_format::{Answer, Error, LogId, Request, Result, Write};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+use crate::{Delivery, Writer};
+
+/// How often a worker that is not idle looks at its timers.
+const TICK: Duration = Duration::from_millis(10);
+/// An idle worker makes no request. It stays this long for the sake of what it knows of its log.
+const LINGER: Duration = Duration::from_secs(60);
+
+/// Answers the requests for one log: a [`Committer`](crate::Committer), or something that has one.
+pub trait Worker: Send + 'static {
+    /// Takes in a request.
+    fn enter(&mut self, waiter: Arc<Waiter>);
+
+    /// Waits for the end of something that it started, and takes that in. Must be safe to cancel.
+    fn complete(&mut self) -> impl Future<Output = ()> + Send;
+
+    /// Gives the answers that it has, and starts whatever is due.
+    fn step(&mut self);
+
+    /// Whether it has nothing to do until the next request.
+    fn is_idle(&self) -> bool;
+}
+
+/// The running workers of one route.
+#[derive(Clone, Debug, Default)]
+pub struct Workers(Arc<Mutex<BTreeMap<LogId, mpsc::UnboundedSender<Arc<Waiter>>>>>);
+
+impl Workers {
+    /// Gets a request answered by its log's worker. If none is running, `start` makes one.
+    pub async fn submit<W: Worker>(
+        &self,
+        from: &Writer,
+        log: LogId,
+        request: Request,
+        delivery: &Delivery,
+        start: impl FnOnce() -> W,
+    ) -> Result<Answer> {
+        from.objects().prepare_to_date().await?;
+        from.objects().check_put_if_absent().await?;
+        let (waiter, reply) = Waiter::new(request, delivery.clone());
+        {
+            let mut running = self.0.lock();
+            if running.get(&log).is_none_or(|queue| queue.is_closed()) {
+                let (queue, arrivals) = mpsc::unbounded_channel();
+                from.spawn(self.clone().run(from.clone(), log, start(), arrivals));
+                running.insert(log, queue);
+            }
+            // It fails only if the process is stopping, which the reply then says.
+            let _ = running[&log].send(waiter);
+        }
+        reply.wait().await
+    }
+
+    async fn run(
+        self,
+        writer: Writer,
+        log: LogId,
+        mut worker: impl Worker,
+        mut arrivals: mpsc::UnboundedReceiver<Arc<Waiter>>,
+    ) {
+        loop {
+            let is_idle = worker.is_idle();
+            tokio::select! {
+                biased;
+                () = worker.complete() => {}
+                Some(waiter) = arrivals.recv() => worker.enter(waiter),
+                () = sleep(TICK), if !is_idle => {}
+                _ = timeout(LINGER, writer.closing()), if is_idle => {
+                    let mut running = self.0.lock();
+                    if arrivals.is_empty() {
+                        running.remove(&log);
+                        return;
+                    }
+                }
+            }
+            while let Ok(waiter) = arrivals.try_recv() {
+                worker.enter(waiter);
+            }
+            worker.step();
+        }
+    }
+}
+
+/// A request that waits for its answer. Several may hold it, and the first answer counts.
+#[derive(Debug)]
+pub struct Waiter {
+    /// The request.
+    pub request: Arc<Request>,
+    /// Whoever sends a copy of it counts that here.
+    pub delivery: Delivery,
+    reply: Mutex<Option<oneshot::Sender<Result<Answer>>>>,
+    is_wanted: Arc<AtomicBool>,
+}
+
+/// The other end of a [`Waiter`]. Dropping it abandons the request.
+#[derive(Debug)]
+pub struct Reply {
+    answer: oneshot::Receiver<Result<Answer>>,
+    is_wanted: Arc<AtomicBool>,
+}
+
+impl Waiter {
+    /// A waiter, and where its answer will come.
+    pub fn new(request: Request, delivery: Delivery) -> (Arc<Self>, Reply) {
+        let ((reply, answer), is_wanted) = (oneshot::channel(), Arc::new(AtomicBool::new(true)));
+        let (request, reply) = (Arc::new(request), Mutex::new(Some(reply)));
+        let waiter = Self { request, delivery, reply, is_wanted: is_wanted.clone() };
+        (Arc::new(waiter), Reply { answer, is_wanted })
+    }
+
+    /// Whether it has no answer yet, and someone still waits for one.
+    pub fn is_wanted(&self) -> bool {
+        self.is_wanted.load(Relaxed)
+    }
+
+    /// Gives it its answer, unless it has one.
+    pub fn finish(&self, answer: Result<Answer>) {
+        self.is_wanted.store(false, Relaxed);
+        if let Some(reply) = self.reply.lock().take() {
+            let _ = reply.send(answer);
+        }
+    }
+
+    /// Its write, if that is a part of a transaction.
+    pub(crate) fn part(&self) -> Option<&Write> {
+        match &*self.request {
+            Request::Write(write) if write.part.is_some() => Some(write),
+            _ => None,
+        }
+    }
+}
+
+impl Reply {
+    /// Waits for the answer.
+    pub async fn wait(mut self) -> Result<Answer> {
+        let stopped = |_| Error::Unavailable("the committer stopped".to_owned());
+        (&mut self.answer).await.map_err(stopped)?
+    }
+
+    /// The answer, if it has come.
+    pub fn take(&mut self) -> Option<Result<Answer>> {
+        self.answer.try_recv().ok()
+    }
+}
+
+impl Drop for Reply {
+    fn drop(&mut self) {
+        self.is_wanted.store(false, Relaxed);
+    }
+}

@@ -1,0 +1,186 @@
+//! The handle through which a process commits to a lake.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use ledgerline_bucket::{Latency, Objects};
+use ledgerline_format::{Answer, FileName, LogId, Request, Result, TableId};
+use ledgerline_log::Logs;
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::clients::Clients;
+use crate::transaction::Turns;
+use crate::{Delivery, Route};
+
+/// A table remembers the numbers of an origin's files until it falls silent, so none lasts for ever.
+const NAMES_PER_ORIGIN: u32 = 1 << 16;
+
+/// How to commit.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long a commit may take before it is withdrawn.
+    pub timeout: Duration,
+    /// A checkpoint is due after this many positions.
+    pub checkpoint_every: u64,
+    /// Whether this process lives long and commits for many others, as a relay does.
+    pub is_server: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(60), checkpoint_every: 32, is_server: false }
+    }
+}
+
+/// What this process's committers have done.
+#[derive(Debug, Default)]
+pub struct Stats {
+    /// Positions won.
+    pub won: AtomicU64,
+    /// Positions lost.
+    pub lost: AtomicU64,
+    /// Records in the positions won.
+    pub records: AtomicU64,
+    /// Transactions that it tried to abort.
+    pub aborts: AtomicU64,
+    /// Times that a floor showed its work to be on trimmed positions.
+    pub trimmed: AtomicU64,
+    /// Checkpoints recorded.
+    pub checkpoints: AtomicU64,
+}
+
+/// Commits to a lake's logs. Clones share everything.
+#[derive(Clone, Debug)]
+pub struct Writer(pub(crate) Arc<Shared>);
+
+#[derive(Debug)]
+pub(crate) struct Shared {
+    pub clients: Clients,
+    pub turns: Turns,
+    pub route: Arc<dyn Route>,
+    process: u64,
+    logs: Logs,
+    options: Options,
+    stats: Stats,
+    last_names: Mutex<BTreeMap<TableId, FileName>>,
+    verdict_wait: Arc<Latency>,
+    tasks: TaskTracker,
+    closing: CancellationToken,
+}
+
+impl Writer {
+    /// Makes no request.
+    pub fn new(logs: Logs, route: Arc<dyn Route>, options: Options) -> Self {
+        Self(Arc::new(Shared {
+            clients: Clients::default(),
+            turns: Turns::default(),
+            process: logs.objects().env().random(),
+            logs,
+            route,
+            options,
+            stats: Stats::default(),
+            last_names: Mutex::default(),
+            verdict_wait: Latency::new(Duration::from_millis(150)),
+            tasks: TaskTracker::new(),
+            closing: CancellationToken::new(),
+        }))
+    }
+
+    /// The logs, for reading.
+    pub fn logs(&self) -> &Logs {
+        &self.0.logs
+    }
+
+    /// The bucket.
+    pub fn objects(&self) -> &Objects {
+        self.0.logs.objects()
+    }
+
+    /// How it commits.
+    pub fn options(&self) -> &Options {
+        &self.0.options
+    }
+
+    /// What its committers have done.
+    pub fn stats(&self) -> &Stats {
+        &self.0.stats
+    }
+
+    /// Makes ready to write to a table, and returns a source of names for its data files.
+    ///
+    /// Call it before uploading: the route to the committer then warms up during the upload.
+    pub async fn data_names(
+        &self,
+        table: TableId,
+    ) -> Result<impl Fn() -> FileName + Clone + Send + Sync + 'static> {
+        self.0.route.prepare(self, table.into()).await?;
+        self.objects().prepare_to_stamp().await?;
+        let writer = self.clone();
+        Ok(move || writer.next_data_name(table))
+    }
+
+    /// The numbers of a table's files run on, so that the table can remember them cheaply.
+    fn next_data_name(&self, table: TableId) -> FileName {
+        let mut last_names = self.0.last_names.lock();
+        let name = match last_names.get(&table) {
+            Some(&last) if last.number < NAMES_PER_ORIGIN => {
+                FileName { stamp: self.objects().now_or_later(), number: last.number + 1, ..last }
+            }
+            _ => self.objects().upload_name(),
+        };
+        last_names.insert(table, name);
+        name
+    }
+
+    /// Gets one request answered, by its route.
+    pub async fn submit(&self, log: LogId, request: Request, delivery: &Delivery) -> Result<Answer> {
+        self.0.route.submit(self, log, request, delivery).await
+    }
+
+    /// The same, for a request whose sender need not know whether any copy of it has left.
+    pub async fn ask(&self, log: LogId, request: Request) -> Result<Answer> {
+        self.submit(log, request, &Delivery::default()).await
+    }
+
+    /// Starts work that [`Self::close`] waits for.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        self.0.tasks.spawn(work)
+    }
+
+    /// Waits for the checkpoints, notes and work for other writers that are under way.
+    ///
+    /// Skipping this loses nothing: others finish the work, a little later.
+    pub async fn close(&self) {
+        self.0.closing.cancel();
+        self.0.tasks.close();
+        self.0.tasks.wait().await;
+    }
+
+    /// Whether [`Self::close`] has been called.
+    pub fn is_closing(&self) -> bool {
+        self.0.closing.is_cancelled()
+    }
+
+    /// Waits until it has.
+    pub async fn closing(&self) {
+        self.0.closing.cancelled().await;
+    }
+
+    /// The random id by which its segments name this process.
+    pub(crate) fn process(&self) -> u64 {
+        self.0.process
+    }
+
+    /// How long parts usually wait for their verdicts, in whichever logs it commits to.
+    pub(crate) fn verdict_wait(&self) -> &Latency {
+        &self.0.verdict_wait
+    }
+}

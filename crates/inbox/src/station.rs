@@ -1,0 +1,467 @@
+//! One process's part in one log: a committer, which stands by while the process follows another
+//! writer, and takes the requests of others while the process leads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::{FuturesUnordered, StreamExt};
+use ledgerline_bucket::Haste;
+use ledgerline_commit::{
+    Committer, Delivery, Orders, Reply, Setback, Stance, Waiter, Worker, Writer, write_time,
+};
+use ledgerline_format::{
+    Answer, Board, Ending, Error, LogId, PROMISE, Post, Question, Record, Request, RequestId,
+    Result, Segment, Transaction, codec, layout,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::board::{Publisher, SHOWN_FOR};
+use crate::follower::{Errand, Follower};
+use crate::lanes::Slot;
+use crate::leader::{Leader, NARROWEST};
+use crate::{Shared, Use};
+
+/// After this many races lost in a row, the winner is too quick to beat, and is asked to lead.
+const OUTPACED: u32 = 3;
+/// With fewer posts than this in the time of a write, writers do better by claiming for themselves.
+const WORTH_LEADING: f64 = 0.3;
+/// The coordinator leads for fewer. Each race that it lost would hold up other tables too.
+const WORTH_LEADING_TO_A_COORDINATOR: f64 = 0.1;
+/// The lake log is led for this long after its last post, since each saves several in the tables.
+const COORDINATOR_STAYS: Duration = Duration::from_secs(3);
+/// One transaction that bypasses a server holds up all of the server's, so a server stays longer.
+const SERVER_STAYS: Duration = Duration::from_secs(60);
+/// For how many writes a leader makes no claim, when the coordinator asks to take over from it.
+const GIVE_WAY: u32 = 6;
+/// A posted request is dropped after this long. Its writer posts it again.
+const GUEST_STAYS: Duration = Duration::from_secs(5);
+/// A process that is closing goes on coordinating for this long. Their writers finish the rest.
+const LAST_CHANCE: Duration = Duration::from_secs(2);
+
+pub(crate) struct Station {
+    writer: Writer,
+    log: LogId,
+    shared: Arc<Shared>,
+    committer: Committer,
+    follower: Follower,
+    leader: Leader,
+    publisher: Publisher,
+    /// The requests that it has taken from posts, and handed to the committer.
+    guests: Vec<(Question, Instant, Reply)>,
+    /// The transactions that it has taken from posts.
+    coordinating: BTreeSet<RequestId>,
+    /// Whether its process had yet to win a position or post anywhere when it began.
+    is_process_new: bool,
+    work: FuturesUnordered<BoxFuture<'static, Done>>,
+}
+
+/// The end of some I/O.
+enum Done {
+    Post(Vec<u64>, Option<Slot>),
+    ReadBoard(Instant, Result<Option<Board>>),
+    /// A damaged post has no requests.
+    Poll(Slot, Option<Post>),
+    Coordination(RequestId, Option<Ending>),
+    WriteBoard,
+}
+
+impl Worker for Station {
+    fn enter(&mut self, waiter: Arc<Waiter>) {
+        // A whole transaction is only ever posted, or given back.
+        if !matches!(*waiter.request, Request::Drive(_)) {
+            self.committer.enter(waiter.clone());
+        }
+        self.follower.add(waiter);
+    }
+
+    async fn complete(&mut self) {
+        tokio::select! {
+            biased;
+            setback = self.committer.next() => match setback {
+                Some(Setback::Lost(winner, was_race)) => self.lost(winner.as_deref(), was_race),
+                Some(Setback::Failed(error)) => self.failed(&error),
+                None => {}
+            },
+            Some(done) = self.work.next() => self.finish(done),
+        }
+    }
+
+    fn step(&mut self) {
+        self.committer.answer();
+        self.collect_answers();
+        if let Some(tip) = self.committer.machine().tip() {
+            let lanes = if self.committer.wrote_tip() { 0 } else { tip.state.sweeping };
+            self.follower.saw(&tip.state, lanes, self.committer.tactics().staleness());
+        }
+        let is_following = self.is_following();
+        let is_passed = !self.committer.wrote_tip() && !self.committer.machine().is_moving();
+        if is_following || is_passed && self.follower.is_empty() && self.guests.is_empty() {
+            // It has not resigned, and a board that said so would start a race among the followers.
+            self.stop_leading();
+            self.guests.clear();
+        }
+        self.lead();
+        let must_read_board = self.must_read_board();
+        self.follow(is_following, must_read_board);
+        if !is_following && !must_read_board && !self.succeeds_coordinator() {
+            self.follower.return_transactions();
+        }
+        self.advance(is_following || must_read_board && !self.follower.is_empty());
+    }
+
+    fn is_idle(&self) -> bool {
+        self.committer.is_idle()
+            && self.follower.is_empty()
+            && self.work.is_empty()
+            && !self.leader.is_on()
+            && self.publisher.is_closed()
+    }
+}
+
+impl Station {
+    pub fn new(writer: &Writer, log: LogId, shared: Arc<Shared>) -> Self {
+        let deeds = writer.stats().won.load(Relaxed) + shared.stats.posted.load(Relaxed);
+        Self {
+            writer: writer.clone(),
+            log,
+            shared,
+            committer: Committer::new(writer, log),
+            follower: Follower::new(writer.objects().clone(), log),
+            leader: Leader::default(),
+            publisher: Publisher::default(),
+            guests: Vec::new(),
+            coordinating: BTreeSet::new(),
+            is_process_new: deeds == 0,
+            work: FuturesUnordered::new(),
+        }
+    }
+
+    fn start(&self, work: impl Future<Output = Done> + Send + 'static) {
+        self.work.push(Box::pin(work));
+    }
+
+    fn finish(&mut self, done: Done) {
+        match done {
+            Done::Post(numbers, slot) => self.follower.posted(&numbers, slot),
+            Done::ReadBoard(began, board) => self.board_was_read(began, board),
+            Done::Poll(slot, post) => self.polled(slot, post),
+            Done::Coordination(id, ending) => {
+                self.coordinating.remove(&id);
+                if self.leader.is_on() {
+                    self.publisher.add(Question::Ending(id), Answer::Driven(ending));
+                }
+            }
+            Done::WriteBoard => self.publisher.published(),
+        }
+    }
+
+    fn failed(&mut self, error: &Error) {
+        self.stop_leading();
+        if !matches!(error, Error::Unavailable(_)) {
+            self.follower.fail(error);
+        }
+    }
+
+    // Who leads, and who follows.
+
+    fn is_server(&self) -> bool {
+        self.writer.options().is_server
+    }
+
+    /// False in the lake log itself, where even the coordinator follows one who has displaced it.
+    fn is_coordinator(&self) -> bool {
+        self.log != LogId::Lake && self.shared.is_coordinator.load(Relaxed)
+    }
+
+    /// Whether the commits of many pass through this process, which should therefore have the log.
+    fn is_hub(&self) -> bool {
+        self.is_server() || self.is_coordinator()
+    }
+
+    fn is_willing_to_follow(&self) -> bool {
+        self.shared.usage == Use::Freely && !self.is_hub()
+    }
+
+    /// Any writer leaves a transaction to the coordinator, or its parts would cross all the others.
+    fn may_follow(&self) -> bool {
+        self.is_willing_to_follow() || self.follower.transactions().next().is_some()
+    }
+
+    /// Whether it leaves its requests to a leader. If that neglects one, it races it, but only once.
+    fn is_following(&self) -> bool {
+        self.may_follow()
+            && self.follower.promised() > 0
+            && !self.follower.is_leader_silent()
+            && (self.committer.tactics().losses() > 0 || !self.follower.is_neglected())
+    }
+
+    /// Whether to look for a leader before anything else. That takes one get, and a busy log dozens.
+    fn must_read_board(&self) -> bool {
+        // A transaction that is given back will not come here again to lose a race and find out.
+        let is_in_doubt = || {
+            let is_unposted = self.follower.transactions().any(|is_posted| !is_posted);
+            is_unposted && !self.follower.is_fresh() && !self.leader.is_on()
+        };
+        self.may_follow() && (self.follower.may_have_missed_leader() || is_in_doubt())
+    }
+
+    /// Whether it has posted a transaction to a coordinator that has fallen silent. It then takes
+    /// over with an empty segment, or all who wait would coordinate for themselves.
+    fn succeeds_coordinator(&self) -> bool {
+        self.is_willing_to_follow()
+            && self.follower.is_leader_silent()
+            && self.follower.transactions().any(|is_posted| is_posted)
+    }
+
+    /// Lets the committer move, and decides what its segment will say.
+    fn advance(&mut self, stands_by: bool) {
+        if self.log == LogId::Lake && !self.is_server() {
+            let has_led = self.committer.wrote_tip() || self.shared.is_coordinator.load(Relaxed);
+            self.shared.is_coordinator.store(self.leader.is_on() && has_led, Relaxed);
+        }
+        let wrote_tip = self.committer.wrote_tip();
+        let is_led = self.committer.machine().tip().is_some_and(|tip| tip.state.sweeping > 0);
+        let is_resigning = is_led && wrote_tip && !self.leader.is_on();
+        let orders = Orders {
+            stance: match self.leader.is_on() {
+                true => Stance::Leader,
+                false => Stance::Independent,
+            },
+            is_coordinator: self.is_coordinator(),
+            has_busy_rival: is_led && !wrote_tip,
+            heard_of: self.follower.position(),
+            must_write: is_resigning || self.succeeds_coordinator(),
+        };
+        let orders = if stands_by { Orders { stance: Stance::Standby, ..orders } } else { orders };
+        let tactics = self.committer.tactics();
+        let is_first_claim = !tactics.has_won() && tactics.losses() == 0;
+        let has_claimed = self.committer.advance(orders, |tip| {
+            // Whoever displaces a leader takes on its followers.
+            let is_promised = self.writer.objects().now().since(tip.time) < PROMISE;
+            if orders.has_busy_rival && is_promised && self.shared.usage == Use::Freely {
+                self.leader.start(tip.sweeping);
+            }
+            if self.log == LogId::Lake && self.shared.is_candidate.swap(false, Relaxed) {
+                self.leader.start(0);
+            }
+            self.leader.notice(tip)
+        });
+        // A new process read the log before its upload, and a leader may have come since.
+        if has_claimed && is_first_claim && self.is_willing_to_follow() {
+            self.read_board();
+        }
+    }
+
+    /// On a contended log, it will lead if it wins a position.
+    fn lost(&mut self, winner: Option<&Segment>, was_race: bool) {
+        // Servers hold their logs, so this is a writer that has coordinated for itself.
+        let spans_tables = |it: &Record| matches!(it, Record::Verdict(_, tables) if tables.len() > 1);
+        if self.is_server() && winner.is_some_and(|it| !it.holds && it.records.iter().any(spans_tables))
+        {
+            self.shared.is_candidate.store(true, Relaxed);
+        }
+        if !was_race || self.shared.usage == Use::Sparingly {
+            return;
+        }
+        let tactics = self.committer.tactics();
+        let inherited = self.committer.machine().tip().map_or(0, |tip| tip.state.sweeping);
+        // One loss is bad luck, but for a writer that has never won it is often the start of a storm.
+        if !tactics.has_won() && !self.is_hub() {
+            self.leader.start(inherited.max(if self.is_process_new { NARROWEST * 8 } else { 0 }));
+        } else if tactics.losses() > 1 {
+            self.leader.start(inherited);
+        }
+    }
+
+    // Following.
+
+    fn follow(&mut self, is_following: bool, must_read_board: bool) {
+        // Even a sparing writer posts to a committer that holds the log: it might never win, and
+        // meanwhile its parts in other tables would hold up everyone there.
+        let losses = self.committer.tactics().losses();
+        let is_held = || self.committer.machine().tip().is_some_and(|tip| tip.state.holder.is_some());
+        let is_outpaced = match self.shared.usage {
+            Use::Freely => losses >= OUTPACED,
+            Use::Sparingly => losses > 1 && is_held(),
+        };
+        match self.follower.next_errand(is_following || is_outpaced, must_read_board) {
+            Some(Errand::Post) => {
+                let (numbers, letter) = self.follower.begin_post(self.is_coordinator());
+                self.shared.stats.posted.fetch_add(1, Relaxed);
+                self.start(async move { Done::Post(numbers, letter.post().await.ok().flatten()) });
+            }
+            Some(Errand::ReadBoard) => self.read_board(),
+            None => {}
+        }
+    }
+
+    fn read_board(&mut self) {
+        if self.follower.begin_read() {
+            let (objects, key) = (self.writer.objects().clone(), layout::board(self.log));
+            let began = Instant::now();
+            self.start(async move { Done::ReadBoard(began, objects.read_advice(&key, Haste::Normal).await) });
+        }
+    }
+
+    fn board_was_read(&mut self, began: Instant, board: Result<Option<Board>>) {
+        let board = board.unwrap_or_else(|error| {
+            self.committer.fail(&error);
+            self.failed(&error);
+            None
+        });
+        let promised = self.follower.promised();
+        let answers = self.follower.was_read(began, board);
+        // The leader has served it, so the races that it lost before should not delay its next claim.
+        if !answers.is_empty() && !self.is_hub() {
+            self.committer.tactics_mut().forget_losses();
+        }
+        // A transaction has met a busy table, and there was no coordinator to take it.
+        if answers.iter().any(|answer| matches!(answer, Answer::Placed(_))) && !self.is_hub() {
+            self.shared.is_candidate.store(true, Relaxed);
+        }
+        // A leader that leaves a wide inbox is closing, and whoever wins next must carry on.
+        if promised > NARROWEST && self.follower.promised() == 0 {
+            self.leader.start(promised);
+        }
+    }
+
+    // Leading.
+
+    fn stop_leading(&mut self) {
+        self.leader.abandon();
+        self.publisher.abandon();
+    }
+
+    fn lead(&mut self) {
+        let Some(tip) = self.committer.machine().tip() else { return self.publisher.abandon() };
+        let (write_time, wrote_tip) = (write_time(self.writer.objects()), self.committer.wrote_tip());
+        let listens = self.leader.is_on() || self.committer.tactics().is_unbeatable();
+        if self.writer.is_closing() {
+            self.leader.resign();
+        } else if wrote_tip && listens && !self.is_following() {
+            let slots = self.leader.round(&tip.state, write_time, self.least_rate());
+            self.poll(slots);
+        }
+        if !wrote_tip && self.publisher.is_silent() {
+            return self.publisher.abandon();
+        }
+
+        // A coordinator is costly to replace, so it never leaves its followers in doubt. Nor should
+        // it leave those of a leader that it has displaced.
+        let is_awaited = !self.guests.is_empty()
+            || self.log == LogId::Lake
+            || self.is_coordinator() && self.publisher.is_new(write_time);
+        let sweeping = self.leader.width();
+        if self.publisher.is_due(sweeping, is_awaited && sweeping > 0, write_time) {
+            let (objects, key) = (self.writer.objects().clone(), layout::board(self.log));
+            let (position, lanes) = (tip.state.position, self.leader.cursors(&tip.state));
+            let board = Board { position, time: objects.now(), sweeping, lanes, ..Board::default() };
+            let commits = self.committer.machine().confirmed().map(|head| &head.tail);
+            let board = self.publisher.publish(board, commits, write_time);
+            self.start(async move {
+                // By then a later board has the same answers, and this one would only hide it.
+                let put = objects.put(&key, codec::encode(&board), Haste::Prompt);
+                let _ = timeout(write_time * SHOWN_FOR, put).await;
+                Done::WriteBoard
+            });
+        }
+    }
+
+    /// How many posts must come in the time of a write for it to go on leading.
+    fn least_rate(&self) -> f64 {
+        let stay = if self.is_server() { SERVER_STAYS } else { COORDINATOR_STAYS };
+        match self.log {
+            LogId::Lake if !self.coordinating.is_empty() || self.leader.was_used_within(stay) => 0.0,
+            _ if self.is_coordinator() => WORTH_LEADING_TO_A_COORDINATOR,
+            _ => WORTH_LEADING,
+        }
+    }
+
+    fn poll(&self, slots: Vec<Slot>) {
+        for (lane, slot) in slots {
+            let objects = self.writer.objects().clone();
+            let key = layout::inbox_slot(self.log, lane, slot);
+            self.start(async move {
+                let post = match objects.read::<Post>(&key, Haste::Idle).await {
+                    Ok(post) => post,
+                    Err(Error::Corrupt { .. }) => Some(Post::default()),
+                    Err(_) => None,
+                };
+                Done::Poll((lane, slot), post)
+            });
+        }
+    }
+
+    fn polled(&mut self, slot: Slot, post: Option<Post>) {
+        self.leader.polled(slot.0);
+        // While it is winning the log back, its last segment is not the tip.
+        let leads = self.committer.wrote_tip() || self.leader.is_on();
+        let is_wanted = |_: &Post| leads && !self.writer.is_closing() && !self.is_following();
+        let (Some(post), Some(tip)) = (post.filter(is_wanted), self.committer.machine().tip()) else {
+            return;
+        };
+        self.shared.stats.taken.fetch_add(1, Relaxed);
+        let slots = self.leader.took(slot, &tip.state);
+        self.poll(slots);
+        if post.relieves && !self.is_hub() {
+            self.committer.tactics_mut().pause(write_time(self.writer.objects()) * GIVE_WAY);
+        }
+        for request in post.requests {
+            match request {
+                Request::Drive(txn) => self.coordinate(txn),
+                request => self.host(request),
+            }
+        }
+        // The lane's cursor has moved, which is worth a segment in itself.
+        self.committer.tactics_mut().try_again();
+    }
+
+    /// Hands another writer's request to the committer.
+    fn host(&mut self, request: Request) {
+        let question = request.question();
+        let (waiter, reply) = Waiter::new(request, Delivery::default());
+        self.guests.push((question, Instant::now(), reply));
+        self.committer.enter(waiter);
+    }
+
+    /// Moves the answers that the committer has given to guests onto the board.
+    fn collect_answers(&mut self) {
+        self.follower.prune();
+        let mut placed = Vec::new();
+        self.guests.retain_mut(|(question, arrived, reply)| {
+            let Some(answer) = reply.take() else { return arrived.elapsed() < GUEST_STAYS };
+            if let (Question::Place(txn), Ok(Answer::Placed(_))) = (*question, &answer) {
+                placed.push(txn);
+            }
+            answer.into_iter().for_each(|answer| self.publisher.add(*question, answer));
+            false
+        });
+        // Their writers will want to know how they end, and need not post again to ask.
+        placed.into_iter().for_each(|txn| self.host(Request::Outcome(txn, None)));
+    }
+
+    /// The work goes on even if this process stops leading, or the parts would be left undecided.
+    fn coordinate(&mut self, txn: Transaction) {
+        let (writer, id) = (self.writer.clone(), txn.id);
+        if !self.coordinating.insert(id) {
+            return;
+        }
+        self.shared.stats.coordinated.fetch_add(1, Relaxed);
+        self.start(async move {
+            let ending = tokio::select! {
+                biased;
+                ending = writer.take_turn_to_coordinate(txn).flatten() => ending.ok(),
+                () = writer.closing().then(|()| sleep(LAST_CHANCE)) => None,
+            };
+            Done::Coordination(id, ending)
+        });
+    }
+}
+
+#[cfg(test)]
+#[path = "tests.rs"]
+mod tests;

@@ -1,0 +1,174 @@
+//! Getting a request to a committer: the log's relay, the next relay, or this process's own.
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use ledgerline_bucket::Objects;
+use ledgerline_commit::{Delivery, Route, Writer};
+use ledgerline_format::{Answer, Error, LogId, Request, Result};
+use ledgerline_inbox::{Inbox, Use};
+use tokio::time::Instant;
+
+use crate::known::{CALL_TIMEOUT, PING_AFTER};
+use crate::{Call, Network, Relays, Reply};
+
+/// How long a request stays with the bucket before it goes back to a relay that answers again.
+/// It doubles each time, in case that relay only seems well.
+const FIRST_STAY: Duration = Duration::from_millis(800);
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+
+/// How commits reach a committer. This changes their speed, never their safety.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Via {
+    /// A relay when one answers, and otherwise as `Inbox`.
+    #[default]
+    Auto,
+    /// Claim positions from this process, whatever the contention.
+    Direct,
+    /// Use only the bucket: directly on a quiet table, through its inbox on a busy one.
+    Inbox,
+    /// Only through a relay.
+    Relay,
+}
+
+impl FromStr for Via {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text {
+            "auto" => Ok(Self::Auto),
+            "direct" => Ok(Self::Direct),
+            "inbox" => Ok(Self::Inbox),
+            "relay" => Ok(Self::Relay),
+            _ => Err(Error::InvalidInput(format!(
+                "via must be auto, direct, inbox or relay, not {text:?}"
+            ))),
+        }
+    }
+}
+
+/// The route that a [`Via`] stands for.
+#[derive(Debug)]
+pub struct Router {
+    objects: Objects,
+    via: Via,
+    relays: Option<Arc<Relays>>,
+    inbox: Inbox,
+}
+
+/// What came of asking the relays.
+enum Asked {
+    Replied(Reply),
+    /// None answers.
+    Nobody,
+    /// If the fault is the table's, this process will meet it too, and name it.
+    Failed(String),
+}
+
+#[async_trait]
+impl Route for Router {
+    async fn submit(
+        &self,
+        from: &Writer,
+        log: LogId,
+        request: Request,
+        delivery: &Delivery,
+    ) -> Result<Answer> {
+        let call = Call::Submit { log, request: request.clone(), forwarded: from.options().is_server };
+        let by_bucket = || self.inbox.submit(from, log, request.clone(), delivery);
+        let mut stay = FIRST_STAY;
+        loop {
+            match self.insist(log, &call, delivery).await? {
+                Asked::Replied(Reply::Answer(answer)) => return Ok(answer),
+                // An inbox that is behind stays so for as long as its writers stay with it.
+                Asked::Nobody => tokio::select! {
+                    biased;
+                    answer = by_bucket() => return answer,
+                    () = self.await_relay(log, stay) => stay = CALL_TIMEOUT.min(stay * 2),
+                },
+                _ => return by_bucket().await,
+            }
+        }
+    }
+
+    async fn prepare(&self, from: &Writer, log: LogId) -> Result<()> {
+        match &self.relays {
+            Some(relays) => relays.announce(log),
+            None => self.inbox.prepare(from, log).await?,
+        }
+        Ok(())
+    }
+}
+
+impl Router {
+    /// Makes no request. With no `network`, relays are never looked for.
+    pub fn new(objects: Objects, via: Via, network: Option<Arc<dyn Network>>) -> Arc<Self> {
+        let network = network.filter(|_| matches!(via, Via::Auto | Via::Relay));
+        let relays = network.map(|network| Relays::new(objects.clone(), network, None));
+        Self::with_relays(objects, via, relays)
+    }
+
+    pub(crate) fn with_relays(objects: Objects, via: Via, relays: Option<Arc<Relays>>) -> Arc<Self> {
+        let inbox = Inbox::new(if via == Via::Direct { Use::Sparingly } else { Use::Freely });
+        Arc::new(Self { objects, via, relays, inbox })
+    }
+
+    /// The route that it takes when it takes no relay.
+    pub fn inbox(&self) -> &Inbox {
+        &self.inbox
+    }
+
+    async fn await_relay(&self, log: LogId, stay: Duration) {
+        match &self.relays {
+            Some(relays) => relays.await_owner(log, stay).await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Like [`Self::ask`], but where only a relay will do, waits for one.
+    async fn insist(&self, log: LogId, call: &Call, delivery: &Delivery) -> Result<Asked> {
+        let must = self.via == Via::Relay;
+        if must && self.relays.is_none() {
+            return Err(Error::InvalidInput("this lake has no way to reach relays".to_owned()));
+        }
+        loop {
+            match self.ask(log, call, delivery).await {
+                Asked::Replied(Reply::Gone) => {
+                    return Err(Error::NotFound("the table was dropped".to_owned()));
+                }
+                Asked::Failed(why) if must => return Err(Error::Unavailable(why)),
+                Asked::Nobody if must => self.objects.pause(PING_AFTER).await,
+                asked => return Ok(asked),
+            }
+        }
+    }
+
+    /// Asks the log's relay, and then the next, until one answers or none is left.
+    async fn ask(&self, log: LogId, call: &Call, delivery: &Delivery) -> Asked {
+        let Some(relays) = &self.relays else { return Asked::Nobody };
+        let (began, mut backoff) = (Instant::now(), FIRST_BACKOFF);
+        while let Some(relay) = relays.owner(log).await {
+            match relays.call(&relay, call, delivery).await {
+                Some(Reply::Failed(why)) => return Asked::Failed(why),
+                Some(Reply::Busy)
+                    if began.elapsed() > CALL_TIMEOUT && !relays.contact(&relay).has_queue() =>
+                {
+                    break;
+                }
+                // A second committer would only slow the log that the first is busy with.
+                Some(Reply::Busy) => {
+                    if relays.ping(&relay).await {
+                        self.objects.pause(backoff).await;
+                        backoff = LONGEST_BACKOFF.min(backoff * 2);
+                    }
+                }
+                Some(reply) => return Asked::Replied(reply),
+                None => tokio::task::yield_now().await,
+            }
+        }
+        Asked::Nobody
+    }
+}

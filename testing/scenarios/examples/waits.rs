@@ -1,0 +1,225 @@
+//! Commit waits of the shipped protocol in simulated time, with CPU free. For trying designs quickly.
+//!
+//! ```text
+//! cargo run --release -p ledgerline-log --example waits -- relays=2 tables=2000 multi=0.05
+//! ```
+//! Settings: writers, rate, seconds, tables, multi, relays, freeze (a second at which the hot
+//! table's relay freezes, five before a new one starts), cut_off (writers with no way to relays),
+//! outage (for so many seconds, from the tenth), hang (1 holds its requests, where 0 fails them),
+//! uploads (1 puts a data file for each commit), cold (1 counts the opening and upload of a writer's
+//! first), burst (1 fires all writers together), direct (so many writers), wide (1 is the black-box
+//! check's load: a writer has a home table, and a transaction about four), capacity (the store's
+//! requests a second), kill (a second at which the busiest sweeper dies), every (prints the rate
+//! saved in each span of so many seconds), hedge, narrow, near (1 adds no latency), seed.
+
+#![allow(clippy::unwrap_used, missing_docs)]
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_bucket::testing::Profile;
+use ledgerline_bucket::{Env, Haste};
+use ledgerline_format::TableId;
+use ledgerline_relay::Via;
+use tokio::time::{Instant, sleep, sleep_until};
+use ledgerline_scenarios::{Process, World, edit};
+
+fn setting(name: &str, default: f64) -> f64 {
+    let given =
+        std::env::args().find_map(|arg| arg.strip_prefix(&format!("{name}="))?.parse().ok());
+    given.unwrap_or(default)
+}
+
+fn uniform(env: &Env) -> f64 {
+    (env.random() >> 11) as f64 / (1u64 << 53) as f64
+}
+
+/// The hottest table half of the time, and otherwise by Zipf's law.
+fn pick(env: &Env, tables: &[TableId]) -> TableId {
+    let rank =
+        if uniform(env) < 0.5 { 0 } else { (tables.len() as f64).powf(uniform(env)) as usize };
+    tables[rank.min(tables.len() - 1)]
+}
+
+/// The tables of one commit.
+fn choose(env: &Env, tables: &[TableId], home: Option<TableId>) -> Vec<TableId> {
+    let mut chosen = vec![home.filter(|_| uniform(env) < 0.7).unwrap_or_else(|| pick(env, tables))];
+    if uniform(env) < setting("multi", 0.0) {
+        chosen.push(pick(env, tables));
+        if home.is_some() {
+            let busy = || tables[env.random() as usize % tables.len().min(6)];
+            chosen.extend([pick(env, tables), busy(), busy()]);
+            chosen.sort();
+        }
+        chosen.dedup();
+    }
+    chosen
+}
+
+/// One commit: its class, when it was due in seconds, and how long it waited in milliseconds.
+struct Wait {
+    class: &'static str,
+    due: f64,
+    ms: f64,
+}
+
+impl Wait {
+    fn end(&self) -> f64 {
+        self.due + self.ms / 1e3
+    }
+}
+
+/// Uploads keep to their schedule whatever becomes of the commits, and shape a process's timers.
+async fn upload(me: Process, gap: Duration) {
+    loop {
+        let objects = me.logs.objects().clone();
+        objects.pause(gap).await;
+        tokio::spawn(async move { objects.put("data", bytes::Bytes::new(), Haste::Normal).await });
+    }
+}
+
+async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) -> Vec<Wait> {
+    let env = me.logs.objects().env().clone();
+    let gap = setting("writers", 400.0) / setting("rate", 300.0);
+    let home = (setting("wide", 0.0) > 0.0).then(|| pick(&env, &tables));
+    let (end, is_burst) = (setting("seconds", 60.0), setting("burst", 0.0) > 0.0);
+    let (mut due, mut waits) = (if is_burst { 0.0 } else { gap * uniform(&env) }, Vec::new());
+    let outage = setting("outage", 0.0);
+    if setting("uploads", 0.0) > 0.0 {
+        tokio::spawn(upload(me.clone(), Duration::from_secs_f64(gap)));
+    }
+    while due < end {
+        let chosen = choose(&env, &tables, home);
+        let class = match chosen[..] {
+            _ if waits.is_empty() => "first",
+            _ if via == Via::Inbox => "cut off",
+            _ if via == Via::Direct => "direct",
+            _ if due < 4.0 => "early",
+            _ if outage > 0.0 && due < 15.0 + outage => "outage",
+            [table] if table == tables[0] => "hot",
+            [_] => "other",
+            _ => "multi",
+        };
+        let due_at = start + Duration::from_secs_f64(due);
+        sleep_until(due_at - Duration::from_millis(50)).await;
+        let is_cold = waits.is_empty() && setting("cold", 0.0) > 0.0;
+        if is_cold {
+            sleep_until(due_at).await;
+            me.logs.table_id("t0").await.unwrap();
+        }
+        let edits =
+            join_all(chosen.iter().map(async |&table| edit(table, me.staged(table).await))).await;
+        if is_cold {
+            me.logs.objects().put("data", bytes::Bytes::new(), Haste::Normal).await.unwrap();
+        }
+        sleep_until(due_at).await;
+        let is_saved = due_at.elapsed().as_secs() < 30 && me.writer.commit(edits).await.is_ok();
+        let ms = if is_saved { due_at.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY };
+        waits.push(Wait { class, due, ms });
+        due += if is_burst { gap } else { gap * (0.75 + 0.5 * uniform(&env)) };
+    }
+    waits
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn main() {
+    let profile = match () {
+        () if setting("near", 0.0) > 0.0 => Profile::None,
+        () if setting("narrow", 0.0) > 0.0 => Profile::S3Narrow,
+        () => Profile::S3,
+    };
+    let mut world = World::new(profile, setting("seed", 1.0) as u64);
+    world.hedge = setting("hedge", 1.0) > 0.0;
+    let founder = world.process(Via::Direct);
+    let names = (0..setting("tables", 1.0) as usize).map(|n| format!("t{n}"));
+    let tables: Arc<[_]> =
+        join_all(names.map(async |name| founder.create(&name).await)).await.into();
+    founder.writer.close().await;
+    let mut relays = Vec::new();
+    for number in 0..setting("relays", 0.0) as usize {
+        relays.push(world.start_relay(&format!("r{number}")).await);
+    }
+    sleep(Duration::from_secs(2)).await;
+    world.take_counts();
+
+    let via = |number| match number {
+        number if number < setting("direct", 0.0) as usize => Via::Direct,
+        number if number < setting("cut_off", 0.0) as usize => Via::Inbox,
+        _ => Via::Auto,
+    };
+    let start = Instant::now() + Duration::from_millis(50);
+    let vias = (0..setting("writers", 400.0) as usize).map(via);
+    let mut writers = Vec::from_iter(vias.map(|via| {
+        let process = world.process(via);
+        (process.clone(), tokio::spawn(write(process, via, tables.clone(), start)))
+    }));
+    if setting("capacity", 0.0) > 0.0 {
+        world.limit(setting("capacity", 0.0));
+    }
+    if setting("kill", 0.0) > 0.0 {
+        sleep(Duration::from_secs_f64(setting("kill", 0.0))).await;
+        writers.sort_by_key(|(process, _)| process.router.inbox().stats().taken.load(Relaxed));
+        let (busiest, writer) = writers.pop().unwrap();
+        busiest.bucket.set(|faults| faults.errors = 1.0);
+        writer.abort();
+    }
+    if setting("freeze", 0.0) > 0.0 {
+        sleep(Duration::from_secs_f64(setting("freeze", 0.0))).await;
+        let busiest =
+            (0..relays.len()).max_by_key(|&n| relays[n].writer().stats().records.load(Relaxed));
+        world.wires.freeze(&format!("r{}", busiest.unwrap()));
+        sleep(Duration::from_secs(5)).await;
+        world.start_relay("spare").await;
+    }
+    if setting("outage", 0.0) > 0.0 {
+        sleep(Duration::from_secs(10)).await;
+        let span = Duration::from_secs_f64(setting("outage", 0.0));
+        if setting("hang", 0.0) > 0.0 { world.freeze(span).await } else { world.outage(span).await }
+    }
+    let waits = join_all(writers.into_iter().map(|(_, writer)| writer)).await;
+    let waits = Vec::from_iter(waits.into_iter().flat_map(Result::unwrap));
+    report_progress(&waits);
+    report_waits(&waits);
+    let (counts, commits) = (world.take_counts(), waits.len() as f64);
+    let (puts, gets) =
+        ((counts.creates + counts.puts) as f64 / commits, counts.gets as f64 / commits);
+    println!("a commit: {puts:.2} puts, {gets:.1} gets; ${:.2} a million", puts * 5.0 + gets * 0.4);
+}
+
+fn report_progress(waits: &[Wait]) {
+    if setting("outage", 0.0) > 0.0 {
+        let last_slow = waits.iter().filter(|it| it.ms > 1e3).map(Wait::end).fold(0.0, f64::max);
+        println!("drained in {:.1} s", last_slow - 10.0 - setting("outage", 0.0));
+    }
+    if setting("kill", 0.0) > 0.0 {
+        let mut ends = Vec::from_iter(waits.iter().filter(|it| it.class == "hot").map(Wait::end));
+        ends.retain(|end| *end < setting("seconds", 60.0));
+        ends.sort_by(f64::total_cmp);
+        let gap = ends.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max);
+        println!("longest gap on the hottest table {gap:.2} s");
+    }
+    let span = setting("every", 0.0);
+    if span > 0.0 {
+        let saved = |n| waits.iter().filter(|it| (it.end() / span) as usize == n).count();
+        let spans = 0..(setting("seconds", 60.0) / span) as usize;
+        let rates = spans.map(|n| (saved(n) as f64 / span).round() as usize);
+        println!("saved a second: {:?}", Vec::from_iter(rates));
+    }
+}
+
+fn report_waits(waits: &[Wait]) {
+    let mut classes = BTreeMap::<_, Vec<f64>>::new();
+    waits.iter().for_each(|wait| classes.entry(wait.class).or_default().push(wait.ms));
+    for (class, mut waits) in classes {
+        waits.sort_by(f64::total_cmp);
+        let [p50, p99, p999, max] =
+            [0.5, 0.99, 0.999, 1.0].map(|q| waits[((waits.len() - 1) as f64 * q) as usize]);
+        println!(
+            "{class:>6} {:>6}: p50 {p50:.0}  p99 {p99:.0}  p99.9 {p999:.0}  max {max:.0} ms",
+            waits.len()
+        );
+    }
+}

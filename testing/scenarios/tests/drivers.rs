@@ -1,0 +1,154 @@
+//! Transactions on busy tables with no relay, in simulated time.
+
+#![allow(clippy::unwrap_used, missing_docs)]
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_bucket::testing::Profile;
+use ledgerline_format::{Error, TableId};
+use ledgerline_relay::Via;
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+use ledgerline_scenarios::{Process, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A commit that was saved.
+#[derive(Clone, Copy)]
+struct Done {
+    at: Instant,
+    wait: Duration,
+    is_transaction: bool,
+}
+
+/// 100 writers, who each commit about once a second to six tables. One commit in five is to several.
+struct Crowd {
+    world: World,
+    tables: Arc<[TableId]>,
+    writers: Vec<(Process, JoinHandle<()>)>,
+    done: Arc<Mutex<Vec<Done>>>,
+}
+
+impl Crowd {
+    async fn start() -> Self {
+        let world = World::new(Profile::S3, 1);
+        let founder = world.process(Via::Direct);
+        let tables = (0..6).map(async |number| founder.create(&format!("t{number}")).await);
+        let tables: Arc<[_]> = join_all(tables).await.into();
+        let done = Arc::<Mutex<_>>::default();
+        let writers = Vec::from_iter((0..100).map(|_| {
+            let me = world.process(Via::Inbox);
+            (me.clone(), tokio::spawn(write(me, tables.clone(), done.clone())))
+        }));
+        Self { world, tables, writers, done }
+    }
+
+    /// What is saved in the next `span`.
+    async fn watch(&self, span: Duration) -> Vec<Done> {
+        self.done.lock().clear();
+        sleep(span).await;
+        assert!(self.writers.iter().all(|(_, writer)| !writer.is_finished()), "a commit failed");
+        self.done.lock().clone()
+    }
+
+    /// Stops the writer whose process has swept the most, and gives that process.
+    fn take_driver(&mut self) -> Process {
+        self.writers.sort_by_key(|(process, _)| process.router.inbox().stats().taken.load(Relaxed));
+        let (process, writer) = self.writers.pop().unwrap();
+        writer.abort();
+        process
+    }
+}
+
+async fn write(me: Process, tables: Arc<[TableId]>, done: Arc<Mutex<Vec<Done>>>) {
+    let env = me.logs.objects().env().clone();
+    let any = || tables[env.random() as usize % tables.len()];
+    loop {
+        sleep(env.jitter(SECOND * 3 / 4)).await;
+        let count = if env.random().is_multiple_of(5) { 4 } else { 1 };
+        let chosen = Vec::from_iter(BTreeSet::from_iter((0..count).map(|_| any())));
+        let began = Instant::now();
+        me.append(&chosen).await.unwrap();
+        let (at, is_transaction) = (Instant::now(), chosen.len() > 1);
+        done.lock().push(Done { at, wait: at - began, is_transaction });
+    }
+}
+
+fn longest_gap(done: &[Done]) -> Duration {
+    done.windows(2).map(|pair| pair[1].at - pair[0].at).max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn transactions_on_busy_tables_take_under_a_second() {
+    let crowd = Crowd::start().await;
+    sleep(SECOND * 5).await;
+    let done = crowd.watch(SECOND * 5).await;
+    let waits = Vec::from_iter(done.iter().filter(|it| it.is_transaction).map(|it| it.wait));
+    let slow = waits.iter().filter(|wait| **wait > SECOND).count();
+    assert!(waits.len() > 50 && slow * 20 < waits.len(), "{slow} of {} were slow", waits.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_with_too_little_room_slows_the_writers_and_does_not_stop_them() {
+    let crowd = Crowd::start().await;
+    crowd.world.limit(1500.0);
+    sleep(SECOND * 25).await;
+    let saved = crowd.watch(SECOND * 10).await.len();
+    assert!(saved > 400, "{saved} commits were saved");
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_writer_drives_when_the_driver_dies() {
+    let mut crowd = Crowd::start().await;
+    sleep(SECOND * 5).await;
+    crowd.take_driver().bucket.set(|faults| faults.errors = 1.0);
+    let gap = longest_gap(&crowd.watch(SECOND * 3).await);
+    assert!(gap < SECOND * 3 / 2, "nothing was saved for {gap:?}");
+    let slowest = crowd.watch(SECOND * 3).await.iter().map(|it| it.wait).max().unwrap();
+    assert!(slowest < SECOND * 3 / 2, "one still waited {slowest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_driver_can_close_while_others_keep_it_busy() {
+    let mut crowd = Crowd::start().await;
+    sleep(SECOND * 5).await;
+    let driver = crowd.take_driver();
+    let (closed, done) =
+        tokio::join!(timeout(SECOND * 4, driver.writer.close()), crowd.watch(SECOND * 4));
+    assert!(closed.is_ok());
+    assert!(longest_gap(&done) < SECOND * 3 / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_hears_why_the_driver_could_not_save_its_transaction() {
+    let crowd = Crowd::start().await;
+    let me = crowd.world.process(Via::Inbox);
+    let gone = me.create("gone").await;
+    me.writer.drop_table("gone").await.unwrap();
+    sleep(SECOND * 4).await;
+    let result = timeout(SECOND * 3, me.append(&[crowd.tables[0], gone])).await.unwrap();
+    assert!(matches!(result, Err(Error::NotFound(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_has_met_a_direct_writer_drives_its_transactions() {
+    let world = World::new(Profile::S3, 1);
+    let (loner, client) = (world.process(Via::Direct), world.process(Via::Relay));
+    let tables = [loner.create("a").await, loner.create("b").await];
+    let relay = world.start_relay("relay").await;
+    for writer in [&client, &loner, &client] {
+        writer.append(&tables).await.unwrap();
+    }
+    sleep(SECOND * 30).await;
+    loner.append(&tables).await.unwrap();
+    assert_eq!(relay.router().inbox().stats().coordinated.load(Relaxed), 1);
+
+    sleep(SECOND * 90).await;
+    loner.append(&tables).await.unwrap();
+    assert_eq!(relay.router().inbox().stats().coordinated.load(Relaxed), 1, "it swept for ever");
+}

@@ -1,0 +1,40 @@
+//! A table's first versions, read by a process that has since dropped its creation from memory.
+
+use std::time::Duration;
+
+use ledgerline_bucket::Haste;
+use ledgerline_bucket::testing::Profile;
+use ledgerline_format::{Action, Fence};
+use ledgerline_log::{Head, Target};
+use ledgerline_relay::Via;
+use ledgerline_scenarios::World;
+
+#[tokio::test(start_paused = true)]
+async fn versions_before_the_first_checkpoint_stay_readable() {
+    let process = World::new(Profile::default(), 1).process(Via::Direct);
+    let table = process.create("a").await;
+    tokio::time::sleep(Duration::from_secs(40)).await;
+    for _ in 0..50 {
+        process.append(&[table]).await.unwrap();
+    }
+    assert!(process.logs.log(table).refresh().await.unwrap().state.checkpoints.newest().is_some());
+    for version in 0..3 {
+        let view = process.logs.view(table, Target::Version(version)).await.unwrap();
+        assert_eq!(view.mark.version, version);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_create_is_found_behind_a_checkpoint_from_before_its_verdict() {
+    let logs = World::new(Profile::default(), 1).process(Via::Direct).logs;
+    let created = logs.create_table("a", ledgerline_scenarios::definition()).await.unwrap();
+    let log = logs.log(created.id.table);
+    let mut undecided = Head::default();
+    let first = log.segment(1, Haste::Idle).await.unwrap().unwrap();
+    undecided.state.apply(&first, &mut undecided.tail);
+    logs.checkpoint(&log, &undecided).await.unwrap().unwrap();
+    let fence = Fence { stamp: created.id.request.stamp.next(), ..Fence::default() };
+    logs.record(log.id(), Action::Fence(fence)).await.unwrap().unwrap();
+
+    assert_eq!(logs.resolve(created.id).await, Ok(Some(created.marks[0])));
+}

@@ -1,0 +1,67 @@
+//! Commits of very many files.
+
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_bucket::testing::Profile;
+use ledgerline_format::{Change, DataFile, Error, Location, TableId};
+use ledgerline_commit::Edit;
+use ledgerline_log::Target;
+use ledgerline_relay::Via;
+use tokio::time::sleep;
+use ledgerline_scenarios::{Process, World, edit};
+
+async fn giant(me: &Process, table: TableId, files: usize) -> Edit {
+    let like = me.staged(table).await.add[0].clone();
+    let names = me.writer.data_names(table).await.unwrap();
+    let add = (0..files).map(|_| DataFile { location: Location::Own(names()), ..like.clone() });
+    edit(table, Change { add: add.collect(), ..Change::default() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_commits_do_not_queue_behind_giants() {
+    let me = World::new(Profile::S3, 1).process(Via::Direct);
+    let table = me.create("t").await;
+    let mut edits = join_all((0..4).map(|_| giant(&me, table, 9000))).await;
+    edits.push(edit(table, me.staged(table).await));
+    let saved = join_all(edits.into_iter().map(|edit| me.writer.commit(vec![edit]))).await;
+    let versions = Vec::from_iter(saved.into_iter().map(|saved| saved.unwrap().marks[0].version));
+    assert!(versions[4] <= 3, "{versions:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn giants_are_checkpointed_at_once_even_in_a_transaction_on_a_quiet_table() {
+    let world = World::new(Profile::S3, 2);
+    world.start_relay("relay").await;
+    let me = world.process(Via::Relay);
+    let (table, other) = (me.create("t").await, me.create("other").await);
+    for (commits, others) in [(2, vec![]), (1, vec![edit(other, me.staged(other).await)])] {
+        for _ in 0..commits {
+            let edits = [vec![giant(&me, table, 17_000).await], others.clone()].concat();
+            me.writer.commit(edits).await.unwrap();
+        }
+        sleep(Duration::from_secs(30)).await;
+        let view = world.process(Via::Direct).logs.view(table, Target::Latest).await.unwrap();
+        assert!(view.tail.is_empty());
+        assert_eq!(view.totals().await.unwrap().files, view.mark.version * 17_000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_too_long_to_store_quickly_is_refused_unsent() {
+    let world = World::new(Profile::None, 3);
+    let (me, env) = (world.process(Via::Direct), world.env());
+    let table = me.create("t").await;
+    let like = me.staged(table).await.add[0].clone();
+    // Random, so that packing cannot shorten them.
+    let noise = String::from_iter((0..1 << 18).map(|_| format!("{:x}", env.random())));
+    let uri =
+        |n: usize| Location::Imported(format!("{n}/{}", &noise[n % 100 * 40_000..][..40_000]));
+    let add = (0..2500).map(|n| DataFile { location: uri(n), ..like.clone() }).collect();
+    me.bucket.take_counts();
+    let refused = me.writer.commit(vec![edit(table, Change { add, ..Change::default() })]).await;
+    assert!(matches!(refused, Err(Error::InvalidInput(why)) if why.contains("several parts")));
+    assert_eq!(me.bucket.take_counts().creates, 0);
+}

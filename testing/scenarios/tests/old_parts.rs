@@ -1,0 +1,111 @@
+//! Parts whose drivers died so long ago that the lake has forgotten that time.
+
+#![allow(clippy::unwrap_used)]
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ledgerline_bucket::testing::{Fault, Profile};
+use ledgerline_format::{
+    Action, ClientId, LogId, Part, Position, Record, RequestId, Ruling, Segment, TxnId, Verdict,
+    codec, layout,
+};
+use ledgerline_log::{Logs, Target};
+use ledgerline_relay::Via;
+use tokio::time::{advance, sleep};
+use ledgerline_scenarios::World;
+
+/// Longer than a generation of verdicts.
+const A_WHILE: Duration = Duration::from_secs(20);
+
+/// Writes a log's next segment by hand, as a committer would have that then died.
+async fn plant(logs: &Logs, log: LogId, record: impl FnOnce(Position) -> Record) -> Position {
+    let state = &logs.log(log).refresh().await.unwrap().state;
+    let position = state.position + 1;
+    let segment = Segment {
+        position,
+        id: position,
+        parent: state.segment,
+        time: logs.objects().now().max(state.time),
+        records: vec![record(position)],
+        ..Segment::default()
+    };
+    logs.objects().create(&layout::segment(log, position), codec::encode(&segment)).await.unwrap();
+    position
+}
+
+fn txn(logs: &Logs, client: u64) -> TxnId {
+    let request = RequestId { stamp: logs.objects().now(), client: ClientId(client), sequence: 0 };
+    TxnId { request, attempt: 0 }
+}
+
+async fn plant_part(logs: &Logs, log: LogId, txn: TxnId, since: Position) {
+    let part = Some(Part { attempt: 0, since, tables: [].into() });
+    plant(logs, log, |_| Record::Accepted { id: txn.request, action: Action::Nothing, part }).await;
+}
+
+async fn plant_abort(logs: &Logs, txn: TxnId) -> Position {
+    let abort = |position| Verdict { txn, position, ruling: Ruling::Abort };
+    plant(logs, LogId::Lake, |position| Record::Verdict(abort(position), [].into())).await
+}
+
+async fn pass_generations(logs: &Logs, count: u64) -> Position {
+    let mut position = 0;
+    for _ in 0..count {
+        sleep(A_WHILE).await;
+        position = plant_abort(logs, txn(logs, 99)).await;
+    }
+    position
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_part_is_cleared_by_the_segment_that_moves_the_horizon() {
+    let world = World::new(Profile::default(), 1);
+    let process = world.process(Via::Direct);
+    let (logs, table) = (&process.logs, process.create("a").await);
+    sleep(A_WHILE).await;
+    let since = logs.lake().refresh().await.unwrap().state.position;
+    plant_part(logs, table.into(), txn(logs, 1), since).await;
+    pass_generations(logs, 2).await;
+    sleep(A_WHILE).await;
+
+    let saved = world.process(Via::Direct).append(&[table]).await.unwrap();
+    assert_eq!(saved.marks[0].version, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_part_is_decided_by_its_own_abort_and_not_by_an_earlier_one() {
+    let world = World::new(Profile::default(), 1);
+    let process = world.process(Via::Direct);
+    let (logs, table) = (&process.logs, process.create("a").await);
+    let late = txn(logs, 1);
+    plant_abort(logs, late).await;
+    let since = pass_generations(logs, 2).await;
+    plant_part(logs, table.into(), late, since).await;
+    let (id, action) = (txn(logs, 2).request, Action::Change(process.staged(table).await.into()));
+    plant(logs, table.into(), |_| Record::Accepted { id, action, part: None }).await;
+    plant_abort(logs, late).await;
+    assert_eq!(logs.view(table, Target::Latest).await.unwrap().mark.version, 1);
+
+    pass_generations(logs, 2).await;
+    assert_eq!(logs.view(table, Target::Latest).await.unwrap().mark.version, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abort_that_the_lake_has_no_verdict_for_is_not_sent_again_at_once() {
+    let world = World::new(Profile::default(), 1);
+    let process = world.process(Via::Direct);
+    let (logs, table) = (&process.logs, process.create("a").await);
+    plant_part(logs, table.into(), txn(logs, 1), 0).await;
+    pass_generations(logs, 3).await;
+    logs.lake().refresh().await.unwrap();
+    process.bucket.script(|_, key| key.starts_with("lake/log").then_some(Fault::Stall(A_WHILE)));
+
+    let writer = process.clone();
+    tokio::spawn(async move { writer.append(&[table]).await });
+    // The clock is pushed, as it would stand still while the committer spins.
+    for _ in 0..1500 {
+        advance(Duration::from_millis(10)).await;
+    }
+    assert_eq!(process.writer.stats().aborts.load(Relaxed), 2);
+}

@@ -1,0 +1,132 @@
+//! A relay with more calls than it has time for.
+#![allow(clippy::unwrap_used)]
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_format::{Error, TableId};
+use ledgerline_relay::Via;
+use ledgerline_relay::roster;
+use tokio::time::{Instant, sleep, timeout};
+use ledgerline_scenarios::{Process, World, edit};
+
+/// A lake with one table and one relay, and a writer that has used them.
+async fn in_use(seed: u64) -> (World, Process, [TableId; 1]) {
+    let world = World::new(Profile::Express, seed);
+    let tables = [world.process(Via::Direct).create("t").await];
+    world.start_relay("a").await;
+    let me = world.process(Via::Auto);
+    me.append(&tables).await.unwrap();
+    (world, me, tables)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_pings_its_relay_little_and_still_leaves_at_once_if_it_freezes() {
+    let (world, me, tables) = in_use(1).await;
+    world.start_relay("b").await;
+    sleep(Duration::from_secs(1)).await;
+    *world.wires.queue.lock() = Duration::from_secs(20);
+    let writers = Vec::from_iter((0..2000).map(|_| {
+        let writer = world.process(Via::Auto);
+        tokio::spawn(async move { writer.append(&tables).await.unwrap() })
+    }));
+    sleep(Duration::from_secs(2)).await;
+    world.wires.pings.store(0, Relaxed);
+    sleep(Duration::from_secs(10)).await;
+    let pings = world.wires.pings.load(Relaxed) / 10;
+    assert!(pings < 2600, "{pings} pings a second");
+
+    let relays = roster(me.logs.objects()).await.unwrap();
+    let owner = relays.iter().max_by_key(|relay| relay.score(tables[0].into())).unwrap();
+    world.wires.freeze(&owner.address);
+    *world.wires.queue.lock() = Duration::ZERO;
+    timeout(Duration::from_millis(1500), try_join_all(writers)).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writers_calls_share_their_pings_and_leave_the_only_relay_if_it_freezes() {
+    let (world, me, tables) = in_use(6).await;
+    world.wires.pings.store(0, Relaxed);
+    *world.wires.queue.lock() = Duration::from_secs(3);
+    try_join_all((0..20).map(|_| me.append(&tables))).await.unwrap();
+    assert!(world.wires.pings.load(Relaxed) <= 3 * 4);
+    assert_eq!(me.writer.stats().won.load(Relaxed), 0);
+
+    world.wires.freeze("a");
+    timeout(Duration::from_millis(1500), me.append(&tables)).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_waits_out_a_long_queue() {
+    let (world, me, tables) = in_use(2).await;
+    *world.wires.queue.lock() = Duration::from_secs(50);
+    me.bucket.take_counts();
+    me.append(&tables).await.unwrap();
+    assert_eq!(me.bucket.take_counts().creates, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_lookups_waits_in_the_writer_until_it_is_refused_or_the_queue_ends() {
+    let (world, me, [table]) = in_use(3).await;
+    *world.wires.queue.lock() = Duration::from_secs(2);
+    let look_up = || {
+        let logs = me.logs.clone();
+        tokio::spawn(async move { logs.table_id("t").await })
+    };
+    look_up().await.unwrap().unwrap();
+
+    world.wires.calls.store(0, Relaxed);
+    let early = try_join_all((0..100).map(|_| look_up())).await.unwrap();
+    assert!(world.wires.calls.load(Relaxed) <= 31);
+    let (found, refused) = early.split_at(early.partition_point(Result::is_ok));
+    assert!(found.len() >= 29 && found.iter().all(|found| *found == Ok(table)));
+    assert!(refused.iter().all(|error| matches!(error, Err(Error::Unavailable(_)))));
+
+    let late = try_join_all(Vec::from_iter((0..1000).map(|_| look_up())));
+    sleep(Duration::from_secs(5)).await;
+    *world.wires.queue.lock() = Duration::ZERO;
+    let ended = Instant::now();
+    assert!(late.await.unwrap().iter().all(|found| *found == Ok(table)));
+    assert!(ended.elapsed() < Duration::from_secs(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_relay_sends_each_segment_once_until_its_queue_ends() {
+    let (world, me, tables) = in_use(4).await;
+    for (queue, copies) in [(1, 1), (0, 2)] {
+        *world.wires.queue.lock() = Duration::from_secs(queue);
+        sleep(Duration::from_secs(2)).await;
+        let creates = world.count_requests(Verb::Create, tables[0]);
+        me.append(&tables).await.unwrap();
+        assert_eq!(creates.load(Relaxed), copies);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_of_a_quiet_table_costs_its_relay_two_gets() {
+    let (world, me, [table]) = in_use(5).await;
+    sleep(Duration::from_secs(3)).await;
+    let requests = world.count_requests(Verb::Get, table);
+    assert_eq!(me.logs.table_id("t").await, Ok(table));
+    assert_eq!(requests.load(Relaxed), 2);
+}
+
+/// A relay gives the room of such a call to the next, so it must not keep the call.
+#[tokio::test(start_paused = true)]
+async fn a_committer_that_is_stuck_keeps_no_request_whose_caller_has_gone() {
+    let me = World::new(Profile::default(), 7).process(Via::Direct);
+    let table = me.create("t").await;
+    let stall = Fault::Stall(Duration::from_hours(1));
+    me.bucket.script(move |verb, _| (verb == Verb::Create).then_some(stall));
+    let patience = Duration::from_secs(1);
+    timeout(patience, me.append(&[table])).await.unwrap_err();
+
+    let next = edit(table, me.staged(table).await);
+    let change = Arc::downgrade(next.change.as_ref().unwrap());
+    timeout(patience, me.writer.commit(vec![next])).await.unwrap_err();
+    sleep(patience).await;
+    assert_eq!(change.strong_count(), 0);
+}
