@@ -102,7 +102,7 @@ impl Follower {
             (self.expecting, self.woke) = (now, self.objects.now());
         }
         // A leader that has placed a part shows its outcome without being asked.
-        let is_expected = matches!(*waiter.request, Request::Outcome(txn, _)
+        let is_expected = !ledgerline_commit::off("outcome") && matches!(*waiter.request, Request::Outcome(txn, _)
             if self.board.answer(Question::Place(txn)).is_some());
         let posted = is_expected.then_some((now, None));
         self.requests.insert(self.next_number, Pending { waiter, arrived: now, posted });
@@ -188,7 +188,7 @@ impl Follower {
         }
         // A leader that has died was likely a segment or two ahead of its board, so those are no
         // sign of life. But one written long after the board is its successor's.
-        let is_successors = state.time.since(self.board.time) > self.write_time() * LONG_SILENCE;
+        let is_successors = !ledgerline_commit::off("successor") && state.time.since(self.board.time) > self.write_time() * LONG_SILENCE;
         if is_successors || state.position > self.board.position + 2 || self.board.sweeping == 0 {
             self.expecting = now;
         }
@@ -218,10 +218,10 @@ impl Follower {
     /// Whether a request has yet to be posted, or has had no answer for too long.
     fn needs_post(&self, pending: &Pending) -> bool {
         let Some((at, lane)) = pending.posted else { return true };
-        let is_unpolled = self.board.sweeping > 0 && lane >= Some(self.board.sweeping);
+        let is_unpolled = !ledgerline_commit::off("unpolled") && self.board.sweeping > 0 && lane >= Some(self.board.sweeping);
         // A coordinator that has died took it along, and its tables wait until the next one has it.
         let alarm = self.expecting + self.write_time() * LONG_SILENCE;
-        let is_orphan = pending.is_transaction() && at < alarm && Some(alarm) < self.checked;
+        let is_orphan = !ledgerline_commit::off("orphan") && pending.is_transaction() && at < alarm && Some(alarm) < self.checked;
         is_orphan || at.elapsed() > self.overdue() / if is_unpolled { 5 } else { 1 }
     }
 
@@ -233,7 +233,7 @@ impl Follower {
             sent.map(|(number, it)| (*number, Request::clone(&it.waiter.request))).unzip();
         let (now, write_time) = (Instant::now(), write_time(&self.objects));
         // The slot after its last post is likely to be free, if that post was a moment ago.
-        let is_recent = |&(lane, at): &_| now - at < write_time * 2 && lane < self.board.sweeping;
+        let is_recent = |&(lane, at): &_| !ledgerline_commit::off("ownslot") && now - at < write_time * 2 && lane < self.board.sweeping;
         let first = self.last_post.take().filter(is_recent).map(|(lane, _)| self.lanes.next_slot(lane));
         let letter = Letter {
             objects: self.objects.clone(),
@@ -277,7 +277,7 @@ impl Follower {
         let (now, write_time) = (Instant::now(), write_time(&self.objects));
         self.read_took = now - began;
         // Whatever held up this read held up the leader too.
-        if self.read_took > (write_time * 6).max(self.objects.usual_read() * 4) {
+        if !ledgerline_commit::off("heldup") && self.read_took > (write_time * 6).max(self.objects.usual_read() * 4) {
             (self.expecting, self.held_up) = (now, now);
         }
         let waited = self.requests.values().next().map_or(Duration::ZERO, |it| now - it.arrived);

@@ -206,13 +206,13 @@ impl Station {
             let is_unposted = self.follower.transactions().any(|is_posted| !is_posted);
             is_unposted && !self.follower.is_fresh() && !self.leader.is_on()
         };
-        self.may_follow() && (self.follower.may_have_missed_leader() || is_in_doubt())
+        self.may_follow() && (self.follower.may_have_missed_leader() || !ledgerline_commit::off("doubt") && is_in_doubt())
     }
 
     /// Whether it has posted a transaction to a coordinator that has fallen silent. It then takes
     /// over with an empty segment, or all who wait would coordinate for themselves.
     fn succeeds_coordinator(&self) -> bool {
-        self.is_willing_to_follow()
+        self.is_willing_to_follow() && !ledgerline_commit::off("succeed")
             && self.follower.is_leader_silent()
             && self.follower.transactions().any(|is_posted| is_posted)
     }
@@ -251,7 +251,7 @@ impl Station {
             self.leader.notice(tip)
         });
         // A new process read the log before its upload, and a leader may have come since.
-        if has_claimed && is_first_claim && self.is_willing_to_follow() {
+        if !ledgerline_commit::off("firstlook") && has_claimed && is_first_claim && self.is_willing_to_follow() {
             self.read_board();
         }
     }
@@ -260,7 +260,7 @@ impl Station {
     fn lost(&mut self, winner: Option<&Segment>, was_race: bool) {
         // Servers hold their logs, so this is a writer that has coordinated for itself.
         let spans_tables = |it: &Record| matches!(it, Record::Verdict(_, tables) if tables.len() > 1);
-        if self.is_server() && winner.is_some_and(|it| !it.holds && it.records.iter().any(spans_tables))
+        if !ledgerline_commit::off("bypassed") && self.is_server() && winner.is_some_and(|it| !it.holds && it.records.iter().any(spans_tables))
         {
             self.shared.is_candidate.store(true, Relaxed);
         }
@@ -270,8 +270,8 @@ impl Station {
         let tactics = self.committer.tactics();
         let inherited = self.committer.machine().tip().map_or(0, |tip| tip.state.sweeping);
         // One loss is bad luck, but for a writer that has never won it is often the start of a storm.
-        if !tactics.has_won() && !self.is_hub() {
-            self.leader.start(inherited.max(if self.is_process_new { NARROWEST * 8 } else { 0 }));
+        if !ledgerline_commit::off("firstloss") && !tactics.has_won() && !self.is_hub() {
+            self.leader.start(inherited.max(if !ledgerline_commit::off("newwide") && self.is_process_new { NARROWEST * 8 } else { 0 }));
         } else if tactics.losses() > 1 {
             self.leader.start(inherited);
         }
@@ -316,15 +316,15 @@ impl Station {
         let promised = self.follower.promised();
         let answers = self.follower.was_read(began, board);
         // The leader has served it, so the races that it lost before should not delay its next claim.
-        if !answers.is_empty() && !self.is_hub() {
+        if !ledgerline_commit::off("forget") && !answers.is_empty() && !self.is_hub() {
             self.committer.tactics_mut().forget_losses();
         }
         // A transaction has met a busy table, and there was no coordinator to take it.
-        if answers.iter().any(|answer| matches!(answer, Answer::Placed(_))) && !self.is_hub() {
+        if !ledgerline_commit::off("candidate") && answers.iter().any(|answer| matches!(answer, Answer::Placed(_))) && !self.is_hub() {
             self.shared.is_candidate.store(true, Relaxed);
         }
         // A leader that leaves a wide inbox is closing, and whoever wins next must carry on.
-        if promised > NARROWEST && self.follower.promised() == 0 {
+        if !ledgerline_commit::off("carryon") && promised > NARROWEST && self.follower.promised() == 0 {
             self.leader.start(promised);
         }
     }
@@ -354,7 +354,7 @@ impl Station {
         // it leave those of a leader that it has displaced.
         let is_awaited = !self.guests.is_empty()
             || self.log == LogId::Lake
-            || self.is_coordinator() && self.publisher.is_new(write_time);
+            || !ledgerline_commit::off("newbeat") && self.is_coordinator() && self.publisher.is_new(write_time);
         let sweeping = self.leader.width();
         if self.publisher.is_due(sweeping, is_awaited && sweeping > 0, write_time) {
             let (objects, key) = (self.writer.objects().clone(), layout::board(self.log));
@@ -376,7 +376,7 @@ impl Station {
         let stay = if self.is_server() { SERVER_STAYS } else { COORDINATOR_STAYS };
         match self.log {
             LogId::Lake if !self.coordinating.is_empty() || self.leader.was_used_within(stay) => 0.0,
-            _ if self.is_coordinator() => WORTH_LEADING_TO_A_COORDINATOR,
+            _ if !ledgerline_commit::off("coordrate") && self.is_coordinator() => WORTH_LEADING_TO_A_COORDINATOR,
             _ => WORTH_LEADING,
         }
     }
@@ -407,7 +407,7 @@ impl Station {
         self.shared.stats.taken.fetch_add(1, Relaxed);
         let slots = self.leader.took(slot, &tip.state);
         self.poll(slots);
-        if post.relieves && !self.is_hub() {
+        if !ledgerline_commit::off("giveway") && post.relieves && !self.is_hub() {
             self.committer.tactics_mut().pause(write_time(self.writer.objects()) * GIVE_WAY);
         }
         for request in post.requests {
@@ -441,7 +441,7 @@ impl Station {
             false
         });
         // Their writers will want to know how they end, and need not post again to ask.
-        placed.into_iter().for_each(|txn| self.host(Request::Outcome(txn, None)));
+        placed.into_iter().filter(|_| !ledgerline_commit::off("outcome")).for_each(|txn| self.host(Request::Outcome(txn, None)));
     }
 
     /// The work goes on even if this process stops leading, or the parts would be left undecided.

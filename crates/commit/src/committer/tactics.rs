@@ -154,7 +154,7 @@ impl Tactics {
         if machine.is_moving() {
             // A slow process may never reach the end of a busy log, and is the slower for trying.
             // But one that wrote its tip reads on, or it would never learn that it has been passed.
-            return if is_active || self.wrote_tip(machine) { Move::Wait } else { Move::StopReading };
+            return if crate::off("stopread") || is_active || self.wrote_tip(machine) { Move::Wait } else { Move::StopReading };
         }
         let owes_notes = self.wrote_tip(machine) && self.are_notes_due(machine);
         if self.orders.stance == Stance::Standby
@@ -169,7 +169,7 @@ impl Tactics {
             let patience = self.write_time() * if self.wrote(&tip.state) { 6 } else { 1 };
             return if self.staleness() > patience { Move::Read } else { Move::Wait };
         }
-        let may_be_behind = self.is_shared || self.is_behind() || self.orders.has_busy_rival;
+        let may_be_behind = !crate::off("shared") && self.is_shared || self.is_behind() || !crate::off("rival") && self.orders.has_busy_rival;
         let reads_first = is_wanted && may_be_behind && self.staleness() >= self.write_time();
         if reads_first { Move::Read } else { Move::Claim }
     }
@@ -185,8 +185,8 @@ impl Tactics {
         requests: impl Iterator<Item = (Number, Option<&'a Write>)>,
     ) -> Vec<Number> {
         let mut requests = Vec::from_iter(requests);
-        if !requests.iter().filter_map(|(_, part)| *part).any(|part| part.basis.is_some()) {
-            let age = |part: &Write| (!self.orders.is_coordinator).then_some(part.id);
+        if !crate::off("order") && !requests.iter().filter_map(|(_, part)| *part).any(|part| part.basis.is_some()) {
+            let age = |part: &Write| (!self.orders.is_coordinator && !crate::off("age")).then_some(part.id);
             requests.sort_by_key(|(_, part)| part.map(age));
         }
         requests.into_iter().map(|(number, _)| number).collect()
@@ -195,7 +195,7 @@ impl Tactics {
     /// A hold saves a floor read on every segment, but leaves one object behind for good if its
     /// process dies. So a mere writer asks only once it has had the log to itself for a while.
     pub(super) fn wants_to_hold(&self, tip: &State) -> bool {
-        if self.is_server {
+        if crate::off("hold") { false } else if self.is_server {
             tip.kept.len() < MOST_KEPT
         } else {
             self.wrote(tip) && self.wins >= 3 && tip.kept.len() < MOST_KEPT / 32
