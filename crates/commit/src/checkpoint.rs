@@ -87,7 +87,12 @@ impl Writer {
         let manifest = async {
             match commits {
                 [] => Ok(base.manifest.clone()),
-                _ => self.logs().manifests().extend(table, &base.manifest, commits).await.map(Arc::new),
+                _ => self
+                    .logs()
+                    .manifests()
+                    .extend(table, &base.manifest, commits)
+                    .await
+                    .map(Arc::new),
             }
         };
         let stretch = async {

@@ -142,8 +142,7 @@ impl Writer {
         self.objects().prepare_to_write().await?;
         let id = self.0.clients.begin(self.objects());
         let request = Request::Write(Write { id, action, basis: None, part: None });
-        let answer =
-            timeout(self.options().timeout, self.ask(log, request));
+        let answer = timeout(self.options().timeout, self.ask(log, request));
         let outcome = match answer.await.map_err(|_| timed_out())?? {
             Answer::Saved(mark) => Ok(mark),
             Answer::Refused(refusal) => Err(refusal),

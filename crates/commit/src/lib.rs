@@ -37,10 +37,3 @@ pub use route::{Delivery, Local, Route};
 pub use transaction::COORDINATION_TIMEOUT;
 pub use worker::{Reply, Waiter, Worker, Workers};
 pub use writer::{Options, Stats, Writer};
-
-/// Whether the variable `OFF` names this mechanism. Only for measuring what each one buys.
-pub fn off(name: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
-    OFF.split('+').any(|it| it == name)
-}

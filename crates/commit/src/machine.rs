@@ -406,7 +406,8 @@ impl Machine {
 
     /// The tip, unless its floor read is under way or it is known to be trimmed.
     fn unconfirmed_tip(&self) -> Option<&Head> {
-        self.tip().filter(|tip| !is_trimmed(tip) && !self.confirming.contains_key(&tip.state.segment))
+        self.tip()
+            .filter(|tip| !is_trimmed(tip) && !self.confirming.contains_key(&tip.state.segment))
     }
 
     fn floors_read(&mut self, segment: u64, floors: Option<Floors>) {

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
-    Answer, Ending, Error, LogId, Part, Proposal, Request, Result, Ticket, Transaction,
-    TxnId, Undecided, Verdict, Write,
+    Answer, Ending, Error, LogId, Part, Proposal, Request, Result, Ticket, Transaction, TxnId,
+    Undecided, Verdict, Write,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};

@@ -138,7 +138,12 @@ impl Writer {
     }
 
     /// Gets one request answered, by its route.
-    pub async fn submit(&self, log: LogId, request: Request, delivery: &Delivery) -> Result<Answer> {
+    pub async fn submit(
+        &self,
+        log: LogId,
+        request: Request,
+        delivery: &Delivery,
+    ) -> Result<Answer> {
         self.0.route.submit(self, log, request, delivery).await
     }
 

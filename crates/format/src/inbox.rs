@@ -16,9 +16,6 @@ pub struct Post {
     pub id: u64,
     /// The requests.
     pub requests: Vec<Request>,
-    /// Whether its writer drives the lake's transactions, and asks to take over the sweeping.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub relieves: bool,
 }
 
 /// What a sweeper tells the writers who post to it, so that they need not read the log.

@@ -47,11 +47,6 @@ impl Publisher {
         self.is_silent() && !self.may_be_hidden
     }
 
-    /// Whether it began to lead so lately that followers may still wait for the leader before it.
-    pub fn is_new(&self, write_time: Duration) -> bool {
-        self.succeeded.is_some_and(|(at, _)| at.elapsed() < write_time * SHOWN_FOR / 2)
-    }
-
     /// Leaves the board to another leader.
     pub fn abandon(&mut self) {
         (self.has_news, self.may_be_hidden) = (false, false);
@@ -75,7 +70,7 @@ impl Publisher {
         if self.promised == 0 {
             self.succeeded = Some((now, 0));
         }
-        let succeeded = self.succeeded.filter(|(at, _)| now - *at < shown_for && !ledgerline_commit::off("inherit"));
+        let succeeded = self.succeeded.filter(|(at, _)| now - *at < shown_for);
         if let Some(((at, shown), commits)) = succeeded.zip(commits) {
             self.succeeded = Some((at, self.add_commits(commits, shown)));
         }
@@ -85,7 +80,8 @@ impl Publisher {
         // A hedged copy of the last board may still be out. If it hid a resignation, writers would
         // post to nobody.
         let resigns = board.sweeping == 0 && self.promised > 0;
-        self.may_be_hidden = !ledgerline_commit::off("hidden") && (resigns || !ledgerline_commit::off("hidden2")) && self.since_last() < write_time * if resigns { HEARTBEAT * 2 } else { 2 };
+        self.may_be_hidden =
+            self.since_last() < write_time * if resigns { HEARTBEAT * 2 } else { 2 };
         (self.has_news, self.promised, self.sent) = (false, board.sweeping, Some(now));
         self.number += 1;
         self.in_flight += 1;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use ledgerline_bucket::Objects;
 use ledgerline_commit::{COORDINATION_TIMEOUT, Waiter, write_time};
 use ledgerline_format::{
-    Answer, Board, Error, Lane, LogId, Position, Post, Question, Request, State, Time, codec,
+    Answer, Board, Error, Lane, LogId, Position, Post, Request, State, Time, codec,
 };
 use tokio::time::Instant;
 
@@ -52,14 +52,13 @@ pub(crate) struct Follower {
     is_outdated: bool,
     next_read: Instant,
     next_post: Instant,
-    last_post: Option<(Lane, Instant)>,
 }
 
 struct Pending {
     waiter: Arc<Waiter>,
     arrived: Instant,
-    /// When it was last posted, and to which lane. No lane while the put is under way.
-    posted: Option<(Instant, Option<Lane>)>,
+    /// When it was last posted.
+    posted: Option<Instant>,
 }
 
 impl Pending {
@@ -89,7 +88,6 @@ impl Follower {
             is_outdated: false,
             next_read: now,
             next_post: now,
-            last_post: None,
             objects,
         }
     }
@@ -101,11 +99,7 @@ impl Follower {
         if self.requests.is_empty() {
             (self.expecting, self.woke) = (now, self.objects.now());
         }
-        // A leader that has placed a part shows its outcome without being asked.
-        let is_expected = !ledgerline_commit::off("outcome") && matches!(*waiter.request, Request::Outcome(txn, _)
-            if self.board.answer(Question::Place(txn)).is_some());
-        let posted = is_expected.then_some((now, None));
-        self.requests.insert(self.next_number, Pending { waiter, arrived: now, posted });
+        self.requests.insert(self.next_number, Pending { waiter, arrived: now, posted: None });
         self.next_number += 1;
     }
 
@@ -187,9 +181,8 @@ impl Follower {
             return;
         }
         // A leader that has died was likely a segment or two ahead of its board, so those are no
-        // sign of life. But one written long after the board is its successor's.
-        let is_successors = !ledgerline_commit::off("successor") && state.time.since(self.board.time) > self.write_time() * LONG_SILENCE;
-        if is_successors || state.position > self.board.position + 2 || self.board.sweeping == 0 {
+        // sign of life.
+        if state.position > self.board.position + 2 || self.board.sweeping == 0 {
             self.expecting = now;
         }
         self.lanes.advance(state.lanes.iter().map(|(&lane, &next)| (lane, next)));
@@ -217,51 +210,44 @@ impl Follower {
 
     /// Whether a request has yet to be posted, or has had no answer for too long.
     fn needs_post(&self, pending: &Pending) -> bool {
-        let Some((at, lane)) = pending.posted else { return true };
-        let is_unpolled = !ledgerline_commit::off("unpolled") && self.board.sweeping > 0 && lane >= Some(self.board.sweeping);
+        let Some(at) = pending.posted else { return true };
         // A coordinator that has died took it along, and its tables wait until the next one has it.
         let alarm = self.expecting + self.write_time() * LONG_SILENCE;
-        let is_orphan = !ledgerline_commit::off("orphan") && pending.is_transaction() && at < alarm && Some(alarm) < self.checked;
-        is_orphan || at.elapsed() > self.overdue() / if is_unpolled { 5 } else { 1 }
+        let is_orphan = pending.is_transaction() && at < alarm && Some(alarm) < self.checked;
+        is_orphan || at.elapsed() > self.overdue()
     }
 
     /// Takes the requests that need posting. Give their numbers to [`Self::posted`] afterwards.
-    pub fn begin_post(&mut self, relieves: bool) -> (Vec<u64>, Letter) {
+    pub fn begin_post(&mut self) -> (Vec<u64>, Letter) {
         let due = self.requests.iter().filter(|(_, it)| self.needs_post(it));
         let sent = due.filter(|(_, it)| it.waiter.delivery.send());
         let (numbers, requests): (Vec<_>, _) =
             sent.map(|(number, it)| (*number, Request::clone(&it.waiter.request))).unzip();
         let (now, write_time) = (Instant::now(), write_time(&self.objects));
-        // The slot after its last post is likely to be free, if that post was a moment ago.
-        let is_recent = |&(lane, at): &_| !ledgerline_commit::off("ownslot") && now - at < write_time * 2 && lane < self.board.sweeping;
-        let first = self.last_post.take().filter(is_recent).map(|(lane, _)| self.lanes.next_slot(lane));
         let letter = Letter {
             objects: self.objects.clone(),
             log: self.log,
             width: self.board.sweeping,
             lanes: self.lanes.clone(),
-            first,
-            bytes: codec::encode(&Post { id: self.objects.env().random(), requests, relieves }),
+            bytes: codec::encode(&Post { id: self.objects.env().random(), requests }),
         };
         if self.requests.values().all(|pending| pending.posted.is_none()) {
             // No answer can come sooner.
             self.next_read = now + POLL_WITHIN.min(write_time * 3);
         }
         self.next_post = now + write_time / 2;
-        self.mark(&numbers, Some((now, None)));
+        self.mark(&numbers, Some(now));
         (numbers, letter)
     }
 
     /// The post of these requests has ended: in this slot, or in none.
     pub fn posted(&mut self, numbers: &[u64], slot: Option<Slot>) {
-        let now = Instant::now();
-        self.mark(numbers, slot.map(|(lane, _)| (now, Some(lane))));
+        self.mark(numbers, slot.map(|_| Instant::now()));
         self.lanes.advance(slot.map(|(lane, slot)| (lane, slot + 1)));
         self.is_outdated = slot.is_none();
-        self.last_post = slot.map(|(lane, _)| (lane, now));
     }
 
-    fn mark(&mut self, numbers: &[u64], posted: Option<(Instant, Option<Lane>)>) {
+    fn mark(&mut self, numbers: &[u64], posted: Option<Instant>) {
         for number in numbers {
             self.requests.entry(*number).and_modify(|pending| pending.posted = posted);
         }
@@ -277,7 +263,7 @@ impl Follower {
         let (now, write_time) = (Instant::now(), write_time(&self.objects));
         self.read_took = now - began;
         // Whatever held up this read held up the leader too.
-        if !ledgerline_commit::off("heldup") && self.read_took > (write_time * 6).max(self.objects.usual_read() * 4) {
+        if self.read_took > (write_time * 6).max(self.objects.usual_read() * 4) {
             (self.expecting, self.held_up) = (now, now);
         }
         let waited = self.requests.values().next().map_or(Duration::ZERO, |it| now - it.arrived);

@@ -27,10 +27,6 @@ impl Lanes {
             *cursor = next.max(*cursor);
         }
     }
-
-    pub fn next_slot(&self, lane: Lane) -> Slot {
-        (lane, self.0.get(&lane).copied().unwrap_or(0))
-    }
 }
 
 /// Requests on their way into an inbox.
@@ -40,8 +36,6 @@ pub(crate) struct Letter {
     /// How many lanes the leader polls.
     pub width: Lane,
     pub lanes: Lanes,
-    /// A slot to try before looking for any other.
-    pub first: Option<Slot>,
     pub bytes: Bytes,
 }
 
@@ -49,11 +43,8 @@ impl Letter {
     /// Puts it in a free slot. None if it found none, and then a writer does best to read the board
     /// again: the inbox may have widened.
     pub async fn post(&self) -> Result<Option<Slot>> {
-        let first = match self.first {
-            Some(slot) => Some(slot),
-            None if self.width == 0 => self.walk(DOORBELL).await?,
-            None => self.find_free().await?,
-        };
+        let first =
+            if self.width == 0 { self.walk(DOORBELL).await } else { self.find_free().await }?;
         if let Some(slot) = self.put(first).await? {
             return Ok(Some(slot));
         }
@@ -83,7 +74,7 @@ impl Letter {
     }
 
     async fn walk(&self, lane: Lane) -> Result<Option<Slot>> {
-        let (_, cursor) = self.lanes.next_slot(lane);
+        let cursor = self.lanes.0.get(&lane).copied().unwrap_or(0);
         for slot in cursor..cursor.saturating_add(DEEPEST) {
             let key = layout::inbox_slot(self.log, lane, slot);
             if self.objects.get(&key, Some(0..0), Haste::Idle).await?.is_none() {

@@ -104,7 +104,7 @@ impl Leader {
         if let Some(last) = last {
             self.adapt(last.elapsed().div_duration_f64(write_time), write_time, least_rate);
         }
-        self.poll(0..self.width.max(self.former_width(write_time).filter(|_| !ledgerline_commit::off("former")).unwrap_or(0)), state)
+        self.poll(0..self.width.max(self.former_width(write_time).unwrap_or(0)), state)
     }
 
     /// A poll of this lane has ended.
@@ -118,7 +118,7 @@ impl Leader {
         self.start(0);
         (self.found, self.last_use) = (self.found + 1, Some(Instant::now()));
         let width = self.width;
-        if !ledgerline_commit::off("crowded") && self.found * 2 > usize::from(width) && width < WIDEST {
+        if self.found * 2 > usize::from(width) && width < WIDEST {
             // Full lanes say little of how many writers have yet to find room, so it widens a lot.
             self.resize(width * 4);
             self.rate = self.rate.max(f64::from(self.width) / LANES_PER_POST / 2.0);

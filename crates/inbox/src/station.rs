@@ -35,8 +35,6 @@ const WORTH_LEADING_TO_A_COORDINATOR: f64 = 0.1;
 const COORDINATOR_STAYS: Duration = Duration::from_secs(3);
 /// One transaction that bypasses a server holds up all of the server's, so a server stays longer.
 const SERVER_STAYS: Duration = Duration::from_secs(60);
-/// For how many writes a leader makes no claim, when the coordinator asks to take over from it.
-const GIVE_WAY: u32 = 6;
 /// A posted request is dropped after this long. Its writer posts it again.
 const GUEST_STAYS: Duration = Duration::from_secs(5);
 /// A process that is closing goes on coordinating for this long. Their writers finish the rest.
@@ -93,6 +91,7 @@ impl Worker for Station {
     fn step(&mut self) {
         self.committer.answer();
         self.collect_answers();
+        self.follower.prune();
         if let Some(tip) = self.committer.machine().tip() {
             let lanes = if self.committer.wrote_tip() { 0 } else { tip.state.sweeping };
             self.follower.saw(&tip.state, lanes, self.committer.tactics().staleness());
@@ -206,13 +205,13 @@ impl Station {
             let is_unposted = self.follower.transactions().any(|is_posted| !is_posted);
             is_unposted && !self.follower.is_fresh() && !self.leader.is_on()
         };
-        self.may_follow() && (self.follower.may_have_missed_leader() || !ledgerline_commit::off("doubt") && is_in_doubt())
+        self.may_follow() && (self.follower.may_have_missed_leader() || is_in_doubt())
     }
 
     /// Whether it has posted a transaction to a coordinator that has fallen silent. It then takes
     /// over with an empty segment, or all who wait would coordinate for themselves.
     fn succeeds_coordinator(&self) -> bool {
-        self.is_willing_to_follow() && !ledgerline_commit::off("succeed")
+        self.is_willing_to_follow()
             && self.follower.is_leader_silent()
             && self.follower.transactions().any(|is_posted| is_posted)
     }
@@ -228,21 +227,20 @@ impl Station {
         let is_resigning = is_led && wrote_tip && !self.leader.is_on();
         let orders = Orders {
             stance: match self.leader.is_on() {
+                _ if stands_by => Stance::Standby,
                 true => Stance::Leader,
                 false => Stance::Independent,
             },
-            is_coordinator: self.is_coordinator(),
-            has_busy_rival: is_led && !wrote_tip,
+            is_hub: self.is_hub(),
             heard_of: self.follower.position(),
             must_write: is_resigning || self.succeeds_coordinator(),
         };
-        let orders = if stands_by { Orders { stance: Stance::Standby, ..orders } } else { orders };
         let tactics = self.committer.tactics();
         let is_first_claim = !tactics.has_won() && tactics.losses() == 0;
         let has_claimed = self.committer.advance(orders, |tip| {
             // Whoever displaces a leader takes on its followers.
             let is_promised = self.writer.objects().now().since(tip.time) < PROMISE;
-            if orders.has_busy_rival && is_promised && self.shared.usage == Use::Freely {
+            if is_led && !wrote_tip && is_promised && self.shared.usage == Use::Freely {
                 self.leader.start(tip.sweeping);
             }
             if self.log == LogId::Lake && self.shared.is_candidate.swap(false, Relaxed) {
@@ -251,7 +249,7 @@ impl Station {
             self.leader.notice(tip)
         });
         // A new process read the log before its upload, and a leader may have come since.
-        if !ledgerline_commit::off("firstlook") && has_claimed && is_first_claim && self.is_willing_to_follow() {
+        if has_claimed && is_first_claim && self.is_willing_to_follow() {
             self.read_board();
         }
     }
@@ -259,8 +257,10 @@ impl Station {
     /// On a contended log, it will lead if it wins a position.
     fn lost(&mut self, winner: Option<&Segment>, was_race: bool) {
         // Servers hold their logs, so this is a writer that has coordinated for itself.
-        let spans_tables = |it: &Record| matches!(it, Record::Verdict(_, tables) if tables.len() > 1);
-        if !ledgerline_commit::off("bypassed") && self.is_server() && winner.is_some_and(|it| !it.holds && it.records.iter().any(spans_tables))
+        let spans_tables =
+            |it: &Record| matches!(it, Record::Verdict(_, tables) if tables.len() > 1);
+        if self.is_server()
+            && winner.is_some_and(|it| !it.holds && it.records.iter().any(spans_tables))
         {
             self.shared.is_candidate.store(true, Relaxed);
         }
@@ -270,8 +270,8 @@ impl Station {
         let tactics = self.committer.tactics();
         let inherited = self.committer.machine().tip().map_or(0, |tip| tip.state.sweeping);
         // One loss is bad luck, but for a writer that has never won it is often the start of a storm.
-        if !ledgerline_commit::off("firstloss") && !tactics.has_won() && !self.is_hub() {
-            self.leader.start(inherited.max(if !ledgerline_commit::off("newwide") && self.is_process_new { NARROWEST * 8 } else { 0 }));
+        if !tactics.has_won() && !self.is_hub() {
+            self.leader.start(inherited.max(if self.is_process_new { NARROWEST * 8 } else { 0 }));
         } else if tactics.losses() > 1 {
             self.leader.start(inherited);
         }
@@ -283,14 +283,15 @@ impl Station {
         // Even a sparing writer posts to a committer that holds the log: it might never win, and
         // meanwhile its parts in other tables would hold up everyone there.
         let losses = self.committer.tactics().losses();
-        let is_held = || self.committer.machine().tip().is_some_and(|tip| tip.state.holder.is_some());
+        let is_held =
+            || self.committer.machine().tip().is_some_and(|tip| tip.state.holder.is_some());
         let is_outpaced = match self.shared.usage {
             Use::Freely => losses >= OUTPACED,
             Use::Sparingly => losses > 1 && is_held(),
         };
         match self.follower.next_errand(is_following || is_outpaced, must_read_board) {
             Some(Errand::Post) => {
-                let (numbers, letter) = self.follower.begin_post(self.is_coordinator());
+                let (numbers, letter) = self.follower.begin_post();
                 self.shared.stats.posted.fetch_add(1, Relaxed);
                 self.start(async move { Done::Post(numbers, letter.post().await.ok().flatten()) });
             }
@@ -303,7 +304,9 @@ impl Station {
         if self.follower.begin_read() {
             let (objects, key) = (self.writer.objects().clone(), layout::board(self.log));
             let began = Instant::now();
-            self.start(async move { Done::ReadBoard(began, objects.read_advice(&key, Haste::Normal).await) });
+            self.start(async move {
+                Done::ReadBoard(began, objects.read_advice(&key, Haste::Normal).await)
+            });
         }
     }
 
@@ -316,15 +319,15 @@ impl Station {
         let promised = self.follower.promised();
         let answers = self.follower.was_read(began, board);
         // The leader has served it, so the races that it lost before should not delay its next claim.
-        if !ledgerline_commit::off("forget") && !answers.is_empty() && !self.is_hub() {
+        if !answers.is_empty() && !self.is_hub() {
             self.committer.tactics_mut().forget_losses();
         }
         // A transaction has met a busy table, and there was no coordinator to take it.
-        if !ledgerline_commit::off("candidate") && answers.iter().any(|answer| matches!(answer, Answer::Placed(_))) && !self.is_hub() {
+        if answers.iter().any(|answer| matches!(answer, Answer::Placed(_))) && !self.is_hub() {
             self.shared.is_candidate.store(true, Relaxed);
         }
         // A leader that leaves a wide inbox is closing, and whoever wins next must carry on.
-        if !ledgerline_commit::off("carryon") && promised > NARROWEST && self.follower.promised() == 0 {
+        if promised > NARROWEST && self.follower.promised() == 0 {
             self.leader.start(promised);
         }
     }
@@ -338,7 +341,8 @@ impl Station {
 
     fn lead(&mut self) {
         let Some(tip) = self.committer.machine().tip() else { return self.publisher.abandon() };
-        let (write_time, wrote_tip) = (write_time(self.writer.objects()), self.committer.wrote_tip());
+        let (write_time, wrote_tip) =
+            (write_time(self.writer.objects()), self.committer.wrote_tip());
         let listens = self.leader.is_on() || self.committer.tactics().is_unbeatable();
         if self.writer.is_closing() {
             self.leader.resign();
@@ -350,16 +354,14 @@ impl Station {
             return self.publisher.abandon();
         }
 
-        // A coordinator is costly to replace, so it never leaves its followers in doubt. Nor should
-        // it leave those of a leader that it has displaced.
-        let is_awaited = !self.guests.is_empty()
-            || self.log == LogId::Lake
-            || !ledgerline_commit::off("newbeat") && self.is_coordinator() && self.publisher.is_new(write_time);
+        // A coordinator is costly to replace, so it never leaves its followers in doubt.
+        let is_awaited = !self.guests.is_empty() || self.log == LogId::Lake;
         let sweeping = self.leader.width();
         if self.publisher.is_due(sweeping, is_awaited && sweeping > 0, write_time) {
             let (objects, key) = (self.writer.objects().clone(), layout::board(self.log));
             let (position, lanes) = (tip.state.position, self.leader.cursors(&tip.state));
-            let board = Board { position, time: objects.now(), sweeping, lanes, ..Board::default() };
+            let board =
+                Board { position, time: objects.now(), sweeping, lanes, ..Board::default() };
             let commits = self.committer.machine().confirmed().map(|head| &head.tail);
             let board = self.publisher.publish(board, commits, write_time);
             self.start(async move {
@@ -375,8 +377,10 @@ impl Station {
     fn least_rate(&self) -> f64 {
         let stay = if self.is_server() { SERVER_STAYS } else { COORDINATOR_STAYS };
         match self.log {
-            LogId::Lake if !self.coordinating.is_empty() || self.leader.was_used_within(stay) => 0.0,
-            _ if !ledgerline_commit::off("coordrate") && self.is_coordinator() => WORTH_LEADING_TO_A_COORDINATOR,
+            LogId::Lake if !self.coordinating.is_empty() || self.leader.was_used_within(stay) => {
+                0.0
+            }
+            _ if self.is_coordinator() => WORTH_LEADING_TO_A_COORDINATOR,
             _ => WORTH_LEADING,
         }
     }
@@ -401,15 +405,13 @@ impl Station {
         // While it is winning the log back, its last segment is not the tip.
         let leads = self.committer.wrote_tip() || self.leader.is_on();
         let is_wanted = |_: &Post| leads && !self.writer.is_closing() && !self.is_following();
-        let (Some(post), Some(tip)) = (post.filter(is_wanted), self.committer.machine().tip()) else {
+        let (Some(post), Some(tip)) = (post.filter(is_wanted), self.committer.machine().tip())
+        else {
             return;
         };
         self.shared.stats.taken.fetch_add(1, Relaxed);
         let slots = self.leader.took(slot, &tip.state);
         self.poll(slots);
-        if !ledgerline_commit::off("giveway") && post.relieves && !self.is_hub() {
-            self.committer.tactics_mut().pause(write_time(self.writer.objects()) * GIVE_WAY);
-        }
         for request in post.requests {
             match request {
                 Request::Drive(txn) => self.coordinate(txn),
@@ -430,18 +432,11 @@ impl Station {
 
     /// Moves the answers that the committer has given to guests onto the board.
     fn collect_answers(&mut self) {
-        self.follower.prune();
-        let mut placed = Vec::new();
         self.guests.retain_mut(|(question, arrived, reply)| {
             let Some(answer) = reply.take() else { return arrived.elapsed() < GUEST_STAYS };
-            if let (Question::Place(txn), Ok(Answer::Placed(_))) = (*question, &answer) {
-                placed.push(txn);
-            }
             answer.into_iter().for_each(|answer| self.publisher.add(*question, answer));
             false
         });
-        // Their writers will want to know how they end, and need not post again to ask.
-        placed.into_iter().filter(|_| !ledgerline_commit::off("outcome")).for_each(|txn| self.host(Request::Outcome(txn, None)));
     }
 
     /// The work goes on even if this process stops leading, or the parts would be left undecided.

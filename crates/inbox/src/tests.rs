@@ -1,41 +1,43 @@
-use std::sync::Arc;
-
-use ledgerline_bucket::{Env, Memory, Policy};
-use ledgerline_format::{Action, PROMISE, Part, Ruling, TableId, TxnId, Verdict, Write};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use ledgerline_bucket::{Env, Memory, Objects, Policy};
+use ledgerline_commit::{Local, Options};
+use ledgerline_format::{
+    Action, ClientId, Part, Position, Ruling, TableId, TxnId, Verdict, Write,
+};
+use ledgerline_log::Logs;
+use ledgerline_manifest::Shape;
 
 use super::*;
-use crate::committer::Delivery;
-use crate::{Logs, Options};
+use crate::Inbox;
 
-const TABLE: TableId = TableId(1);
+const TABLE: LogId = LogId::Table(TableId(1));
 
-async fn committer() -> Committer {
+async fn station() -> Station {
     let env = Env::simulated(1, Instant::now());
     let objects = Objects::new(Arc::new(Memory::new(env.clone())), env, Policy::default());
     objects.prepare_to_write().await.unwrap();
-    let logs = Logs::new(objects, Options::default());
-    Committer::new(logs.clone(), logs.log(TABLE))
+    let logs = Logs::new(objects, Shape::USUAL);
+    let writer = Writer::new(logs, Arc::new(Local::default()), Options::default());
+    Station::new(&writer, TABLE, Inbox::new(Use::Freely).shared)
 }
 
-impl Committer {
+impl Station {
     fn new_txn(&self) -> TxnId {
-        TxnId { request: self.logs.0.clients.begin(self.logs.objects()), attempt: 0 }
+        let objects = self.writer.objects();
+        let client = ClientId(objects.env().random());
+        TxnId { request: RequestId { stamp: objects.now(), client, sequence: 0 }, attempt: 0 }
     }
 
-    fn ask(&mut self, request: Request) -> oneshot::Receiver<Result<Answer>> {
-        let (reply, answer) = oneshot::channel();
-        self.enter(Waiter::new(request, Some((reply, Delivery::default()))));
-        answer
+    fn ask(&mut self, request: Request) -> Reply {
+        let (waiter, reply) = Waiter::new(request, Delivery::default());
+        self.enter(waiter);
+        reply
     }
 
     async fn settle(&mut self, request: Request) {
-        let mut answer = self.ask(request);
+        let mut reply = self.ask(request);
         self.step();
-        while answer.try_recv().is_err() {
-            let event = futures::StreamExt::next(&mut self.work).await.unwrap();
-            self.handle(event);
+        while reply.take().is_none() {
+            self.complete().await;
             self.step();
         }
     }
@@ -44,11 +46,7 @@ impl Committer {
         let end = Instant::now() + span;
         while Instant::now() < end {
             self.step();
-            let tick = Duration::from_millis(5);
-            match timeout(tick, futures::StreamExt::next(&mut self.work)).await {
-                Ok(Some(event)) => self.handle(event),
-                _ => sleep(tick).await,
-            }
+            let _ = timeout(Duration::from_millis(5), self.complete()).await;
         }
     }
 
@@ -58,166 +56,144 @@ impl Committer {
     }
 
     async fn stored_board(&self) -> Board {
-        let key = layout::board(TABLE.into());
-        self.log.objects.read(&key, Haste::Idle).await.unwrap().unwrap()
+        self.writer.objects().read(&layout::board(TABLE), Haste::Idle).await.unwrap().unwrap()
     }
 
-    fn ask_after_abort(&mut self, txn: TxnId) -> oneshot::Receiver<Result<Answer>> {
+    fn ask_after_abort(&mut self, txn: TxnId) -> Reply {
         let verdict = Verdict { txn, position: 1, ruling: Ruling::Abort };
         self.ask(Request::Outcome(txn, Some(verdict)))
     }
 
-    fn show_board(&mut self, position: Position, answers: Vec<(Question, Answer)>) {
-        let time = self.logs.objects().now();
-        let board = Board { position, number: 1, time, sweeping: 16, lanes: Vec::new(), answers };
-        self.looked(Looked(Instant::now(), Ok(Some(board))));
+    fn show_board(&mut self, position: Position, sweeping: u16) {
+        let time = self.writer.objects().now();
+        let board = Board { position, number: 1, time, sweeping, ..Board::default() };
+        self.board_was_read(Instant::now(), Ok(Some(board)));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_follower_forgets_old_verdicts() {
-    let mut committer = committer().await;
-    for second in 1..=1000 {
-        let txn = committer.new_txn();
-        let mut answer = committer.ask_after_abort(txn);
-        let question = Question::Outcome(txn.request, Some(0));
-        committer.show_board(second, vec![(question, Answer::Aborted(0))]);
-        committer.step();
-        assert!(answer.try_recv().is_ok() && committer.is_following());
-        sleep(Duration::from_secs(1)).await;
-    }
-    let kept = committer.parts.remembered();
-    assert!(kept <= 20, "{kept} verdicts");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_leader_that_saw_a_board_late_still_notes_its_verdicts_and_closes() {
-    let mut committer = committer().await;
-    let txn = committer.new_txn();
-    let part = Some(Part { attempt: 0, since: 0, tables: [TABLE].into() });
+async fn a_writer_that_saw_a_board_late_can_close_with_verdicts_unnoted() {
+    let mut station = station().await;
+    let txn = station.new_txn();
+    let part = Some(Part { attempt: 0, since: 0, tables: [TableId(1)].into() });
     let write = Write { id: txn.request, action: Action::Nothing, basis: None, part };
-    committer.settle(Request::Write(write)).await;
+    station.settle(Request::Write(write)).await;
 
-    // A look that began before it won ends only now.
-    committer.show_board(1, Vec::new());
+    // A read of the board that began before it won ends only now.
+    station.show_board(1, NARROWEST);
     sleep(Duration::from_millis(1)).await;
-    let _outcome = committer.ask_after_abort(txn);
-    committer.step();
-    assert!(committer.owes_notes());
+    let _outcome = station.ask_after_abort(txn);
+    station.step();
+    assert!(station.committer.wrote_tip() && station.committer.machine().has_notes());
 
-    committer.logs.0.closing.cancel();
-    let (_door, arrivals) = mpsc::unbounded_channel();
-    assert!(timeout(Duration::from_secs(600), committer.run(arrivals)).await.is_ok());
+    station.writer.close().await;
+    station.run_for(Duration::from_secs(1)).await;
+    assert!(station.is_idle());
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sweeper_that_follows_takes_no_posts() {
-    let mut committer = committer().await;
-    let id = committer.new_txn().request;
-    let write = Write { id, action: Action::Nothing, basis: None, part: None };
-    committer.settle(Request::Write(write)).await;
+async fn a_leader_that_follows_takes_no_posts() {
+    let mut station = station().await;
+    station.settle(station.nothing()).await;
 
-    committer.sweeper.start(0);
-    committer.show_board(1, Vec::new());
-    assert!(committer.leads() && committer.is_following());
-    let under_way = committer.work.len();
-    committer.sweep_if_due();
-    assert_eq!(committer.work.len(), under_way, "it probed its lanes");
+    station.leader.start(0);
+    station.show_board(1, NARROWEST);
+    assert!(station.committer.wrote_tip() && station.is_following());
+    let under_way = station.work.len();
+    station.step();
+    assert_eq!(station.work.len(), under_way, "it polled its lanes");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_follower_whose_look_hangs_does_not_turn_on_its_sweeper() {
-    let mut committer = committer().await;
-    let _answer = committer.ask_after_abort(committer.new_txn());
-    committer.show_board(1, Vec::new());
+async fn a_follower_whose_read_hangs_does_not_turn_on_its_leader() {
+    let mut station = station().await;
+    let first = station.ask_after_abort(station.new_txn());
+    station.show_board(1, NARROWEST);
     sleep(PROMISE * 2).await;
-    assert!(committer.is_following());
+    assert!(station.is_following());
 
     // But one that wakes to so old a board does not count on it.
-    committer.follower.woke();
-    assert!(!committer.is_following());
+    drop(first);
+    station.follower.prune();
+    let _second = station.ask_after_abort(station.new_txn());
+    assert!(!station.is_following());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_board_that_the_one_before_may_have_hidden_is_written_again() {
-    let mut committer = committer().await;
-    let id = committer.new_txn().request;
-    committer
-        .settle(Request::Write(Write { id, action: Action::Nothing, basis: None, part: None }))
-        .await;
+    let mut station = station().await;
+    station.settle(station.nothing()).await;
 
-    committer.sweeper.start(0);
-    let beat = committer.tactics.beat();
+    station.leader.start(0);
+    let (write, id) = (write_time(station.writer.objects()), station.new_txn().request);
+    let publisher = &mut station.publisher;
     let mut writes_board_after = async |span, has_news: bool| {
         sleep(span).await;
         if has_news {
-            committer.notices.add(Question::Outcome(id, None), Answer::Forgotten);
+            publisher.add(Question::Outcome(id, None), Answer::Forgotten);
         }
-        let before = committer.work.len();
-        committer.publish_if_due();
-        let wrote = committer.work.len() > before;
-        if wrote {
-            committer.notices.published();
+        let is_due = publisher.is_due(NARROWEST, false, write);
+        if is_due {
+            publisher.publish(Board { sweeping: NARROWEST, ..Board::default() }, None, write);
+            publisher.published();
         }
-        wrote
+        is_due
     };
-    assert!(writes_board_after(beat, true).await && writes_board_after(beat, true).await);
-    assert!(writes_board_after(beat * 4, false).await);
-    assert!(!writes_board_after(beat * 4, false).await);
+    assert!(writes_board_after(write, true).await && writes_board_after(write, true).await);
+    assert!(writes_board_after(write * 4, false).await);
+    assert!(!writes_board_after(write * 4, false).await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_follower_carries_on_for_a_busy_sweeper_that_closes_but_not_for_an_idle_one() {
+async fn a_follower_carries_on_for_a_busy_leader_that_closes_but_not_for_an_idle_one() {
     for (lanes, inherited) in [(256, 256), (16, 0)] {
-        let mut committer = committer().await;
-        let _answer = committer.ask_after_abort(committer.new_txn());
-        let time = committer.logs.objects().now();
-        for (position, sweeping) in [(1, lanes), (2, 0)] {
-            committer.take_answers(Board { position, time, sweeping, ..Board::default() });
-        }
-        assert_eq!(committer.sweeper.width(), inherited);
+        let mut station = station().await;
+        let _answer = station.ask_after_abort(station.new_txn());
+        station.show_board(1, lanes);
+        station.show_board(2, 0);
+        assert_eq!(station.leader.width(), inherited);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sweeper_is_not_taken_for_dead_when_the_whole_store_slows_down() {
-    let mut committer = committer().await;
-    committer.show_board(1, Vec::new());
-    let slow = beat(committer.logs.objects()) * 5;
+async fn a_leader_is_not_taken_for_dead_when_the_whole_store_slows_down() {
+    let mut station = station().await;
+    station.show_board(1, NARROWEST);
+    let slow = write_time(station.writer.objects()) * 5;
     for _ in 0..6 {
         let began = Instant::now();
         sleep(slow).await;
-        committer.looked(Looked(began, Ok(None)));
+        station.board_was_read(began, Ok(None));
     }
-    assert!(committer.is_following());
+    assert!(station.is_following());
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sweeper_that_is_displaced_does_not_say_that_nobody_sweeps() {
-    let mut committer = committer().await;
-    committer.sweeper.start(NARROWEST);
-    committer.settle(committer.nothing()).await;
-    committer.run_for(Duration::from_millis(50)).await;
-    committer.show_board(100, Vec::new());
-    committer.run_for(Duration::from_millis(200)).await;
-    assert_eq!(committer.stored_board().await.sweeping, NARROWEST);
+async fn a_leader_that_is_displaced_does_not_say_that_nobody_leads() {
+    let mut station = station().await;
+    station.leader.start(NARROWEST);
+    station.settle(station.nothing()).await;
+    station.run_for(Duration::from_millis(50)).await;
+    station.show_board(100, NARROWEST);
+    station.run_for(Duration::from_millis(200)).await;
+    assert_eq!(station.stored_board().await.sweeping, NARROWEST);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_resignation_outlasts_a_late_copy_of_the_board_before_it() {
-    let mut committer = committer().await;
-    committer.sweeper.start(NARROWEST);
-    committer.settle(committer.nothing()).await;
-    committer.run_for(Duration::from_millis(30)).await;
-    let promise = committer.stored_board().await;
+    let mut station = station().await;
+    station.leader.start(NARROWEST);
+    station.settle(station.nothing()).await;
+    station.run_for(Duration::from_millis(30)).await;
+    let promise = station.stored_board().await;
     assert_eq!(promise.sweeping, NARROWEST);
 
-    committer.sweeper.stop();
-    committer.run_for(Duration::from_millis(50)).await;
-    assert_eq!(committer.stored_board().await.sweeping, 0);
-    let key = layout::board(TABLE.into());
-    committer.log.objects.put(&key, codec::encode(&promise), Haste::Idle).await.unwrap();
-    committer.run_for(Duration::from_millis(500)).await;
-    assert_eq!(committer.stored_board().await.sweeping, 0);
-    assert!(committer.is_idle());
+    station.leader.abandon();
+    station.run_for(Duration::from_millis(50)).await;
+    assert_eq!(station.stored_board().await.sweeping, 0);
+    let key = layout::board(TABLE);
+    station.writer.objects().put(&key, codec::encode(&promise), Haste::Idle).await.unwrap();
+    station.run_for(Duration::from_millis(500)).await;
+    assert_eq!(station.stored_board().await.sweeping, 0);
+    assert!(station.is_idle());
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Checkpoint, Checkpoints, Definition, Error, LogId, Manifest, Pin, Position, Result,
-    Root, Segment, Stretch, Tail,
+    Checkpoint, Checkpoints, Definition, Error, LogId, Manifest, Pin, Position, Result, Root,
+    Segment, Stretch, Tail,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;

@@ -15,11 +15,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_format::{Basis, Filter, Operation, TableId, Value};
 use ledgerline_commit::Edit;
+use ledgerline_format::{Basis, Filter, Operation, TableId, Value};
 use ledgerline_relay::Via;
-use tokio::time::{Instant, sleep, sleep_until};
 use ledgerline_scenarios::{Process, World, edit};
+use tokio::time::{Instant, sleep, sleep_until};
 
 const PER_SEGMENT: u64 = 15;
 /// Every so many segments, a compaction removes all the files that they added.

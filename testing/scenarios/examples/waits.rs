@@ -24,8 +24,8 @@ use ledgerline_bucket::testing::Profile;
 use ledgerline_bucket::{Env, Haste};
 use ledgerline_format::TableId;
 use ledgerline_relay::Via;
-use tokio::time::{Instant, sleep, sleep_until};
 use ledgerline_scenarios::{Process, World, edit};
+use tokio::time::{Instant, sleep, sleep_until};
 
 fn setting(name: &str, default: f64) -> f64 {
     let given =

@@ -12,14 +12,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_bucket::testing::{Counts, Fault, Faults, Faulty, Profile, Verb};
 use ledgerline_bucket::{Env, Memory, Objects, Policy};
+use ledgerline_commit::{Edit, Options, Saved, Writer};
 use ledgerline_format::{
     Basis, Bounds, Change, ColumnBounds, DataFile, Definition, Location, Operation, Result,
     TableId, Value,
 };
-use ledgerline_commit::{Edit, Options, Saved, Writer};
 use ledgerline_log::Logs;
-use ledgerline_relay::{Health, Network, Relay, Router, Unreachable, Via};
 use ledgerline_manifest::{Shape, attach_ids, attach_keys};
+use ledgerline_relay::{Health, Network, Relay, Router, Unreachable, Via};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -74,7 +74,12 @@ impl World {
 
     pub async fn start_relay(&self, address: &str) -> Arc<Relay> {
         let (objects, bucket) = self.objects();
-        let relay = Arc::new(Relay::new(Logs::new(objects, Shape::USUAL), Options::default(), self.wires.clone(), address));
+        let relay = Arc::new(Relay::new(
+            Logs::new(objects, Shape::USUAL),
+            Options::default(),
+            self.wires.clone(),
+            address,
+        ));
         let running = relay.clone();
         let beat = tokio::spawn(async move { drop(running.run().await) });
         let host = Host { relay: relay.clone(), bucket, beat };

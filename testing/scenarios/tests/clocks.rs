@@ -10,8 +10,8 @@ use ledgerline_bucket::{Env, Memory};
 use ledgerline_format::Error;
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use tokio::time::sleep;
 use ledgerline_scenarios::{Process, World};
+use tokio::time::sleep;
 
 const CLOSE: Duration = Duration::from_secs(2);
 

@@ -11,8 +11,8 @@ use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Error, Filter, TableId, layout};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use tokio::time::{Instant, sleep};
 use ledgerline_scenarios::{World, edit};
+use tokio::time::{Instant, sleep};
 
 /// Has each of so many new processes append so many times, and checks the versions that they get.
 async fn race(world: &World, table: TableId, via: Via, writers: usize, each: usize) {

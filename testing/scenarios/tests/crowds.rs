@@ -10,9 +10,9 @@ use ledgerline_bucket::{Bucket, Lobby};
 use ledgerline_format::{Error, LogId, TableId, layout};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
+use ledgerline_scenarios::{Process, World};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use ledgerline_scenarios::{Process, World};
 
 /// A table that is written without a pause, for as long as the handle is kept.
 async fn busy() -> (World, Process, TableId, AbortOnDropHandle<()>) {

@@ -11,10 +11,10 @@ use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_format::{Error, TableId};
 use ledgerline_relay::Via;
+use ledgerline_scenarios::{Process, World};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
-use ledgerline_scenarios::{Process, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 

@@ -7,7 +7,7 @@ use ledgerline_bucket::testing::Profile;
 use ledgerline_format::{Action, Fence};
 use ledgerline_log::{Head, Target};
 use ledgerline_relay::Via;
-use ledgerline_scenarios::World;
+use ledgerline_scenarios::{Process, World};
 
 #[tokio::test(start_paused = true)]
 async fn versions_before_the_first_checkpoint_stay_readable() {
@@ -26,15 +26,15 @@ async fn versions_before_the_first_checkpoint_stay_readable() {
 
 #[tokio::test(start_paused = true)]
 async fn a_create_is_found_behind_a_checkpoint_from_before_its_verdict() {
-    let logs = World::new(Profile::default(), 1).process(Via::Direct).logs;
-    let created = logs.create_table("a", ledgerline_scenarios::definition()).await.unwrap();
+    let Process { logs, writer, .. } = World::new(Profile::default(), 1).process(Via::Direct);
+    let created = writer.create_table("a", ledgerline_scenarios::definition()).await.unwrap();
     let log = logs.log(created.id.table);
     let mut undecided = Head::default();
     let first = log.segment(1, Haste::Idle).await.unwrap().unwrap();
     undecided.state.apply(&first, &mut undecided.tail);
-    logs.checkpoint(&log, &undecided).await.unwrap().unwrap();
+    writer.checkpoint(&log, &undecided).await.unwrap().unwrap();
     let fence = Fence { stamp: created.id.request.stamp.next(), ..Fence::default() };
-    logs.record(log.id(), Action::Fence(fence)).await.unwrap().unwrap();
+    writer.record(log.id(), Action::Fence(fence)).await.unwrap().unwrap();
 
-    assert_eq!(logs.resolve(created.id).await, Ok(Some(created.marks[0])));
+    assert_eq!(writer.resolve(created.id).await, Ok(Some(created.marks[0])));
 }

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_format::{Change, DataFile, Error, Location, TableId};
 use ledgerline_commit::Edit;
+use ledgerline_format::{Change, DataFile, Error, Location, TableId};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use tokio::time::sleep;
 use ledgerline_scenarios::{Process, World, edit};
+use tokio::time::sleep;
 
 async fn giant(me: &Process, table: TableId, files: usize) -> Edit {
     let like = me.staged(table).await.add[0].clone();

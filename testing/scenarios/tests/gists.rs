@@ -10,8 +10,8 @@ use ledgerline_bucket::testing::Profile;
 use ledgerline_format::{Filter, LogId, TableId, layout};
 use ledgerline_log::{Target, View};
 use ledgerline_relay::Via;
-use tokio::time::sleep;
 use ledgerline_scenarios::{Process, World};
+use tokio::time::sleep;
 
 /// Two tables and a lake log that have all been busy until now, 30 positions past a checkpoint.
 async fn busy() -> (World, Process, [TableId; 2]) {

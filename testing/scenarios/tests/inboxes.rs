@@ -10,8 +10,8 @@ use ledgerline_bucket::Haste;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_format::TableId;
 use ledgerline_relay::Via;
-use tokio::time::{Instant, sleep, sleep_until};
 use ledgerline_scenarios::{Process, World};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// Commits in order, while its uploads keep to their schedule. Gives each commit's due time and wait.
 async fn stream(me: Process, table: TableId, seconds: u64) -> Vec<(Instant, Duration)> {

@@ -5,10 +5,10 @@
 use std::time::Duration;
 
 use ledgerline_bucket::testing::Profile;
+use ledgerline_commit::Edit;
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Basis, Change, Error, Filter, Operation, TableId, Value};
-use ledgerline_commit::Edit;
 use ledgerline_relay::Via;
 use ledgerline_scenarios::{Process, World, bound, edit};
 

@@ -12,8 +12,8 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Logs, Target};
 use ledgerline_relay::Via;
-use tokio::time::{advance, sleep};
 use ledgerline_scenarios::World;
+use tokio::time::{advance, sleep};
 
 /// Longer than a generation of verdicts.
 const A_WHILE: Duration = Duration::from_secs(20);

@@ -10,8 +10,8 @@ use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Error, TableId};
 use ledgerline_relay::Via;
 use ledgerline_relay::roster;
-use tokio::time::{Instant, sleep, timeout};
 use ledgerline_scenarios::{Process, World, edit};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A lake with one table and one relay, and a writer that has used them.
 async fn in_use(seed: u64) -> (World, Process, [TableId; 1]) {

@@ -9,8 +9,8 @@ use ledgerline_bucket::Haste;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Segment, codec, layout};
 use ledgerline_relay::Via;
-use tokio::time::advance;
 use ledgerline_scenarios::World;
+use tokio::time::advance;
 
 #[tokio::test(start_paused = true)]
 async fn a_post_that_failed_is_not_sent_again_at_once() {

@@ -8,8 +8,8 @@ use ledgerline_bucket::Haste;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Error, State};
 use ledgerline_relay::Via;
-use tokio::time::{sleep, timeout};
 use ledgerline_scenarios::World;
+use tokio::time::{sleep, timeout};
 
 #[tokio::test(start_paused = true)]
 async fn a_writer_stays_with_a_relay_that_is_no_slower_than_the_bucket() {

@@ -130,7 +130,7 @@ impl Committer {
     /// state should tell other writers. Returns whether it began a claim.
     pub fn advance(&mut self, orders: Orders, notice: impl FnOnce(&State) -> Notice) -> bool {
         self.tactics.obey(orders, !self.waiters.is_empty(), self.writer.is_closing());
-        self.watch_parts();
+        self.watch_parts(orders.is_hub);
         match self.tactics.next_move(&self.machine) {
             Move::Wait => {}
             Move::StopReading => self.reading.iter().for_each(AbortHandle::abort),
@@ -324,12 +324,11 @@ impl Committer {
     }
 
     /// Looks up the verdicts of the parts that hold up the table, and aborts those that are overdue.
-    fn watch_parts(&mut self) {
+    fn watch_parts(&mut self, is_hub: bool) {
         if !self.tactics.needs_verdicts(&self.machine) {
             return;
         }
         self.watchdog.watch(self.machine.undecided());
-        let is_hub = self.tactics.is_hub();
         if let Some(parts) = self.watchdog.to_look_up(is_hub) {
             let (logs, log) = (self.writer.logs().clone(), self.log.clone());
             self.start(async move { Done::Lookup(logs.verdicts_on(&log, &parts, is_hub).await) });

@@ -26,10 +26,8 @@ pub fn write_time(objects: &Objects) -> Duration {
 pub struct Orders {
     /// Its place among the log's writers.
     pub stance: Stance,
-    /// Whether this process coordinates the transactions of others.
-    pub is_coordinator: bool,
-    /// Whether another committer is taking the requests of many, so that the log will have moved.
-    pub has_busy_rival: bool,
+    /// Whether the commits of many pass through this process, which should therefore not back off.
+    pub is_hub: bool,
     /// The furthest position that the log is said to have reached.
     pub heard_of: Position,
     /// Whether a segment is wanted for its notice, even with no record.
@@ -136,11 +134,6 @@ impl Tactics {
         self.losses = 0;
     }
 
-    /// Makes no claim for so long.
-    pub fn pause(&mut self, span: Duration) {
-        self.not_before = Instant::now() + span;
-    }
-
     /// Says that something has changed which may be worth a segment.
     pub fn try_again(&mut self) {
         self.is_blocked = false;
@@ -154,7 +147,11 @@ impl Tactics {
         if machine.is_moving() {
             // A slow process may never reach the end of a busy log, and is the slower for trying.
             // But one that wrote its tip reads on, or it would never learn that it has been passed.
-            return if crate::off("stopread") || is_active || self.wrote_tip(machine) { Move::Wait } else { Move::StopReading };
+            return if is_active || self.wrote_tip(machine) {
+                Move::Wait
+            } else {
+                Move::StopReading
+            };
         }
         let owes_notes = self.wrote_tip(machine) && self.are_notes_due(machine);
         if self.orders.stance == Stance::Standby
@@ -169,25 +166,22 @@ impl Tactics {
             let patience = self.write_time() * if self.wrote(&tip.state) { 6 } else { 1 };
             return if self.staleness() > patience { Move::Read } else { Move::Wait };
         }
-        let may_be_behind = !crate::off("shared") && self.is_shared || self.is_behind() || !crate::off("rival") && self.orders.has_busy_rival;
+        let may_be_behind = self.is_shared || self.is_behind();
         let reads_first = is_wanted && may_be_behind && self.staleness() >= self.write_time();
         if reads_first { Move::Read } else { Move::Claim }
     }
 
     /// The order of a segment's requests, given those that are parts of transactions.
     ///
-    /// Whatever follows a part waits for its verdict, so parts go last. They go by age, as they do in
-    /// their other tables, so that transactions seldom wait for each other in a cycle. But a
-    /// coordinator hands its parts to all its committers in one order, which is then the best. And
-    /// if a part has read the table, nothing is moved ahead of it, as that might make it conflict.
+    /// Whatever follows a part waits for its verdict, so parts go last. But if a part has read the
+    /// table, nothing is moved ahead of it, as that might make it conflict.
     pub(super) fn order<'a>(
         &self,
         requests: impl Iterator<Item = (Number, Option<&'a Write>)>,
     ) -> Vec<Number> {
         let mut requests = Vec::from_iter(requests);
-        if !crate::off("order") && !requests.iter().filter_map(|(_, part)| *part).any(|part| part.basis.is_some()) {
-            let age = |part: &Write| (!self.orders.is_coordinator && !crate::off("age")).then_some(part.id);
-            requests.sort_by_key(|(_, part)| part.map(age));
+        if !requests.iter().filter_map(|(_, part)| *part).any(|part| part.basis.is_some()) {
+            requests.sort_by_key(|(_, part)| part.is_some());
         }
         requests.into_iter().map(|(number, _)| number).collect()
     }
@@ -195,7 +189,7 @@ impl Tactics {
     /// A hold saves a floor read on every segment, but leaves one object behind for good if its
     /// process dies. So a mere writer asks only once it has had the log to itself for a while.
     pub(super) fn wants_to_hold(&self, tip: &State) -> bool {
-        if crate::off("hold") { false } else if self.is_server {
+        if self.is_server {
             tip.kept.len() < MOST_KEPT
         } else {
             self.wrote(tip) && self.wins >= 3 && tip.kept.len() < MOST_KEPT / 32
@@ -234,7 +228,8 @@ impl Tactics {
         // Before its first claim, a process has usually read the log and then uploaded its files.
         let fresh_for = self.write_time() * if self.has_won() { 1 } else { 4 };
         self.was_tip_fresh = self.staleness() < fresh_for;
-        let follows_at_once = self.has_written(segment.parent) && self.moved.elapsed().as_millis() < 2;
+        let follows_at_once =
+            self.has_written(segment.parent) && self.moved.elapsed().as_millis() < 2;
         self.back_to_back = if follows_at_once { self.back_to_back + 1 } else { 0 };
         self.load = 0.8 * self.load + 0.2 * segment.records.len() as f64;
         match self.hedging(segment) {
@@ -248,13 +243,14 @@ impl Tactics {
     fn hedging(&self, segment: &Segment) -> Haste {
         let mut records = segment.records.iter();
         // Whole tables wait behind a transaction, in each of the logs that it passes through.
-        let holds_up_tables =
-            |it: &Record| matches!(it, Record::Accepted { part: Some(_), .. } | Record::Verdict(..));
+        let holds_up_tables = |it: &Record| {
+            matches!(it, Record::Accepted { part: Some(_), .. } | Record::Verdict(..))
+        };
         if records.clone().all(|record| matches!(record, Record::Note(_))) {
             Haste::Idle
-        } else if self.load >= 3.0 || self.is_hub() && records.any(holds_up_tables) {
+        } else if self.load >= 3.0 || self.orders.is_hub && records.any(holds_up_tables) {
             Haste::Copies(3)
-        } else if self.load >= 1.5 || self.is_hub() {
+        } else if self.load >= 1.5 || self.orders.is_hub {
             Haste::Copies(2)
         } else {
             Haste::Prompt
@@ -302,10 +298,10 @@ impl Tactics {
             return false;
         }
         self.losses += 1;
-        if self.losses > 1 && !self.is_hub() {
+        if self.losses > 1 && !self.orders.is_hub {
             let mean = self.objects.usual_write() * (1 << (self.losses - 1).min(8));
             let mean = mean.min(LONGEST_BACKOFF);
-            self.pause(self.objects.env().jitter(mean) - mean / 2);
+            self.not_before = Instant::now() + self.objects.env().jitter(mean) - mean / 2;
         }
         true
     }
@@ -317,15 +313,10 @@ impl Tactics {
     /// After an error it leaves its notes to whoever writes next.
     pub(super) fn failed(&mut self) {
         self.won = None;
-        self.pause(self.write_time());
+        self.not_before = Instant::now() + self.write_time();
     }
 
     // What it knows.
-
-    /// Whether the commits of many pass through its process, which should therefore not back off.
-    pub(super) fn is_hub(&self) -> bool {
-        self.is_server || self.orders.is_coordinator
-    }
 
     pub(super) fn wrote_tip(&self, machine: &Machine) -> bool {
         machine.tip().is_some_and(|tip| self.wrote(&tip.state))

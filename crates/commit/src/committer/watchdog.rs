@@ -56,7 +56,7 @@ impl Watchdog {
     fn begin(&self, part: Undecided, written: Time) -> Watch {
         let (objects, now) = (self.writer.objects(), Instant::now());
         // Aborting transactions that are merely slow would have them all start again, and be slower.
-        let patience = if crate::off("patience") { PATIENCE } else { PATIENCE.max(self.writer.verdict_wait().usual() * 4) };
+        let patience = PATIENCE.max(self.writer.verdict_wait().usual() * 4);
         // Later attempts get longer, so that a slow transaction finishes in the end.
         let patience = patience * (1 + part.txn.attempt.min(8));
         let patience = patience + objects.env().jitter(patience / 8);
@@ -67,9 +67,10 @@ impl Watchdog {
     /// `part` conflicts with a part of the transaction `waiting`. This is the wound-wait rule: an
     /// older transaction does not wait for a younger one, so two cannot wait for each other.
     pub fn blocks(&mut self, part: Undecided, waiting: RequestId) {
-        if !crate::off("wound") && waiting < part.txn.request {
+        if waiting < part.txn.request {
             let now = Instant::now();
-            self.watched.entry(part).or_insert(Watch { since: now, due: now, aborted: None }).due = now;
+            self.watched.entry(part).or_insert(Watch { since: now, due: now, aborted: None }).due =
+                now;
         }
     }
 
