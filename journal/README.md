@@ -30,6 +30,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [compaction.md](compaction.md): forty compactors share a table with no coordinator.
 - [soak.md](soak.md): why half an hour of merges and compaction filled sixteen cores, and now takes one.
 - [cleanup.md](cleanup.md): cleanup that costs what expired, and not what the table holds.
+- [clocks.md](clocks.md): telling the time when one clock is wrong, and a fence that names the definition it obeys.
 
 ## Ways in
 

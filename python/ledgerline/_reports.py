@@ -55,7 +55,7 @@ class VacuumReport:
     tables_purged: int
     """Dropped tables that are now gone altogether."""
     outrun: int
-    """Times that it left the work to another vacuum, which had got further."""
+    """Times that it left the work to a vacuum that had got further, or met a new definition."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -29,7 +29,7 @@ impl Sweep<'_> {
         let dropped = &head.state.table;
         let retention = dropped.definition.as_ref().map_or(Duration::MAX, |it| it.retention);
         let is_held = |head: &Head| head.state.table.pins.values().any(|pin| !lapsed.contains(pin));
-        if self.objects.now() < dropped.mark.time + retention || is_held(head) {
+        if self.now() < dropped.mark.time + retention || is_held(head) {
             return Ok(());
         }
         // Pins are refused only once the log itself has noted the drop.
@@ -59,7 +59,7 @@ impl Sweep<'_> {
         };
         let state = &head.state;
         let grace = if state.has_only_saved() { FILLING_GRACE } else { CREATION_GRACE };
-        let stamp = self.objects.now() - grace;
+        let stamp = self.now() - grace;
         if state.position == 0 || state.time + CLOCK_LEAD >= stamp {
             return Ok(());
         }
@@ -76,7 +76,9 @@ impl Sweep<'_> {
             };
         }
         // This settles any attempt at creating it, and refuses all later ones.
-        self.record(Action::Fence(Fence { stamp, ..Fence::default() })).await?;
+        if !self.raise_fence(Fence { stamp, ..Fence::default() }).await? {
+            return Ok(());
+        }
         let state = &self.logs.settled(&self.log).await?.state;
         if state.table.definition.is_none() && state.queue.is_empty() {
             self.erase(Some(state)).await?;

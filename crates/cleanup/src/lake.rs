@@ -57,7 +57,7 @@ pub async fn vacuum_lake_log(logs: &Logs, options: Options) -> Result<Report> {
     let mut sweep = Sweep::begin(logs, LogId::Lake, options).await?;
     let catalog = &head.state.catalog;
     for (name, pin) in &catalog.pins {
-        if pin.expires <= sweep.objects.now() {
+        if pin.expires <= sweep.now() {
             sweep.record(Action::ForgetPin(name.clone(), pin.id)).await?;
             if !options.dry_run {
                 logs.relabel::<NamedPin>(name, None).await;
@@ -96,7 +96,7 @@ async fn vacuum_dropped(logs: &Logs, table: TableId, options: Options) -> Result
 
 impl Sweep<'_> {
     async fn trim_lake(&mut self, head: &Head, is_full: bool) -> Result<()> {
-        let stamp = self.objects.now() - RETENTION;
+        let stamp = self.now() - RETENTION;
         let floor = head.floors.checkpoint();
         let is_early =
             |c: &Checkpoint| c.root.stamp < stamp || floor.is_some_and(|f| c.number <= f.number);
@@ -104,7 +104,7 @@ impl Sweep<'_> {
         let Some(retained) = self.retained(retained).await? else { return Ok(()) };
         if floor != Some(retained.checkpoint) {
             self.have_verdicts_noted(head, &retained).await?;
-            let fence = Fence { stamp, oldest: 0, checkpoint: retained.checkpoint.number };
+            let fence = Fence { stamp, checkpoint: retained.checkpoint.number, ..Fence::default() };
             self.record(Action::Fence(fence)).await?;
             self.delete_taken_slots(head, &retained).await?;
         }

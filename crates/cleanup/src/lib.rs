@@ -54,7 +54,8 @@ pub struct Report {
     pub pins_expired: u64,
     /// Dropped tables that are now gone altogether.
     pub tables_purged: u64,
-    /// Times that it left the work to another cleaner, which had got further.
+    /// Times that it left the work to a cleaner that had got further, or to the next run because
+    /// the table was altered meanwhile.
     pub outrun: u64,
 }
 

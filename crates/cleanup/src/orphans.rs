@@ -19,7 +19,7 @@ const USUAL_LAG: Duration = Duration::from_secs(300);
 impl Sweep<'_> {
     /// Deletes Iceberg metadata from before yesterday, which no catalog hands out any more.
     pub async fn delete_old_cache(&mut self, table: TableId) -> Result<()> {
-        let kept = layout::cache(table, layout::cache_day(self.objects.now()).saturating_sub(1));
+        let kept = layout::cache(table, layout::cache_day(self.now()).saturating_sub(1));
         let listing = Listing::all(table.into(), layout::CACHE).before(kept);
         self.delete_listed(Kind::Metadata, listing, |_, _| true).await
     }
@@ -39,7 +39,7 @@ impl Sweep<'_> {
         };
         let listing = Listing::stamped(log, Area::Data, state.swept.orphans..round.fence.stamp);
         self.delete_listed(Kind::Orphan, listing, is_orphan).await?;
-        Ok(round.fence.stamp.min(self.objects.now() - USUAL_LAG))
+        Ok(round.fence.stamp.min(self.now() - USUAL_LAG))
     }
 
     /// Lists every data file that is older than the retained checkpoint's fence.

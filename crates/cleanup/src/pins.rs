@@ -34,7 +34,7 @@ pub async fn pin(
     let objects = logs.objects();
     objects.prepare_to_write().await?;
     match logs.lake().refresh().await?.state.catalog.pins.get(name) {
-        Some(old) if old.expires > objects.now() => return Err(name_taken(name)),
+        Some(old) if old.expires > objects.now_or_earlier() => return Err(name_taken(name)),
         Some(old) => forget(logs, name, old).await?,
         None => {}
     }
@@ -77,14 +77,14 @@ pub async fn unpin(logs: &Logs, name: &str) -> Result<()> {
 /// The pins whose lifetime is not over, by name.
 pub async fn pins(logs: &Logs) -> Result<BTreeMap<String, NamedPin>> {
     let mut pins = BTreeMap::from_iter(logs.lake().refresh().await?.state.catalog.pins.clone());
-    pins.retain(|_, pin| pin.expires > logs.objects().now());
+    pins.retain(|_, pin| pin.expires > logs.objects().now_or_earlier());
     Ok(pins)
 }
 
 /// One pin. Its tables can be read by the versions that it gives.
 pub async fn pin_named(logs: &Logs, name: &str) -> Result<NamedPin> {
     match logs.lake().refresh().await?.state.catalog.pins.get(name) {
-        Some(pin) if pin.expires > logs.objects().now() => Ok(pin.clone()),
+        Some(pin) if pin.expires > logs.objects().now_or_earlier() => Ok(pin.clone()),
         Some(_) => Err(Error::Expired(format!("the lifetime of the pin {name:?} is over"))),
         None => Err(no_such_pin(name)),
     }

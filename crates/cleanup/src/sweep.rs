@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::{Haste, Objects};
-use ledgerline_format::{Action, Error, Floor, LogId, Result, State, Time, codec, layout};
+use ledgerline_format::{
+    Action, Error, Fence, Floor, LogId, Refusal, Result, State, Time, codec, layout,
+};
 use ledgerline_log::{Floors, Head, Log, Logs};
 
 use crate::listing::Listing;
@@ -41,31 +43,50 @@ impl<'a> Sweep<'a> {
         Ok(Self { logs, objects, log: logs.log(log), options, report: Report::default() })
     }
 
+    /// The only time that cleanup goes by. One wrong clock can make it late, but never early.
+    pub fn now(&self) -> Time {
+        self.objects.now_or_earlier()
+    }
+
     pub fn is_full(&self, state: &State) -> bool {
         let last = state.swept.full;
-        self.options.full || last != Time::default() && self.objects.now().since(last) > FULL_EVERY
+        self.options.full || last != Time::default() && self.now().since(last) > FULL_EVERY
     }
 
     /// What to record as the time of the last full sweep.
     pub fn full_time(&self, state: &State, was_full: bool) -> Time {
         let last = state.swept.full;
-        if was_full || last == Time::default() { self.objects.now() } else { last }
+        if was_full || last == Time::default() { self.now() } else { last }
     }
 
     /// Appends a record, and waits until every part ahead of it has a verdict.
     pub async fn record(&self, action: Action) -> Result<()> {
+        self.submit(action).await?.map_err(refused)
+    }
+
+    /// Appends a fence. False if the table has had a new definition since the fence was chosen,
+    /// which leaves the work to the next run.
+    pub async fn raise_fence(&mut self, fence: Fence) -> Result<bool> {
+        match self.submit(Action::Fence(fence)).await? {
+            Ok(()) => Ok(true),
+            Err(Refusal::Outrun) => {
+                self.report.outrun += 1;
+                Ok(false)
+            }
+            Err(refusal) => Err(refused(refusal)),
+        }
+    }
+
+    async fn submit(&self, action: Action) -> Result<Result<(), Refusal>> {
         if self.options.dry_run {
-            return Ok(());
+            return Ok(Ok(()));
         }
         // After a pause, another cleaner's fence shuts out the request. A repeat does no harm.
         let outcome = match self.logs.record(self.log.id(), action.clone()).await {
             Err(Error::Unavailable(_)) => self.logs.record(self.log.id(), action).await,
             outcome => outcome,
         };
-        match outcome? {
-            Ok(_) => Ok(()),
-            Err(refusal) => Err(Error::Unavailable(format!("cleanup was refused: {refusal}"))),
-        }
+        Ok(outcome?.map(drop))
     }
 
     /// Makes sure that the floor is at least this high (R1). Says how many floors there are,
@@ -132,6 +153,10 @@ impl<'a> Sweep<'a> {
         self.report.outrun += 1;
         if has_moved { Ok(()) } else { Err(error) }
     }
+}
+
+fn refused(refusal: Refusal) -> Error {
+    Error::Unavailable(format!("cleanup was refused: {refusal}"))
 }
 
 pub fn outrun() -> Error {

@@ -59,7 +59,7 @@ pub struct Round {
 impl Sweep<'_> {
     fn lapsed_pins(&self, head: &Head) -> Vec<Pin> {
         let pins = head.state.table.pins.values();
-        pins.filter(|pin| pin.expires <= self.objects.now()).cloned().collect()
+        pins.filter(|pin| pin.expires <= self.now()).cloned().collect()
     }
 
     async fn release_lapsed_pins(&mut self, head: &Head) -> Result<Vec<Pin>> {
@@ -70,9 +70,15 @@ impl Sweep<'_> {
         Ok(lapsed)
     }
 
+    /// A fence against the uploads whose grace is over.
+    fn fence_by(&self, definition: &Definition) -> Fence {
+        let stamp = self.now() - definition.grace - SKEW;
+        Fence { stamp, revision: Some(definition.revision), ..Fence::default() }
+    }
+
     /// The version that was the latest one retention ago. Those before it may go.
     async fn oldest_due(&self, table: TableId, definition: &Definition) -> Result<Version> {
-        let then = Target::AsOf(self.objects.now() - definition.retention);
+        let then = Target::AsOf(self.now() - definition.retention);
         match self.logs.view(table, then).await {
             Ok(view) => Ok(view.mark.version),
             Err(Error::Expired(_) | Error::NotFound(_)) => Ok(0),
@@ -88,8 +94,9 @@ impl Sweep<'_> {
             return Ok(());
         }
         // The fence in a checkpoint dates the files that no later commit can name.
-        let stamp = self.objects.now() - definition.grace - SKEW;
-        self.record(Action::Fence(Fence { stamp, ..Fence::default() })).await?;
+        if !self.raise_fence(self.fence_by(definition)).await? {
+            return Ok(());
+        }
         match self.logs.checkpoint(&self.log, &*self.log.refresh().await?).await {
             // Another cleaner's fence may have shut it out. The next run tries again.
             Ok(_) | Err(Error::Unavailable(_)) => Ok(()),
@@ -108,7 +115,8 @@ impl Sweep<'_> {
         let state = &before.state;
         let most = state.swept.oldest.saturating_add(VERSIONS_PER_ROUND);
         let oldest = if self.options.dry_run { due } else { due.min(most) }.max(state.fence.oldest);
-        let stamp = state.fence.stamp.max(self.objects.now() - definition.grace - SKEW);
+        let fence = self.fence_by(definition);
+        let fence = Fence { stamp: fence.stamp.max(state.fence.stamp), oldest, ..fence };
         let mut released = Vec::from_iter(state.table.released.values().cloned());
         if self.options.dry_run {
             // From this head, since another cleaner may have swept those of an earlier one.
@@ -116,13 +124,15 @@ impl Sweep<'_> {
         }
 
         let deleted = async {
-            let fence = Fence { stamp, oldest, checkpoint: 0 };
-            let round = self.fence(table, &before, fence, released).await?;
+            let Some(round) = self.fence(table, &before, fence, released).await? else {
+                return Ok(None);
+            };
             let swept = self.delete_files(&round, self.is_full(state)).await?;
-            Ok((round, swept))
+            Ok(Some((round, swept)))
         };
         let (round, swept) = match deleted.await {
-            Ok(deleted) => deleted,
+            Ok(Some(deleted)) => deleted,
+            Ok(None) => return Ok(false),
             Err(error) => return self.excuse(error, &before).await.map(|()| false),
         };
         self.report.versions_expired += oldest.saturating_sub(round.head.state.swept.oldest);
@@ -134,19 +144,22 @@ impl Sweep<'_> {
     }
 
     /// Appends the fence, and reads all that the round needs to know of the table behind it.
+    /// None if the log refuses the fence.
     async fn fence(
-        &self,
+        &mut self,
         table: TableId,
         before: &Head,
         mut fence: Fence,
         released: Vec<Pin>,
-    ) -> Result<Round> {
+    ) -> Result<Option<Round>> {
         let is_early = |checkpoint: &Checkpoint| checkpoint.mark.version <= fence.oldest;
         let retained = self.log.checkpoint_where(before, is_early).await?;
         // One from before the table's creation also says version 0, but does not cover it.
         let retained = retained.filter(|checkpoint| checkpoint.mark != Mark::default());
         fence.checkpoint = retained.map_or(0, |checkpoint| checkpoint.number);
-        self.record(Action::Fence(fence)).await?;
+        if !self.raise_fence(fence).await? {
+            return Ok(None);
+        }
 
         let head = self.logs.settled(&self.log).await?;
         let floor = head.floors.checkpoint().map_or(0, |floor| floor.number);
@@ -161,7 +174,7 @@ impl Sweep<'_> {
         let pins = Vec::from_iter(pins.map(|pin| self.logs.pinned(&self.log, pin)));
         let pins = stream::iter(pins).buffered(PINS_AT_ONCE).try_collect().await?;
         let retained = self.retained(retained).await?;
-        Ok(Round { table, fence, head, retained, pins, released })
+        Ok(Some(Round { table, fence, head, retained, pins, released }))
     }
 
     /// Deletes all that is found through the old part of the log, which may then be trimmed.

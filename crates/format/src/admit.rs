@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use crate::conflict::{self, Reason, Unfetched};
 use crate::{
-    Action, Basis, Change, Definition, Entry, Operation, Record, Refusal, Request, Ruling, State,
-    Swept, Tail, Time, Token, Undecided, Verdict, Version, Write, is_valid_name,
+    Action, Basis, Change, Definition, Entry, Fence, Operation, Record, Refusal, Request, Ruling,
+    State, Swept, Tail, Time, Token, Undecided, Verdict, Version, Write, is_valid_name,
 };
 
 /// No commit's time is further than this before its request's stamp, whatever the clocks do.
@@ -219,6 +219,20 @@ fn check_commits(
     Err(Obstacle::Fetch(unfetched))
 }
 
+/// A cleaner may have paused since it read the retention and grace that it chose its fence by (R2).
+fn check_fence(state: &State, fence: &Fence) -> Result<(), Obstacle> {
+    if let Some((entry, _)) = queued_changes(state).find(|(_, it)| it.definition.is_some()) {
+        return Err(Obstacle::Blocked(entry.undecided()));
+    }
+    if fence.oldest > state.table.mark.version {
+        // The sender has seen a verdict that this log has yet to note.
+        require(!state.queue.is_empty(), Refusal::Malformed)?;
+        return Err(Obstacle::Blocked(None));
+    }
+    let in_force = state.table.definition.as_ref().map(|definition| definition.revision);
+    require(fence.revision == in_force, Refusal::Outrun)
+}
+
 fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), Obstacle> {
     match action {
         Action::Checkpoint(checkpoint) => {
@@ -229,11 +243,7 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             require(stamp <= state.time + CLOCK_LEAD, Refusal::ClockAhead)?;
             require(stamp >= state.fence.stamp, Refusal::BehindFence)
         }
-        Action::Fence(fence) if fence.oldest > state.table.mark.version => {
-            // The sender has seen a verdict that this log has yet to note.
-            require(!state.queue.is_empty(), Refusal::Malformed)?;
-            Err(Obstacle::Blocked(None))
-        }
+        Action::Fence(fence) => check_fence(state, fence),
         Action::Swept(Swept { oldest, orphans, .. }) => require(
             *oldest <= state.fence.oldest && *orphans <= state.fence.stamp,
             Refusal::Malformed,

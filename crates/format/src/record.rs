@@ -125,6 +125,10 @@ pub struct Fence {
     pub oldest: Version,
     /// Checkpoints with lower numbers are retired. This one covers no version after `oldest`.
     pub checkpoint: u64,
+    /// The revision of the definition whose retention and grace it was chosen by, if the log had one.
+    /// The log refuses the fence unless that definition is still in force. A state does not keep it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u32>,
 }
 
 /// How far cleanup has finished, so that the next run need not look there.
@@ -199,7 +203,8 @@ pub enum Refusal {
     /// The name no longer stands for this table.
     #[error("there is no table named {0:?}")]
     NameGone(String),
-    /// Another checkpoint with the same parent came first, or another edit of a namespace.
+    /// Another checkpoint with the same parent came first, or another edit of a namespace, or a new
+    /// definition came before a fence.
     #[error("another came first")]
     Outrun,
     /// Another compactor has some of the files.

@@ -318,6 +318,7 @@ impl State {
             stamp: self.fence.stamp.max(to.stamp),
             oldest: self.fence.oldest.max(to.oldest),
             checkpoint: self.fence.checkpoint.max(to.checkpoint),
+            revision: None,
         };
         self.fence = fence;
         pairs::retain(&mut self.clients, |(id, outcome)| {

@@ -34,7 +34,8 @@ async fn a_create_is_found_behind_a_checkpoint_from_before_its_verdict() {
     let first = log.segment(1, Haste::Idle).await.unwrap().unwrap();
     undecided.state.apply(&first, &mut undecided.tail);
     logs.checkpoint(&log, &undecided).await.unwrap().unwrap();
-    let fence = Fence { stamp: created.id.request.stamp.next(), ..Fence::default() };
+    let fence =
+        Fence { stamp: created.id.request.stamp.next(), revision: Some(0), ..Fence::default() };
     logs.record(log.id(), Action::Fence(fence)).await.unwrap().unwrap();
 
     assert_eq!(logs.resolve(created.id).await, Ok(Some(created.marks[0])));

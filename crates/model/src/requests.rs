@@ -75,7 +75,7 @@ impl Requests {
             Step::Abort(index) => decide(index, Ruling::Abort),
             Step::Fence(stamp) => submit(&work::bookkeeping(
                 work::id(99, stamp.unsigned_abs(), 99),
-                Action::Fence(Fence { stamp: Time(stamp), ..Fence::default() }),
+                Action::Fence(Fence { stamp: Time(stamp), revision: Some(0), ..Fence::default() }),
             )),
         }
     }

@@ -57,6 +57,10 @@ rules! {
     R2 {
         /// The log accepts no new file that began before the fence.
         FenceRefusesFiles,
+        /// A fence is refused unless it was chosen by the definition in force.
+        FenceNamesDefinition,
+        /// A fence waits while a new definition is queued.
+        FenceWaitsForDefinition,
         /// A cleaner's fence is in the log before it deletes.
         FenceBeforeDelete,
         /// A cleaner waits for the verdict of every part ahead of its fence.
@@ -215,6 +219,9 @@ fn hide_state(rule: Rule, state: &mut State, request: &Request) {
         {
             forget_clients(state);
         }
+        (Rule::FenceWaitsForDefinition, Request::Write(Write { action: Action::Fence(_), .. })) => {
+            state.queue.clear();
+        }
         (Rule::UndecidedCounts, _) => state.queue.clear(),
         (Rule::FirstVerdictWins, Request::Propose(proposal)) if proposal.ahead.is_empty() => {
             let names = state.catalog.names.clone();
@@ -238,6 +245,12 @@ fn hide_request(rule: Rule, state: &State, request: &mut Request) {
         (Rule::VerdictsInOrder, Request::Propose(proposal)) => proposal.ahead.clear(),
         (Rule::TimeAfterTables, Request::Propose(proposal)) => proposal.time = Time(0),
         (Rule::RoomForUntimed, Request::Propose(proposal)) => proposal.untimed = 0,
+        (
+            Rule::FenceNamesDefinition,
+            Request::Write(Write { action: Action::Fence(fence), .. }),
+        ) => {
+            fence.revision = state.table.definition.as_ref().map(|it| it.revision);
+        }
         (Rule::CheckpointFollowsNewest, Request::Write(write)) => {
             if let Action::Checkpoint(checkpoint) = &mut write.action {
                 checkpoint.number = state.checkpoints.next_number();

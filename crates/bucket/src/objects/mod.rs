@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
-use crate::clock::Calibration;
+use crate::clock::Clock;
 use crate::race::{Budget, Plan, race};
 use crate::{Bucket, Creation, Env, Failure, Latency, Listed, Lobby, Object};
 
@@ -76,8 +76,8 @@ pub struct Objects {
     thrifty_until: Arc<Mutex<Option<Instant>>>,
     places: Arc<Semaphore>,
     lobby: Lobby,
-    calibration: Arc<Mutex<Option<Calibration>>>,
-    calibrating: Arc<tokio::sync::Mutex<()>>,
+    clock: Arc<Mutex<Option<Clock>>>,
+    setting_clock: Arc<tokio::sync::Mutex<()>>,
     honours_conditions: Arc<OnceCell<()>>,
     last_stamp: Arc<Mutex<Time>>,
 }
@@ -96,8 +96,8 @@ impl Objects {
             thrifty_until: Arc::default(),
             places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
             lobby: Lobby::default(),
-            calibration: Arc::default(),
-            calibrating: Arc::default(),
+            clock: Arc::default(),
+            setting_clock: Arc::default(),
             honours_conditions: Arc::default(),
             last_stamp: Arc::default(),
         }

@@ -1,13 +1,19 @@
 //! What a writer learns of a bucket first: that it honours put-if-absent, and what its clock says.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use ledgerline_format::{Error, FileName, Result, Time, layout};
 use tokio::time::Instant;
 
 use super::{Haste, Objects};
 use crate::Creation;
-use crate::clock::Calibration;
+use crate::clock::{Clock, Reading};
+
+/// Of the 16 probes, so that a few slow ones hold nobody up.
+const PROBES_AWAITED: usize = 12;
 
 impl Objects {
     /// Checks that the bucket honours put-if-absent, and reads its clock. Free after the first time.
@@ -17,53 +23,61 @@ impl Objects {
 
     /// Reads the bucket's clock, which is all that a process needs while others claim for it.
     pub async fn prepare_to_stamp(&self) -> Result<()> {
-        let is_ready = || self.calibration.lock().is_some_and(|c| !c.is_stale(self.env.now()));
-        if is_ready() {
-            return Ok(());
-        }
-        let _alone = self.calibrating.lock().await;
-        if is_ready() {
-            return Ok(());
-        }
-        let mut calibration = self.look().await?;
-        if calibration.is_rough() {
-            calibration = self.probe().await?.after(calibration);
-        }
-        *self.calibration.lock() = Some(calibration);
-        Ok(())
+        self.set_clock_if(|clock| clock.is_stale(self.env.now())).await
     }
 
-    /// If looks at the store's clock were too slow to date a commit by, looks until one is not.
+    /// Waits until this process knows the time well enough to date a commit.
     pub async fn prepare_to_date(&self) -> Result<()> {
-        let is_vague = || self.calibration.lock().is_some_and(|it| it.is_vague());
-        let deadline = Instant::now() + self.policy.patience;
-        while is_vague() {
-            if Instant::now() > deadline {
-                let why = "the bucket answers too slowly to tell the time by; try again";
-                return Err(Error::Unavailable(why.to_owned()));
+        let (began, patience) = (Instant::now(), self.policy.patience);
+        loop {
+            let Some(clock) = *self.clock.lock() else { return Ok(()) };
+            match clock.rift() {
+                Some((apart, since)) if since.elapsed() > patience => return Err(rift(apart)),
+                Some(_) => {
+                    self.pause(Duration::from_secs(1)).await;
+                    self.prepare_to_stamp().await?;
+                }
+                None if !clock.is_vague() => return Ok(()),
+                None if began.elapsed() > patience => return Err(too_slow()),
+                None => self.set_clock_if(Clock::is_vague).await?,
             }
-            let _alone = self.calibrating.lock().await;
-            if is_vague() {
-                let calibration = self.look().await?;
-                *self.calibration.lock() = Some(calibration);
-            }
+        }
+    }
+
+    async fn set_clock_if(&self, is_due: impl Fn(&Clock) -> bool) -> Result<()> {
+        let is_due = || self.clock.lock().as_ref().is_none_or(&is_due);
+        if !is_due() {
+            return Ok(());
+        }
+        let _alone = self.setting_clock.lock().await;
+        if is_due() {
+            let reading = self.read_clock().await?;
+            let mut clock = self.clock.lock();
+            *clock = Some(Clock::new(reading, *clock));
         }
         Ok(())
     }
 
-    async fn look(&self) -> Result<Calibration> {
-        let new = self.probe().await?;
-        Ok(self.calibration.lock().map_or(new, |earlier| new.after(earlier)))
+    async fn read_clock(&self) -> Result<Reading> {
+        let mut readings = vec![self.probe(self.env.random()).await?];
+        if readings[0].is_slow() {
+            readings.push(self.probe(self.env.random()).await?);
+        }
+        if !readings.iter().any(Reading::agrees) {
+            // The store has many nodes, and one wrong node dates only some of the probes.
+            let probes = FuturesUnordered::from_iter((0..layout::SHARDS).map(|at| self.probe(at)));
+            readings = probes.take(PROBES_AWAITED).try_collect().await?;
+        }
+        Reading::choose(&readings).ok_or_else(too_slow)
     }
 
-    async fn probe(&self) -> Result<Calibration> {
-        let key = layout::probe(self.env.random());
-        let sent = Instant::now();
+    async fn probe(&self, choice: u64) -> Result<Reading> {
+        let (key, sent) = (layout::probe(choice), Instant::now());
         self.put(&key, Bytes::new(), Haste::Normal).await?;
         let probe = self.get(&key, None, Haste::Normal).await?;
         // Another writer's probe may have replaced ours, so the window ends only now.
         let modified = probe.ok_or_else(|| Error::missing(&key))?.modified;
-        Ok(Calibration::new(sent, self.env.now(), modified))
+        Ok(Reading::new(sent, self.env.now(), modified))
     }
 
     /// Must pass before this process claims anything. Free after the first time.
@@ -93,20 +107,27 @@ impl Objects {
         if rounds.iter().any(|round| winners(round) > 1) { Err(no_put_if_absent()) } else { Ok(()) }
     }
 
-    /// The time by the store's clock, to within a second once [`Self::prepare_to_write`] has run.
+    /// The time, to within two seconds once [`Self::prepare_to_date`] has passed. It may step back.
     pub fn now(&self) -> Time {
-        self.calibration.lock().map_or_else(|| self.env.now(), |calibration| calibration.now())
+        self.clock.lock().map_or_else(|| self.env.now(), |clock| clock.now())
     }
 
-    /// As [`Self::now`], but never more than two seconds slow.
+    /// A time that has passed, even if the store's clock or this machine's is wrong.
+    /// Nothing may be expired or deleted by any other.
+    pub fn now_or_earlier(&self) -> Time {
+        self.now().min(self.env.now())
+    }
+
+    /// A time that is not in the past, even if one of those clocks is wrong. A lifetime starts from it.
     pub fn now_or_later(&self) -> Time {
-        self.calibration.lock().map_or_else(|| self.env.now(), |it| it.now_or_later())
+        let wall = self.env.now();
+        self.clock.lock().map_or(wall, |clock| clock.now_or_later().max(wall))
     }
 
-    /// If `time` is well ahead, the next write first looks at the store's clock again.
+    /// If `time` is well ahead, the next write first reads the store's clock again.
     pub fn hear_of(&self, time: Time) {
-        if let Some(calibration) = &mut *self.calibration.lock() {
-            calibration.hear_of(time);
+        if let Some(clock) = &mut *self.clock.lock() {
+            clock.hear_of(time);
         }
     }
 
@@ -123,10 +144,25 @@ impl Objects {
 
     /// The same, with this and all later stamps after `earlier`, which a faster clock may have read.
     pub fn unique_name_after(&self, earlier: Time) -> FileName {
+        // A stamp that was far ahead would hold all later ones there.
+        let is_unknown = self.clock.lock().is_some_and(|clock| clock.rift().is_some());
+        let now = if is_unknown { self.now_or_earlier() } else { self.now() };
         let mut last = self.last_stamp.lock();
-        *last = self.now().max(earlier.max(*last).next());
+        *last = now.max(earlier.max(*last).next());
         FileName { stamp: *last, origin: self.env.random(), number: 0 }
     }
+}
+
+fn rift(apart: Duration) -> Error {
+    Error::Unavailable(format!(
+        "this machine's clock and the bucket's are {} minutes apart, so a commit cannot be dated: \
+         set the one that is wrong, and try again",
+        apart.as_secs() / 60
+    ))
+}
+
+fn too_slow() -> Error {
+    Error::Unavailable("the bucket answers too slowly to tell the time by; try again".to_owned())
 }
 
 fn no_put_if_absent() -> Error {

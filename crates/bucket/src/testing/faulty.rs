@@ -63,6 +63,8 @@ pub enum Fault {
     SlowReply(Duration),
     /// A put-if-absent gets a 409 and writes nothing. Any other request just fails.
     Conflict,
+    /// A get says that its object was written this many seconds later than it was.
+    Misdated(i64),
 }
 
 /// The methods of a [`Bucket`].
@@ -171,13 +173,23 @@ impl Faulty {
         effect: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
         let fault = self.admit(verb, key, bytes);
+        self.deliver(fault, (verb, key, bytes), on_conflict, effect).await
+    }
+
+    async fn deliver<T: Send + 'static>(
+        &self,
+        fault: Option<Fault>,
+        (verb, key, bytes): (Verb, &str, usize),
+        on_conflict: Option<T>,
+        effect: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<T, Failure> {
         let injected = || Failure::Transient(format!("injected {fault:?} on {key}"));
         let profile = self.faults.lock().profile;
         let latency = profile.draw(&self.env, verb);
         let outward = latency.mul_f64(uniform(&self.env));
         wait(outward + profile.transfer(bytes)).await;
         let reply = match fault {
-            None => effect.await,
+            None | Some(Fault::Misdated(_)) => effect.await,
             Some(Fault::Error) => Err(injected()),
             Some(Fault::Rejected) => Err(Failure::Rejected(format!("injected on {key}"))),
             Some(Fault::Conflict) => on_conflict.ok_or_else(injected),
@@ -208,7 +220,11 @@ impl Bucket for Faulty {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
         let (inner, owned) = (self.inner.clone(), key.to_owned());
         let effect = async move { inner.get(&owned, range).await };
-        let object = self.send((Verb::Get, key, 0), None, effect).await?;
+        let fault = self.admit(Verb::Get, key, 0);
+        let mut object = self.deliver(fault, (Verb::Get, key, 0), None, effect).await?;
+        if let (Some(object), Some(Fault::Misdated(seconds))) = (&mut object, fault) {
+            object.modified.0 += seconds * 1_000_000;
+        }
         let bytes = object.as_ref().map_or(0, |object| object.bytes.len());
         self.counts.lock().bytes_read += bytes as u64;
         let profile = self.faults.lock().profile;

@@ -13,7 +13,7 @@ use ledgerline_cleanup::{Options, Report, Verified, vacuum_table, verify};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Attached, Basis, Change, DataFile, Definition, Error, Filter, IdSet, LiveFile, Location,
-    NamedPin, Operation, Result, TableId, Version, codec,
+    NamedPin, Operation, Result, TableId, Time, Version, codec,
 };
 use ledgerline_log::{Edit, Logs, Target, Via};
 use ledgerline_manifest::Shape;
@@ -42,7 +42,17 @@ impl World {
     }
 
     pub fn process_via(&self, via: Via) -> Process {
-        let env = Env::simulated(self.seed.fetch_add(1, SeqCst), self.began);
+        self.start(via, Env::simulated(self.seed.fetch_add(1, SeqCst), self.began))
+    }
+
+    /// A process whose machine's clock is so many seconds ahead.
+    pub fn process_ahead_by(&self, seconds: i64) -> Process {
+        let truth = Env::simulated(0, self.began);
+        let clock = move || Time(truth.now().0 + seconds * 1_000_000);
+        self.start(Via::Direct, Env::seeded(self.seed.fetch_add(1, SeqCst), clock))
+    }
+
+    fn start(&self, via: Via, env: Env) -> Process {
         let faulty = Faulty::new(self.bucket.clone(), env.clone(), Faults::default());
         let objects =
             Objects::new(faulty.clone(), env, Policy { patience: HOUR * 24, hedge: false });

@@ -1,8 +1,8 @@
 //! Fences, pins and checkpoints (R2).
 
 use ledgerline_format::{
-    Action, Admission, Attached, Change, Checkpoint, Fence, FileName, Location, Mark, Pin, Refusal,
-    Request, Step, Swept, Time, Version, Write,
+    Action, Admission, Attached, Change, Checkpoint, Definition, Fence, FileName, Location, Mark,
+    Operation, Pin, Refusal, Request, Step, Swept, Time, Version, Write,
 };
 
 use crate::log::*;
@@ -42,7 +42,7 @@ fn each_field_of_the_fence_only_rises() {
     log.commit(append());
     log.fence(Time(5), 0);
     log.fence(Time(3), 1);
-    assert_eq!(log.state.fence, Fence { stamp: Time(5), oldest: 1, checkpoint: 0 });
+    assert_eq!(log.state.fence, Fence { stamp: Time(5), oldest: 1, ..Fence::default() });
 }
 
 #[test]
@@ -53,6 +53,24 @@ fn a_fence_never_passes_the_newest_version() {
     log.submit(&part(txn(1, 0), append()));
     let request = Request::Write(Write { id: id(2, 0), action, basis: None, part: None });
     assert!(matches!(log.admit(&request), Admission::Blocked(None)));
+}
+
+#[test]
+fn a_fence_is_refused_unless_its_definition_is_in_force() {
+    let fence = |revision| Action::Fence(Fence { stamp: Time(5), revision, ..Fence::default() });
+    let alter = |revision| {
+        let definition = Some(Definition { revision, ..Definition::default() }.into());
+        Change { operation: Operation::Alter, definition, ..Change::default() }
+    };
+    let mut log = Log::table();
+    log.commit(alter(1));
+    assert_eq!(log.record(fence(None)), Err(Refusal::Outrun));
+    assert_eq!(log.record(fence(Some(0))), Err(Refusal::Outrun));
+    assert_eq!(log.record(fence(Some(1))), Ok(1));
+
+    log.submit(&part(txn(1, 0), alter(2)));
+    let request = Write { id: id(2, 0), action: fence(Some(1)), basis: None, part: None };
+    assert!(matches!(log.admit(&Request::Write(request)), Admission::Blocked(Some(_))));
 }
 
 #[test]
@@ -74,7 +92,8 @@ fn an_expired_version_is_restored_only_while_it_is_pinned() {
 fn a_pin_on_a_retired_checkpoint_is_refused_unless_it_copies_one_in_force() {
     let mut log = Log::table();
     log.record(pin(1, 0)).unwrap();
-    log.record(Action::Fence(Fence { checkpoint: 1, ..Fence::default() })).unwrap();
+    log.record(Action::Fence(Fence { checkpoint: 1, revision: Some(0), ..Fence::default() }))
+        .unwrap();
     assert_eq!(log.record(pin(2, 0)), Err(Refusal::Outrun));
     let copy = Pin { id: 2, ..log.state.table.pins[&1].clone() };
     assert_eq!(log.record(Action::Pin(copy)), Ok(0));

@@ -97,7 +97,8 @@ impl Log {
     }
 
     pub fn fence(&mut self, stamp: Time, oldest: Version) {
-        self.record(Action::Fence(Fence { stamp, oldest, checkpoint: 0 })).unwrap();
+        let revision = self.state.table.definition.as_ref().map(|it| it.revision);
+        self.record(Action::Fence(Fence { stamp, oldest, checkpoint: 0, revision })).unwrap();
     }
 
     pub fn note(&mut self, verdict: Verdict) {

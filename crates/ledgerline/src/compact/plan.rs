@@ -51,7 +51,10 @@ impl Rules {
     /// Whether a file has waited long enough for others to join it.
     pub fn is_ripe(self, live: &LiveFile) -> bool {
         match (self.effort, &live.file.location) {
-            (Effort::Background, Location::Own(name)) => self.now.since(name.stamp) >= RIPE_AGE,
+            // A stamp that is far ahead came from a wrong clock, and says nothing of its age.
+            (Effort::Background, Location::Own(name)) => {
+                self.now.since(name.stamp).max(name.stamp.since(self.now)) >= RIPE_AGE
+            }
             _ => true,
         }
     }

@@ -89,7 +89,8 @@ impl TableState {
             compacted = self.compactor.run(|_, _| ()).await.map(|done| report.compaction += done);
         }
         let latest = log.recent(Duration::MAX).await?;
-        if self.is_thorough || now >= schedule::vacuum_at(&latest, &definition) {
+        let is_due = logs.objects().now_or_earlier() >= schedule::vacuum_at(&latest, &definition);
+        if self.is_thorough || is_due {
             report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
         }
         compacted?;

@@ -1,7 +1,7 @@
 //! The searches of [`crate::cleanup`].
 
 use super::{Case, Setup};
-use crate::cleanup::Job::{self, Append, Overwrite, Part, Pin, Restore, Unpin};
+use crate::cleanup::Job::{self, Append, Overwrite, Part, Pin, Prolong, Restore, Unpin};
 
 const EARLY_CLEANER: Job = Job::Clean { is_grace_over: false };
 const LATE_CLEANER: Job = Job::Clean { is_grace_over: true };
@@ -56,6 +56,15 @@ pub const CASES: &[Case] = &[
             "a retired piece is deleted",
             "a pin's base is retired",
         ],
+    },
+    Case {
+        name: "cleanup/prolonged",
+        is_short: true,
+        setup: Setup::Cleanup {
+            first: &[Overwrite],
+            racing: &[Prolong { is_part: false }, Prolong { is_part: true }, Append, LATE_CLEANER],
+        },
+        branches: &["a fence is refused", "an expired file is deleted"],
     },
     Case {
         name: "cleanup/copied-pins",

@@ -25,6 +25,9 @@ impl Rule {
             | Self::FenceBeforeDelete
             | Self::SpareYoungFiles
             | Self::ListEachNameOnce => ("cleanup/two-cleaners", Kept),
+            Self::FenceNamesDefinition | Self::FenceWaitsForDefinition => {
+                ("cleanup/prolonged", Kept)
+            }
             Self::FenceWaitsForParts => return ("cleanup/restores", None),
             Self::KeepPinned | Self::SpareQueued | Self::SpareRestored | Self::RetainedOrPinned => {
                 ("cleanup/restores", Kept)

@@ -1,8 +1,8 @@
 //! Those who read the table, and at any later time send a request.
 
 use ledgerline_format::{
-    Action, Answer, Basis, Change, Checkpoint, Fence, FileName, Filter, Location, Operation, Pin,
-    Request, Time, Version, Write,
+    Action, Answer, Basis, Change, Checkpoint, Definition, Fence, FileName, Filter, Location,
+    Operation, Pin, Request, Time, Version, Write,
 };
 
 use super::{BEGAN, Cleanup, Progress, World, request_id, union};
@@ -28,10 +28,21 @@ pub enum Job {
     },
     /// An undecided part, which holds up all that follows.
     Part,
+    /// Makes retention and grace endless, so that nothing more may expire. As a part, it is
+    /// committed or aborted later.
+    Prolong {
+        is_part: bool,
+    },
     /// Fences off all but the newest version and, if their grace is over, the data files so far.
     Clean {
         is_grace_over: bool,
     },
+}
+
+impl Job {
+    pub(super) fn is_part(self) -> bool {
+        matches!(self, Self::Part | Self::Prolong { is_part: true })
+    }
 }
 
 impl Cleanup {
@@ -39,9 +50,10 @@ impl Cleanup {
         let mut progress = Progress::default();
         let Some(action) = self.action(world, job, &mut progress) else { return };
         let version = world.table.state.table.mark.version;
-        let has_basis = matches!(self.jobs[job], Job::Overwrite | Job::Restore);
+        let has_basis =
+            matches!(self.jobs[job], Job::Overwrite | Job::Restore | Job::Prolong { .. });
         let basis = has_basis.then_some(Basis { version, read: None });
-        let part = (self.jobs[job] == Job::Part).then(|| work::part(0, 0));
+        let part = self.jobs[job].is_part().then(|| work::part(0, 0));
         let write = Write { id: request_id(job, 0), action, basis, part };
         world.progress[job] =
             Progress { request: Some(Digested::new(Request::Write(write))), ..progress };
@@ -65,12 +77,19 @@ impl Cleanup {
                 Action::Checkpoint(Checkpoint { number, position: 0, mark, root })
             }
             Job::Part => Action::Nothing,
+            Job::Prolong { .. } => {
+                let definition = Some(Definition { revision: 1, ..Definition::default() }.into());
+                let alter = Change { operation: Operation::Alter, definition, ..Change::default() };
+                Action::Change(alter.into())
+            }
+            Job::Clean { .. } if world.is_prolonged() => return None,
             Job::Clean { is_grace_over } => {
                 progress.released = union(state.table.released.keys().map(|id| 1 << id));
                 Action::Fence(Fence {
                     stamp: state.fence.stamp.max(if is_grace_over { BEGAN.next() } else { BEGAN }),
                     oldest: mark.version,
                     checkpoint: world.covering(mark.version)?.number,
+                    revision: Some(0),
                 })
             }
         })
@@ -142,6 +161,7 @@ impl Cleanup {
             Job::Pin(_) if is_refused => "a pin comes too late",
             Job::Pin(version) if version < oldest => "a pin is copied from another",
             Job::Checkpoint { .. } if is_refused => "a checkpoint is refused",
+            Job::Clean { .. } if is_refused => "a fence is refused",
             Job::Restore if is_refused => "a restore is refused",
             Job::Restore if oldest > 1 => "a pin lets an expired version be restored",
             _ => return,

@@ -9,8 +9,8 @@ mod jobs;
 use std::collections::BTreeMap;
 
 use ledgerline_format::{
-    Answer, Checkpoint, DataFile, FileId, LiveFile, Location, Pin, Request, RequestId, Ruling,
-    Time, TxnId, Verdict, Version,
+    Action, Answer, Checkpoint, DataFile, FileId, LiveFile, Location, Pin, Request, RequestId,
+    Ruling, Time, TxnId, Verdict, Version,
 };
 
 pub use self::jobs::Job;
@@ -62,7 +62,8 @@ struct Progress {
 pub enum Step {
     Prepare(usize, Job),
     Send(usize, Job),
-    Decide(usize),
+    Abort(usize),
+    Commit(usize),
     DeleteData(usize),
     Trim(usize),
 }
@@ -111,6 +112,15 @@ impl World {
         self.progress[pin.snapshot.origin as usize].pieces
     }
 
+    fn is_prolonged(&self) -> bool {
+        self.table.state.table.defined_at > 0
+    }
+
+    fn decide(&mut self, job: usize, ruling: Ruling) {
+        let txn = TxnId { request: request_id(job, 0), attempt: 0 };
+        self.table = self.table.note(&Verdict { txn, position: 1, ruling });
+    }
+
     fn answer(&self, job: usize) -> Option<Answer> {
         self.table.state.answer(self.progress[job].request.as_ref()?)
     }
@@ -155,7 +165,8 @@ impl Protocol for Cleanup {
             match job {
                 _ if progress.request.is_none() => steps.push(Step::Prepare(at, *job)),
                 _ if !progress.is_sent => steps.push(Step::Send(at, *job)),
-                Job::Part => steps.push(Step::Decide(at)),
+                Job::Part => steps.push(Step::Abort(at)),
+                Job::Prolong { is_part: true } => steps.extend([Step::Abort(at), Step::Commit(at)]),
                 _ => {}
             }
             steps.extend(self.cleaner_step(world, at));
@@ -164,18 +175,23 @@ impl Protocol for Cleanup {
     }
 
     fn take(&self, world: &mut World, step: Step, remarks: &mut Remarks) {
+        let fence = world.table.state.fence;
         match step {
             Step::Prepare(job, _) => self.prepare(world, job),
             Step::Send(job, _) => self.send(world, job, remarks),
-            Step::Decide(job) => {
-                let txn = TxnId { request: request_id(job, 0), attempt: 0 };
-                world.table =
-                    world.table.note(&Verdict { txn, position: 1, ruling: Ruling::Abort });
-            }
+            Step::Abort(job) => world.decide(job, Ruling::Abort),
+            Step::Commit(job) => world.decide(job, Ruling::Commit { time: Time(0), naming: None }),
             Step::DeleteData(job) => self.delete_data(world, job, remarks),
             Step::Trim(job) => self.trim(world, job, remarks),
         }
         remarks.require(Promise::Kept, world.needed() & world.gone == 0);
+        if world.table.state.fence != fence {
+            // The lake may have committed a part that this log has yet to note.
+            let is_queued = world.table.state.queue.iter().any(|entry| {
+                matches!(&entry.action, Action::Change(change) if change.definition.is_some())
+            });
+            remarks.require(Promise::Kept, !world.is_prolonged() && !is_queued);
+        }
         // The next cleaner reads a released pin's snapshot, and any read error stops it.
         let unswept = world.table.state.table.released.values().map(|pin| world.pin_pieces(pin));
         remarks.require(Promise::Progress, union(unswept) & world.gone == 0);

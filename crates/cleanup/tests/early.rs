@@ -1,0 +1,113 @@
+//! Nothing goes before its time, whether the cleaner read an older definition or a clock is wrong.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use common::{FULL, HOUR, MINUTE, Process, World, adding, definition};
+use ledgerline_bucket::testing::Fault;
+use ledgerline_cleanup::{Report, pins, vacuum_lake, vacuum_table};
+use ledgerline_format::{Change, Definition, Operation};
+use ledgerline_log::Target;
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_cleaner_obeys_a_retention_and_grace_that_were_raised_meanwhile() {
+    for step in 0.. {
+        let world = World::new(step);
+        let (cleaner, writer) = (world.process(), world.process());
+        let table = writer.create("t", SECOND, SECOND).await;
+        writer.append(table).await.unwrap();
+
+        let requests = cleaner.freeze_at(step, MINUTE);
+        let (outcome, (version, staged)) =
+            tokio::join!(vacuum_table(&cleaner.logs, table, FULL), async {
+                sleep(SECOND).await;
+                let definition = Some(Definition { revision: 1, ..definition(HOUR, HOUR) }.into());
+                let alter = Change { operation: Operation::Alter, definition, ..Change::default() };
+                writer.commit(table, alter, Some(1)).await.unwrap();
+                let version = writer.compact(table).await.unwrap();
+                writer.compact(table).await.unwrap();
+                (version, writer.upload(table).await.unwrap())
+            });
+
+        assert!(outcome.is_ok(), "step {step}: {outcome:?}");
+        assert!(writer.files(table, Target::Version(version)).await.is_ok(), "step {step}");
+        assert!(writer.commit(table, adding(staged), None).await.is_ok(), "step {step}");
+        writer.verify(table).await.unwrap();
+        if requests.load(SeqCst) <= step {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_cleaner_obeys_the_grace_of_a_table_that_was_created_meanwhile() {
+    for step in 0.. {
+        let world = World::new(step);
+        let (cleaner, writer) = (world.process(), world.process());
+        writer.create("other", HOUR, HOUR).await;
+        let table = writer.logs.reserve_table().await.unwrap();
+        let staged = writer.upload(table).await.unwrap();
+        sleep(HOUR * 25).await;
+
+        let requests = cleaner.freeze_at(step, MINUTE);
+        let (_, created) = tokio::join!(vacuum_lake(&cleaner.logs, FULL, |_, _| {}), async {
+            sleep(SECOND).await;
+            writer.logs.create_table_at(table, "t", definition(HOUR, HOUR * 99), Vec::new()).await
+        });
+
+        if created.is_ok() {
+            assert!(writer.commit(table, adding(staged), None).await.is_ok(), "step {step}");
+        }
+        if requests.load(SeqCst) <= step {
+            break;
+        }
+    }
+}
+
+/// A process that every node of the store tells a time that is so many seconds ahead.
+fn misled(world: &World, seconds: i64) -> Process {
+    let process = world.process();
+    process.faulty.script(move |_, _| Some(Fault::Misdated(seconds)));
+    process
+}
+
+/// Has one process make things that last five minutes, and another clean after four.
+async fn assert_nothing_goes(world: &World, maker: Process, cleaner: Process) {
+    let (other, span) = (world.process(), MINUTE * 5);
+    let (table, dropped) =
+        (other.create("t", span, span).await, other.create("d", span, span).await);
+    other.append(dropped).await.unwrap();
+    other.logs.drop_table("d").await.unwrap();
+    other.append(table).await.unwrap();
+    other.compact(table).await.unwrap();
+    maker.pin("p", table, 1, span).await.unwrap();
+    let staged = maker.upload(table).await.unwrap();
+    sleep(MINUTE * 4).await;
+
+    let report = vacuum_lake(&cleaner.logs, FULL, |_, _| {}).await.unwrap();
+    assert_eq!(report, Report::default());
+    assert_eq!(pins(&other.logs).await.unwrap().len(), 1);
+    other.commit(table, adding(staged), None).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cleaner_deletes_nothing_early_whichever_clock_is_ahead() {
+    let world = World::new(1);
+    assert_nothing_goes(&world, world.process(), misled(&world, 840)).await;
+    let world = World::new(1);
+    assert_nothing_goes(&world, world.process(), world.process_ahead_by(840)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pins_and_uploads_last_whichever_clock_is_behind() {
+    let world = World::new(1);
+    assert_nothing_goes(&world, misled(&world, -120), world.process()).await;
+    let world = World::new(1);
+    assert_nothing_goes(&world, world.process_ahead_by(-120), world.process()).await;
+}
