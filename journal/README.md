@@ -38,6 +38,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [sql.md](sql.md): one way to change rows from SQL, numbers that are safe to store, and where TPC-H's time went.
 - [iceberg.md](iceberg.md): serving engines through Iceberg's REST protocol, with its metadata as a cache.
 - [console.md](console.md): a page about a lake that opens only the tables on screen.
+- [relay-authentication.md](relay-authentication.md): how a writer tells a relay from whatever took its port, with no TLS and no handshake.
 - [security.md](security.md): why servers open no imported file unless told to, and where secrets did leak.
 
 ## Storage

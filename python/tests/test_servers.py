@@ -1,6 +1,7 @@
 """What every server owes its operator, and what none may do for a writer. See SECURITY.md."""
 
 import json
+import os
 import re
 import subprocess
 
@@ -10,6 +11,10 @@ import pytest
 import requests
 import trustme
 from conftest import Server, command, ids, rows, run_json
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 TOKEN = "correct-horse-battery"
 # Each server that takes a token, with a path that it guards.
@@ -102,6 +107,25 @@ def frame(kind, body):
     return b"LDGL" + (crc ^ 0xFFFFFFFF).to_bytes(4, "little") + checked
 
 
+def sealed_post(url, relay_key, path, credential, call):
+    """A relay's status and answer, by docs/commits.md and none of the project's code."""
+    private = X25519PrivateKey.generate()
+    my_key = private.public_key().public_bytes_raw()
+    secret = private.exchange(X25519PublicKey.from_public_bytes(relay_key))
+    sending, receiving = (
+        AESGCM(HKDF(SHA256(), 32, b"ledgerline relay 1", info).derive(secret))
+        for info in (my_key + relay_key, relay_key + my_key)
+    )
+
+    def seal(message, associated):
+        return (nonce := os.urandom(12)) + sending.encrypt(nonce, message, associated)
+
+    ticket = my_key + seal(credential, path.encode())
+    headers = {"authorization": f"Bearer {ticket.hex()}"}
+    reply = requests.post(url + path, seal(call, ticket), headers=headers)
+    return reply.status_code, receiving.decrypt(reply.content[:12], reply.content[12:], ticket)
+
+
 def test_the_key_in_the_list_of_relays_opens_lookups_and_nothing_else(words, folder):
     find, announce = (
         frame(b"c", b"\x81\xa4find\xa9shipments"),
@@ -109,17 +133,19 @@ def test_the_key_in_the_list_of_relays_opens_lookups_and_nothing_else(words, fol
     )
 
     def post(path, key, call):
-        headers = {"authorization": f"Bearer {key}"} if key else {}
-        reply = requests.post(f"{server.url}/v1/{path}", call, headers=headers)
-        return reply.status_code, b"depot" in reply.content
+        status, answer = sealed_post(server.url, relay, f"/v1/{path}", key.encode(), call)
+        return status, b"depot" in answer
 
     with Server(*words("relay")) as server:
         server.wait_until_healthy()
-        key = re.search(rb"[0-9a-f]{32}", (folder / "lake/relays").read_bytes())[0].decode()
+        roster = (folder / "lake/relays").read_bytes()
+        key = re.search(rb"[0-9a-f]{32}", roster)[0].decode()
+        relay = roster.partition(b"public_key\xc4\x20")[2][:32]
         assert post("read", key, find) == (200, True)
-        assert post("read", None, find) == post("read", key[::-1], find) == (401, False)
-        assert post("call", key, find) == (401, False)
-        assert post("read", key, announce) == (403, False)
+        assert post("read", "", find) == post("read", key[::-1], find) == (403, False)
+        assert post("call", key, find) == post("read", key, announce) == (403, False)
+        for headers in {}, {"authorization": f"Bearer {key}"}:
+            assert requests.post(f"{server.url}/v1/read", find, headers=headers).status_code == 401
         assert key not in requests.get(f"{server.url}/metrics").text
     assert key not in "".join(server.log)
 

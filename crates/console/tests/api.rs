@@ -14,7 +14,7 @@ use ledgerline_bucket::testing::{Fault, Faults, Faulty};
 use ledgerline_bucket::{Env, Memory, Objects, Policy};
 use ledgerline_console::{Args, Console, Subject};
 use ledgerline_format::{Change, Token};
-use ledgerline_log::relay::Relay;
+use ledgerline_log::relay::{Member, Relay};
 use ledgerline_log::{Logs, Options};
 use ledgerline_serve::Listen;
 use reqwest::{Client, RequestBuilder, StatusCode};
@@ -156,7 +156,8 @@ async fn it_asks_relays_and_store_nodes_for_their_health() {
     let lake = Lake::new();
     let objects = lake.process().logs.objects().clone();
     let wires = Arc::new(world::Wires::default());
-    let relay = Relay::new(objects.clone(), Options::default(), wires, &urls[0]);
+    let me = Member { address: urls[0].clone(), public_key: [0; 32] };
+    let relay = Relay::new(objects.clone(), Options::default(), wires, me);
     tokio::spawn(async move { relay.run().await });
     while ledgerline_log::relay::roster(&objects).await.unwrap().is_empty() {
         tokio::task::yield_now().await;

@@ -4,8 +4,8 @@
 //! cargo run --release -p ledgerline-relay --example flood -- 300 100000 1 30
 //! ```
 //! The numbers are the callers; the files in each call; 1 if their names are to be random, so that
-//! they do not pack; and the seconds after which a caller hangs up and calls again. All callers send
-//! the same bytes, so the memory is nearly all the relay's.
+//! they do not pack; and the seconds after which a caller hangs up and calls again. The memory
+//! includes each caller's sealed copy of its call, while that is being sent.
 
 #![allow(clippy::unwrap_used, clippy::panic, missing_docs)]
 
@@ -21,7 +21,7 @@ use bytes::Bytes;
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Bucket, Env, Memory, Objects, Policy};
 use ledgerline_format::{DataFile, Location, TableId};
-use ledgerline_log::relay::{Health, Network, Unreachable, roster};
+use ledgerline_log::relay::{Health, Member, Network, Unreachable, roster};
 use ledgerline_log::{Logs, Options, Via};
 use ledgerline_relay::{Args, Http, serve};
 use ledgerline_serve::Listen;
@@ -37,12 +37,12 @@ struct Tap(mpsc::UnboundedSender<Bytes>);
 
 #[async_trait]
 impl Network for Tap {
-    async fn call(&self, _: &str, call: Bytes) -> Result<Bytes, Unreachable> {
+    async fn call(&self, _: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         let _ = self.0.send(call);
         pending().await
     }
 
-    async fn health(&self, _: &str) -> Option<Health> {
+    async fn health(&self, _: &Member) -> Option<Health> {
         Some(Health { is_up: true, ..Health::default() })
     }
 }
@@ -90,7 +90,7 @@ async fn main() {
     let args = Args { listen: Listen::loopback(), advertise: None };
     tokio::spawn(serve(objects(bucket.clone()), args, pending()));
     sleep(Duration::from_millis(500)).await;
-    let address = roster(&objects(memory.clone())).await.unwrap().remove(0).address;
+    let relay = roster(&objects(memory.clone())).await.unwrap().remove(0);
 
     let me = writer(&memory, Http::new(objects(memory.clone())));
     let (stuck, free) = (me.create("stuck").await, me.create("free").await);
@@ -100,12 +100,11 @@ async fn main() {
     let call = call_of(&memory, stuck, files, is_random == 1).await;
     let before = resident_mb();
     for _ in 0..callers {
-        let (http, address, call) =
-            (Http::new(objects(memory.clone())), address.clone(), call.clone());
+        let (http, relay, call) = (Http::new(objects(memory.clone())), relay.clone(), call.clone());
         tokio::spawn(async move {
             loop {
                 let _ =
-                    timeout(Duration::from_secs(patience), http.call(&address, call.clone())).await;
+                    timeout(Duration::from_secs(patience), http.call(&relay, call.clone())).await;
                 sleep(Env::system().jitter(Duration::from_secs(2))).await;
             }
         });

@@ -1,7 +1,7 @@
 //! A writer's way to the relays.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -9,15 +9,17 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use ledgerline_bucket::Objects;
-use ledgerline_log::relay::{Health, Network, Unreachable};
+use ledgerline_format::codec;
+use ledgerline_log::relay::{Health, Member, Network, Unreachable};
 use parking_lot::Mutex;
-use reqwest::{Client, Response, StatusCode};
+use reqwest::{Client, Response, redirect, retry};
 use tokio::time::Instant;
 
-use crate::{CALL, ORDINARY_CALL, PEACE, QUEUE, READ, pass};
+use crate::seal::Identity;
+use crate::{CALL, LARGEST_MESSAGE, ORDINARY_CALL, PING, READ, pass};
 
-/// A pass's secret, once its object is written.
-type Pass = Shared<BoxFuture<'static, Option<Arc<str>>>>;
+/// A pass's key pair, once its object is written.
+type Pass = Shared<BoxFuture<'static, Option<Arc<Identity>>>>;
 
 /// A connection with a call under way is checked this often, and dropped if it stays silent.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
@@ -38,12 +40,15 @@ pub struct Http {
     clients: Mutex<HashMap<Wire, Client>>,
     /// Oldest first. The older serves while the newer is being written.
     passes: Mutex<Vec<(Instant, Pass)>>,
+    /// The key pair for pings and lookups, which has no pass.
+    anonymous: LazyLock<Identity>,
 }
 
 impl Http {
     /// A client that proves itself by writing to `objects`.
     pub fn new(objects: Objects) -> Arc<Self> {
-        Arc::new(Self { objects, clients: Mutex::default(), passes: Mutex::default() })
+        let anonymous = LazyLock::new(Identity::generate as fn() -> _);
+        Arc::new(Self { objects, clients: Mutex::default(), passes: Mutex::default(), anonymous })
     }
 
     fn client(&self, address: &str, bytes: usize) -> Result<Client, Unreachable> {
@@ -60,6 +65,8 @@ impl Http {
         let builder = if wire.is_secure { builder } else { builder.tls_certs_only([]) };
         let builder =
             builder.http2_keep_alive_interval(KEEP_ALIVE).http2_keep_alive_timeout(KEEP_ALIVE * 3);
+        // A failure to connect proves that a call was not sent only if there was no earlier try.
+        let builder = builder.redirect(redirect::Policy::none()).retry(retry::never());
         let client = builder.no_proxy().build().map_err(failed)?;
         Ok(clients.entry(wire).or_insert(client).clone())
     }
@@ -67,69 +74,82 @@ impl Http {
     fn pass(&self) -> Pass {
         let mut passes = self.passes.lock();
         passes.retain(|(at, pass)| {
-            at.elapsed() < pass::LIFETIME * 3 / 4 && pass.peek() != Some(&None)
+            at.elapsed() < pass::LIFETIME * 3 / 4 && !matches!(pass.peek(), Some(None))
         });
         if passes.last().is_none_or(|(at, _)| at.elapsed() > pass::LIFETIME / 2) {
             let objects = self.objects.clone();
             let pass =
-                async move { pass::issue(&objects).await.ok().map(Arc::from) }.boxed().shared();
+                async move { pass::issue(&objects).await.ok().map(Arc::new) }.boxed().shared();
             tokio::spawn(pass.clone());
             passes.push((Instant::now(), pass));
         }
         passes[0].1.clone()
     }
+
+    /// The answer of the relay itself, or None if it refuses the credential.
+    async fn exchange(
+        &self,
+        relay: &Member,
+        path: &str,
+        (caller, credential): (&Identity, &str),
+        call: &[u8],
+    ) -> Result<Option<Bytes>, Unreachable> {
+        let exchange = caller.request(relay.public_key, path, credential.as_bytes());
+        let exchange = exchange.ok_or_else(|| unsent("the relay is listed with no valid key"))?;
+        let call = exchange.seal(call).ok_or_else(|| unsent("the call is too large"))?;
+        let post =
+            self.client(&relay.address, call.len())?.post(format!("{}{path}", relay.address));
+        let response =
+            post.bearer_auth(exchange.ticket()).body(call).send().await.map_err(failed)?;
+        let status = response.status();
+        let answer = exchange.open(body(response).await?).ok_or_else(|| {
+            unanswered(format!("an answer ({status}) does not bear the seal of the listed relay"))
+        })?;
+        Ok(Some(answer).filter(|answer| !answer.is_empty()))
+    }
 }
 
 #[async_trait]
 impl Network for Http {
-    async fn health(&self, address: &str) -> Option<Health> {
-        let response =
-            self.client(address, 0).ok()?.get(format!("{address}/health")).send().await.ok()?;
-        let [queue, peace] = [QUEUE, PEACE].map(|name| {
-            let ms = response.headers().get(name).and_then(|ms| ms.to_str().ok()?.parse().ok());
-            Duration::from_millis(ms.unwrap_or(0))
-        });
-        let is_up = response.status().is_success();
-        response.bytes().await.ok().map(|_| Health { is_up, queue, peace })
+    async fn health(&self, relay: &Member) -> Option<Health> {
+        codec::decode(&self.exchange(relay, PING, (&self.anonymous, ""), &[]).await.ok()??).ok()
     }
 
     async fn call_as_reader(
         &self,
-        address: &str,
+        relay: &Member,
         key: &str,
         call: Bytes,
     ) -> Result<Option<Bytes>, Unreachable> {
-        let client = self.client(address, call.len())?;
-        let response = client
-            .post(format!("{address}{READ}"))
-            .bearer_auth(key)
-            .body(call)
-            .send()
-            .await
-            .map_err(failed)?;
-        match response.status() {
-            StatusCode::UNAUTHORIZED => Ok(None),
-            _ => body(response).await.map(Some),
-        }
+        self.exchange(relay, READ, (&self.anonymous, key), &call).await
     }
 
-    async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
-        let secret = self.pass().await.ok_or_else(|| unsent("a pass could not be written"))?;
-        let client = self.client(address, call.len())?;
-        let request = client.post(format!("{address}{CALL}")).bearer_auth(&secret).body(call);
-        let response = request.send().await.map_err(failed)?;
-        match response.status() {
-            StatusCode::UNAUTHORIZED => {
-                self.passes.lock().retain(|(_, pass)| pass.peek() != Some(&Some(secret.clone())));
-                Err(unsent("the relay does not know this pass; it may serve another lake"))
-            }
-            _ => body(response).await,
-        }
+    async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
+        let holder = self.pass().await.ok_or_else(|| unsent("a pass could not be written"))?;
+        self.exchange(relay, CALL, (&holder, ""), &call).await?.ok_or_else(|| {
+            let is_refused =
+                |held: &Option<_>| held.as_ref().is_some_and(|it| Arc::ptr_eq(it, &holder));
+            self.passes.lock().retain(|(_, pass)| !pass.peek().is_some_and(is_refused));
+            unanswered("the relay does not know this pass; it may serve another lake".to_owned())
+        })
     }
 }
 
-async fn body(response: Response) -> Result<Bytes, Unreachable> {
-    response.error_for_status().map_err(failed)?.bytes().await.map_err(failed)
+/// Bounded, since it may come from anyone.
+async fn body(mut response: Response) -> Result<Vec<u8>, Unreachable> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await.map_err(failed)? {
+        body.extend_from_slice(&chunk);
+        if body.len() > LARGEST_MESSAGE {
+            return Err(unanswered("an answer is too large".to_owned()));
+        }
+    }
+    Ok(body)
+}
+
+/// Whoever got the call may have passed it on to the relay, or may yet, whatever the answer says.
+fn unanswered(reason: String) -> Unreachable {
+    Unreachable { reason, may_have_arrived: true }
 }
 
 fn unsent(reason: &str) -> Unreachable {

@@ -1,9 +1,10 @@
-//! The relay over HTTP. Its logic is in [`ledgerline_log::relay`]; here are its server, its client
-//! and the passes by which one admits the other.
+//! The relay over HTTP. Its logic is in [`ledgerline_log::relay`]; here are its server, its client,
+//! and the passes and seals by which each knows the other.
 
 mod client;
 mod metrics;
 mod pass;
+mod seal;
 mod server;
 mod turnstile;
 
@@ -14,9 +15,11 @@ pub use server::{Args, serve};
 const CALL: &str = "/v1/call";
 /// The path for calls that need no pass, and only read.
 const READ: &str = "/v1/read";
+/// The path for pings, which need no pass either, so that they wait for no bucket.
+const PING: &str = "/v1/ping";
 /// The header in which `/health` says how many milliseconds calls are waiting for their turn.
 const QUEUE: &str = "ledgerline-queue-ms";
-/// The one in which it says after how many the caller may ask again.
-const PEACE: &str = "ledgerline-peace-ms";
+/// The most bytes that a call may have, or an answer.
+const LARGEST_MESSAGE: usize = 64 << 20;
 /// Larger calls have connections and room of their own, so they never hold up ordinary commits.
 const ORDINARY_CALL: u64 = 256 << 10;

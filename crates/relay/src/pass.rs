@@ -1,8 +1,8 @@
 //! Proof that a caller may write to the lake, with no secret to hand out.
 //!
-//! A writer makes up a secret and writes an empty object named by its hash. The relay admits
-//! whoever knows a secret whose object exists and is recent. A reader can list the hashes but not
-//! undo them, and a writer whose credentials are revoked is shut out when its pass runs out.
+//! A writer makes up a key pair and writes an empty object named by the public key. The relay admits
+//! whoever [seals](crate::seal) a call with a pair whose object exists and is recent. A reader can list
+//! the public keys but not use them, and a writer whose credentials are revoked is shut out when its pass runs out.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -11,31 +11,32 @@ use bytes::Bytes;
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::{Result, Time};
 use parking_lot::Mutex;
-use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
+
+use crate::seal::{Identity, PublicKey};
 
 const FOLDER: &str = "lake/passes/";
 pub const LIFETIME: Duration = Duration::from_secs(3600);
 /// Keeps strangers from turning the relay's bucket budget against it.
 const CHECKS_AT_ONCE: usize = 256;
 
-fn key(secret: &str) -> String {
-    let hash = hex::encode(Sha256::digest(secret));
-    format!("{FOLDER}{}/{hash}", &hash[..1])
+fn key(holder: PublicKey) -> String {
+    let name = hex::encode(holder);
+    format!("{FOLDER}{}/{name}", &name[..1])
 }
 
-/// Makes a new pass, and returns its secret.
-pub async fn issue(objects: &Objects) -> Result<String> {
-    let secret = format!("{:016x}{:016x}", objects.env().random(), objects.env().random());
-    objects.put(&key(&secret), Bytes::new(), Haste::Normal).await?;
-    Ok(secret)
+/// Makes a new pass, and returns its key pair.
+pub async fn issue(objects: &Objects) -> Result<Identity> {
+    let holder = Identity::generate();
+    objects.put(&key(holder.public_key()), Bytes::new(), Haste::Normal).await?;
+    Ok(holder)
 }
 
 /// Checks passes.
 pub struct Gate {
     objects: Objects,
-    /// When each pass that has been checked runs out, by key.
-    admitted: Mutex<HashMap<String, Time>>,
+    /// When each pass that has been checked runs out.
+    admitted: Mutex<HashMap<PublicKey, Time>>,
     checking: Semaphore,
 }
 
@@ -44,17 +45,16 @@ impl Gate {
         Self { objects, admitted: Mutex::default(), checking: Semaphore::new(CHECKS_AT_ONCE) }
     }
 
-    pub async fn admits(&self, secret: &str) -> Result<bool> {
-        let key = key(secret);
-        if let Some(expires) = self.admitted.lock().get(&key) {
+    pub async fn admits(&self, holder: PublicKey) -> Result<bool> {
+        if let Some(expires) = self.admitted.lock().get(&holder) {
             return Ok(self.objects.now() < *expires);
         }
         let _turn = self.checking.acquire().await;
-        let Some(pass) = self.objects.get(&key, None, Haste::Prompt).await? else {
+        let Some(pass) = self.objects.get(&key(holder), None, Haste::Prompt).await? else {
             return Ok(false);
         };
         let expires = pass.modified + LIFETIME;
-        self.admitted.lock().insert(key, expires);
+        self.admitted.lock().insert(holder, expires);
         Ok(self.objects.now() < expires)
     }
 

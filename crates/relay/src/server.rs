@@ -7,13 +7,13 @@ use axum::Router;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use futures::StreamExt;
 use ledgerline_bucket::Objects;
-use ledgerline_format::Result;
+use ledgerline_format::{Result, codec};
 use ledgerline_log::Options;
-use ledgerline_log::relay::{Health, Relay, Room};
+use ledgerline_log::relay::{Health, Member, Relay, Room};
 use ledgerline_serve::{Listen, bearer};
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
@@ -21,10 +21,10 @@ use tokio::time::{Instant, timeout};
 
 use crate::metrics::Metrics;
 use crate::pass::{self, Gate};
+use crate::seal::{Exchange, Identity};
 use crate::turnstile::Turnstile;
-use crate::{CALL, Http, ORDINARY_CALL, PEACE, QUEUE, READ};
+use crate::{CALL, Http, LARGEST_MESSAGE, ORDINARY_CALL, PING, QUEUE, READ};
 
-const LARGEST_CALL: usize = 64 << 20;
 const LARGEST_READ: usize = 1024;
 /// The bytes of all calls under way, as they were sent. The relay also bounds what they unpack to.
 const ALL_ORDINARY_CALLS: usize = 256 << 20;
@@ -49,8 +49,12 @@ pub struct Args {
     pub advertise: Option<String>,
 }
 
+/// A sealed answer, or a bare status, which a caller takes for no answer at all.
+type Answer = Result<Response, StatusCode>;
+
 struct Service {
     relay: Relay,
+    identity: Identity,
     gate: Gate,
     metrics: Metrics,
     calls: Semaphore,
@@ -66,12 +70,13 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
     let server = args.listen.bind(true).await?;
     let address = args.advertise.unwrap_or_else(|| server.url());
     ledgerline_bucket::refuse_credentials(&address)?;
-    let network = Http::new(objects.clone());
-    let relay =
-        Relay::new(objects.clone(), Options::default(), network, address.trim_end_matches('/'));
+    let (address, identity) = (address.trim_end_matches('/').to_owned(), Identity::generate());
+    let me = Member { address, public_key: identity.public_key() };
+    let relay = Relay::new(objects.clone(), Options::default(), Http::new(objects.clone()), me);
     let (metrics, registry) = Metrics::new(relay.logs().clone());
     let service = Arc::new(Service {
         relay,
+        identity,
         gate: Gate::new(objects.clone()),
         metrics,
         calls: Semaphore::new(CALLS_AT_ONCE),
@@ -83,6 +88,7 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
     let routes = Router::new()
         .route(CALL, post(call))
         .route(READ, post(read))
+        .route(PING, post(ping))
         .route("/health", get(health))
         .route("/metrics", ledgerline_serve::metrics(registry))
         .with_state(service.clone());
@@ -109,69 +115,87 @@ async fn tidy_passes(gate: &Gate, objects: &Objects) -> std::convert::Infallible
     }
 }
 
+/// For monitors. Writers believe only [`ping`].
 async fn health(State(service): State<Arc<Service>>) -> impl IntoResponse {
-    let queue = service.call_turnstile.queue().max(service.read_turnstile.queue());
-    let Health { is_up, queue, peace } = service.relay.health(queue).await;
+    let Health { is_up, queue, .. } = service.health().await;
     let (status, text) = ledgerline_serve::health(is_up);
-    let spans = [(QUEUE, queue), (PEACE, peace)];
-    (status, spans.map(|(name, span)| (name, span.as_millis().to_string())), text)
+    (status, [(QUEUE, queue.as_millis().to_string())], text)
 }
 
-async fn call(
-    State(service): State<Arc<Service>>,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Bytes, StatusCode> {
+async fn ping(State(service): State<Arc<Service>>, headers: HeaderMap) -> Answer {
+    let (exchange, _) = service.accept(&headers, PING)?;
+    answer(&exchange, &codec::encode(&service.health().await))
+}
+
+async fn call(State(service): State<Arc<Service>>, headers: HeaderMap, body: Body) -> Answer {
     let began = Instant::now();
-    let Ok(_place) = service.calls.try_acquire() else { return Ok(service.turn_away()) };
-    let secret = bearer(&headers).ok_or_else(|| service.refuse())?;
-    match service.gate.admits(secret).await {
+    let (exchange, _) = service.accept(&headers, CALL)?;
+    let Ok(_place) = service.calls.try_acquire() else { return service.turn_away(&exchange) };
+    match service.gate.admits(exchange.peer()).await {
         Ok(true) => {}
-        Ok(false) => return Err(service.refuse()),
-        Err(_) => return Ok(service.turn_away()),
+        Ok(false) => return service.refuse(&exchange),
+        Err(_) => return service.turn_away(&exchange),
     }
-    let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(LARGEST_CALL as u64);
+    let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(LARGEST_MESSAGE as u64);
     let Some(_room) = service.room.take(bytes) else {
         // A caller that is cut off while it sends would take the relay for dead.
         let _ = timeout(UPLOAD_TIMEOUT, body.into_data_stream().count()).await;
-        return Ok(service.turn_away());
+        return service.turn_away(&exchange);
     };
-    let call = receive(body, LARGEST_CALL).await?;
+    let call = receive(&exchange, body, LARGEST_MESSAGE).await?;
     service.call_turnstile.pass().await;
     let reply = service.relay.serve(&call).await;
     service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());
-    Ok(reply)
+    answer(&exchange, &reply)
 }
 
-async fn read(
-    State(service): State<Arc<Service>>,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Bytes, StatusCode> {
+async fn read(State(service): State<Arc<Service>>, headers: HeaderMap, body: Body) -> Answer {
+    let (exchange, shown) = service.accept(&headers, READ)?;
     // Comparing hashes takes no longer for a nearer guess.
-    let shown = bearer(&headers).map(Sha256::digest);
-    if !service.relay.reader_keys().any(|key| Some(Sha256::digest(key)) == shown) {
-        return Err(service.refuse());
+    let shown = Sha256::digest(shown);
+    if !service.relay.reader_keys().any(|key| Sha256::digest(key) == shown) {
+        return service.refuse(&exchange);
     }
-    let Ok(_place) = service.reads.try_acquire() else { return Ok(service.turn_away()) };
-    let call = receive(body, LARGEST_READ).await?;
+    let Ok(_place) = service.reads.try_acquire() else { return service.turn_away(&exchange) };
+    let call = receive(&exchange, body, LARGEST_READ).await?;
     service.read_turnstile.pass().await;
-    service.relay.serve_reader(&call).await.ok_or(StatusCode::FORBIDDEN)
+    match service.relay.serve_reader(&call).await {
+        Some(reply) => answer(&exchange, &reply),
+        None => service.refuse(&exchange),
+    }
 }
 
-async fn receive(body: Body, largest: usize) -> Result<Bytes, StatusCode> {
-    let call = timeout(UPLOAD_TIMEOUT, to_bytes(body, largest)).await;
-    call.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)
+async fn receive(exchange: &Exchange, body: Body, largest: usize) -> Result<Bytes, StatusCode> {
+    let sealed = timeout(UPLOAD_TIMEOUT, to_bytes(body, largest)).await;
+    let sealed = sealed.map_err(|_| StatusCode::REQUEST_TIMEOUT)?;
+    let sealed = sealed.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?;
+    exchange.open(sealed.into()).ok_or(StatusCode::BAD_REQUEST)
+}
+
+fn answer(exchange: &Exchange, reply: &[u8]) -> Answer {
+    exchange.seal(reply).map(Bytes::into_response).ok_or(StatusCode::INTERNAL_SERVER_ERROR)
 }
 
 impl Service {
-    fn refuse(&self) -> StatusCode {
-        self.metrics.unauthorized.inc();
-        StatusCode::UNAUTHORIZED
+    async fn health(&self) -> Health {
+        self.relay.health(self.call_turnstile.queue().max(self.read_turnstile.queue())).await
     }
 
-    fn turn_away(&self) -> Bytes {
+    fn accept(&self, headers: &HeaderMap, path: &str) -> Result<(Exchange, Bytes), StatusCode> {
+        bearer(headers).and_then(|ticket| self.identity.accept(ticket, path)).ok_or_else(|| {
+            self.metrics.unauthorized.inc();
+            StatusCode::UNAUTHORIZED
+        })
+    }
+
+    /// A refusal is an empty answer. It is sealed, so that nobody else can make a writer drop its pass.
+    fn refuse(&self, exchange: &Exchange) -> Answer {
+        self.metrics.unauthorized.inc();
+        Ok((StatusCode::FORBIDDEN, answer(exchange, &[])?).into_response())
+    }
+
+    fn turn_away(&self, exchange: &Exchange) -> Answer {
         self.metrics.overloaded.inc();
-        Relay::busy()
+        answer(exchange, &Relay::busy())
     }
 }

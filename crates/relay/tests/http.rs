@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "tests")]
 
+mod running;
 #[path = "../../log/tests/world/mod.rs"]
 mod world;
 
@@ -10,51 +11,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
-use ledgerline_bucket::{Bucket, Env, Memory, Objects, Policy};
+use ledgerline_bucket::{Bucket, Env, Memory};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{DataFile, Location, LogId, TableId, layout};
 use ledgerline_log::relay::{Network, roster};
-use ledgerline_log::{Logs, Options, Via};
-use ledgerline_relay::{Args, Http, serve};
-use ledgerline_serve::Listen;
+use ledgerline_relay::Http;
 use reqwest::StatusCode;
-use tokio::sync::oneshot;
+use running::{objects, start, writer};
 use world::{Process, edit};
-
-struct Running {
-    memory: Arc<Memory>,
-    bucket: Arc<Faulty>,
-    url: String,
-    stop: oneshot::Sender<()>,
-    stopped: tokio::task::JoinHandle<ledgerline_format::Result<()>>,
-}
-
-fn objects(bucket: Arc<dyn Bucket>) -> Objects {
-    Objects::new(bucket, Env::system(), Policy::default())
-}
-
-async fn start() -> Running {
-    let memory = Arc::new(Memory::new(Env::system()));
-    let bucket = Faulty::new(memory.clone(), Env::system(), Faults::default());
-    let (stop, stopping) = oneshot::channel();
-    let args = Args { listen: Listen::loopback(), advertise: None };
-    let stopped =
-        tokio::spawn(serve(objects(bucket.clone()), args, async { drop(stopping.await) }));
-    loop {
-        if let Some(relay) = roster(&objects(memory.clone())).await.unwrap().pop() {
-            return Running { memory, bucket, url: relay.address, stop, stopped };
-        }
-        tokio::time::sleep(Duration::from_millis(5)).await;
-    }
-}
-
-fn writer(memory: &Arc<Memory>) -> Process {
-    let bucket = Faulty::new(memory.clone(), Env::system(), Faults::default());
-    let objects = objects(bucket.clone());
-    let network: Arc<dyn Network> = Http::new(objects.clone());
-    let options = Options { via: Via::Relay, network: Some(network), ..Options::default() };
-    Process { logs: Logs::new(objects, options), bucket }
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn it_is_found_through_the_bucket_and_leaves_the_roster_when_stopped() {
@@ -67,8 +31,12 @@ async fn it_is_found_through_the_bucket_and_leaves_the_roster_when_stopped() {
     assert_eq!(versions, [2, 1]);
     assert_eq!(me.logs.stats().won.load(Relaxed), 0);
 
-    let metrics =
-        reqwest::get(format!("{}/metrics", relay.url)).await.unwrap().text().await.unwrap();
+    let metrics = reqwest::get(format!("{}/metrics", relay.member.address))
+        .await
+        .unwrap()
+        .text()
+        .await
+        .unwrap();
     assert!(metrics.contains("ledgerline_relay_positions_won_total"), "{metrics}");
     relay.stop.send(()).unwrap();
     relay.stopped.await.unwrap().unwrap();
@@ -81,7 +49,7 @@ async fn only_someone_who_can_write_to_the_lake_gets_in() {
     writer(&relay.memory).create("t").await;
     let passes = relay.memory.list("lake/passes/", None).await.unwrap();
     let listed = passes[0].key.rsplit('/').next().unwrap();
-    let post = || reqwest::Client::new().post(format!("{}/v1/call", relay.url));
+    let post = || reqwest::Client::new().post(format!("{}/v1/call", relay.member.address));
     for request in [post(), post().bearer_auth("guess"), post().bearer_auth(listed)] {
         assert_eq!(request.send().await.unwrap().status(), StatusCode::UNAUTHORIZED);
     }
@@ -90,18 +58,19 @@ async fn only_someone_who_can_write_to_the_lake_gets_in() {
     read_only
         .script(|verb, _| (!matches!(verb, Verb::Get | Verb::List)).then_some(Fault::Rejected));
     let another_lake = Arc::new(Memory::new(Env::system()));
-    for bucket in [read_only as Arc<dyn Bucket>, another_lake] {
-        let refused = Http::new(objects(bucket)).call(&relay.url, "x".into()).await.unwrap_err();
-        assert!(!refused.may_have_arrived);
-    }
+    let call = async |bucket: Arc<dyn Bucket>| {
+        Http::new(objects(bucket)).call(&relay.member, "x".into()).await.unwrap_err()
+    };
+    assert!(!call(read_only).await.may_have_arrived);
+    assert!(call(another_lake).await.reason.contains("does not know this pass"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn junk_and_giant_calls_do_no_harm() {
     let relay = start().await;
     let http = Http::new(objects(relay.memory.clone()));
-    http.call(&relay.url, "junk".into()).await.unwrap();
-    http.call(&relay.url, vec![0; 65 << 20].into()).await.unwrap_err();
+    http.call(&relay.member, "junk".into()).await.unwrap();
+    http.call(&relay.member, vec![0; 65 << 20].into()).await.unwrap_err();
     writer(&relay.memory).create("t").await;
 }
 
@@ -166,14 +135,16 @@ async fn someone_who_can_only_read_the_lake_may_look_up_names_and_no_more() {
         const KIND: u8 = b'c';
     }
     let Roster { key } = objects(relay.memory.clone()).read_named(layout::ROSTER).await.unwrap();
-    for (path, key, call, status) in [
-        ("read", key.as_str(), Call::Find("t".into()), StatusCode::OK),
-        ("read", "guess", Call::Find("t".into()), StatusCode::UNAUTHORIZED),
-        ("read", &key, Call::Announce(LogId::Lake), StatusCode::FORBIDDEN),
-        ("call", &key, Call::Announce(LogId::Lake), StatusCode::UNAUTHORIZED),
+    let http = Http::new(objects(relay.memory.clone()));
+    for (key, call, is_answered) in [
+        (key.as_str(), Call::Find("t".into()), true),
+        ("guess", Call::Find("t".into()), false),
+        (&key, Call::Announce(LogId::Lake), false),
     ] {
-        let post = reqwest::Client::new().post(format!("{}/v1/{path}", relay.url));
-        let response = post.bearer_auth(key).body(codec::encode(&call)).send().await.unwrap();
-        assert_eq!(response.status(), status, "{path}");
+        let answer = http.call_as_reader(&relay.member, key, codec::encode(&call)).await;
+        assert_eq!(answer.unwrap().is_some(), is_answered);
     }
+    let post = reqwest::Client::new().post(format!("{}/v1/call", relay.member.address));
+    let response = post.bearer_auth(key).body(codec::encode(&Call::Announce(LogId::Lake))).send();
+    assert_eq!(response.await.unwrap().status(), StatusCode::UNAUTHORIZED);
 }

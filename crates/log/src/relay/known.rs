@@ -217,7 +217,7 @@ impl Relays {
     /// A relay is left only for doing worse than the bucket. When the store, the network or this
     /// process is what is slow, every writer would leave at once, and make it slower.
     async fn judge(&self, relay: &Member) -> Health {
-        let mut health = pin!(self.network.health(&relay.address));
+        let mut health = pin!(self.network.health(relay));
         let answer = match timeout(PING_TIMEOUT, &mut health).await {
             Ok(answer) => answer,
             Err(_) => tokio::select! {
@@ -253,14 +253,14 @@ impl Relays {
         };
         tokio::select! {
             biased;
-            health = self.network.health(&relay.address) => health.is_none(),
+            health = self.network.health(relay) => health.is_none(),
             () = outwait => true,
         }
     }
 
     /// Whether a relay can reach the bucket, unless it is silent.
     async fn ask_health(&self, relay: &Member) -> Option<bool> {
-        Some(timeout(BUCKET_TIMEOUT, self.network.health(&relay.address)).await.ok()??.is_up)
+        Some(timeout(BUCKET_TIMEOUT, self.network.health(relay)).await.ok()??.is_up)
     }
 
     /// Whether the bucket answers. If so, waits about as long again, so that a relay has had twice its time.
@@ -341,10 +341,10 @@ impl Relays {
     }
 
     async fn send(&self, relay: &Member, call: &Call) -> Result<Bytes, Unreachable> {
-        let (address, bytes) = (&relay.address, codec::encode(call));
-        let Call::Find(_) = call else { return self.network.call(address, bytes).await };
+        let bytes = codec::encode(call);
+        let Call::Find(_) = call else { return self.network.call(relay, bytes).await };
         let key = self.keys().next().unwrap_or_default();
         let refused = || codec::encode(&Reply::Failed("the roster's key has changed".to_owned()));
-        Ok(self.network.call_as_reader(address, &key.0, bytes).await?.unwrap_or_else(refused))
+        Ok(self.network.call_as_reader(relay, &key.0, bytes).await?.unwrap_or_else(refused))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A relay holds nothing that is not in the bucket, and it is only ever one more racing committer.
 //! So everything here, from the roster to the choice of a relay, may be wrong at no cost but time.
-//! This module has the logic; a [`Network`] carries its bytes.
+//! Only its answers are believed, and so a [`Network`] must prove where they come from.
+//! This module has the logic, and no sockets.
 
 mod contact;
 mod intake;
@@ -31,35 +32,35 @@ use crate::read::Description;
 /// A relay whose calls wait longer than this for it is overloaded.
 const LONG_QUEUE: Duration = Duration::from_millis(250);
 
-/// Carries calls to relays.
+/// Carries calls to relays. A reply that it returns must be that very relay's, to that very call.
 #[async_trait]
 pub trait Network: Debug + Send + Sync + 'static {
-    /// Hands `call` to [`Relay::serve`] at `address`, and returns its reply. May hang for ever.
-    async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable>;
+    /// Hands `call` to [`Relay::serve`] at `relay`, and returns its reply. May hang for ever.
+    async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable>;
 
     /// The same, to [`Relay::serve_reader`], for a caller who may be unable to write to the lake and
     /// shows the roster's key. None if the key is refused.
     async fn call_as_reader(
         &self,
-        address: &str,
+        relay: &Member,
         _key: &str,
         call: Bytes,
     ) -> Result<Option<Bytes>, Unreachable> {
-        self.call(address, call).await.map(Some)
+        self.call(relay, call).await.map(Some)
     }
 
-    /// What [`Relay::health`] says at `address`, unless it cannot be asked. May hang for ever.
+    /// What [`Relay::health`] says at `relay`, unless it cannot be asked. May hang for ever.
     ///
     /// This must not wait on the bucket, or a slow store would pass for the death of every relay.
-    async fn health(&self, address: &str) -> Option<Health> {
-        let reply = self.call(address, codec::encode(&Call::Ping)).await.ok()?;
+    async fn health(&self, relay: &Member) -> Option<Health> {
+        let reply = self.call(relay, codec::encode(&Call::Ping)).await.ok()?;
         let is_up = matches!(codec::decode(&reply).ok()?, Reply::Ready);
         Some(Health { is_up, ..Health::default() })
     }
 }
 
 /// A relay's answer to a ping.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Health {
     /// Whether it is serving, and can reach the bucket.
     pub is_up: bool,
@@ -114,6 +115,10 @@ enum Reply {
     Gone,
     /// Try elsewhere.
     Failed(String),
+}
+
+impl Framed for Health {
+    const KIND: u8 = b'p';
 }
 
 impl Framed for Call {

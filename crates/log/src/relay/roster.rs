@@ -14,6 +14,9 @@ const KEY_LIFE: Duration = Duration::from_secs(1800);
 pub struct Member {
     /// Where to call it. A restarted relay gets its tables back by having the same address.
     pub address: String,
+    /// What tells this process from whatever else may listen there. Each start makes a new one.
+    #[serde(with = "serde_bytes")]
+    pub public_key: [u8; 32],
 }
 
 impl Member {

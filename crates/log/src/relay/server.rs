@@ -43,14 +43,8 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// A relay that others call at `address`. It serves once [`Self::run`] has reached the bucket.
-    pub fn new(
-        objects: Objects,
-        options: Options,
-        network: Arc<dyn Network>,
-        address: &str,
-    ) -> Self {
-        let me = Member { address: address.to_owned() };
+    /// A relay that is listed as `me`. It serves once [`Self::run`] has reached the bucket.
+    pub fn new(objects: Objects, options: Options, network: Arc<dyn Network>, me: Member) -> Self {
         let relays = Relays::new(objects.clone(), network, Some(me.clone()));
         let options = Options { via: Via::Auto, ..options };
         let logs = Logs::with_relays(objects, options, Some(relays.clone()));
@@ -83,14 +77,16 @@ impl Relay {
             || self.is_listed.load(Relaxed) && self.relays.reaches_bucket(PROBE_TIMEOUT).await
     }
 
-    /// Keeps itself on the roster and dead peers off it. Returns only if the bucket rejects it.
+    /// Keeps itself on the roster and dead peers off it. Returns only if it cannot start, as with
+    /// wrong credentials. Once it has started it outlasts any trouble, which may well pass.
     pub async fn run(&self) -> Error {
         let mut silent = BTreeMap::new();
         loop {
             match self.beat(&mut silent).await {
                 Ok(()) => {}
                 Err(Error::Unavailable(why)) => tracing::warn!(why, "the bucket is out of reach"),
-                Err(error) => return error,
+                Err(error) if !self.is_listed.load(Relaxed) => return error,
+                Err(error) => tracing::error!(%error, "the relay cannot use the bucket"),
             }
             sleep(BEAT).await;
         }
@@ -100,8 +96,11 @@ impl Relay {
         let objects = self.logs.objects();
         objects.prepare_to_write().await?;
         let listed = self.relays.read_roster().await?;
-        let is_kept =
-            |peer: &&Member| silent.get(peer).is_none_or(|at| at.elapsed() < STRIKE_AFTER);
+        // An entry with this address and another key is that of an earlier start.
+        let is_kept = |peer: &&Member| {
+            peer.address != self.me.address
+                && silent.get(peer).is_none_or(|at| at.elapsed() < STRIKE_AFTER)
+        };
         let mut members: Vec<_> =
             listed.relays.iter().filter(is_kept).chain([&self.me]).cloned().collect();
         members.sort();

@@ -16,7 +16,7 @@ use ledgerline_format::{
     Basis, Bounds, Change, ColumnBounds, DataFile, Definition, Location, Operation, Result,
     TableId, Value,
 };
-use ledgerline_log::relay::{Health, Network, Relay, Unreachable};
+use ledgerline_log::relay::{Health, Member, Network, Relay, Unreachable};
 use ledgerline_log::{Edit, Logs, Options, Saved, Via};
 use ledgerline_manifest::{attach_ids, attach_keys};
 use parking_lot::Mutex;
@@ -72,7 +72,8 @@ impl World {
 
     pub async fn start_relay(&self, address: &str) -> Arc<Relay> {
         let (objects, bucket) = self.objects();
-        let relay = Arc::new(Relay::new(objects, Options::default(), self.wires.clone(), address));
+        let me = Member { address: address.to_owned(), public_key: [0; 32] };
+        let relay = Arc::new(Relay::new(objects, Options::default(), self.wires.clone(), me));
         let running = relay.clone();
         let beat = tokio::spawn(async move { drop(running.run().await) });
         let host = Host { relay: relay.clone(), bucket, beat };
@@ -242,19 +243,19 @@ impl Wires {
 
 #[async_trait]
 impl Network for Wires {
-    async fn health(&self, address: &str) -> Option<Health> {
+    async fn health(&self, to: &Member) -> Option<Health> {
         self.pings.fetch_add(1, Ordering::Relaxed);
         let queue = *self.queue.lock();
-        Some(self.carry(address, async |relay| relay.health(queue).await).await)
+        Some(self.carry(&to.address, async |relay| relay.health(queue).await).await)
     }
 
-    async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
+    async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         self.calls.fetch_add(1, Ordering::Relaxed);
         let queue = *self.queue.lock();
         if !queue.is_zero() {
             sleep(queue).await;
         }
-        Ok(self.carry(address, async |relay| relay.serve(&call).await).await)
+        Ok(self.carry(&to.address, async |relay| relay.serve(&call).await).await)
     }
 }
 

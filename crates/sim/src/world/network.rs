@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledgerline_log::relay::{Network, Unreachable};
+use ledgerline_log::relay::{Member, Network, Unreachable};
 use tokio::time::{Instant, sleep};
 
 use super::{Process, Role};
@@ -16,7 +16,7 @@ const EXPOSURE: f64 = 0.1;
 
 #[async_trait]
 impl Network for Process {
-    async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
+    async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         let (world, rate) = (&self.world, self.world.plan.hazards.bad_calls);
         let broken =
             |may_have_arrived| Unreachable { reason: "simulated".into(), may_have_arrived };
@@ -25,10 +25,13 @@ impl Network for Process {
         }
         sleep(millis(1)).await;
         let mut listeners = world.living();
-        listeners.retain(|other| address.parse().is_ok_and(|at| other.role == Role::Relay(at)));
+        listeners.retain(|other| to.address.parse().is_ok_and(|at| other.role == Role::Relay(at)));
         let Some(relay) = world.dice.pick(&listeners) else { return Err(broken(false)) };
         if is_severed(self, &relay) {
             return pending().await;
+        }
+        if relay.public_key() != to.public_key {
+            return Err(broken(true));
         }
         if world.strikes(rate) {
             world.count("fault: call delivered late");

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use ledgerline_bucket::testing::Verb;
 use ledgerline_bucket::{Bucket, Creation, Env, Failure, Listed, Object, Objects, Policy};
 use ledgerline_format::Time;
-use ledgerline_log::relay::Relay;
+use ledgerline_log::relay::{Member, Relay};
 use ledgerline_log::{Logs, Options, Via};
 use ledgerline_manifest::Shape;
 use parking_lot::Mutex;
@@ -82,10 +82,16 @@ impl Process {
     }
 
     pub fn open_relay(self: &Arc<Self>, address: u64) -> Arc<Relay> {
-        let relay = Relay::new(self.objects(), self.options(), self.clone(), &address.to_string());
+        let me = Member { address: address.to_string(), public_key: self.public_key() };
+        let relay = Relay::new(self.objects(), self.options(), self.clone(), me);
         let relay = Arc::new(relay);
         self.relay.get_or_init(|| Arc::downgrade(&relay));
         relay
+    }
+
+    /// Stands for the key that a relay makes when it starts.
+    pub(super) fn public_key(&self) -> [u8; 32] {
+        std::array::from_fn(|at| self.number.to_le_bytes()[at % 8])
     }
 
     fn objects(self: &Arc<Self>) -> Objects {

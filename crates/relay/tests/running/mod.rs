@@ -1,0 +1,61 @@
+//! A relay on a real socket, and writers that call it.
+
+#![allow(dead_code, reason = "each test file uses a part")]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_bucket::testing::{Faults, Faulty};
+use ledgerline_bucket::{Bucket, Env, Memory, Objects, Policy};
+use ledgerline_log::relay::{Member, Network, roster};
+use ledgerline_log::{Logs, Options, Via};
+use ledgerline_relay::{Args, Http, serve};
+use ledgerline_serve::Listen;
+use tokio::sync::oneshot;
+
+use crate::world::Process;
+
+pub struct Running {
+    pub memory: Arc<Memory>,
+    pub bucket: Arc<Faulty>,
+    pub member: Member,
+    pub stop: oneshot::Sender<()>,
+    pub stopped: tokio::task::JoinHandle<ledgerline_format::Result<()>>,
+}
+
+pub fn objects(bucket: Arc<dyn Bucket>) -> Objects {
+    Objects::new(bucket, Env::system(), Policy::default())
+}
+
+/// The only relay of a new lake.
+pub async fn start() -> Running {
+    let args = Args { listen: Listen::loopback(), advertise: None };
+    start_with(Arc::new(Memory::new(Env::system())), args).await
+}
+
+pub async fn start_with(memory: Arc<Memory>, args: Args) -> Running {
+    let listed = async || roster(&objects(memory.clone())).await.unwrap();
+    let before = listed().await;
+    let bucket = Faulty::new(memory.clone(), Env::system(), Faults::default());
+    let (stop, stopping) = oneshot::channel();
+    let stopped =
+        tokio::spawn(serve(objects(bucket.clone()), args, async { drop(stopping.await) }));
+    loop {
+        if let Some(member) = listed().await.into_iter().find(|it| !before.contains(it)) {
+            return Running { memory, bucket, member, stop, stopped };
+        }
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// A process that commits only through relays.
+pub fn writer(memory: &Arc<Memory>) -> Process {
+    process(memory, Options { via: Via::Relay, ..Options::default() })
+}
+
+pub fn process(memory: &Arc<Memory>, options: Options) -> Process {
+    let bucket = Faulty::new(memory.clone(), Env::system(), Faults::default());
+    let objects = objects(bucket.clone());
+    let network: Arc<dyn Network> = Http::new(objects.clone());
+    Process { logs: Logs::new(objects, Options { network: Some(network), ..options }), bucket }
+}
