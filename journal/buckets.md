@@ -27,7 +27,7 @@ the same name and inode. The tests record which folders were synced; they do not
 `object_store` 0.14 reports a missing bucket and a missing key alike, and keeps the HTTP status private. To a log,
 a 404 means "this is the head", so a mistyped bucket would have read as an empty lake. Matching on error text
 would break silently on an upgrade. Instead a thin HTTP layer under `object_store` reads the status and error code
-first. Anything not clearly a refusal counts as transient, since only a refusal proves that a put will never land.
+first. Anything not clearly a refusal counts as transient.
 
 ## Several endpoints
 
@@ -35,3 +35,18 @@ A signature covers the host, so each endpoint has its own client. Plain rotation
 endpoint that is stuck, and a frozen server never fails, so counting failures does not find it. The choice
 therefore avoids, in order: an endpoint that owes answers and has given none for 400 ms, one that failed in the
 last second, and one that already has a request for the same key.
+
+## Refusals that pass
+
+A 400 or a 403 was first taken as final, and as proof that a put would never land. Both were wrong. One `ExpiredToken` ended a relay, since its
+loop stopped at any error but "unavailable"; and one node with a wrong clock, which answers `RequestTimeTooSkewed`, was never avoided.
+And a proxy that sends a put twice can have the second copy refused after the first has landed.
+
+| Option | Trouble |
+|---|---|
+| Add the codes that pass to a list | Never complete, and `ExpiredToken` may as well last |
+| Retry a refusal like any failure | Wrong credentials take the whole patience, 30 s, to be reported |
+| **Retry, on other endpoints too, until refusals have lasted 2 s** | Wrong credentials take 2 s and more to be reported |
+
+The committer no longer counts a refused segment as unsent. The price is that credentials which expire between a commit's upload and its segment
+give "unknown" where they gave the store's reason, which is now only logged. A process that may not write at all still learns so before it sends anything.

@@ -97,7 +97,8 @@ pub enum Failure {
     /// Trying again may work.
     #[error("the bucket did not answer: {0}")]
     Transient(String),
-    /// The request had no effect and never will: wrong credentials, or no such bucket.
+    /// The store said no, as to wrong credentials. Another node, or a later try, may say yes. Nor
+    /// does it prove that a write had no effect: a proxy may have sent it twice.
     #[error("the bucket refused the request: {0}")]
     Rejected(String),
 }

@@ -57,6 +57,8 @@ pub struct Plan {
     pub stuck: Duration,
     /// When to stop sending and waiting.
     pub deadline: Instant,
+    /// How long refusals must go on to be believed.
+    pub lasting_refusal: Duration,
     /// Where to note how long they took, if their size makes them typical.
     pub latency: Option<Arc<Latency>>,
 }
@@ -76,32 +78,25 @@ where
     let (mut delay, mut backoff) = (plan.delay, FIRST_BACKOFF);
     let mut next_copy = Instant::now() + delay;
     let mut next_free_copy = Instant::now() + plan.stuck;
-    let mut failure = None;
+    let mut failures = Failures::default();
     plan.budget.earn();
     loop {
         tokio::select! {
             biased;
             Some(finished) = in_flight.next() => match finished {
                 Ok(Ok(answer)) => return Ok(answer),
-                // An earlier copy may still land, so the whole is no longer a clean rejection.
-                Ok(Err(Failure::Rejected(why))) if failure.is_some() => {
-                    return Err(Failure::Transient(why));
-                }
-                Ok(Err(Failure::Rejected(why))) if in_flight.is_empty() => {
-                    return Err(Failure::Rejected(why));
-                }
-                Ok(Err(Failure::Rejected(_))) => {}
-                Ok(Err(transient)) => {
-                    failure = Some(transient);
+                Ok(Err(failure)) => {
+                    failures.note(failure);
+                    if in_flight.is_empty() && failures.has_refused_for(plan.lasting_refusal) {
+                        return Err(failures.summary(true));
+                    }
                     next_copy = Instant::now() + env.jitter(backoff);
                     next_free_copy = next_copy;
                     backoff = LONGEST_BACKOFF.min(backoff * 2);
                 }
                 Err(stopped) => return Err(Failure::Transient(stopped.to_string())),
             },
-            () = sleep_until(plan.deadline) => {
-                return Err(failure.unwrap_or_else(|| Failure::Transient("timed out".to_owned())));
-            }
+            () = sleep_until(plan.deadline) => return Err(failures.summary(in_flight.is_empty())),
             () = sleep_until(next_copy), if in_flight.len() < MOST_IN_FLIGHT => {
                 if Instant::now() < next_free_copy && !plan.budget.spend() {
                     next_copy = next_free_copy;
@@ -111,6 +106,42 @@ where
                 next_free_copy = Instant::now() + plan.stuck;
                 delay = (delay * 3).min(plan.delay + Duration::from_secs(2));
                 next_copy = Instant::now() + delay;
+            }
+        }
+    }
+}
+
+/// What went wrong with the copies so far.
+#[derive(Default)]
+struct Failures {
+    transient: Option<String>,
+    /// When the first refusal came, when the last did, and what that said.
+    refusals: Option<(Instant, Instant, String)>,
+}
+
+impl Failures {
+    fn note(&mut self, failure: Failure) {
+        match failure {
+            Failure::Transient(why) => self.transient = Some(why),
+            Failure::Rejected(why) => {
+                let now = Instant::now();
+                self.refusals = Some((self.refusals.take().map_or(now, |it| it.0), now, why));
+            }
+        }
+    }
+
+    fn has_refused_for(&self, span: Duration) -> bool {
+        self.refusals.as_ref().is_some_and(|(first, last, _)| *last - *first >= span)
+    }
+
+    /// A refusal only if every copy was refused, since a silent node might have agreed.
+    fn summary(self, have_all_ended: bool) -> Failure {
+        let timed_out = || "timed out".to_owned();
+        match (self.transient.or((!have_all_ended).then(timed_out)), self.refusals) {
+            (why, None) => Failure::Transient(why.unwrap_or_else(timed_out)),
+            (None, Some((.., why))) => Failure::Rejected(why),
+            (Some(why), Some((.., refusal))) => {
+                Failure::Transient(format!("{why}, and it also refused: {refusal}"))
             }
         }
     }

@@ -75,6 +75,28 @@ async fn a_claim_has_exactly_one_winner_whatever_happens_to_the_replies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_refusal_that_passes_is_outlasted_and_one_that_lasts_is_soon_told() {
+    let (bucket, objects) = faulty(Faults { profile: Profile::S3, ..Faults::default() });
+    for fault in [Fault::Rejected, Fault::RejectedAfterEffect] {
+        let (key, until) = (format!("{fault:?}"), Instant::now() + SECOND);
+        bucket.script(move |_, _| (Instant::now() < until).then_some(fault));
+        assert!(matches!(objects.claim(&key, "x".into(), Haste::Normal).await, Ok(Claim::Won)));
+    }
+    bucket.script(|_, _| Some(Fault::Rejected));
+    let began = Instant::now();
+    assert!(matches!(objects.get("a", None, Haste::Prompt).await, Err(Error::InvalidInput(_))));
+    assert!(began.elapsed() < SECOND * 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_copies_do_not_cut_short_one_that_is_slow() {
+    let (bucket, objects) = faulty(Faults { profile: Profile::S3, ..Faults::default() });
+    let mut first = Some(Fault::Stall(SECOND * 10));
+    bucket.script(move |_, _| first.take().or(Some(Fault::Rejected)));
+    assert!(matches!(objects.claim("a", "x".into(), Haste::Copies(3)).await, Ok(Claim::Won)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bucket_that_ignores_conditions_is_refused() {
     let (_, objects) = faulty(Faults { ignores_conditions: true, ..Faults::default() });
     assert!(matches!(objects.prepare_to_write().await, Err(Error::Unsupported(_))));

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::Failure;
 
-/// How long an endpoint is avoided after a failure.
+/// How long an endpoint is avoided after a failure or a refusal. If all are, they take turns.
 const PENALTY: Duration = Duration::from_secs(1);
 /// An endpoint that owes answers and has given none for this long is avoided until it does.
 const SILENCE: Duration = Duration::from_millis(400);
@@ -60,7 +60,7 @@ impl<T> Endpoints<T> {
             let health = &all[*index];
             (
                 health.quiet_since.is_some_and(|since| now - since > SILENCE),
-                health.failed.is_some_and(|failed| now - failed < PENALTY),
+                health.failed.filter(|failed| now - *failed < PENALTY),
                 health.owed.iter().any(|owed| owed == key),
                 health.owed.len() / share,
             )
@@ -85,7 +85,7 @@ impl<T> Visit<'_, T> {
     pub fn finish<R>(&self, result: Result<R, Failure>) -> Result<R, Failure> {
         let health = &mut self.endpoints.health.lock()[self.index];
         health.quiet_since = Some(Instant::now());
-        if matches!(result, Err(Failure::Transient(_))) {
+        if result.is_err() {
             health.failed = health.quiet_since;
         }
         result
@@ -140,6 +140,18 @@ mod tests {
         assert_eq!(next_four(&endpoints, "y"), "bbbb");
         advance(PENALTY).await;
         assert_eq!(next_four(&endpoints, "y"), "aaaa");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn endpoints_that_all_refuse_take_turns() {
+        let (endpoints, mut tried) = (Endpoints::new(vec!['a', 'b', 'c'], 0), String::new());
+        for _ in 0..6 {
+            let visit = endpoints.choose("x");
+            tried.push(*visit);
+            let _ = visit.finish::<()>(Err(Failure::Rejected(String::new())));
+            advance(PENALTY / 10).await;
+        }
+        assert_eq!(tried, "abcabc");
     }
 
     #[tokio::test(start_paused = true)]

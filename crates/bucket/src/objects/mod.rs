@@ -20,6 +20,9 @@ use crate::{Bucket, Creation, Env, Failure, Latency, Listed, Lobby, Object};
 
 /// Without hedging, a request is still sent again after this long, in case its server froze.
 const STUCK: Duration = Duration::from_millis(800);
+/// A store that has refused a request for this long means it. A shorter refusal may come from one
+/// node whose clock is wrong, from a token that is being renewed, or from a throttled key service.
+const LASTING_REFUSAL: Duration = Duration::from_secs(2);
 /// A transfer slower than this is stuck.
 const SLOW_BYTES_PER_SECOND: f64 = 10e6;
 /// More wait their turn, so that a process with too much to do still has sockets, and time to answer pings.
@@ -205,8 +208,8 @@ impl Objects {
 
     /// Puts if absent, and finds out who won. Nobody else may write the same `bytes`.
     ///
-    /// Only [`Failure::Rejected`] proves that the object will never land.
-    pub async fn claim(&self, key: &str, bytes: Bytes, haste: Haste) -> Result<Claim, Failure> {
+    /// After any error, a refusal too, the object may have landed or may yet.
+    pub async fn claim(&self, key: &str, bytes: Bytes, haste: Haste) -> Result<Claim> {
         let plan = self.plan(&self.writes, haste, bytes.len() as u64);
         let won = Arc::new(AtomicBool::new(false));
         let attempt = || {
@@ -218,15 +221,14 @@ impl Objects {
                 if won.fetch_or(created, Ordering::Relaxed) || created {
                     return Ok(Claim::Won);
                 }
-                match bucket.get(&key, None).await {
-                    Ok(Some(object)) if object.bytes == bytes => Ok(Claim::Won),
-                    Ok(Some(object)) => Ok(Claim::Lost(object.bytes)),
-                    Ok(None) => Err(Failure::Transient(format!("overlapping writes to {key}"))),
-                    Err(failure) => Err(Failure::Transient(failure.to_string())),
+                match bucket.get(&key, None).await? {
+                    Some(object) if object.bytes == bytes => Ok(Claim::Won),
+                    Some(object) => Ok(Claim::Lost(object.bytes)),
+                    None => Err(Failure::Transient(format!("overlapping writes to {key}"))),
                 }
             }
         };
-        self.race(plan, attempt).await
+        Ok(self.race(plan, attempt).await?)
     }
 
     /// Deletes objects.
@@ -298,6 +300,7 @@ impl Objects {
             places: self.places.clone(),
             stuck: stuck + transfer,
             deadline: Instant::now() + self.policy.patience + transfer * 10,
+            lasting_refusal: if self.bucket.is_remote() { LASTING_REFUSAL } else { Duration::ZERO },
             latency: is_small.then(|| latency.clone()),
         }
     }

@@ -51,8 +51,10 @@ pub enum Listing {
 pub enum Fault {
     /// It fails, with no effect.
     Error,
-    /// It is refused for good, as with wrong credentials.
+    /// It is refused, as with wrong credentials.
     Rejected,
+    /// It has its effect, and is then refused, as when a proxy has sent it twice.
+    RejectedAfterEffect,
     /// It has its effect, and then fails.
     LostReply,
     /// It fails, and has its effect this much later.
@@ -184,6 +186,7 @@ impl Faulty {
         effect: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
         let injected = || Failure::Transient(format!("injected {fault:?} on {key}"));
+        let rejected = || Failure::Rejected(format!("injected on {key}"));
         let profile = self.faults.lock().profile;
         let latency = profile.draw(&self.env, verb);
         let outward = latency.mul_f64(uniform(&self.env));
@@ -191,7 +194,8 @@ impl Faulty {
         let reply = match fault {
             None | Some(Fault::Misdated(_)) => effect.await,
             Some(Fault::Error) => Err(injected()),
-            Some(Fault::Rejected) => Err(Failure::Rejected(format!("injected on {key}"))),
+            Some(Fault::Rejected) => Err(rejected()),
+            Some(Fault::RejectedAfterEffect) => effect.await.and_then(|_| Err(rejected())),
             Some(Fault::Conflict) => on_conflict.ok_or_else(injected),
             Some(Fault::LostReply) => effect.await.and_then(|_| Err(injected())),
             Some(Fault::Late(delay)) => {

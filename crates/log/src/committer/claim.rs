@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use ledgerline_bucket::{Claim, Failure};
+use ledgerline_bucket::Claim;
 use ledgerline_format::{
     Admission, Catalog, Change, Error, LogId, Position, Record, Result, Segment, Time, Write,
     admit, codec, layout,
@@ -13,7 +13,7 @@ use ledgerline_format::{
 use ledgerline_manifest::fetch;
 
 use super::load::{Load, is_giant};
-use super::{Committer, Delivery, Event, Waiter};
+use super::{Committer, Event, Waiter};
 use crate::Logs;
 use crate::read::Head;
 
@@ -21,7 +21,6 @@ use crate::read::Head;
 struct Draft {
     segment: Segment,
     head: Head,
-    deliveries: Vec<Delivery>,
     /// Whether this is the first claim of a position that this committer holds.
     is_held: bool,
 }
@@ -42,7 +41,7 @@ impl Draft {
 
 pub(super) struct Claimed {
     draft: Draft,
-    result: Result<Claim, Failure>,
+    result: Result<Claim>,
 }
 
 impl Committer {
@@ -86,7 +85,7 @@ impl Committer {
         head.state.begin(&segment);
         // Moving the horizon answers requests without a record, but only if it reaches the log.
         let moves_horizon = head.state.catalog.horizon() > horizon;
-        let mut draft = Draft { segment, head, deliveries: Vec::new(), is_held: false };
+        let mut draft = Draft { segment, head, is_held: false };
         for verdict in self.parts.known_for(&draft.head.state) {
             draft.push(Record::Note(verdict));
         }
@@ -106,7 +105,6 @@ impl Committer {
             match admit(&draft.head.state, &draft.head.tail, &waiter.request) {
                 Admission::Append(record) if load.has_room(&record) && waiter.delivery().send() => {
                     load.add(&record);
-                    draft.deliveries.push(waiter.delivery());
                     draft.push(record);
                     draft.push_verdicts(Catalog::in_turn);
                 }
@@ -143,12 +141,7 @@ impl Committer {
         match result {
             Ok(Claim::Won) => self.won(draft),
             Ok(Claim::Lost(bytes)) => self.lost(&bytes),
-            Err(failure) => {
-                if matches!(failure, Failure::Rejected(_)) {
-                    draft.deliveries.iter().for_each(Delivery::bounced);
-                }
-                self.stumble(&failure.into());
-            }
+            Err(error) => self.stumble(&error),
         }
     }
 

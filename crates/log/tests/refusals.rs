@@ -1,0 +1,59 @@
+//! A bucket that refuses requests for a while, as when a token has expired.
+
+#![allow(clippy::unwrap_used)]
+
+mod world;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_format::Error;
+use ledgerline_log::relay::{Member, Relay};
+use ledgerline_log::{Options, Via};
+use tokio::time::{sleep, timeout};
+use world::{Wires, World};
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_landed_and_was_refused_is_not_called_unsaved() {
+    let world = World::new(Profile::S3, 1);
+    let me = world.process(Via::Direct);
+    let table = me.create("a").await;
+    let mut has_expired = false;
+    me.bucket.script(move |verb, key| {
+        if has_expired {
+            return Some(Fault::Rejected);
+        }
+        has_expired = verb == Verb::Create && key.contains("/log/");
+        has_expired.then_some(Fault::RejectedAfterEffect)
+    });
+    let ended = me.append(&[table]).await;
+    let Err(Error::CommitUnknown(id)) = ended else { panic!("{ended:?}") };
+    assert!(world.process(Via::Direct).logs.resolve(id).await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_relay_that_cannot_start_is_ended_by_refusals() {
+    let host = World::new(Profile::S3, 1).process(Via::Direct);
+    let me = Member { address: "x".to_owned(), public_key: [0; 32] };
+    let wires = Arc::new(Wires::default());
+    let relay = Relay::new(host.logs.objects().clone(), Options::default(), wires, me);
+    let refuse = |fault| host.bucket.script(move |_, _| fault);
+
+    refuse(Some(Fault::Rejected));
+    let ended = timeout(Duration::from_secs(5), relay.run()).await.unwrap();
+    assert!(matches!(ended, Error::InvalidInput(_)), "{ended}");
+
+    let turns = async {
+        for fault in [None, Some(Fault::Rejected), None] {
+            refuse(fault);
+            sleep(Duration::from_secs(60)).await;
+            assert_eq!(relay.health(Duration::ZERO).await.is_up, fault.is_none());
+        }
+    };
+    tokio::select! {
+        biased;
+        () = turns => {}
+        error = relay.run() => panic!("{error}"),
+    }
+}
