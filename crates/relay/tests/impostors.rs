@@ -125,7 +125,7 @@ async fn a_relay_that_starts_again_on_its_port_gets_its_writers_back() {
     let old = first.member.clone();
     drop(kill(first).await);
     let second = start_with(memory.clone(), Args { listen, advertise: None }).await;
-    assert_eq!(roster(&objects(memory.clone())).await.unwrap(), [second.member.clone()]);
+    assert_eq!(roster(&objects(memory.clone())).await.unwrap(), [second.member]);
     assert!(http.health(&old).await.is_none());
     assert_eq!(me.append(&[table]).await.unwrap().marks[0].version, 1);
     assert_eq!(me.logs.stats().won.load(Relaxed), 0);
