@@ -1,6 +1,7 @@
 """Transactional tables on plain object storage. Start with `open`."""
 
 from . import _native
+from ._convert import lit
 from ._lake import Lake, open
 from ._read import Changes, Result, Scan, Snapshot, TableView
 from ._records import Commit, HistoryEntry, Pin, Settings, Staged, WriterState
@@ -52,5 +53,6 @@ __all__ = [
     "VacuumReport",
     "VerifyReport",
     "WriterState",
+    "lit",
     "open",
 ]

@@ -6,12 +6,13 @@ megabytes, and a machine may run hundreds of writers.
 
 from __future__ import annotations
 
-import math
 import numbers
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
+from fractions import Fraction
 from typing import Any, Protocol, TypeAlias
 
 from . import _native
@@ -39,8 +40,18 @@ Rows: TypeAlias = (
 )
 """Any Arrow stream, a dict of columns, a list of rows, or an iterable of frames or batches."""
 
-Assignments: TypeAlias = Mapping[str, str | float | None]
-"""New values by column: SQL expressions, or plain numbers, booleans and None."""
+Assignments: TypeAlias = Mapping[str, object]
+"""New values by column. A string is a SQL expression, and anything else stands for itself."""
+
+
+@dataclass(frozen=True)
+class Literal:
+    value: object
+
+
+def lit(value: object) -> Literal:
+    """A value that `update` stores as it is. Only a string needs this, as a bare one is SQL."""
+    return Literal(value)
 
 
 def streams(rows: Any) -> Iterator[object]:
@@ -171,23 +182,20 @@ def optional_condition(where: str | None) -> str | None:
     return None if where is None else condition(where)
 
 
-def assignments(values: Assignments) -> list[tuple[str, str]]:
-    """Text is SQL already. Numbers, booleans and None stand for themselves."""
+def assignments(values: Assignments) -> list[tuple[str, object]]:
+    """Each column's SQL, or else the capsule of a stream of its one value."""
 
-    def sql(value: object) -> str:
-        if value is None or isinstance(value, str):
-            return "NULL" if value is None else value
-        if isinstance(value, Decimal) and value.is_finite():
-            return f"{value:f}"  # With an exponent, it would be read as a float.
-        if isinstance(value, numbers.Integral):
-            return str(value)
-        if isinstance(value, numbers.Real | Decimal):
-            # Bare, `inf` and `nan` would be the names of columns.
-            number = float(value)
-            return repr(number) if math.isfinite(number) else f"'{number}'::DOUBLE"
-        raise InvalidInputError(f'expected a SQL expression such as "kg * 2", not {value!r}')
+    def new_value(column: str, value: object) -> object:
+        if isinstance(value, str):
+            return value
+        value = value.value if isinstance(value, Literal) else value
+        if isinstance(value, int) and not -(2**63) <= value < 2**63:
+            value = Decimal(value)
+        elif isinstance(value, Fraction):
+            value = float(value)
+        return _capsule({column: [value]})
 
-    return [(column, sql(value)) for column, value in values.items()]
+    return [(column, new_value(column, value)) for column, value in values.items()]
 
 
 def optional_span(name: str, length: timedelta | float | None) -> timedelta | None:

@@ -58,8 +58,7 @@ class Dataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
     def scanner(self, columns: list[str] | None = None, filter: object = None, **_: Any) -> Any:
         schema = self.schema
         wanted = schema.names if columns is None else columns
-        tested = [] if filter is None else [name for name in schema.names if name in str(filter)]
-        where = None if filter is None else _pushdown.of_arrow(filter, schema)
+        where, tested = (None, []) if filter is None else _pushdown.of_arrow(filter, schema)
         source = pyarrow.RecordBatchReader.from_stream(
             _narrow(self._scan, [*wanted, *tested], where)
         )

@@ -8,20 +8,28 @@ from __future__ import annotations
 
 import io
 import json
-import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from decimal import Decimal
 from typing import TYPE_CHECKING, Any
 
 import pyarrow
+import pyarrow.ipc
+
+from . import _native
 
 if TYPE_CHECKING:
     import polars
 
 _POLARS_OPERATORS = {"Eq": "=", "NotEq": "<>", "Lt": "<", "LtEq": "<=", "Gt": ">", "GtEq": ">="}
-_ARROW_OPERATORS = {"==": "=", "!=": "<>", "<": "<", "<=": "<=", ">": ">", ">=": ">="}
+_ARROW_OPERATORS = {
+    "equal": "=",
+    "not_equal": "<>",
+    "less": "<",
+    "less_equal": "<=",
+    "greater": ">",
+    "greater_equal": ">=",
+}
 _UNITS = {"s": "Second", "ms": "Millisecond", "us": "Microsecond", "ns": "Nanosecond"}
-_STRING = r'"(?:[^"\\]|\\.)*"'
 _UNKNOWN_FORM = (ArithmeticError, LookupError, RecursionError, TypeError, ValueError)
 
 
@@ -78,42 +86,53 @@ def _polars_value(node: Any) -> pyarrow.Scalar | None:
     return None
 
 
-def of_arrow(expression: object, schema: pyarrow.Schema) -> str | None:
-    """pyarrow shows an expression only as text, in which an odd column name could be misread."""
-    if any(re.search(r'["()\\]| (and|or|[=!<>]=?) ', name) for name in schema.names):
-        return None
+def of_arrow(expression: Any, schema: pyarrow.Schema) -> tuple[str | None, list[str]]:
+    """The condition, and the columns that the filter reads.
+
+    pyarrow opens an expression only to pickle it. That gives an Arrow file whose metadata lists the
+    calls, columns and literals in prefix order, and whose one row holds the literals' exact values.
+    """
     try:
-        return _of_arrow(str(expression), schema)
-    except _UNKNOWN_FORM:
-        return None
+        _, (file,) = expression.__reduce__()
+        nodes = _native.schema_metadata(file.to_pybytes())
+        values = [column[0] for column in pyarrow.ipc.open_file(file).get_batch(0).columns]
+        (tree,) = _arrow_operands(iter(nodes), values)
+        read = {name for kind, name in nodes if kind == "field_ref"}
+        return _of_arrow(tree, schema), [name for name in schema.names if name in read]
+    except (*_UNKNOWN_FORM, pyarrow.ArrowException):
+        return None, schema.names
 
 
-def _of_arrow(text: str, schema: pyarrow.Schema) -> str | None:
-    depth = 0
-    for token in re.finditer(rf"{_STRING}|[()]| (and|or) ", text):
-        depth += {"(": 1, ")": -1}.get(token[0], 0)
-        if token[1] and depth == 1 and text[0] == "(":
-            halves = text[1 : token.start()], text[token.end() : -1]
-            sides = [_of_arrow(half, schema) for half in halves]
-            return _all(sides) if token[1] == "and" else _any(sides)
-    if found := re.fullmatch(rf'\((\w+) ([=!<>]=?) ({_STRING}|[^"()]+)\)', text):
-        field = schema.field(found[1])
-        return _compare(field, _ARROW_OPERATORS.get(found[2]), _arrow_value(found[3], field))
-    # A long list is shown with a gap, which is no value and so gives None.
-    if found := re.fullmatch(r"is_in\((\w+), \{value_set=\w+:\[\n(.*)\n\], [^\n]*", text, re.S):
-        field, lines = schema.field(found[1]), found[2].split(",\n")
-        return _any(_compare(field, "=", _arrow_value(line.strip(), field)) for line in lines)
+def _arrow_operands(nodes: Iterator[tuple[str, str]], values: list[pyarrow.Scalar]) -> list[Any]:
+    """Up to the end of a call: a column as its name, a value, or a call as a list."""
+    operands: list[Any] = []
+    for kind, text in nodes:
+        match kind:
+            case "end":
+                break
+            case "call":
+                operands.append([text, *_arrow_operands(nodes, values)])
+            case "field_ref":
+                operands.append(text)
+            case "literal" | "options":
+                operands.append(values[int(text)])
+            case _:
+                raise ValueError(kind)
+    return operands
+
+
+def _of_arrow(node: Any, schema: pyarrow.Schema) -> str | None:
+    match node:
+        case ["and_kleene", *sides]:
+            return _all(_of_arrow(side, schema) for side in sides)
+        case ["or_kleene", *sides]:
+            return _any(_of_arrow(side, schema) for side in sides)
+        case ["is_in", str(name), options]:
+            field, values = schema.field(name), options["value_set"].values
+            return _any(_compare(field, "=", value) for value in values)
+        case [op, str(name), pyarrow.Scalar() as value]:
+            return _compare(schema.field(name), _ARROW_OPERATORS.get(op), value)
     return None
-
-
-def _arrow_value(text: str, field: pyarrow.Field) -> pyarrow.Scalar | None:
-    if pyarrow.types.is_string(field.type):
-        plain = re.fullmatch(r'"([^"\\]*)"', text)
-        return pyarrow.scalar(plain[1]) if plain else None
-    try:
-        return pyarrow.scalar(text).cast(field.type)
-    except pyarrow.ArrowException:
-        return None
 
 
 def _compare(field: pyarrow.Field, op: str | None, value: pyarrow.Scalar | None) -> str | None:

@@ -56,7 +56,10 @@ class RowWrites(ABC, Generic[Outcome]):
         sequence: int | None = None,
         epoch: int = 0,
     ) -> Outcome:
-        """Sets columns to SQL expressions, such as `{"kg": "kg * 2", "status": "'void'"}`."""
+        """Sets columns, as in `{"kg": "kg * 2", "day": date(2027, 1, 5), "zip": lit("00456")}`.
+
+        A bare string is a SQL expression. Any other value must fit its column as in `append`.
+        """
         arguments = _convert.assignments(values), _convert.optional_condition(where)
         return self._outcome(self._writer(writer, sequence, epoch).update(*arguments))
 

@@ -15,7 +15,7 @@ mod _native {
     #[pymodule_export]
     use crate::lake::{Lake, Snapshot, Transaction, wait_for_closing};
     #[pymodule_export]
-    use crate::read::{Cursor, Source, View};
+    use crate::read::{Cursor, Source, View, schema_metadata};
     #[pymodule_export]
     use crate::table::Table;
     #[pymodule_export]

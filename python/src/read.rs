@@ -3,6 +3,8 @@
 use arrow::array::{RecordBatch, RecordBatchIterator};
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
+use arrow::ipc::reader::read_footer_length;
+use arrow::ipc::root_as_footer;
 use futures::{StreamExt, TryStreamExt};
 use ledgerline::{Batches, Changes, Scan, TableView};
 use pyo3::prelude::*;
@@ -161,4 +163,17 @@ fn in_memory<'py>(
     schema: &SchemaRef,
 ) -> PyResult<Capsule<'py>> {
     export_stream(py, RecordBatchIterator::new(batches.into_iter().map(Ok), schema.clone()))
+}
+
+/// The metadata of an Arrow file's schema, in order. pyarrow keeps only one value for each key.
+#[pyfunction]
+pub fn schema_metadata(file: &[u8]) -> PyResult<Vec<(String, String)>> {
+    let cut_short = || invalid("this is no Arrow file");
+    let (body, trailer) = file.split_last_chunk().ok_or_else(cut_short)?;
+    let length = read_footer_length(*trailer).map_err(invalid)?;
+    let start = body.len().checked_sub(length).ok_or_else(cut_short)?;
+    let footer = root_as_footer(&body[start..]).map_err(invalid)?;
+    let pairs = footer.schema().and_then(|schema| schema.custom_metadata()).into_iter().flatten();
+    let text = |text: Option<&str>| text.unwrap_or_default().to_owned();
+    Ok(pairs.map(|pair| (text(pair.key()), text(pair.value()))).collect())
 }

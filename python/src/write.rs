@@ -5,6 +5,7 @@ use std::pin::pin;
 use arrow::array::RecordBatch;
 use arrow::ffi_stream::RecordBatchStreamReader;
 use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline::datafusion::common::ScalarValue;
 use ledgerline::{Batches, Error, Expression, Rows, Staged, Table, TransactionTable};
 use pyo3::prelude::*;
 use pyo3::types::PyIterator;
@@ -74,10 +75,11 @@ impl Writer {
     fn update(
         &self,
         py: Python<'_>,
-        values: Vec<(String, String)>,
+        values: Vec<(String, Bound<'_, PyAny>)>,
         filter: Option<String>,
     ) -> PyResult<Option<Commit>> {
-        let values = values.into_iter().map(|(column, sql)| (column, sql.into())).collect();
+        let values = values.into_iter().map(|(column, value)| Ok((column, new_value(&value)?)));
+        let values = values.collect::<PyResult<_>>()?;
         let (to, filter) = (self.0.get()?, filter.map(Expression::from));
         run(py, either!(to.update(values, filter)))
     }
@@ -90,6 +92,17 @@ impl Writer {
         let (to, filter) = (self.0.get()?, filter.map(Expression::from));
         feed(streams, |rows| either!(to.overwrite(rows, filter)))
     }
+}
+
+/// SQL, or else an Arrow stream of one value.
+fn new_value(value: &Bound<'_, PyAny>) -> PyResult<Expression> {
+    if let Ok(sql) = value.extract::<String>() {
+        return Ok(sql.into());
+    }
+    let batch = import_stream(value.cast()?)?.next().transpose().map_err(invalid)?;
+    let batch = batch.filter(|batch| batch.num_rows() == 1 && batch.num_columns() == 1);
+    let batch = batch.ok_or_else(|| invalid("expected one value"))?;
+    ScalarValue::try_from_array(batch.column(0), 0).map(Expression::Value).map_err(invalid)
 }
 
 /// Runs a write while handing it batches, one ahead of its need.

@@ -96,3 +96,12 @@ def test_filters_skip_files(table):
         lazy.collect()
     with pytest.raises(duckdb.Error, match="missing"):
         relation.project("n").fetchall()
+
+
+def test_duckdb_is_given_values_that_pyarrow_would_print_cut_short(lake):
+    urls = ["x" * 120 + str(n) for n in range(40)]
+    table = lake.create_table("pages", pa.schema([("the (url)", pa.string())]))
+    table.append({"the (url)": urls})
+    for wanted in urls[:4:2], urls[::2]:
+        found = table.scan().to_duckdb().filter(f'"the (url)" IN {tuple(wanted)}').fetchall()
+        assert found == [(url,) for url in wanted]

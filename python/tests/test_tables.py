@@ -187,3 +187,36 @@ def test_an_update_takes_a_decimal_or_a_fraction_for_what_it_is(lake):
     table.append({"share": [1.0]})
     table.update({"rate": rate, "share": Fraction(1, 4)})
     assert table.scan().to_arrow().to_pylist() == [{"rate": rate, "share": 0.25}]
+
+
+def test_an_update_stores_a_value_as_it_is_or_refuses_it(lake):
+    fields = {"day": pa.date32(), "zip": pa.string(), "seen": pa.timestamp("us", "Asia/Kolkata")}
+    fields |= {"n": pa.uint64(), "kg": pa.float32(), "tags": pa.list_(pa.string())}
+    table = lake.create_table("t", pa.schema(fields))
+    table.append({"zip": ["0"]})
+    row = {
+        "day": date(2027, 1, 5),
+        "zip": "00456",
+        "seen": datetime(2027, 1, 5, tzinfo=timezone.utc),
+    }
+    row |= {"n": 2**64 - 1, "kg": 0.5, "tags": ["it's"]}
+    table.update(row | {"zip": ll.lit("00456")})
+    unquoted = [("day", "2027-01-05"), ("zip", "00456"), ("zip", "555-1234")]
+    misfits = [("zip", 456), ("n", 1.5), ("day", datetime(2027, 1, 5, 9)), ("seen", datetime.now())]
+    for column, value in unquoted + misfits:
+        with pytest.raises(ll.InvalidInputError):
+            table.update({column: value})
+    assert table.scan().to_arrow().to_pylist() == [row]
+
+
+def test_a_condition_on_times_skips_files_whatever_their_zone_and_unit(lake):
+    fields = {"landed": pa.timestamp("us", "America/New_York"), "logged": pa.timestamp("ms", "UTC")}
+    table = lake.create_table("t", pa.schema(fields | {"took": pa.duration("us")}))
+    for day in 1, 2:
+        time = datetime(2027, 1, day, 2, tzinfo=timezone.utc)
+        table.append([{"landed": time, "logged": time, "took": timedelta(days=day)}])
+    times = ["'2027-01-02'", "DATE '2027-01-02'", "TIMESTAMPTZ '2027-01-02 00:00:00+00:00'"]
+    conditions = [f"{column} < {time}" for column in fields for time in times]
+    for where in [*conditions, "took < INTERVAL '36 hours'"]:
+        scan = table.scan(where=where)
+        assert (len(scan.files()), scan.count()) == (1, 1), where

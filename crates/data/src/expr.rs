@@ -1,22 +1,24 @@
 //! SQL expressions over a table's columns. DataFusion evaluates them.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, DataFusionError};
+use datafusion::common::{Column, DFSchema, DataFusionError, ScalarValue};
 use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
-use ledgerline_format::{Bounds, Error, Field, Filter, Result, Time};
+use ledgerline_format::{Bounds, Error, Filter, Result, Time};
 
 use crate::conform::{Conform, Origin, cast};
+use crate::language::{assigned, session, settle, unwound};
 use crate::prune::filter_against;
-use crate::types::{Form, is_nested};
-use crate::{Shape, arrow_type, checked, filter_for, floats, invalid};
+use crate::types::Form;
+use crate::{Shape, arrow_type, filter_for, invalid};
 
 /// A condition on rows.
 #[derive(Clone, Debug)]
@@ -37,7 +39,16 @@ impl Predicate {
         }
         let expr = expr.cast_to(&DataType::Boolean, &schema).map_err(bad_expression)?;
         compile(&expr, shape.schema())?;
-        Ok(Self { filter: filter_for(shape, &expr), against: filter_against(shape, &expr), expr })
+        Ok(Self::settled(shape, expr))
+    }
+
+    fn settled(shape: &Shape, expr: Expr) -> Self {
+        Self { filter: filter_for(shape, &expr), against: filter_against(shape, &expr), expr }
+    }
+
+    /// The condition that both hold.
+    pub fn and(self, other: Self, shape: &Shape) -> Self {
+        Self::settled(shape, self.expr.and(other.expr))
     }
 
     /// The condition, with its types settled and its constants folded.
@@ -84,9 +95,11 @@ impl Assignments {
             return Err(invalid("an update needs a column to set"));
         }
         for (name, expr) in pairs {
-            crate::define::column(&shape.definition().fields, &name)?;
-            let value = compile(&resolve(shape, expr, now)?, shape.schema())?;
-            if values[shape.schema().index_of(&name).map_err(invalid)?].replace(value).is_some() {
+            shape.column(&name)?;
+            let at = shape.schema().index_of(&name).map_err(invalid)?;
+            let value = assigned(expr, shape.schema().field(at), &frame(shape.schema())?);
+            let value = value.map_err(bad_expression).and_then(|it| resolve(shape, it, now));
+            if values[at].replace(compile(&value?, shape.schema())?).is_some() {
                 return Err(invalid(format!("the column {name:?} is set twice")));
             }
         }
@@ -104,48 +117,47 @@ impl Assignments {
     pub fn apply(&self, batch: &RecordBatch) -> Result<RecordBatch> {
         let fields = self.shape.definition().fields.iter();
         let columns = fields.zip(&self.values).zip(batch.columns()).map(|((field, value), old)| {
-            let column = match value {
-                Some(value) => assign(&evaluate(value, batch)?, field)?,
-                None => old.clone(),
-            };
-            Ok((&field.name, column))
+            let column = value.as_ref().map_or(Ok(old.clone()), |value| evaluate(value, batch));
+            Ok((&field.name, column?))
         });
         let updated = RecordBatch::try_from_iter(columns.collect::<Result<Vec<_>>>()?);
         self.shape.conform(&updated.map_err(invalid)?)
     }
 }
 
-/// Casts as SQL's assignment does: it may round or parse, and fails on overflow.
-fn assign(array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
-    if is_nested(&field.kind) {
-        return Conform { origin: Origin::User, form: Form::Plain }.array(array, field);
-    }
-    let converted = cast(array, &arrow_type(&field.kind));
-    converted.map_err(|error| invalid(format!("cannot set {:?}: {error}", field.name)))
+/// One value as a column's new value. It must fit the column as it would in an append, except that
+/// a float is rounded to a narrower one.
+pub fn constant(shape: &Shape, column: &str, value: &ScalarValue) -> Result<Expr> {
+    let (field, given) = (shape.column(column)?, value.to_array().map_err(bad_expression)?);
+    let kind = arrow_type(&field.kind);
+    let fitted = match given.data_type().is_floating() && kind.is_floating() {
+        true => cast(&given, &kind).map_err(invalid)?,
+        false => Conform { origin: Origin::User, form: Form::Plain }.array(&given, field)?,
+    };
+    ScalarValue::try_from_array(&fitted, 0).map(lit).map_err(bad_expression)
 }
 
+/// Settles an expression, and folds its constants.
 fn resolve(shape: &Shape, expr: Expr, now: Time) -> Result<Expr> {
     let schema = Arc::new(frame(shape.schema())?);
     let context = SimplifyContext::builder()
         .with_schema(schema.clone())
+        .with_config_options(session().config_options().clone())
         .with_query_execution_start_time(chrono::DateTime::from_timestamp_micros(now.0));
-    let simplifier = ExprSimplifier::new(context.build());
-    let unqualified = expr.transform(|expr| match expr {
+    let unqualified = |expr| match expr {
         Expr::Column(column) => Ok(Transformed::yes(Column::new_unqualified(column.name).into())),
         other => Ok(Transformed::no(other)),
-    });
-    let check = |expr| Ok(checked(&expr, &schema).map_or(Transformed::no(expr), Transformed::yes));
-    let safe = unqualified.and_then(|expr| expr.data.transform_up(check));
-    let coerced = safe.and_then(|expr| {
-        let written = floats::roundings(&expr.data, &schema)?;
-        let coerced = simplifier.coerce(expr.data, &schema)?;
-        floats::refuse_unasked(written, floats::roundings(&coerced, &schema)?).map(|()| coerced)
-    });
-    coerced.and_then(|expr| simplifier.simplify(expr)).map_err(bad_expression)
+    };
+    let resolve = || {
+        let settled = settle(expr.transform(unqualified)?.data, &schema)?;
+        ExprSimplifier::new(context.build()).simplify(settled)
+    };
+    catch_unwind(AssertUnwindSafe(resolve)).map_err(unwound).flatten().map_err(bad_expression)
 }
 
 pub fn compile(expr: &Expr, schema: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
-    let (schema, properties) = (frame(schema)?, ExecutionProps::new());
+    let (schema, mut properties) = (frame(schema)?, ExecutionProps::new());
+    properties.config_options = Some(session().config_options().clone());
     let compiled = create_physical_expr(expr, &schema, &properties, &Default::default());
     compiled.map_err(bad_expression)
 }

@@ -7,19 +7,17 @@
 //! [`DataFile`]: ledgerline_format::DataFile
 //! [`Filter`]: ledgerline_format::Filter
 
-mod checked;
 mod checksums;
 mod conform;
 mod define;
 mod encode;
 pub mod evolve;
 mod expr;
-pub mod floats;
 mod footer;
 mod ids;
 mod int96;
 mod keys;
-mod parse;
+pub mod language;
 mod partition;
 mod prune;
 mod read;
@@ -30,14 +28,13 @@ mod value;
 mod work;
 mod write;
 
-pub use checked::checked;
 pub use define::{TableOptions, define};
-pub use expr::{Assignments, Predicate};
+pub use expr::{Assignments, Predicate, constant};
 pub use footer::{Source, check_file, describe, file_schema, has_field_ids};
 pub use ids::{gather_ids, row_ids};
 pub use int96::int96_as_microseconds;
 pub use keys::{KeyCollector, Keys, key_hashes};
-pub use parse::{parse, tidy};
+pub use language::parse;
 pub use partition::partition_text;
 pub use prune::filter_for;
 pub use read::{Batches, FileBatches, Reader};

@@ -177,7 +177,7 @@ impl Pruner<'_> {
             Expr::Cast(Cast { expr, field: to }) | Expr::TryCast(TryCast { expr, field: to }) => {
                 let field = self.column(expr).filter(|_| matches!(**expr, Expr::Column(_)))?;
                 let to = leaf_type(to.data_type()).filter(|to| *to != Type::Date)?;
-                widens(&field.kind, &to).then_some(field)
+                counts_alike(&field.kind, &to).then_some(field)
             }
             _ => None,
         }
@@ -189,11 +189,18 @@ fn constant_for(field: &Field, expr: &Expr) -> Option<Value> {
     let Expr::Literal(scalar, _) = expr else { return None };
     let is_comparable = match (&field.kind, leaf_type(&scalar.data_type())?) {
         (Type::Date, _) => matches!(scalar, ScalarValue::Date32(_)),
-        (Type::Timestamp { unit, zone }, Type::Timestamp { unit: other, zone: other_zone }) => {
-            *unit == other && zone.is_some() == other_zone.is_some()
-        }
-        (kind, other) => widens(kind, &other),
+        (kind, other) => counts_alike(kind, &other),
     };
     let value = value_at(&scalar.to_array().ok().filter(|_| is_comparable)?, 0)?;
     (!matches!(value, Value::Float(float) if float.is_nan())).then_some(value)
+}
+
+/// Whether a value of one type is the same number in the other. An instant is, in every zone.
+fn counts_alike(from: &Type, to: &Type) -> bool {
+    match (from, to) {
+        (Type::Timestamp { unit, zone }, Type::Timestamp { unit: other, zone: other_zone }) => {
+            unit == other && zone.is_some() == other_zone.is_some()
+        }
+        _ => widens(from, to),
+    }
 }

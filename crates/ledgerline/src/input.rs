@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 use arrow::array::RecordBatch;
-use datafusion::logical_expr::Expr;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, lit};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline_data::{Batches, Shape};
 use parking_lot::Mutex;
@@ -83,6 +84,8 @@ pub enum Expression {
     Sql(String),
     /// The same, already parsed.
     Parsed(Box<Expr>),
+    /// A value that is no SQL. As a column's new value, it must fit as it would in an append.
+    Value(ScalarValue),
 }
 
 impl Expression {
@@ -90,6 +93,15 @@ impl Expression {
         match self {
             Self::Sql(sql) => ledgerline_data::parse(shape, &sql),
             Self::Parsed(expr) => Ok(*expr),
+            Self::Value(value) => Ok(lit(value)),
+        }
+    }
+
+    /// The same, as the new value of a column.
+    pub(crate) fn parse_for(self, shape: &Shape, column: &str) -> Result<Expr> {
+        match self {
+            Self::Value(value) => ledgerline_data::constant(shape, column, &value),
+            sql => sql.parse(shape),
         }
     }
 }
@@ -109,5 +121,11 @@ impl From<String> for Expression {
 impl From<Expr> for Expression {
     fn from(expr: Expr) -> Self {
         Self::Parsed(Box::new(expr))
+    }
+}
+
+impl From<ScalarValue> for Expression {
+    fn from(value: ScalarValue) -> Self {
+        Self::Value(value)
     }
 }

@@ -44,8 +44,10 @@ pub struct Scan {
 impl TableView {
     /// The given columns, or all, of the rows that meet `filter`, or of all. Makes no request.
     pub fn scan(&self, columns: Option<Vec<String>>, filter: Option<Expression>) -> Result<Scan> {
-        let predicate = self.predicate(filter)?;
-        let columns = columns.unwrap_or_else(|| self.shape().names());
+        self.scan_where(columns.unwrap_or_else(|| self.shape().names()), self.predicate(filter)?)
+    }
+
+    fn scan_where(&self, columns: Vec<String>, predicate: Option<Predicate>) -> Result<Scan> {
         let reader = Reader::new(self.shape(), &columns, predicate.as_ref())?;
         let filter = filter_of(predicate.as_ref());
         self.note_read(&filter);
@@ -72,8 +74,7 @@ impl Scan {
     /// The given columns of those of its rows that also meet `filter`. Makes no request.
     pub fn narrow(&self, columns: Vec<String>, filter: Option<Expression>) -> Result<Self> {
         let both = [self.predicate.clone(), self.view.predicate(filter)?].into_iter().flatten();
-        let both = both.map(|predicate| predicate.expr().clone()).reduce(|a, b| a.and(b));
-        self.view.scan(Some(columns), both.map(Into::into))
+        self.view.scan_where(columns, both.reduce(|a, b| a.and(b, self.view.shape())))
     }
 
     /// The files that may hold its rows. They may hold deleted rows too: see [`Self::plan`].

@@ -1,5 +1,6 @@
 //! What a statement gives back.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -7,6 +8,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::prelude::DataFrame;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Result};
+use ledgerline_data::language::unwound;
 
 use crate::{failed, invalid};
 
@@ -48,8 +50,9 @@ impl Answer {
             return stream::iter(self.report.clone().map(Ok)).boxed();
         };
         let schema = self.schema.clone();
-        let batches = stream::once(frame.execute_stream()).try_flatten().map_err(failed);
-        batches.map(move |batch| conform(&batch?, &schema)).boxed()
+        let batches = stream::once(frame.execute_stream()).try_flatten();
+        let batches = AssertUnwindSafe(batches).catch_unwind().map(|it| it.map_err(unwound)?);
+        batches.map(move |batch| conform(&batch.map_err(failed)?, &schema)).boxed()
     }
 }
 

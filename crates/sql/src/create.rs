@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
@@ -115,7 +115,7 @@ fn fit(plan: LogicalPlan, fields: &[Field]) -> Result<LogicalPlan> {
         .map_err(failed)
 }
 
-/// A timestamp has microseconds unless it asks for others, as in most engines.
+/// The Arrow type that a type of SQL stands for.
 pub async fn stored_type(kind: &ast::DataType, engine: &Engine) -> Result<DataType> {
     let null = Expr::Cast {
         kind: CastKind::Cast,
@@ -124,11 +124,7 @@ pub async fn stored_type(kind: &ast::DataType, engine: &Engine) -> Result<DataTy
         format: None,
     };
     let plan = engine.plan(select(vec![null], Vec::new(), None)?).await?;
-    let planned = plan.schema().field(0).data_type();
-    let DataType::Timestamp(unit, zone) = planned else { return Ok(planned.clone()) };
-    let is_explicit = matches!(kind, ast::DataType::Timestamp(Some(_), _));
-    let unit = if is_explicit { *unit } else { TimeUnit::Microsecond };
-    Ok(DataType::Timestamp(unit, zone.as_ref().map(|_| "UTC".into())))
+    Ok(plan.schema().field(0).data_type().clone())
 }
 
 fn key(create: &CreateTable) -> Result<Vec<String>> {

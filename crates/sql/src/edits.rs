@@ -10,16 +10,16 @@ use arrow::compute::{filter_record_batch, is_not_null};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::{Column, DFSchema, DataFusionError};
+use datafusion::common::{Column, DataFusionError};
 use datafusion::logical_expr::{
-    Case, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, TableProviderFilterPushDown,
-    TableType, ident, lit,
+    Case, Expr, LogicalPlan, LogicalPlanBuilder, TableProviderFilterPushDown, TableType, ident, lit,
 };
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::StreamExt;
 use ledgerline::{Edit, Operation, Result, TableView, TransactionTable};
 use ledgerline_data::ROW_ID_COLUMN;
+use ledgerline_data::language::assigned;
 
 use crate::change::{Action, Branch, Change, IN_SOURCE, Side, TARGET};
 use crate::engine::{Engine, select};
@@ -102,7 +102,9 @@ async fn plan(
     let mut output = vec![writes];
     output.extend(old.iter().map(|name| column(&change.alias, name)));
     for (at, field) in view.schema().fields().iter().enumerate().take(new.len()) {
-        let values = values.iter().map(|row| assigned(row[at].clone(), field, &joined));
+        // Each branch's value is cast alone. Their common type might be a float, and lose digits.
+        let values =
+            values.iter().map(|row| assigned(row[at].clone(), field, &joined).map_err(failed));
         output.push(case(writers.iter().cloned().zip(values.collect::<Result<Vec<_>>>()?)));
     }
     let output = output.into_iter().enumerate().map(|(at, expr)| expr.alias(format!("_{at}")));
@@ -111,12 +113,6 @@ async fn plan(
         .project(columns.chain([case(conditions).alias(BRANCH)]))
         .and_then(|plan| plan.filter(ident(BRANCH).gt_eq(lit(0_i64)))?.project(output)?.build())
         .map_err(failed)
-}
-
-/// Each branch's value is cast alone. Their common type might be a float, and lose digits.
-fn assigned(value: Expr, field: &Field, schema: &DFSchema) -> Result<Expr> {
-    let cast = value.cast_to(field.data_type(), schema);
-    cast.map_err(|error| invalid(format!("cannot set {:?}: {}", field.name(), failed(error))))
 }
 
 fn case(branches: impl IntoIterator<Item = (Expr, Expr)>) -> Expr {

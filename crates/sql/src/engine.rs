@@ -1,46 +1,38 @@
 //! DataFusion, set up for one statement.
 
-use std::sync::{Arc, LazyLock};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
 use datafusion::catalog::{MemoryCatalogProviderList, TableProvider};
 use datafusion::common::TableReference;
-use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
-use datafusion::logical_expr::{LogicalPlan, cast, ident};
-use datafusion::prelude::{DataFrame, SQLOptions, SessionConfig, SessionContext};
+use datafusion::execution::{FunctionRegistry, SessionStateBuilder};
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, cast, ident};
+use datafusion::prelude::{DataFrame, SQLOptions, SessionContext};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableWithJoins};
 use datafusion::sql::sqlparser::parser::Parser;
+use futures::{FutureExt, TryStreamExt};
 use ledgerline::{Result, Time};
+use ledgerline_data::language::{Ledgerline, session, unwound};
 
-use crate::arithmetic::Arithmetic;
-use crate::dialect::Ledgerline;
-use crate::floats::{prefer_floats, refuse_rounding, unround_values};
+use crate::ambiguity::BareNames;
+use crate::settle::{settle, uncast_values};
 use crate::sum::ExactSum;
 use crate::tables::quoted;
+use crate::using::{self, UsingPlanner};
 use crate::{Answer, failed, invalid};
-
-/// Functions and rules, which take a while to gather.
-static DEFAULTS: LazyLock<SessionState> =
-    LazyLock::new(|| SessionStateBuilder::new().with_default_features().build());
 
 pub struct Engine(SessionContext);
 
 impl Engine {
     pub fn new() -> Result<Self> {
-        let mut config = SessionConfig::new();
-        let parser = &mut config.options_mut().sql_parser;
-        parser.enable_ident_normalization = false;
-        parser.parse_float_as_decimal = true;
-        parser.map_string_types_to_utf8view = false;
-        config.options_mut().execution.time_zone = Some("+00:00".parse().map_err(failed)?);
-        let mut state = SessionStateBuilder::new_from_existing(DEFAULTS.clone())
-            .with_config(config)
+        let mut state = SessionStateBuilder::new_from_existing(session().clone())
+            .with_config(session().config().clone())
             .with_catalog_list(Arc::new(MemoryCatalogProviderList::new()))
+            .with_relation_planners(vec![Arc::new(UsingPlanner)])
             .build();
-        state.register_expr_planner(Arc::new(Arithmetic)).map_err(failed)?;
-        state.register_function_rewrite(Arc::new(Arithmetic)).map_err(failed)?;
         state.register_udaf(Arc::new(ExactSum::default().into())).map_err(failed)?;
         Ok(Self(SessionContext::new_with_state(state)))
     }
@@ -49,20 +41,21 @@ impl Engine {
         self.0.register_table(TableReference::bare(name), Arc::new(table)).map(drop).map_err(failed)
     }
 
-    pub async fn plan(&self, statement: ast::Statement) -> Result<LogicalPlan> {
-        let plan = self.0.state().statement_to_plan(Parsed::Statement(statement.into())).await;
-        plan.and_then(unround_values).and_then(prefer_floats).map_err(failed)
+    /// A plan that may be built upon. Its types are not final until [`Self::answer`] settles it.
+    pub async fn plan(&self, mut statement: ast::Statement) -> Result<LogicalPlan> {
+        using::prepare(&mut statement);
+        let (state, bare) = (self.0.state(), BareNames::of(&statement));
+        let plan = AssertUnwindSafe(state.statement_to_plan(Parsed::Statement(statement.into())));
+        let plan = plan.catch_unwind().await.map_err(unwound).flatten();
+        plan.and_then(|plan| bare.check(&plan).and_then(|()| uncast_values(plan))).map_err(failed)
     }
 
     /// Its rows are computed when they are read. It refuses a plan with any effect of its own.
     pub fn answer(&self, plan: LogicalPlan) -> Result<Answer> {
         let reading = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false);
         reading.with_allow_statements(false).verify_plan(&plan).map_err(failed)?;
-        // Once more, for the casts that a write has added since planning.
-        let plan = prefer_floats(plan).map_err(failed)?;
-        let state = self.0.state();
-        refuse_rounding(&plan, state.config_options()).map_err(failed)?;
-        Ok(Answer::query(DataFrame::new(state, plan)))
+        let plan = catch_unwind(AssertUnwindSafe(|| settle(plan))).map_err(unwound).flatten();
+        Ok(Answer::query(DataFrame::new(self.0.state(), plan.map_err(failed)?)))
     }
 
     /// The value of a constant, as a time.
@@ -73,8 +66,8 @@ impl Engine {
             return Err(problem);
         }
         let micros = cast(ident("_0"), DataType::Timestamp(TimeUnit::Microsecond, None));
-        let frame = DataFrame::new(self.0.state(), plan).select([micros]).map_err(failed)?;
-        let batches = frame.collect().await.map_err(failed)?;
+        let plan = LogicalPlanBuilder::new(plan).project([micros]).and_then(|plan| plan.build());
+        let batches: Vec<_> = self.answer(plan.map_err(failed)?)?.stream().try_collect().await?;
         let times = batches.iter().map(|batch| batch.column(0));
         let mut times = times.flat_map(|times| times.as_primitive::<TimestampMicrosecondType>());
         times.next().flatten().map(Time).ok_or(problem)

@@ -5,18 +5,19 @@
 //! and `MERGE` become a query for the rows that go and come. `docs/sql.md` has the language.
 
 mod alter;
+mod ambiguity;
 mod answer;
-mod arithmetic;
 mod change;
 mod create;
-mod dialect;
 mod edits;
 mod engine;
-mod floats;
 mod session;
+mod set_operations;
+mod settle;
 mod statement;
 mod sum;
 mod tables;
+mod using;
 
 pub use answer::Answer;
 pub use session::Session;

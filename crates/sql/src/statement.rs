@@ -6,11 +6,11 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use ledgerline::{Isolation, Result};
+use ledgerline_data::language::{Ledgerline, tidy};
 
 use crate::alter::Alter;
 use crate::change::Change;
 use crate::create::Create;
-use crate::dialect::Ledgerline;
 use crate::tables::Wanted;
 use crate::{invalid, refuse, unsupported};
 
@@ -45,7 +45,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
             return Ok(statements);
         }
         let mut statement = parser.parse_statement().map_err(invalid)?;
-        ledgerline_data::tidy(&mut statement)?;
+        tidy(&mut statement)?;
         if parser.peek_token() != Token::EOF {
             parser.expect_token(&Token::SemiColon).map_err(invalid)?;
         }

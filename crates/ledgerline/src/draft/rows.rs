@@ -98,7 +98,8 @@ impl Draft {
     ) -> Result<()> {
         let view = self.view().await?;
         let (shape, now) = (view.shape(), self.table.lake.logs().objects().now());
-        let values = values.into_iter().map(|(name, value)| Ok((name, value.parse(shape)?)));
+        let values =
+            values.into_iter().map(|(name, it)| it.parse_for(shape, &name).map(|it| (name, it)));
         let assignments = Assignments::new(shape, values.collect::<Result<_>>()?, now)?;
         let predicate = view.predicate(filter)?;
         let reader = Reader::new(shape, &with_ids(shape.names()), predicate.as_ref())?;

@@ -48,7 +48,8 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(tables, definitions, queries, changes, merges, numbers, transactions, races, refusals);
+scripts!(tables, definitions, queries, joins, changes, merges, numbers, times);
+scripts!(transactions, races, refusals);
 
 #[test]
 fn a_semicolon_in_a_string_or_a_comment_ends_nothing() {

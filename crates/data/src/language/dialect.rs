@@ -4,6 +4,7 @@ use std::any::TypeId;
 
 use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect};
 
+/// The dialect of statements, conditions and new values.
 #[derive(Debug)]
 pub struct Ledgerline;
 

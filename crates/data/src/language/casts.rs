@@ -1,0 +1,125 @@
+//! Casts: those that are written, those that an assignment implies, and those that are refused.
+
+use arrow::datatypes::DataType::{Duration, Interval, Struct, Timestamp};
+use arrow::datatypes::{DataType, Field, TimeUnit};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast, lit, try_cast};
+
+use super::spans::{Months, to_duration};
+use crate::conform::{self, item_of};
+
+/// A timestamp in UTC, or in no zone.
+pub fn timestamp(unit: TimeUnit, is_zoned: bool) -> DataType {
+    Timestamp(unit, is_zoned.then(|| "UTC".into()))
+}
+
+/// The same type in UTC, if it is a timestamp in some other zone.
+fn in_utc(kind: &DataType) -> Option<DataType> {
+    let Timestamp(unit, Some(zone)) = kind else { return None };
+    (!matches!(&**zone, "UTC" | "+00:00")).then(|| timestamp(*unit, true))
+}
+
+/// A column's zone says how its instants are shown. Their days and hours in SQL are those of UTC,
+/// as are its partitions', but Arrow would take the column's.
+pub fn operands_in_utc(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let keeps_zone = match &expr {
+        Expr::Alias(_) | Expr::GroupingSet(_) | Expr::IsNull(_) | Expr::IsNotNull(_) => true,
+        Expr::Cast(cast) => matches!(cast.field.data_type(), Timestamp(_, Some(_))),
+        Expr::ScalarFunction(call) => {
+            matches!(call.name(), "arrow_cast" | "arrow_typeof" | "to_local_time")
+        }
+        _ => false,
+    };
+    if keeps_zone {
+        return Ok(expr);
+    }
+    let moved = expr.map_children(|operand| match in_utc(&operand.get_type(schema)?) {
+        Some(utc) => Ok(Transformed::yes(cast(operand, utc))),
+        None => Ok(Transformed::no(operand)),
+    });
+    Ok(moved?.data)
+}
+
+/// Settles a `CAST` or a `TRY_CAST`.
+pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let recast = if matches!(expr, Expr::Cast(_)) { cast } else { try_cast };
+    let (Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })) =
+        &mut expr
+    else {
+        return Ok(expr);
+    };
+    let (from, to) = (value.get_type(schema)?, field.data_type());
+    if within(&from, to, &|a, b| is_number_and_time(a, b) || is_number_and_time(b, a)) {
+        return plan_err!(
+            "{from} cannot become {to}: quote a date, or use to_timestamp or extract(epoch ...)"
+        );
+    }
+    match (&from, to) {
+        (Interval(_), Duration(unit)) => **value = to_duration(value, *unit, Months::Refused),
+        (Timestamp(_, Some(_)), _) => {}
+        _ if from.is_decimal() && to.is_floating() => convert(value, &from, to)?,
+        _ => {
+            if let Some(utc) = in_utc(to) {
+                **value = recast(std::mem::take(value), utc);
+            }
+        }
+    }
+    Ok(expr)
+}
+
+/// The value that `SET` stores in a column, before it is settled.
+///
+/// A constant number is no text. It is text that lacks its quotes, as in `zip = 00456`.
+pub fn assigned(value: Expr, column: &Field, schema: &DFSchema) -> Result<Expr> {
+    let is_number = value.get_type(schema).is_ok_and(|kind| kind.is_numeric());
+    let is_constant = !value.exists(|part| {
+        Ok(matches!(part, Expr::Column(_) | Expr::ScalarSubquery(_) | Expr::ScalarFunction(_)))
+    })?;
+    if column.data_type().is_string() && is_number && is_constant {
+        return plan_err!("{:?} holds text, and this is a number: quote it", column.name());
+    }
+    Ok(cast(value, column.data_type().clone()))
+}
+
+/// Casts a value in place. A decimal literal becomes the float that it spells, which DataFusion's
+/// cast can miss by a digit.
+pub fn convert(value: &mut Expr, from: &DataType, to: &DataType) -> Result<()> {
+    *value = match value.as_literal() {
+        _ if from == to => return Ok(()),
+        Some(literal) if from.is_decimal() && to.is_floating() => {
+            lit(ScalarValue::try_from_array(&conform::cast(&literal.to_array()?, to)?, 0)?)
+        }
+        _ => cast(std::mem::take(value), to.clone()),
+    };
+    Ok(())
+}
+
+/// Refuses a cast that DataFusion has added by itself, if it would change what a value means.
+pub fn check_unasked(from: &DataType, to: &DataType) -> Result<()> {
+    if within(from, to, &|from, to| from.is_floating() && to.is_decimal()) {
+        plan_err!("a float would be rounded to meet a decimal: cast one to the other's type")
+    } else if within(from, to, &is_number_and_time) {
+        plan_err!("a number cannot stand for a {to}: a date needs quotes, as in '2027-01-09'")
+    } else if within(from, to, &|from, to| matches!((from, to), (Duration(_), Interval(_)))) {
+        plan_err!("a duration cannot meet an interval here")
+    } else {
+        Ok(())
+    }
+}
+
+fn is_number_and_time(number: &DataType, time: &DataType) -> bool {
+    number.is_numeric() && time.is_temporal()
+}
+
+/// Whether a cast does something to a value, or to any part of a list or a struct.
+fn within(from: &DataType, to: &DataType, does: &dyn Fn(&DataType, &DataType) -> bool) -> bool {
+    match (from, to, item_of(from).zip(item_of(to))) {
+        (.., Some((from, to))) => within(from.data_type(), to.data_type(), does),
+        (Struct(from), Struct(to), _) => from.iter().zip(to).any(|(by_place, to)| {
+            let from = from.find(to.name()).map_or(by_place, |(_, by_name)| by_name);
+            within(from.data_type(), to.data_type(), does)
+        }),
+        _ => does(from, to),
+    }
+}

@@ -1,0 +1,111 @@
+//! From SQL text to an expression that is shallow enough to walk by recursion.
+
+use std::ops::ControlFlow;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::Expr;
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
+use ledgerline_format::Result;
+
+use super::{Ledgerline, session, unwound};
+use crate::{Shape, invalid};
+
+const DEEPEST: usize = 128;
+
+/// Parses and plans an expression over a table's columns, whose names are case-sensitive.
+pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
+    let bad = |problem| invalid(format!("cannot read the expression `{sql:.200}`: {problem}"));
+    let mut parser = Parser::new(&Ledgerline).try_with_sql(sql).map_err(|e| bad(e.to_string()))?;
+    let mut expr = parser.parse_expr().map_err(|error| bad(error.to_string()))?;
+    tidy(&mut expr).map_err(|error| bad(error.to_string()))?;
+    if parser.peek_token() != Token::EOF {
+        return Err(bad(format!("{} is unexpected", parser.peek_token())));
+    }
+    let schema = DFSchema::try_from(shape.schema().clone()).map_err(invalid)?;
+    let expr = ast::ExprWithAlias { expr, alias: None };
+    let plan = || session().create_logical_expr_from_sql_expr(expr, &schema);
+    let planned = catch_unwind(AssertUnwindSafe(plan)).map_err(unwound).flatten();
+    planned.map_err(|error| bad(error.strip_backtrace()))
+}
+
+/// Readies freshly parsed SQL for planning, or refuses it as too deep.
+pub fn tidy(sql: &mut impl VisitMut) -> Result<()> {
+    let mut tidy = Tidy::default();
+    let _ = sql.visit(&mut tidy);
+    if tidy.cut_off.is_empty() {
+        return Ok(());
+    }
+    // Even dropping it whole could overflow the stack.
+    while let Some(mut rest) = tidy.cut_off.pop() {
+        let _ = rest.visit(&mut tidy);
+    }
+    Err(invalid(format!("it nests more than {DEEPEST} deep")))
+}
+
+/// Balances long runs of AND or of OR, and cuts off whatever is still too deep. Also marks numbers
+/// with an exponent as floats, since no decimal may hold them.
+#[derive(Default)]
+struct Tidy {
+    depth: usize,
+    cut_off: Vec<ast::Expr>,
+}
+
+impl VisitorMut for Tidy {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        let take = |expr: &mut _| std::mem::replace(expr, ast::Expr::value(ast::Value::Null));
+        self.depth += 1;
+        if self.depth > DEEPEST {
+            self.cut_off.push(take(expr));
+        } else if let ast::Expr::BinaryOp {
+            op: op @ (BinaryOperator::And | BinaryOperator::Or),
+            ..
+        } = expr
+        {
+            let op = op.clone();
+            *expr = balance(take(expr), &op);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        if let ast::Expr::Value(literal) = expr
+            && let ast::Value::Number(text, _) = &literal.value
+            && text.contains(['e', 'E'])
+        {
+            *expr = ast::Expr::TypedString(ast::TypedString {
+                data_type: ast::DataType::DoublePrecision,
+                value: ast::Value::SingleQuotedString(text.clone()).into(),
+                uses_odbc_syntax: false,
+            });
+        }
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
+/// The same terms in the same order, as a tree of the least height.
+fn balance(run: ast::Expr, operator: &BinaryOperator) -> ast::Expr {
+    let (mut unseen, mut terms) = (vec![run], Vec::new());
+    while let Some(expr) = unseen.pop() {
+        match expr {
+            ast::Expr::BinaryOp { left, op, right } if op == *operator => {
+                unseen.extend([*right, *left])
+            }
+            term => terms.push(term),
+        }
+    }
+    join(terms, operator)
+}
+
+fn join(mut terms: Vec<ast::Expr>, op: &BinaryOperator) -> ast::Expr {
+    if terms.len() == 1 {
+        return terms.remove(0);
+    }
+    let right = Box::new(join(terms.split_off(terms.len() / 2), op));
+    ast::Expr::BinaryOp { left: Box::new(join(terms, op)), op: op.clone(), right }
+}

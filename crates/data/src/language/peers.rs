@@ -1,0 +1,111 @@
+//! The type that values come to when they meet, as in `a < b`, `coalesce(a, b)` or a union.
+
+use arrow::datatypes::DataType::{Date32, Duration, Interval, Timestamp};
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, ExprSchemable};
+
+use super::casts::{convert, timestamp};
+use super::spans::{Months, to_duration};
+
+/// Why values are brought to one type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// To be compared, after which they are dropped.
+    Compare,
+    /// To make a result.
+    Compute,
+}
+
+/// Unifies the operands of one operation.
+pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    for (peers, purpose) in groups(&mut expr) {
+        unify(Vec::from_iter(peers.into_iter().map(|peer| (peer, schema))), purpose)?;
+    }
+    Ok(expr)
+}
+
+/// Casts values that must come to one type, each given with the columns that it may name.
+/// Types for which DataFusion's own choice is right are left to it.
+pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result<()> {
+    let kinds = peers.iter().map(|(peer, schema)| peer.get_type(*schema));
+    let kinds = kinds.collect::<Result<Vec<_>>>()?;
+    let (float, time, span) = (widest_float(&kinds), finest_time(&kinds), finest_span(&kinds));
+    let gives_number = purpose == Purpose::Compute && kinds.iter().any(DataType::is_numeric);
+    let has_duration = kinds.iter().any(|kind| matches!(kind, Duration(_)));
+    for ((peer, _), kind) in peers.iter_mut().zip(&kinds) {
+        match (kind, float, &time) {
+            (_, Some(float), _) if kind.is_decimal() => convert(peer, kind, float)?,
+            (Timestamp(..) | Date32, _, Some(time)) => convert(peer, kind, time)?,
+            (_, _, Some(time)) if kind.is_string() => convert(peer, kind, time)?,
+            (Duration(_), ..) => convert(peer, kind, &Duration(span))?,
+            (Interval(_), ..) if purpose == Purpose::Compare => {
+                **peer = to_duration(peer, span, Months::ThirtyDays);
+            }
+            (Interval(_), ..) if has_duration => **peer = to_duration(peer, span, Months::Refused),
+            // `coalesce(zip, 0)` would drop the zeros of every '00456'.
+            _ if kind.is_string() && gives_number && peer.as_literal().is_none() => {
+                return plan_err!("text and a number have no common type: cast one of them");
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// DataFusion would cast a float to a decimal of 15 places, so that `f IN (0.0)` matches 1e-20.
+fn widest_float(kinds: &[DataType]) -> Option<&DataType> {
+    kinds.iter().filter(|kind| kind.is_floating()).max_by_key(|kind| kind.primitive_width())
+}
+
+/// DataFusion would read text and dates as nanoseconds, and text in the zone of the timestamp.
+fn finest_time(kinds: &[DataType]) -> Option<DataType> {
+    let units = kinds.iter().filter_map(|kind| match kind {
+        Timestamp(unit, _) => Some(*unit),
+        _ => None,
+    });
+    let for_text = kinds.iter().any(DataType::is_string).then_some(TimeUnit::Microsecond);
+    let unit = units.max()?.max(for_text.unwrap_or(TimeUnit::Second));
+    let is_mixed = kinds.iter().any(|kind| *kind != kinds[0]);
+    let is_zoned = kinds.iter().any(|kind| matches!(kind, Timestamp(_, Some(_))));
+    is_mixed.then(|| timestamp(unit, is_zoned))
+}
+
+/// DataFusion would make intervals of durations, and compare their months, days and rest in turn.
+fn finest_span(kinds: &[DataType]) -> TimeUnit {
+    let units = kinds.iter().filter_map(|kind| match kind {
+        Duration(unit) => Some(*unit),
+        Interval(_) => Some(TimeUnit::Microsecond),
+        _ => None,
+    });
+    units.max().unwrap_or(TimeUnit::Microsecond)
+}
+
+/// The operands of `expr`, in groups that must each come to one type.
+fn groups(expr: &mut Expr) -> Vec<(Vec<&mut Expr>, Purpose)> {
+    use Purpose::{Compare, Compute};
+    match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
+            vec![(vec![left, right], Compare)]
+        }
+        Expr::Between(Between { expr, low, high, .. }) => vec![(vec![expr, low, high], Compare)],
+        Expr::InList(list) => {
+            vec![(list.list.iter_mut().chain([&mut *list.expr]).collect(), Compare)]
+        }
+        Expr::ScalarFunction(call) => match call.func.name() {
+            "coalesce" | "greatest" | "least" | "make_array" | "nullif" | "nvl" => {
+                vec![(call.args.iter_mut().collect(), Compute)]
+            }
+            "nvl2" => vec![(call.args.iter_mut().skip(1).collect(), Compute)],
+            _ => Vec::new(),
+        },
+        Expr::Case(Case { expr, when_then_expr, else_expr }) => {
+            let pairs = when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then));
+            let (mut tests, mut values): (Vec<_>, Vec<_>) = pairs.unzip();
+            tests.extend(expr.as_deref_mut());
+            values.extend(else_expr.as_deref_mut());
+            vec![(tests, Compare), (values, Compute)]
+        }
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,99 @@
+//! DataFusion's planner, with the settings and hooks that every way of writing SQL shares.
+
+use std::any::Any;
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion::common::{DFSchema, DataFusionError, Result};
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::logical_expr::planner::{
+    ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr, TypePlanner,
+};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
+use datafusion::prelude::SessionConfig;
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, TimezoneInfo};
+
+use super::arithmetic;
+use super::casts::timestamp;
+
+/// Functions, rules and settings, without any table. A process that uses no SQL never makes it.
+pub fn session() -> &'static SessionState {
+    static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
+        let mut config = SessionConfig::new();
+        let options = config.options_mut();
+        options.sql_parser.enable_ident_normalization = false;
+        options.sql_parser.parse_float_as_decimal = true;
+        options.sql_parser.map_string_types_to_utf8view = false;
+        options.execution.time_zone = "+00:00".parse().ok();
+        let mut planners = SessionStateDefaults::default_expr_planners();
+        planners.insert(0, Arc::new(Hooks));
+        SessionStateBuilder::new()
+            .with_config(config)
+            .with_default_features()
+            .with_expr_planners(planners)
+            .with_type_planner(Arc::new(Hooks))
+            .build()
+    });
+    &SESSION
+}
+
+/// The error for a panic that was caught in DataFusion, as some malformed queries cause.
+pub fn unwound(panic: Box<dyn Any + Send>) -> DataFusionError {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    let text = text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+    DataFusionError::Plan(format!("DataFusion cannot run this SQL: {text}"))
+}
+
+/// The rules that decide a result's type. The planner needs them, since it fixes the types of
+/// `VALUES` and of recursive queries before anything is settled.
+#[derive(Debug)]
+struct Hooks;
+
+impl TypePlanner for Hooks {
+    /// Nanoseconds, which are DataFusion's default, reach only from 1677 to 2262.
+    fn plan_type_field(&self, kind: &ast::DataType) -> Result<Option<FieldRef>> {
+        let ast::DataType::Timestamp(digits, zone) = kind else { return Ok(None) };
+        let unit = match digits {
+            Some(0) => TimeUnit::Second,
+            Some(3) => TimeUnit::Millisecond,
+            Some(6) | None => TimeUnit::Microsecond,
+            Some(9) => TimeUnit::Nanosecond,
+            Some(_) => return Ok(None),
+        };
+        let is_zoned = matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone);
+        Ok(Some(Field::new("", timestamp(unit, is_zoned), true).into()))
+    }
+}
+
+impl ExprPlanner for Hooks {
+    fn plan_scalar(
+        &self,
+        call: RawScalarExpr,
+        _: &DFSchema,
+    ) -> Result<PlannerResult<RawScalarExpr>> {
+        if call.func.name() != "now" {
+            return Ok(PlannerResult::Original(call));
+        }
+        let now = call.func.call(call.args);
+        Ok(PlannerResult::Planned(cast(now, timestamp(TimeUnit::Microsecond, true))))
+    }
+
+    fn plan_binary_op(
+        &self,
+        raw: RawBinaryExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawBinaryExpr>> {
+        let op = match raw.op {
+            BinaryOperator::Plus => Operator::Plus,
+            BinaryOperator::Minus => Operator::Minus,
+            BinaryOperator::Divide => Operator::Divide,
+            _ => return Ok(PlannerResult::Original(raw)),
+        };
+        // A type that is not known yet is left to `settle`.
+        let kind = |side: &Expr| side.get_type(schema).unwrap_or(DataType::Null);
+        let (left, right) = (kind(&raw.left), kind(&raw.right));
+        let binary = BinaryExpr::new(raw.left.into(), op, raw.right.into());
+        arithmetic::widen(binary, &left, &right)
+            .map(|it| PlannerResult::Planned(Expr::BinaryExpr(it)))
+    }
+}

@@ -1,0 +1,101 @@
+//! An interval as a duration.
+//!
+//! Arrow's interval counts months, days and nanoseconds apart, and orders them field by field, so
+//! that 240 hours are less than one day. A duration is a single count, and so orders rightly.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, Int64Array};
+use arrow::datatypes::{
+    DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+};
+use arrow::temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY};
+use datafusion::common::utils::take_function_args;
+use datafusion::common::{Result, exec_datafusion_err, exec_err, plan_err};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+
+use crate::conform::cast;
+
+/// What an interval's months are worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Months {
+    /// As in PostgreSQL's and DuckDB's comparisons.
+    ThirtyDays,
+    /// The duration might be added to a date, where a month has no one length.
+    Refused,
+}
+
+/// The length of an interval, with days of 24 hours. It fails unless `unit` holds it exactly.
+pub fn to_duration(interval: &Expr, unit: TimeUnit, months: Months) -> Expr {
+    let takes = vec![DataType::Interval(IntervalUnit::MonthDayNano)];
+    let signature = Signature::exact(takes, Volatility::Immutable);
+    ScalarUDF::from(ToDuration { unit, months, signature }).call(vec![interval.clone()])
+}
+
+/// Refuses to sort, group or choose by a value of this type, if it is an interval.
+pub fn check_key(kind: &DataType) -> Result<()> {
+    if matches!(kind, DataType::Interval(_)) {
+        return plan_err!("intervals have no order here: use the difference of two timestamps");
+    }
+    Ok(())
+}
+
+/// Does so for the operands of a function that orders them or tells them apart.
+pub fn check_keys(expr: &Expr, operands: &[DataType]) -> Result<()> {
+    let has_keys = match expr {
+        Expr::ScalarFunction(call) => matches!(call.name(), "greatest" | "least" | "nullif"),
+        other => matches!(other, Expr::AggregateFunction(_) | Expr::WindowFunction(_)),
+    };
+    operands.iter().filter(|_| has_keys).try_for_each(check_key)
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct ToDuration {
+    unit: TimeUnit,
+    months: Months,
+    signature: Signature,
+}
+
+impl ToDuration {
+    fn ticks(&self, interval: IntervalMonthDayNano) -> Result<i64> {
+        if interval.months != 0 && self.months == Months::Refused {
+            return exec_err!("a month has no fixed duration: give the interval in days");
+        }
+        let days = i128::from(interval.months) * 30 + i128::from(interval.days);
+        let nanoseconds = days * i128::from(NANOSECONDS_IN_DAY) + i128::from(interval.nanoseconds);
+        let tick = i128::from(match self.unit {
+            TimeUnit::Second => NANOSECONDS,
+            TimeUnit::Millisecond => 1_000_000,
+            TimeUnit::Microsecond => 1_000,
+            TimeUnit::Nanosecond => 1,
+        });
+        let ticks = i64::try_from(nanoseconds / tick).ok().filter(|_| nanoseconds % tick == 0);
+        ticks.ok_or_else(|| {
+            exec_datafusion_err!("Duration({}) cannot hold this interval", self.unit)
+        })
+    }
+}
+
+impl ScalarUDFImpl for ToDuration {
+    fn name(&self) -> &str {
+        "to_duration"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Duration(self.unit))
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let [intervals] = take_function_args(self.name(), call.args)?;
+        let intervals = intervals.into_array(call.number_rows)?;
+        let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+        let ticks: Int64Array = intervals.try_unary(|interval| self.ticks(interval))?;
+        Ok(cast(&(Arc::new(ticks) as _), &DataType::Duration(self.unit))?.into())
+    }
+}

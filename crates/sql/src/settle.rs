@@ -1,0 +1,262 @@
+//! Applies the rules of [`language`] to a whole plan: to each of its expressions, and wherever the
+//! columns of two inputs meet. That changes types, so it must come before a result's are told.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::binary::{comparison_coercion, type_union_resolution};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Subquery, Union,
+    Values,
+};
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use ledgerline_data::language::{self, Purpose, check_unasked, settle_operation, unify};
+
+use crate::{set_operations, using};
+
+pub fn settle(plan: LogicalPlan) -> Result<LogicalPlan> {
+    Outer(Vec::new()).settle(plan)
+}
+
+/// The settled columns of the queries around a subquery, from the outermost in.
+struct Outer<'a>(Vec<&'a DFSchema>);
+
+impl<'a> Outer<'a> {
+    fn and(&self, schema: &'a DFSchema) -> Self {
+        Self([&self.0[..], &[schema]].concat())
+    }
+
+    fn settle(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let plan = self.settle_inputs(using::unmarked(plan))?;
+        let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
+        let settle = |expr: Expr| {
+            let name = names.save(&expr);
+            let settled = expr.transform_up(|it| self.operation(it, &schema).map(Transformed::yes));
+            Ok(settled?.update_data(|expr| name.restore(expr)))
+        };
+        let plan = plan.map_expressions(|expr| match expr {
+            Expr::GroupingSet(_) => expr.map_children(settle),
+            _ => settle(expr),
+        });
+        let plan = between_inputs(plan?.data)?.recompute_schema()?;
+        refuse_interval_keys(&plan, &schema)?;
+        set_operations::count_duplicates(plan)
+    }
+
+    fn settle_inputs(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let is_recursive = matches!(plan, LogicalPlan::RecursiveQuery(_));
+        let (is_join, mut first) = (matches!(plan, LogicalPlan::Join(_)), None);
+        let plan = plan.map_children(|input| {
+            let (told, is_first) = (input.schema().clone(), first.is_none());
+            let input = match first.as_deref() {
+                // The right side of a lateral join reads the left.
+                Some(left) if is_join => self.and(left).settle(input)?,
+                _ => self.settle(input)?,
+            };
+            // The recursive term reads the first one, by the types that the planner was told.
+            if is_recursive && is_first && !types(&told).eq(types(input.schema())) {
+                return plan_err!("cast each column of this recursive query to a type");
+            }
+            first = Some(input.schema().clone());
+            Ok(Transformed::yes(input))
+        });
+        Ok(plan?.data)
+    }
+
+    fn operation(&self, mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+        match &mut expr {
+            Expr::OuterReferenceColumn(..) => self.retype(&mut expr),
+            Expr::ScalarSubquery(subquery) | Expr::Exists(Exists { subquery, .. }) => {
+                self.and(schema).subquery(subquery)?;
+            }
+            Expr::InSubquery(InSubquery { expr: value, subquery, .. })
+            | Expr::SetComparison(SetComparison { expr: value, subquery, .. }) => {
+                self.and(schema).subquery(subquery)?;
+                compare_with_rows(value, schema, &mut subquery.subquery)?;
+            }
+            _ => return settle_operation(expr, schema),
+        }
+        Ok(expr)
+    }
+
+    fn subquery(&self, subquery: &mut Subquery) -> Result<()> {
+        subquery.subquery = self.settle((*subquery.subquery).clone())?.into();
+        subquery.outer_ref_columns.iter_mut().for_each(|column| self.retype(column));
+        Ok(())
+    }
+
+    /// A reference to an outer query carries its column's type, which settling may have changed.
+    fn retype(&self, reference: &mut Expr) {
+        let Expr::OuterReferenceColumn(field, column) = reference else { return };
+        let found = self.0.iter().rev().find_map(|it| it.qualified_field_from_column(column).ok());
+        if let Some((_, settled)) = found {
+            *field = settled.clone();
+        }
+    }
+}
+
+fn types(schema: &DFSchema) -> impl Iterator<Item = &DataType> {
+    schema.fields().iter().map(|field| field.data_type())
+}
+
+fn columns(plan: &LogicalPlan) -> Vec<Expr> {
+    Vec::from_iter(plan.schema().columns().into_iter().map(Expr::Column))
+}
+
+/// Makes a plan give these values in place of its columns, and under their names.
+fn replace_columns(plan: &mut Arc<LogicalPlan>, values: Vec<Expr>) -> Result<()> {
+    if values != columns(plan) {
+        let named = values.into_iter().zip(plan.schema().iter());
+        let named = named.map(|(value, (of, it))| value.alias_qualified(of.cloned(), it.name()));
+        *plan = LogicalPlan::Projection(Projection::try_new(named.collect(), plan.clone())?).into();
+    }
+    Ok(())
+}
+
+/// `IN` and `ANY` compare a value, or each of a tuple's, with a column of a subquery.
+fn compare_with_rows(
+    value: &mut Expr,
+    schema: &DFSchema,
+    rows: &mut Arc<LogicalPlan>,
+) -> Result<()> {
+    let mut theirs = columns(rows);
+    let ours = match value {
+        Expr::ScalarFunction(tuple) if theirs.len() > 1 => tuple.args.iter_mut().collect(),
+        single => vec![single],
+    };
+    for (one, other) in ours.into_iter().zip(&mut theirs) {
+        compare((one, schema), (other, rows.schema()))?;
+    }
+    replace_columns(rows, theirs)
+}
+
+/// Brings two values to the one type in which they are compared.
+fn compare(one: (&mut Expr, &DFSchema), other: (&mut Expr, &DFSchema)) -> Result<()> {
+    unify(vec![(one.0, one.1), (other.0, other.1)], Purpose::Compare)?;
+    let kinds = [one.0.get_type(one.1)?, other.0.get_type(other.1)?];
+    let common = comparison_coercion(&kinds[0], &kinds[1]);
+    let Some(common) = common else {
+        return plan_err!("{} cannot be compared with {}", kinds[0], kinds[1]);
+    };
+    for ((value, schema), kind) in [one, other].into_iter().zip(&kinds) {
+        check_unasked(kind, &common)?;
+        *value = std::mem::take(value).cast_to(&common, schema)?;
+    }
+    Ok(())
+}
+
+fn between_inputs(mut plan: LogicalPlan) -> Result<LogicalPlan> {
+    match &mut plan {
+        LogicalPlan::Join(join) => {
+            for (one, other) in &mut join.on {
+                compare((one, join.left.schema()), (other, join.right.schema()))?;
+            }
+            // The keys of a set operation are its result, which has their common types.
+            if set_operations::is_one(join) {
+                let keys = join.on.iter().map(|(key, _)| key.clone()).collect();
+                replace_columns(&mut join.left, keys)?;
+                join.on.iter_mut().zip(columns(&join.left)).for_each(|(on, key)| on.0 = key);
+            }
+        }
+        LogicalPlan::AsOfJoin(join) => {
+            let nearest = (&mut join.match_condition.left, &mut join.match_condition.right);
+            for (one, other) in join.on.iter_mut().map(|(a, b)| (a, b)).chain([nearest]) {
+                compare((one, join.left.schema()), (other, join.right.schema()))?;
+            }
+        }
+        LogicalPlan::Union(union) => return unite(union.clone()),
+        LogicalPlan::Values(Values { values, .. }) => return unite_cells(std::mem::take(values)),
+        _ => {}
+    }
+    Ok(plan)
+}
+
+fn unite(mut union: Union) -> Result<LogicalPlan> {
+    let mut rows = Vec::from_iter(union.inputs.iter().map(|input| columns(input)));
+    for at in 0..union.schema.fields().len() {
+        let peers = rows.iter_mut().zip(&union.inputs);
+        let peers = peers.filter_map(|(row, input)| Some((row.get_mut(at)?, &**input.schema())));
+        unify(peers.collect(), Purpose::Compute)?;
+    }
+    for (input, values) in union.inputs.iter_mut().zip(rows) {
+        replace_columns(input, values)?;
+    }
+    // The union's own types are the planner's guess, which coercion would take for one more input.
+    let first = union.inputs[0].schema().fields().iter();
+    let fields = union.schema.iter().zip(first).map(|((of, field), first)| {
+        (of.cloned(), Arc::new((**field).clone().with_data_type(first.data_type().clone())))
+    });
+    let schema = DFSchema::new_with_metadata(fields.collect(), union.schema.metadata().clone())?;
+    let given = Vec::from_iter(union.inputs.iter().map(|input| input.schema().clone()));
+    let united = TypeCoercionRewriter::coerce_union(Union { schema: schema.into(), ..union })?;
+    for (from, to) in given.iter().flat_map(|given| types(given).zip(types(united.schema()))) {
+        check_unasked(from, to)?;
+    }
+    Ok(united)
+}
+
+/// Intervals would be sorted and grouped field by field, with one day unlike 24 hours.
+fn refuse_interval_keys(plan: &LogicalPlan, schema: &DFSchema) -> Result<()> {
+    let keys = match plan {
+        LogicalPlan::Sort(_) | LogicalPlan::Distinct(Distinct::On(_)) => plan.expressions(),
+        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.clone(),
+        LogicalPlan::Distinct(Distinct::All(input)) => columns(input),
+        _ => Vec::new(),
+    };
+    keys.iter().try_for_each(|key| language::check_key(&key.get_type(schema)?))
+}
+
+fn unite_cells(mut rows: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
+    let nothing = DFSchema::empty();
+    for at in 0..rows.first().map_or(0, Vec::len) {
+        unify(rows.iter_mut().map(|row| (&mut row[at], &nothing)).collect(), Purpose::Compute)?;
+    }
+    let given = rows.iter().flatten().map(|cell| cell.get_type(&nothing));
+    let given = given.collect::<Result<Vec<_>>>()?;
+    let united = LogicalPlanBuilder::values(rows)?.build()?;
+    for (from, to) in given.iter().zip(Vec::from_iter(types(united.schema())).iter().cycle()) {
+        check_unasked(from, to)?;
+    }
+    Ok(united)
+}
+
+/// Undoes the casts with which the planner gave one type to each column of a `VALUES` list, so
+/// that [`settle`] can choose that type.
+pub fn uncast_values(plan: LogicalPlan) -> Result<LogicalPlan> {
+    // These were cast to the table's types, as they should be.
+    if let LogicalPlan::Dml(insert) = &plan
+        && matches!(insert.input.inputs()[..], [LogicalPlan::Values(_)])
+    {
+        return Ok(plan);
+    }
+    let uncast = plan.transform_up_with_subqueries(|mut plan| {
+        if let LogicalPlan::Values(values) = &mut plan {
+            (0..values.schema.fields().len()).try_for_each(|at| uncast_column(values, at))?;
+        }
+        Ok(Transformed::yes(plan))
+    });
+    Ok(uncast?.data)
+}
+
+fn uncast_column(Values { schema, values }: &mut Values, at: usize) -> Result<()> {
+    let (column, nothing) = (schema.field(at).data_type(), DFSchema::empty());
+    let uncast = |row: &Vec<Expr>| match &row[at] {
+        Expr::Cast(cast) if cast.field.data_type() == column => (*cast.expr).clone(),
+        cell => cell.clone(),
+    };
+    let cells = Vec::from_iter(values.iter().map(uncast));
+    let given = cells.iter().filter(|cell| !cell.as_literal().is_some_and(|it| it.is_null()));
+    let kinds = given.map(|cell| cell.get_type(&nothing)).collect::<Result<Vec<_>>>()?;
+    // Unless the planner would have chosen this very type, it was asked for.
+    let unite =
+        |all: Option<DataType>, next: Option<DataType>| type_union_resolution(&[all?, next?]);
+    if kinds.into_iter().map(Some).reduce(unite).flatten().as_ref() == Some(column) {
+        values.iter_mut().zip(cells).for_each(|(row, cell)| row[at] = cell);
+    }
+    Ok(())
+}

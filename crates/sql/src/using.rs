@@ -1,0 +1,252 @@
+//! `JOIN ... USING` and `NATURAL JOIN`, whose shared column has the value of whichever side is there.
+//!
+//! DataFusion has no such column. A bare `id` is the left side's, and `*` takes that of the table
+//! whose name sorts first, so an outer join gives nulls. Here the join gains a third column: `id` of
+//! a table called `(a, b)`, which is first by place and by name. `a.id` and `b.id` stay as they are.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::common::{
+    Column, JoinConstraint, JoinType, NullEquality, Result, TableReference, plan_err,
+};
+use datafusion::functions::core::expr_fn::coalesce;
+use datafusion::logical_expr::expr_rewriter::normalize_col;
+use datafusion::logical_expr::planner::{
+    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
+};
+use datafusion::logical_expr::utils::expand_wildcard;
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder};
+use datafusion::sql::sqlparser::ast::{
+    self, JoinOperator, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+};
+
+use crate::tables::quoted;
+
+/// Puts brackets around each such join, since a [`RelationPlanner`] is shown no other joins, and
+/// gives each bare name of a `USING` list its table, which the planner would not always find.
+pub fn prepare(statement: &mut ast::Statement) {
+    let _ = statement.visit(&mut Prepare);
+}
+
+struct Prepare;
+
+impl VisitorMut for Prepare {
+    type Break = ();
+
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        let mut qualify = Qualify::default();
+        for from in &mut select.from {
+            nest(from);
+            qualify.learn(from);
+        }
+        select.projection.visit(&mut qualify)?;
+        select.selection.visit(&mut qualify)
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
+            nest(table_with_joins);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn nest(from: &mut TableWithJoins) {
+    for join in std::mem::take(&mut from.joins) {
+        from.joins.push(join);
+        if Sharing::at_end(from).is_some() {
+            from.relation = nested(from.clone());
+            from.joins.clear();
+        }
+    }
+}
+
+fn nested(joins: TableWithJoins) -> TableFactor {
+    TableFactor::NestedJoin { table_with_joins: joins.into(), alias: None }
+}
+
+/// Qualifies the shared columns in the expressions of one query, and not in its subqueries.
+#[derive(Default)]
+struct Qualify {
+    tables: BTreeMap<String, String>,
+    depth: usize,
+}
+
+impl Qualify {
+    fn learn(&mut self, from: &TableWithJoins) {
+        for factor in factors(from) {
+            if let TableFactor::NestedJoin { table_with_joins, alias: None } = factor {
+                self.learn(table_with_joins);
+            }
+        }
+        match Sharing::at_end(from) {
+            Some(Sharing { names: Some(names), table, .. }) => {
+                self.tables.extend(names.into_iter().map(|name| (name, table.clone())));
+            }
+            // A natural join may share any of them anew.
+            Some(_) => self.tables.clear(),
+            None => {}
+        }
+    }
+}
+
+impl VisitorMut for Qualify {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        if let (ast::Expr::Identifier(name), 0) = (&*expr, self.depth)
+            && let Some(table) = self.tables.get(&name.value)
+        {
+            *expr = ast::Expr::CompoundIdentifier(vec![quoted(table), name.clone()]);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn factors(from: &TableWithJoins) -> impl Iterator<Item = &TableFactor> {
+    std::iter::once(&from.relation).chain(from.joins.iter().map(|join| &join.relation))
+}
+
+/// A join that shares columns between its sides.
+struct Sharing {
+    kind: JoinType,
+    /// The columns of `USING`. A natural join has none.
+    names: Option<Vec<String>>,
+    /// The table that the shared columns are said to be of.
+    table: String,
+}
+
+impl Sharing {
+    /// The last of these joins, if it shares columns.
+    fn at_end(from: &TableWithJoins) -> Option<Self> {
+        let (kind, constraint) = match &from.joins.last()?.join_operator {
+            JoinOperator::Join(it) | JoinOperator::Inner(it) => (JoinType::Inner, it),
+            JoinOperator::Left(it) | JoinOperator::LeftOuter(it) => (JoinType::Left, it),
+            JoinOperator::Right(it) | JoinOperator::RightOuter(it) => (JoinType::Right, it),
+            JoinOperator::FullOuter(it) => (JoinType::Full, it),
+            _ => return None,
+        };
+        let plain = |name: &ast::ObjectName| match &name.0[..] {
+            [ast::ObjectNamePart::Identifier(name)] => name.value.clone(),
+            _ => name.to_string(),
+        };
+        let names = match constraint {
+            ast::JoinConstraint::Using(names) => Some(names.iter().map(plain).collect()),
+            ast::JoinConstraint::Natural => None,
+            _ => return None,
+        };
+        Some(Self { kind, names, table: format!("({})", table_names(from)) })
+    }
+
+    fn plan(self, left: LogicalPlan, right: LogicalPlan) -> Result<LogicalPlan> {
+        let mut names = self.names.unwrap_or_else(|| {
+            let names = left.schema().fields().iter().map(|field| field.name().clone());
+            names.filter(|name| right.schema().has_column_with_unqualified_name(name)).collect()
+        });
+        names.sort();
+        names.dedup();
+        if names.is_empty() {
+            return plan_err!("the two sides of this NATURAL JOIN have no column in common");
+        }
+        let key = |name, side| normalize_col(Column::new_unqualified(name).into(), side);
+        let keys = names.iter().map(|name| Ok((key(name, &left)?, key(name, &right)?)));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let equal = keys.iter().cloned().map(|(one, other)| one.eq(other));
+        let joined = LogicalPlanBuilder::new(left).join_on(right, self.kind, equal)?;
+        let (table, mut values) = (TableReference::bare(self.table), Vec::new());
+        for column in joined.schema().columns() {
+            if let Some((one, other)) = keys.iter().find(|it| it.0.try_as_col() == Some(&column)) {
+                let value = match self.kind {
+                    JoinType::Full => coalesce(vec![one.clone(), other.clone()]),
+                    JoinType::Right => other.clone(),
+                    _ => one.clone(),
+                };
+                values.push(value.alias_qualified(Some(table.clone()), &column.name));
+            }
+            let was_shared = column.relation.as_ref().is_some_and(|of| of.table().starts_with('('));
+            if !(was_shared && names.contains(&column.name)) {
+                values.push(column.into());
+            }
+        }
+        mark(joined.project(values)?.build()?, &names)
+    }
+}
+
+fn table_names(from: &TableWithJoins) -> String {
+    let names = factors(from).map(|factor| match factor {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. }
+        | TableFactor::NestedJoin { alias: Some(alias), .. } => alias.name.value.clone(),
+        TableFactor::Table { name, .. } => name.to_string(),
+        TableFactor::NestedJoin { table_with_joins, .. } => table_names(table_with_joins),
+        _ => "?".to_owned(),
+    });
+    Vec::from_iter(names).join(", ")
+}
+
+#[derive(Debug)]
+pub struct UsingPlanner;
+
+impl RelationPlanner for UsingPlanner {
+    fn plan_relation(
+        &self,
+        relation: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        let planned =
+            |plan, alias| Ok(RelationPlanning::Planned(PlannedRelation::new(plan, alias).into()));
+        match relation {
+            // Under one name, a join has only the columns that `*` gives.
+            TableFactor::NestedJoin { table_with_joins, alias: alias @ Some(_) } => {
+                let plan = context.plan(nested(*table_with_joins))?;
+                let columns = expand_wildcard(plan.schema(), &plan, None)?;
+                planned(LogicalPlanBuilder::new(plan).project(columns)?.build()?, alias)
+            }
+            TableFactor::NestedJoin { table_with_joins: mut from, .. } => {
+                let sharing = Sharing::at_end(&from);
+                let Some((sharing, last)) = sharing.and_then(|it| Some((it, from.joins.pop()?)))
+                else {
+                    return Ok(RelationPlanning::Original(nested(*from).into()));
+                };
+                let (left, right) = (context.plan(nested(*from))?, context.plan(last.relation)?);
+                planned(sharing.plan(left, right)?, None)
+            }
+            other => Ok(RelationPlanning::Original(other.into())),
+        }
+    }
+}
+
+/// Tells the planner that all columns of each of these names are one. It learns that only from the
+/// keys of a join, so this is a join with nothing, which [`unmarked`] takes away again.
+fn mark(plan: LogicalPlan, names: &[String]) -> Result<LogicalPlan> {
+    let columns = plan.schema().columns().into_iter().filter(|it| names.contains(&it.name));
+    let on = Vec::from_iter(columns.map(|it| (Expr::from(it.clone()), Expr::from(it))));
+    let (plan, nothing) = (Arc::new(plan), Arc::new(LogicalPlanBuilder::empty(true).build()?));
+    let (kind, constraint) = (JoinType::Inner, JoinConstraint::Using);
+    let nulls = NullEquality::NullEqualsNothing;
+    Join::try_new(plan, nothing, on, None, kind, constraint, nulls, false).map(LogicalPlan::Join)
+}
+
+/// The plan within a mark, or any other plan as it is.
+pub fn unmarked(plan: LogicalPlan) -> LogicalPlan {
+    match plan {
+        LogicalPlan::Join(Join { left, right, join_constraint: JoinConstraint::Using, .. })
+            if right.schema().fields().is_empty() =>
+        {
+            Arc::unwrap_or_clone(left)
+        }
+        other => other,
+    }
+}
