@@ -50,3 +50,24 @@ And a proxy that sends a put twice can have the second copy refused after the fi
 
 The committer no longer counts a refused segment as unsent. The price is that credentials which expire between a commit's upload and its segment
 give "unknown" where they gave the store's reason, which is now only logged. A process that may not write at all still learns so before it sends anything.
+
+## Links in a folder
+
+A folder lake handed whole paths to the kernel. With `.drafts` or a dropped table's `foreign` replaced by a symbolic link, the sweep of old drafts or
+cleanup deleted whatever the link led to. None of the options was timed:
+
+| Option | Trouble |
+|---|---|
+| Check the path for links, then use it | A link can arrive in between |
+| `cap-std` | It follows links that stay within the root, so one table's cleanup could still delete another's files |
+| `openat2` with `RESOLVE_NO_SYMLINKS` | Only in Linux 5.6 and later, and unlink, link and rename need an open directory anyway |
+| **Open one name at a time with `O_NOFOLLOW`, through `rustix`, and act on the open directory** | An open and a close for each folder of a key |
+
+Reads follow no link either, or a maintainer could be made to compact someone's private file into a table.
+
+## Keys that `object_store` changes
+
+It parses each listed key as a path, so the marker `tmp/` came back as `tmp`. A listing that resumed after `tmp` found the marker again, for ever.
+Reading on showed more: at the end of a page the marker would have had `tmp.parquet` listed twice, deleting it would have deleted the object `tmp`,
+and one key like `a//b` failed its whole page. Dropping whatever does not sort after the last key mends only the first two. So the HTTP layer that already reads
+errors turns each listed key into hex before `object_store` sees it. And for any bucket, a page that does not end after the last one is now an error.

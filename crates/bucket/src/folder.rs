@@ -4,9 +4,12 @@
 //! fails if the name is in use. Until its folder is synced too, the object is visible but a power
 //! cut could take it away. So the draft is removed only after that sync, and a reader who finds
 //! an object with two links does the sync itself. Nobody waits for a frozen or dead writer.
+//!
+//! Below the root no symbolic link is followed, so none can lead a write or a delete out of the lake.
+
+mod directory;
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -19,7 +22,8 @@ use bytes::Bytes;
 use ledgerline_format::Time;
 use parking_lot::Mutex;
 
-use crate::{Bucket, Creation, Env, Failure, Listed, Object};
+use self::directory::Directory;
+use crate::{Bucket, Creation, Env, Failure, Listed, Object, is_plain_key};
 
 const DRAFTS: &str = ".drafts";
 /// A draft this old has lost its writer. If not, that writer fails and tries again.
@@ -56,15 +60,15 @@ impl Folder {
 #[async_trait]
 impl Bucket for Folder {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
-        self.run(key, |disk, key| disk.read(&disk.path(key)?, range)).await
+        self.run(key, |disk, key| disk.read(key, range)).await
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
-        self.run(key, move |disk, key| disk.create(&disk.path(key)?, &bytes)).await
+        self.run(key, move |disk, key| disk.create(key, &bytes)).await
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
-        self.run(key, move |disk, key| disk.replace(&disk.path(key)?, &bytes)).await
+        self.run(key, move |disk, key| disk.replace(key, &bytes)).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
@@ -75,9 +79,11 @@ impl Bucket for Folder {
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
         let after = after.unwrap_or_default().to_owned();
         self.run(prefix, move |disk, prefix| {
-            prefix.strip_suffix('/').map(|folder| disk.path(folder)).transpose()?;
+            prefix.strip_suffix('/').map(split).transpose()?;
             let mut page = Vec::new();
-            disk.walk(prefix, &after, &mut page)?;
+            if let Some(chain) = if_present(disk.open(prefix))? {
+                walk(&chain.last, prefix, &after, &mut page)?;
+            }
             Ok(page)
         })
         .await
@@ -93,88 +99,126 @@ struct Disk {
     root: PathBuf,
     env: Env,
     /// Folders whose ancestors are known to be synced, each with its birth time.
-    rooted: Mutex<HashMap<PathBuf, SystemTime>>,
+    rooted: Mutex<HashMap<String, SystemTime>>,
     swept: Once,
 }
 
+/// A folder, with those above it from the root down.
+struct Chain {
+    above: Vec<Directory>,
+    last: Directory,
+}
+
 impl Disk {
-    fn path(&self, key: &str) -> io::Result<PathBuf> {
-        if key.split('/').any(|part| matches!(part, "" | "." | ".." | DRAFTS)) {
-            return Err(io::Error::new(ErrorKind::InvalidInput, "not a valid key"));
-        }
-        Ok(self.root.join(key))
+    /// `folder` is a key or a prefix, or empty for the root.
+    fn open(&self, folder: &str) -> io::Result<Chain> {
+        self.descend(folder, Directory::child)
     }
 
-    fn read(&self, path: &Path, range: Option<Range<u64>>) -> io::Result<Option<Object>> {
-        let Some(file) = if_present(File::open(path))? else { return Ok(None) };
+    fn descend(
+        &self,
+        folder: &str,
+        step: impl Fn(&Directory, &str) -> io::Result<Directory>,
+    ) -> io::Result<Chain> {
+        let (mut above, mut last) = (Vec::new(), Directory::root(&self.root)?);
+        for name in folder.split_terminator('/') {
+            let next = step(&last, name)?;
+            above.push(std::mem::replace(&mut last, next));
+        }
+        Ok(Chain { above, last })
+    }
+
+    /// Makes `folder` if `make` misses it: more than once, since deletes remove empty folders.
+    fn in_folder<T>(
+        &self,
+        folder: &str,
+        make: impl Fn(&Directory) -> io::Result<T>,
+    ) -> io::Result<(Chain, T)> {
+        let enter = |parent: &Directory, name: &str| match if_present(parent.child(name))? {
+            Some(child) => Ok(child),
+            None => parent.make_child(name).and_then(|()| parent.child(name)),
+        };
+        let attempt = || {
+            let chain = self.descend(folder, enter)?;
+            make(&chain.last).map(|made| (chain, made))
+        };
+        for _ in 0..8 {
+            if let Some(made) = if_present(attempt())? {
+                return Ok(made);
+            }
+            std::fs::create_dir_all(&self.root)?;
+        }
+        attempt()
+    }
+
+    fn read(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Object>> {
+        let (folder, name) = split(key)?;
+        let Some(chain) = if_present(self.open(folder))? else { return Ok(None) };
+        let Some(file) = if_present(chain.last.read(name))? else { return Ok(None) };
         let metadata = file.metadata()?;
-        if metadata.is_dir() {
+        if !metadata.is_file() {
             return Ok(None);
         }
         if metadata.nlink() != 1 {
-            self.settle(path)?;
+            self.settle(folder, &chain)?;
         }
         let range = range.unwrap_or(0..u64::MAX);
         let mut bytes = vec![0; range.end.min(metadata.len()).saturating_sub(range.start) as usize];
         file.read_exact_at(&mut bytes, range.start)?;
-        Ok(Some(Object { bytes: bytes.into(), modified: modified(&metadata)? }))
+        Ok(Some(Object { bytes: bytes.into(), modified: time(metadata.modified()?) }))
     }
 
-    fn create(&self, path: &Path, bytes: &[u8]) -> io::Result<Creation> {
-        if path.exists() {
+    fn create(&self, key: &str, bytes: &[u8]) -> io::Result<Creation> {
+        let (folder, name) = split(key)?;
+        if self.open(folder).and_then(|chain| chain.last.kind(name)).is_ok() {
             return Ok(Creation::Contested);
         }
         let draft = self.draft(bytes)?;
-        match in_folder(path, || fs::hard_link(&draft.0, path)) {
-            Ok(()) => self.finish(path, draft).map(|()| Creation::Created),
+        match self.in_folder(folder, |to| draft.folder.hard_link(&draft.name, to, name)) {
+            Ok((chain, ())) => self.finish(folder, &chain, draft).map(|()| Creation::Created),
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(Creation::Contested),
             Err(error) => Err(error),
         }
     }
 
-    fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    fn replace(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
+        let (folder, name) = split(key)?;
         let draft = self.draft(bytes)?;
-        let twin = Draft(draft.0.with_extension("twin"));
-        fs::hard_link(&draft.0, &twin.0)?;
-        in_folder(path, || fs::rename(&twin.0, path))?;
-        self.finish(path, draft)
+        let twin = Draft::new(draft.folder.child(".")?, format!("{}.twin", draft.name));
+        draft.folder.hard_link(&draft.name, &twin.folder, &twin.name)?;
+        let (chain, ()) = self.in_folder(folder, |to| twin.folder.rename(&twin.name, to, name))?;
+        self.finish(folder, &chain, draft)
     }
 
     fn draft(&self, bytes: &[u8]) -> io::Result<Draft> {
-        self.swept.call_once(|| self.sweep());
+        self.swept.call_once(|| drop(self.sweep()));
         let name = format!("{:x}-{:016x}", std::process::id(), self.env.random());
-        let path = self.root.join(DRAFTS).join(name);
-        let mut file = in_folder(&path, || File::create_new(&path))?;
-        let draft = Draft(path);
+        let (chain, mut file) = self.in_folder(DRAFTS, |drafts| drafts.create_new(&name))?;
+        let draft = Draft::new(chain.last, name);
         file.write_all(bytes)?;
         file.sync_all()?;
         Ok(draft)
     }
 
-    fn finish(&self, path: &Path, draft: Draft) -> io::Result<()> {
-        self.settle(path).map_err(|error| {
-            // The object is out: its mark must stay, and no error may claim that nothing happened.
-            std::mem::forget(draft);
-            io::Error::other(error)
-        })
+    /// If the sync fails, the object is out and so its mark must stay.
+    fn finish(&self, folder: &str, chain: &Chain, mut draft: Draft) -> io::Result<()> {
+        self.settle(folder, chain).inspect_err(|_| draft.is_kept = true)
     }
 
-    /// Makes an object's name outlast a power cut.
-    fn settle(&self, path: &Path) -> io::Result<()> {
-        let folder = path.parent().unwrap_or(path);
-        let Some(handle) = if_present(File::open(folder))? else { return Ok(()) };
-        sync(&handle)?;
+    /// Makes the names in a folder outlast a power cut.
+    fn settle(&self, folder: &str, chain: &Chain) -> io::Result<()> {
+        if_present(chain.last.sync())?;
         // Whoever made the folder may have died before syncing the way to it.
-        let born = handle.metadata()?.created().ok();
+        let born = chain.last.metadata()?.created().ok();
         if born.is_some() && self.rooted.lock().get(folder) == born.as_ref() {
             return Ok(());
         }
-        for ancestor in folder.ancestors().skip(1) {
-            let synced = if_present(File::open(ancestor).and_then(|folder| sync(&folder)));
+        for ancestor in &chain.above {
+            if_present(ancestor.sync())?;
+        }
+        for ancestor in self.root.ancestors().skip(1) {
             // Above the root lie folders that we may have no right to open.
-            if ancestor.starts_with(&self.root) {
-                synced?;
-            }
+            let _ = Directory::root(ancestor).and_then(|ancestor| ancestor.sync());
         }
         if let Some(born) = born.filter(|born| self.env.now().since(time(*born)) > DISTINCT) {
             let mut rooted = self.rooted.lock();
@@ -187,93 +231,89 @@ impl Disk {
     }
 
     fn delete(&self, keys: &[String]) -> io::Result<()> {
-        let paths = keys.iter().map(|key| self.path(key)).collect::<io::Result<Vec<_>>>()?;
-        let mut folders = BTreeSet::new();
-        for path in paths.iter().filter(|path| !path.is_dir()) {
-            if_present(fs::remove_file(path))?;
-            folders.extend(path.parent());
-        }
-        for folder in folders {
-            if_present(File::open(folder).and_then(|folder| sync(&folder)))?;
-            for folder in folder.ancestors().take_while(|folder| *folder != self.root) {
-                if fs::remove_dir(folder).is_err() {
-                    break;
+        let places = keys.iter().map(|key| split(key)).collect::<io::Result<BTreeSet<_>>>()?;
+        for places in Vec::from_iter(places).chunk_by(|a, b| a.0 == b.0) {
+            let folder = places[0].0;
+            let Some(Chain { above, last }) = if_present(self.open(folder))? else { continue };
+            for (_, name) in places {
+                if !last.kind(name).is_ok_and(|kind| kind.is_dir()) {
+                    if_present(last.remove_file(name))?;
                 }
             }
+            if_present(last.sync())?;
+            let mut upwards = above.iter().rev().zip(folder.rsplit_terminator('/'));
+            let _ = upwards.try_for_each(|(parent, name)| parent.remove_child(name));
         }
-        self.sweep();
+        let _ = self.sweep();
         Ok(())
     }
 
     /// Removes what dead writers left. Whatever fails is left for the next sweep.
-    fn sweep(&self) {
-        for draft in fs::read_dir(self.root.join(DRAFTS)).into_iter().flatten().flatten() {
-            let written = draft.metadata().and_then(|metadata| modified(&metadata));
-            if written.is_ok_and(|written| self.env.now().since(written) > ABANDONED) {
-                drop(Draft(draft.path()));
-            }
-        }
-    }
-
-    fn walk(&self, prefix: &str, after: &str, page: &mut Vec<Listed>) -> io::Result<()> {
-        let mut keys = Vec::new();
-        for entry in if_present(fs::read_dir(self.root.join(prefix)))?.into_iter().flatten() {
-            let entry = entry?;
-            let Some(name) = entry.file_name().into_string().ok().filter(|name| name != DRAFTS)
-            else {
-                continue;
-            };
-            // With its slash, a folder sorts where its keys do.
-            let is_folder = if_present(entry.file_type())?.is_some_and(|kind| kind.is_dir());
-            let key = format!("{prefix}{name}{}", if is_folder { "/" } else { "" });
-            if key.as_str() > after || (is_folder && after.starts_with(&key)) {
-                keys.push(key);
-            }
-        }
-        keys.sort_unstable();
-        for key in keys {
-            if page.len() >= PAGE {
-                break;
-            } else if key.ends_with('/') {
-                self.walk(&key, after, page)?;
-            } else if let Some(metadata) = if_present(fs::metadata(self.root.join(&key)))?
-                && metadata.is_file()
+    fn sweep(&self) -> io::Result<()> {
+        let drafts = self.open(DRAFTS)?.last;
+        for (name, _) in drafts.entries()? {
+            if let Ok(Some((_, written))) = drafts.file(&name)
+                && self.env.now().since(written) > ABANDONED
             {
-                page.push(Listed { key, bytes: metadata.len(), modified: modified(&metadata)? });
+                let _ = drafts.remove_file(&name);
             }
         }
         Ok(())
     }
 }
 
+/// A key's folder, with its last slash, and its name.
+fn split(key: &str) -> io::Result<(&str, &str)> {
+    if !is_plain_key(key) || key.split('/').any(|part| part == DRAFTS) {
+        return Err(io::Error::new(ErrorKind::InvalidInput, "not a valid key"));
+    }
+    Ok(key.split_at(key.rfind('/').map_or(0, |slash| slash + 1)))
+}
+
+/// Lists the regular files under `folder`, whose own key is `prefix`.
+fn walk(folder: &Directory, prefix: &str, after: &str, page: &mut Vec<Listed>) -> io::Result<()> {
+    let mut keys = Vec::new();
+    for (name, is_folder) in if_present(folder.entries())?.unwrap_or_default() {
+        // With its slash, a folder sorts where its keys do.
+        let key = format!("{prefix}{name}{}", if is_folder { "/" } else { "" });
+        if name != DRAFTS && (key.as_str() > after || is_folder && after.starts_with(&key)) {
+            keys.push((key, name));
+        }
+    }
+    keys.sort_unstable();
+    for (key, name) in keys {
+        if page.len() >= PAGE {
+            break;
+        } else if key.ends_with('/') {
+            if let Some(child) = if_present(folder.child(&name))? {
+                walk(&child, &key, after, page)?;
+            }
+        } else if let Some((bytes, modified)) = if_present(folder.file(&name))?.flatten() {
+            page.push(Listed { key, bytes, modified });
+        }
+    }
+    Ok(())
+}
+
 /// A file that is removed when dropped.
-struct Draft(PathBuf);
+struct Draft {
+    folder: Directory,
+    name: String,
+    is_kept: bool,
+}
+
+impl Draft {
+    fn new(folder: Directory, name: String) -> Self {
+        Self { folder, name, is_kept: false }
+    }
+}
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.0);
-    }
-}
-
-/// Makes `path`'s folder if `make` misses it: more than once, since deletes remove empty folders.
-fn in_folder<T>(path: &Path, make: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    for _ in 0..8 {
-        if let Some(made) = if_present(make())? {
-            return Ok(made);
-        }
-        match fs::create_dir_all(path.parent().unwrap_or(path)) {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => {}
-            made => made?,
+        if !self.is_kept {
+            let _ = self.folder.remove_file(&self.name);
         }
     }
-    make()
-}
-
-fn sync(folder: &File) -> io::Result<()> {
-    #[cfg(test)]
-    tests::SYNCED.with_borrow_mut(|synced| synced.extend(folder.metadata().map(|m| m.ino())));
-    folder.sync_all()
 }
 
 fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -281,10 +321,6 @@ fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
-}
-
-fn modified(metadata: &Metadata) -> io::Result<Time> {
-    metadata.modified().map(time)
 }
 
 fn time(time: SystemTime) -> Time {

@@ -53,12 +53,19 @@ pub trait Bucket: Debug + Send + Sync + 'static {
 
     /// One page of the objects under a folder (`prefix` ends in a slash) whose keys sort after
     /// `after`, in order. An empty page is the end. May lag for any length of time.
+    /// Other programs' objects may have keys that are not [plain](is_plain_key).
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure>;
 
     /// Whether requests cross a network, so that a second copy of one may finish sooner.
     fn is_remote(&self) -> bool {
         true
     }
+}
+
+/// Whether a key is a path of ordinary names. Every operation but a listing may refuse any other.
+pub fn is_plain_key(key: &str) -> bool {
+    !key.contains(|c: char| c.is_ascii_control())
+        && key.split('/').all(|part| !matches!(part, "" | "." | ".."))
 }
 
 /// What a get returns.

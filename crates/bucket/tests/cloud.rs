@@ -1,10 +1,11 @@
 //! How replies and addresses are understood, against a scripted S3.
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use axum::http::StatusCode;
 use ledgerline_bucket::{Bucket, Creation, Env, Failure, Haste, Objects, Policy, open};
 use ledgerline_format::Error;
@@ -77,6 +78,79 @@ async fn dead_and_frozen_endpoints_are_passed_over() {
     for _ in 0..20 {
         assert!(objects.get("404/NoSuchKey", None, Haste::Normal).await.unwrap().is_none());
     }
+}
+
+#[tokio::test]
+async fn an_endpoint_that_refuses_everything_is_passed_over() {
+    let (listener, refusing) = listen().await;
+    let router = axum::Router::new().fallback(StatusCode::FORBIDDEN);
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let endpoints = format!("{refusing},{refusing},{}", scripted().await.0);
+    for _ in 0..10 {
+        let objects = Objects::new(s3(&endpoints), Env::system(), Policy::default());
+        assert!(objects.get("404/NoSuchKey", None, Haste::Idle).await.unwrap().is_none());
+    }
+}
+
+/// Lists these keys and lengths, `page` at a time, from where the parameter `resume` says.
+async fn listing(objects: &'static [(&str, u64)], page: usize, resume: &'static str) -> Objects {
+    let (listener, endpoint) = listen().await;
+    let reply = async move |Query(query): Query<HashMap<String, String>>| {
+        let after = query.get(resume).map_or("", String::as_str);
+        let from = query.get("continuation-token").map(|token| token.parse().unwrap());
+        let from = from.unwrap_or_else(|| objects.partition_point(|(key, _)| *key <= after));
+        let mut xml = "<ListBucketResult>".to_owned();
+        for (key, size) in objects[from..].iter().take(page) {
+            let key = key.replace('&', "&amp;").replace('\u{1}', "&#x1;");
+            xml += &format!("<Contents><Key>{key}</Key><Size>{size}</Size>");
+            xml += "<LastModified>2027-01-01T00:00:00Z</LastModified></Contents>";
+        }
+        if from + page < objects.len() {
+            xml += &format!("<NextContinuationToken>{}</NextContinuationToken>", from + page);
+        }
+        xml + "</ListBucketResult>"
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(reply)).into_future());
+    Objects::new(s3(&endpoint), Env::system(), Policy::default())
+}
+
+#[tokio::test]
+async fn odd_keys_are_listed_once_as_they_are_and_folder_markers_not_at_all() {
+    const OBJECTS: &[(&str, u64)] = &[
+        ("f/", 0),
+        ("f/\u{1}", 1),
+        ("f/../a", 1),
+        ("f//", 0),
+        ("f//a", 1),
+        ("f/a", 0),
+        ("f/a & b ", 1),
+        ("f/a.parquet", 1),
+        ("f/a/", 0),
+        ("f/a/b/", 0),
+        ("f/full/", 1),
+        ("f/tmp/", 0),
+    ];
+    let is_marker = |(key, size): &&(&str, u64)| key.ends_with('/') && *size == 0;
+    let expected = Vec::from_iter(OBJECTS.iter().filter(|it| !is_marker(it)).map(|it| it.0));
+    for page in 1..=OBJECTS.len() {
+        let (objects, mut keys) = (listing(OBJECTS, page, "start-after").await, Vec::new());
+        while let page = objects.list("f/", keys.last().map(String::as_str)).await.unwrap()
+            && !page.is_empty()
+        {
+            keys.extend(page.into_iter().map(|object| object.key));
+            assert!(keys.len() <= expected.len(), "{keys:?}");
+        }
+        assert_eq!(keys, expected);
+    }
+    let (endpoint, requests) = scripted().await;
+    assert!(s3(&endpoint).delete(&["f/a/".to_owned()]).await.is_err(), "it would delete f/a");
+    assert_eq!(requests.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test]
+async fn a_store_that_cannot_resume_a_listing_gives_an_error() {
+    let objects = listing(&[("f/a", 1), ("f/b", 1)], 1, "something else").await;
+    assert!(matches!(objects.list("f/", Some("f/a")).await, Err(Error::Unsupported(_))));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ledgerline_bucket::{Listed, Objects};
+use ledgerline_bucket::{Listed, Objects, is_plain_key};
 use ledgerline_format::layout::{self, Area, SHARDS};
 use ledgerline_format::{LogId, Position, Result, Time};
 
@@ -71,6 +71,8 @@ impl Listing {
             self.is_done |= after >= *end;
             page.retain(|found| found.key < *end);
         }
+        // Such a key is another program's, and could not be deleted.
+        page.retain(|found| is_plain_key(&found.key));
         self.after = Some(after);
         Ok(Some(page))
     }

@@ -7,9 +7,10 @@ use ledgerline_format::{Error, Result};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as S3Key};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, RetryConfig};
 use url::Url;
 
+use super::Client;
 use super::triage::Connector;
 use crate::open::{not_a_lake, refuse_credentials};
 
@@ -20,7 +21,7 @@ const TIMEOUT: &str = "120s";
 const IDLE_TIMEOUT: &str = "15s";
 
 /// One client for each endpoint, and at least one.
-pub fn build(url: &Url, options: &[(String, String)]) -> Result<Vec<Arc<dyn ObjectStore>>> {
+pub fn build(url: &Url, options: &[(String, String)]) -> Result<Vec<Arc<dyn Client>>> {
     match url.scheme() {
         _ if !url.has_host() => Err(not_a_lake(url.as_str(), "it names no bucket")),
         "s3" | "s3a" => s3(url, options),
@@ -45,7 +46,7 @@ macro_rules! configured {
     }};
 }
 
-fn s3(url: &Url, options: &[(String, String)]) -> Result<Vec<Arc<dyn ObjectStore>>> {
+fn s3(url: &Url, options: &[(String, String)]) -> Result<Vec<Arc<dyn Client>>> {
     let mut builder = configured!(AmazonS3Builder, S3Key, url, options);
     let given = parse::<S3Key>(options)?.into_iter().find_map(|(key, value)| {
         matches!(key, S3Key::Endpoint | S3Key::S3Endpoint).then(|| value.to_owned())
@@ -56,7 +57,7 @@ fn s3(url: &Url, options: &[(String, String)]) -> Result<Vec<Arc<dyn ObjectStore
     let Some(endpoints) = endpoints.filter(|endpoints| !endpoints.is_empty()) else {
         return Ok(vec![Arc::new(builder.build().map_err(invalid)?)]);
     };
-    let mut clients: Vec<Arc<dyn ObjectStore>> = Vec::new();
+    let mut clients: Vec<Arc<dyn Client>> = Vec::new();
     for endpoint in endpoints.split(',').map(str::trim) {
         let client = at_endpoint(builder.clone(), endpoint)?.build().map_err(invalid)?;
         builder = builder.with_credentials(client.credentials().clone());
@@ -82,12 +83,12 @@ fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Build
     }
 }
 
-fn google(url: &Url, options: &[(String, String)]) -> Result<Arc<dyn ObjectStore>> {
+fn google(url: &Url, options: &[(String, String)]) -> Result<Arc<dyn Client>> {
     let builder = configured!(GoogleCloudStorageBuilder, GoogleConfigKey, url, options);
     Ok(Arc::new(builder.build().map_err(invalid)?))
 }
 
-fn azure(url: &Url, options: &[(String, String)]) -> Result<Arc<dyn ObjectStore>> {
+fn azure(url: &Url, options: &[(String, String)]) -> Result<Arc<dyn Client>> {
     let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, options);
     Ok(Arc::new(builder.build().map_err(invalid)?))
 }

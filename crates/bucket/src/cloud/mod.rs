@@ -2,6 +2,7 @@
 
 mod clients;
 mod endpoints;
+mod raw_keys;
 mod triage;
 
 use std::ops::Range;
@@ -11,6 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_format::Time;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
     Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
@@ -18,11 +20,10 @@ use object_store::{
 use url::Url;
 
 use crate::open::not_a_lake;
-use crate::{Bucket, Creation, Env, Failure, Listed, Object};
+use crate::{Bucket, Creation, Env, Failure, Listed, Object, is_plain_key};
 use endpoints::Endpoints;
 use triage::{failure, is_past_the_end};
 
-const PAGE: usize = 1000;
 /// One request carries about 80 MB a second, so anything larger than two parts goes in parts.
 const PART_BYTES: usize = 8 << 20;
 const MOST_PARTS: usize = 10_000;
@@ -35,14 +36,22 @@ pub fn open(url: &Url, options: &[(String, String)]) -> ledgerline_format::Resul
     Ok(Arc::new(Cloud { root, endpoints }))
 }
 
+/// A provider's client.
+trait Client: ObjectStore + PaginatedListStore {}
+
+impl<T: ObjectStore + PaginatedListStore> Client for T {}
+
 struct Cloud {
     /// Empty, or ends in a slash.
     root: String,
-    endpoints: Endpoints<Arc<dyn ObjectStore>>,
+    endpoints: Endpoints<Arc<dyn Client>>,
 }
 
 impl Cloud {
     fn path(&self, key: &str) -> Result<Path, Failure> {
+        if !is_plain_key(key) {
+            return Err(Failure::Rejected(format!("{key:?} is not a plain path: rename it")));
+        }
         Path::parse([&self.root, key].concat())
             .map_err(|error| Failure::Rejected(error.to_string()))
     }
@@ -52,7 +61,7 @@ impl Cloud {
 impl Bucket for Cloud {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
         let (path, store) = (self.path(key)?, self.endpoints.choose(key));
-        let found = match read(&*store, &path, range).await {
+        let found = match read(&**store, &path, range).await {
             Err(Error::NotFound { .. }) => Ok(None),
             found => found.map(Some),
         };
@@ -75,7 +84,7 @@ impl Bucket for Cloud {
         let path = self.path(key)?;
         if bytes.len() > 2 * PART_BYTES {
             let store = self.endpoints.choose_idlest(key);
-            return store.finish(write_in_parts(&*store, &path, bytes).await.map_err(failure));
+            return store.finish(write_in_parts(&**store, &path, bytes).await.map_err(failure));
         }
         let store = self.endpoints.choose(key);
         store.finish(store.put(&path, bytes.into()).await.map(drop).map_err(failure))
@@ -96,22 +105,31 @@ impl Bucket for Cloud {
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
-        let folder = self.path(prefix)?;
-        let after = after.filter(|after| *after > prefix).map(|key| self.path(key)).transpose()?;
+        prefix.strip_suffix('/').map(|folder| self.path(folder)).transpose()?;
+        let after = after.filter(|after| *after > prefix);
+        let folder = Some([&self.root, prefix].concat()).filter(|folder| !folder.is_empty());
+        let offset = after.map(|key| [&self.root, key].concat());
+        let mut options = PaginatedListOptions { offset, ..PaginatedListOptions::default() };
         let store = self.endpoints.choose(prefix);
-        let objects = match &after {
-            Some(after) => store.list_with_offset(Some(&folder), after),
-            None => store.list(Some(&folder)),
-        };
-        let listed = objects.try_filter_map(|object| {
-            // A console's marker for the folder itself comes back without its slash.
-            let key = object.location.as_ref().strip_prefix(&self.root);
-            let key = key.filter(|key| key.starts_with(prefix)).map(str::to_owned);
-            let listed = key.map(|key| Listed { key, bytes: object.size, modified: time(&object) });
-            std::future::ready(Ok(listed))
-        });
-        let page: Result<Vec<_>, _> = listed.take(PAGE).try_collect().await;
-        store.finish(page.map_err(failure))
+        loop {
+            let page = store.list_paginated(folder.as_deref(), options.clone()).await;
+            let page = store.finish(page.map_err(failure))?;
+            let mut listed: Vec<Listed> = Vec::new();
+            for object in page.result.objects {
+                let key = raw_keys::reveal(&object.location);
+                let Some(key) = key.strip_prefix(&self.root) else { continue };
+                // Consoles mark folders with empty objects. Azure's come without their slash.
+                let previous = listed.last().map(|last| &*last.key).or(after).unwrap_or(prefix);
+                if object.size > 0 || is_plain_key(key) && key > previous {
+                    let (key, bytes) = (key.to_owned(), object.size);
+                    listed.push(Listed { key, bytes, modified: time(&object) });
+                }
+            }
+            options.page_token = page.page_token;
+            if !listed.is_empty() || options.page_token.is_none() {
+                return Ok(listed);
+            }
+        }
     }
 }
 
@@ -122,11 +140,7 @@ impl std::fmt::Debug for Cloud {
     }
 }
 
-async fn read(
-    store: &impl ObjectStore,
-    path: &Path,
-    range: Option<Range<u64>>,
-) -> Result<Object, Error> {
+async fn read(store: &dyn Client, path: &Path, range: Option<Range<u64>>) -> Result<Object, Error> {
     // HTTP has no empty range, and no answer but an error to one that starts past the end.
     if !range.as_ref().is_some_and(Range::is_empty) {
         match store.get_opts(path, GetOptions::new().with_range(range)).await {
@@ -141,7 +155,7 @@ async fn read(
     Ok(Object { bytes: Bytes::new(), modified: time(&store.head(path).await?) })
 }
 
-async fn write_in_parts(store: &impl ObjectStore, path: &Path, bytes: Bytes) -> Result<(), Error> {
+async fn write_in_parts(store: &dyn Client, path: &Path, bytes: Bytes) -> Result<(), Error> {
     let mut upload = store.put_multipart(path).await?;
     let parts: Vec<_> = bytes
         .chunks(PART_BYTES.max(bytes.len().div_ceil(MOST_PARTS)))

@@ -10,6 +10,7 @@ use object_store::client::{
     ReqwestConnector,
 };
 
+use super::raw_keys;
 use crate::Failure;
 
 const MISSING_KEY: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
@@ -40,8 +41,14 @@ struct Triage(HttpClient);
 #[async_trait]
 impl HttpService for Triage {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
         let response = self.0.execute(request).await?;
         let status = response.status();
+        if status.is_success() && is_listing {
+            let (head, body) = response.into_parts();
+            let listing = raw_keys::hide(&String::from_utf8_lossy(&body.bytes().await?));
+            return Ok(HttpResponse::from_parts(head, listing.into()));
+        }
         if status.is_success() || matches!(status.as_u16(), 304 | 409 | 412) {
             return Ok(response);
         }
@@ -63,7 +70,7 @@ fn element<'a>(xml: &'a str, name: &str) -> &'a str {
     rest.split('<').next().unwrap_or_default()
 }
 
-fn unescaped(text: &str) -> String {
+pub fn unescaped(text: &str) -> String {
     quick_xml::escape::unescape(text).map_or(text.to_owned(), Into::into)
 }
 

@@ -1,10 +1,15 @@
 use std::cell::RefCell;
+use std::fs::{self, File};
 
 use super::*;
 
 thread_local! {
     /// The inodes of the folders that this thread has synced.
-    pub static SYNCED: RefCell<Vec<u64>> = RefCell::default();
+    static SYNCED: RefCell<Vec<u64>> = RefCell::default();
+}
+
+pub fn note_sync(folder: &Directory) {
+    SYNCED.with_borrow_mut(|synced| synced.push(folder.metadata().unwrap().ino()));
 }
 
 fn disk() -> (tempfile::TempDir, Arc<Disk>) {
@@ -23,13 +28,13 @@ fn assert_synced_the_way_to(path: &Path) {
 #[test]
 fn a_write_syncs_every_folder_above_it_even_when_they_are_made_again() {
     let (_scratch, disk) = disk();
-    let path = disk.path("a/b/c").unwrap();
-    disk.create(&path, b"1").unwrap();
+    let path = disk.root.join("a/b/c");
+    disk.create("a/b/c", b"1").unwrap();
     assert_synced_the_way_to(&path);
     disk.delete(&["a/b/c".to_owned()]).unwrap();
     assert!(!disk.root.join("a").exists(), "empty folders stay");
     SYNCED.take();
-    disk.replace(&path, b"2").unwrap();
+    disk.replace("a/b/c", b"2").unwrap();
     assert_synced_the_way_to(&path);
     assert_eq!(fs::read_dir(disk.root.join(DRAFTS)).unwrap().count(), 0);
 }
@@ -37,14 +42,14 @@ fn a_write_syncs_every_folder_above_it_even_when_they_are_made_again() {
 #[test]
 fn a_reader_syncs_what_a_dead_writer_only_linked() {
     let (_scratch, disk) = disk();
-    let path = disk.path("a/b/c").unwrap();
+    let path = disk.root.join("a/b/c");
     let draft = disk.draft(b"1").unwrap();
-    in_folder(&path, || fs::hard_link(&draft.0, &path)).unwrap();
-    assert_eq!(disk.read(&path, None).unwrap().unwrap().bytes, "1");
+    disk.in_folder("a/b/", |to| draft.folder.hard_link(&draft.name, to, "c")).unwrap();
+    assert_eq!(disk.read("a/b/c", None).unwrap().unwrap().bytes, "1");
     assert_synced_the_way_to(&path);
 
     drop(draft);
-    disk.read(&path, None).unwrap();
+    disk.read("a/b/c", None).unwrap();
     assert!(SYNCED.take().is_empty(), "a settled object needs no sync");
 }
 
@@ -52,15 +57,16 @@ fn a_reader_syncs_what_a_dead_writer_only_linked() {
 fn only_old_drafts_are_swept() {
     let (_scratch, disk) = disk();
     let (old, young) = (disk.draft(b"1").unwrap(), disk.draft(b"2").unwrap());
-    File::open(&old.0).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    let [old, young] = [&old, &young].map(|draft| disk.root.join(DRAFTS).join(&draft.name));
+    File::open(&old).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
     disk.delete(&[]).unwrap();
-    assert!(!old.0.exists() && young.0.exists());
+    assert!(!old.exists() && young.exists());
 }
 
 #[test]
 fn keys_cannot_leave_the_folder() {
     let (_scratch, disk) = disk();
     for key in ["../x", "/etc/passwd", "a//b", "a/./b", "", ".drafts/x"] {
-        assert!(disk.path(key).is_err(), "{key}");
+        assert!(disk.read(key, None).is_err() && disk.replace(key, b"1").is_err(), "{key}");
     }
 }

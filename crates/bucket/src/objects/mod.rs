@@ -250,7 +250,13 @@ impl Objects {
             let after = after.map(str::to_owned);
             async move { bucket.list(&prefix, after.as_deref()).await }
         };
-        Ok(self.race(self.plan(&self.writes, Haste::Idle, 16 << 20), attempt).await?)
+        let page = self.race(self.plan(&self.writes, Haste::Idle, 16 << 20), attempt).await?;
+        match page.last().zip(after) {
+            Some((last, after)) if last.key.as_str() <= after => Err(Error::Unsupported(format!(
+                "this bucket's listing does not resume after {after:?}, and so would never end"
+            ))),
+            _ => Ok(page),
+        }
     }
 
     /// Waits about `span`, at random, so that many who wait do not wake together.
