@@ -51,6 +51,9 @@ And a proxy that sends a put twice can have the second copy refused after the fi
 The committer no longer counts a refused segment as unsent. The price is that credentials which expire between a commit's upload and its segment
 give "unknown" where they gave the store's reason, which is now only logged. A process that may not write at all still learns so before it sends anything.
 
+The retries brought a fault of their own, which the simulation found as four seeds in 400 that ran for minutes. A sweeper judges whether to stop only when most of its probes are back.
+Refused probes now took 2 s each, so most never were, and a sweeper whose credentials were gone polled for ever. It now stops at a lasting refusal.
+
 ## Links in a folder
 
 A folder lake handed whole paths to the kernel. With `.drafts` or a dropped table's `foreign` replaced by a symbolic link, the sweep of old drafts or

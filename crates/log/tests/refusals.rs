@@ -7,6 +7,7 @@ mod world;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::Error;
 use ledgerline_log::relay::{Member, Relay};
@@ -56,4 +57,26 @@ async fn only_a_relay_that_cannot_start_is_ended_by_refusals() {
         () = turns => {}
         error = relay.run() => panic!("{error}"),
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweeper_that_is_refused_for_good_stops_asking() {
+    let world = World::new(Profile::S3, 1);
+    let writers = Vec::from_iter((0..20).map(|_| world.process(Via::Inbox)));
+    let tables = [writers[0].create("a").await];
+    let work = writers.iter().map(async |writer| {
+        loop {
+            writer.append(&tables).await.unwrap();
+        }
+    });
+    timeout(Duration::from_secs(5), join_all(work)).await.unwrap_err();
+    for writer in &writers {
+        writer.bucket.script(|_, key| key.contains("/inbox/").then_some(Fault::Rejected));
+    }
+    let mut gets = 0;
+    for _ in 0..2 {
+        sleep(Duration::from_secs(120)).await;
+        gets = writers.iter().map(|writer| writer.bucket.take_counts().gets).sum();
+    }
+    assert_eq!(gets, 0u64);
 }

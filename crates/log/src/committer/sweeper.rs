@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_bucket::Haste;
-use ledgerline_format::{Error, Lane, LogId, Post, Request, State, layout};
+use ledgerline_format::{Error, Lane, LogId, Post, Request, Result, State, layout};
 use tokio::time::Instant;
 
 use super::lanes::Slot;
@@ -38,7 +38,7 @@ pub(super) const BELL: Lane = 0;
 const BELL_EVERY: Duration = Duration::from_millis(200);
 
 /// What a probe of a slot found. A damaged post has no requests.
-pub(super) struct Found(Slot, Option<Post>);
+pub(super) struct Found(Slot, Result<Option<Post>>);
 
 /// A committer's side of the inbox.
 #[derive(Default)]
@@ -207,9 +207,9 @@ impl Committer {
                 (self.log.objects.clone(), layout::inbox_slot(self.log.id, lane, slot));
             self.work.push(Box::pin(async move {
                 let post = match objects.read::<Post>(&key, Haste::Idle).await {
-                    Ok(post) => post,
-                    Err(Error::Corrupt { .. }) => Some(Post::default()),
-                    Err(_) => None,
+                    Err(Error::Corrupt { .. }) => Ok(Some(Post::default())),
+                    Err(Error::Unavailable(_)) => Ok(None),
+                    post => post,
                 };
                 Event::Swept(Found((lane, slot), post))
             }));
@@ -218,6 +218,8 @@ impl Committer {
 
     pub(super) fn swept(&mut self, Found((lane, slot), post): Found) {
         self.sweeper.probing.remove(&lane);
+        // A refusal takes so long to confirm that the probes would never all be back, to show a lull.
+        let Ok(post) = post else { return self.stop_sweeping() };
         // While it is winning the log back, its last segment is not the tip.
         let leads = self.leads();
         let is_wanted = (leads || self.sweeper.is_on()) && self.may_sweep();
