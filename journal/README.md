@@ -29,6 +29,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [row-changes.md](row-changes.md): deletes, upserts and overwrites by row id.
 - [compaction.md](compaction.md): forty compactors share a table with no coordinator.
 - [soak.md](soak.md): why half an hour of merges and compaction filled sixteen cores, and now takes one.
+- [import.md](import.md): remembering every imported file, and what a folder's name does not tell.
 - [cleanup.md](cleanup.md): cleanup that costs what expired, and not what the table holds.
 - [clocks.md](clocks.md): telling the time when one clock is wrong, and a fence that names the definition it obeys.
 
@@ -37,6 +38,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [python.md](python.md): a package for many small processes, and for code that forks, threads and presses Ctrl-C.
 - [sql.md](sql.md): one way to change rows from SQL, numbers that are safe to store, and where TPC-H's time went.
 - [iceberg.md](iceberg.md): serving engines through Iceberg's REST protocol, with its metadata as a cache.
+- [incremental-reads.md](incremental-reads.md): three snapshots for each load, so that an engine's stream misses no append.
 - [console.md](console.md): a page about a lake that opens only the tables on screen.
 - [relay-authentication.md](relay-authentication.md): how a writer tells a relay from whatever took its port, with no TLS and no handshake.
 - [security.md](security.md): why servers open no imported file unless told to, and where secrets did leak.

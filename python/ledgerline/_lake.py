@@ -162,7 +162,8 @@ class Lake:
 
         The files are read where they lie and never deleted, so they must stay there unchanged.
         A missing table is created with their columns. A file that was imported before raises
-        `AlreadyExistsError`, or with `only_new` is passed over.
+        `AlreadyExistsError`, or with `only_new` is passed over. Every row is decoded first, and a
+        file that is damaged, is not Parquet or belongs to another table raises `InvalidInputError`.
         """
         report = self._handle.import_files(table, os.fspath(folder), only_new)
         return ImportReport(**json.loads(report))

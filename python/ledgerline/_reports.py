@@ -36,7 +36,9 @@ class ImportReport:
     rows: int
     bytes: int
     skipped: int
-    """Files that were empty, or imported before."""
+    """Parquet files that had no rows, or were imported before."""
+    left_out: list[str]
+    """The paths of the files that it did not open: hidden and empty ones, `.md` and `.txt`."""
 
 
 @dataclass(frozen=True, slots=True)

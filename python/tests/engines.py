@@ -13,7 +13,10 @@ import duckdb
 import duckdb_extensions
 import ledgerline as ll
 import polars as pl
-from conftest import command
+import pyarrow as pa
+import pyarrow.parquet as pq
+from conftest import command, wait_until
+from pyarrow.fs import FileSelector, S3FileSystem
 from pyiceberg.catalog.rest import RestCatalog
 
 TOKEN, READ_TOKEN = "this-token-may-write", "this-token-may-read"
@@ -79,6 +82,40 @@ class Catalog:
             "polars": by_id(frame.collect().to_arrow()),
             "duckdb": by_id(relation.to_arrow_table()),
         }
+
+    def store(self):
+        return S3FileSystem(endpoint_override=self.endpoint, region="us-east-1")
+
+    def forget(self, name):
+        """Loses the history of a table's snapshots, as two days without a load would."""
+        folder = self.load(name).metadata_location.rsplit("/", 1)[0]
+        self.store().delete_file(f"{folder}/latest".removeprefix("s3://"))
+        self.restart()
+
+    def import_and_alter(self, name):
+        """Imports a file, and gives the table's rows after each of many changes to its columns."""
+        place = {"junk": 1, "x": 2, "y": 3}
+        row = {"id": 1, "junk": "a", "gone": [{"n": 4}], "kg": 7.5, "place": place, "note": "b"}
+        folder = f"{self.uri}-{name}"
+        path = f"{folder}/0.parquet".removeprefix("s3://")
+        pq.write_table(pa.Table.from_pylist([row]), path, filesystem=self.store())
+        wait_until(lambda: self.store().get_file_info(FileSelector(os.path.dirname(path), True)))
+        self.lake.import_files(name, folder)
+        self.restart("--allow-imports", folder)
+        table = self.lake.table(name)
+        for step in [
+            lambda: table.drop_column("junk"),
+            lambda: table.rename_column("kg", "weight"),
+            lambda: table.drop_column("place.junk"),
+            lambda: table.rename_column("place.x", "east"),
+            lambda: table.rename_column("gone", "going"),
+            lambda: table.drop_column("going"),
+            lambda: table.add_column(pa.field("later", pa.int64())),
+            lambda: table.append({"id": [2], "weight": [1.5], "later": [9]}),
+            lambda: table.drop_column("place"),
+        ]:
+            step()
+            yield by_id(table.scan().to_arrow())
 
     def check(self, name, scan, where="true", namespace="default"):
         expected = by_id(scan.to_arrow())

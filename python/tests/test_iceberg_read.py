@@ -111,6 +111,60 @@ def test_imported_files_are_read_by_name_where_they_are_allowed(catalog, tmp_pat
         catalog.load("t")
 
 
+def test_imported_files_are_read_after_columns_are_dropped_and_renamed(catalog):
+    for expected in catalog.import_and_alter("t"):
+        for engine, found in catalog.read("t").items():
+            assert found == expected, engine
+
+
+def appended(catalog, after):
+    return ids(catalog.load("t").incremental_append_scan(from_snapshot_id_exclusive=after))
+
+
+def test_an_incremental_read_has_each_append_once_whatever_came_between_loads(catalog):
+    table, dice = catalog.lake.create_table("t", SCHEMA, key=["id"]), random.Random(3)
+    table.append(rows(0))
+    since = {catalog.load("t").current_snapshot().snapshot_id: []}
+    with Catalog(catalog.uri) as other:
+        for id in range(1, 120):
+            match dice.randrange(12):
+                case 0 | 1:
+                    table.compact()
+                case 2:
+                    table.restore(dice.randint(1, table.version()))
+                case 3 | 4:
+                    table.delete(f"id between 1 and {id} and id >= {id - 5}")
+                case 5:
+                    table.upsert(rows(0, -id))
+                case _:
+                    table.append(rows(id))
+                    for later in since.values():
+                        later.append(id)
+            if dice.random() < 0.1 and table.version() not in since:
+                server, start = dice.choice([catalog, other]), dice.choice(list(since))
+                assert appended(server, start) == since[start]
+                since[table.version()] = []
+    first = next(iter(since))
+    catalog.forget("t")
+    assert appended(catalog, None) == [0, *since[first]]
+
+
+def test_an_incremental_read_fails_where_appends_are_unknown(catalog):
+    limit = {"ledgerline.incremental-commits": "2"}
+    table = catalog.lake.create_table("t", SCHEMA, properties=limit)
+    for batch in [0, 1], [2, 3, 4], [5]:
+        for id in batch:
+            table.append(rows(id))
+        catalog.check("t", table.scan())
+    assert appended(catalog, 5) == [5]
+    for start in None, 2:
+        with pytest.raises(FileNotFoundError, match="these-appends-are-unknown"):
+            appended(catalog, start)
+    loaded = catalog.load("t")
+    with pytest.raises(FileNotFoundError, match="not-a-version"):
+        loaded.scan(snapshot_id=loaded.current_snapshot().parent_snapshot_id).to_arrow()
+
+
 def test_a_type_that_iceberg_lacks_is_refused(catalog):
     catalog.lake.create_table("t", pa.schema({"id": pa.uint64()}))
     with pytest.raises(RESTError, match="Iceberg v2 lacks"):

@@ -1,7 +1,9 @@
 """Spark, with two executor processes, beside native writers. One test, as a JVM starts slowly."""
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 
 import ledgerline as ll
 import pyarrow.parquet as pq
@@ -35,6 +37,54 @@ def check_reads(spark, lake):
         spark.sql("SET spark.sql.sources.partitionOverwriteMode = dynamic")
         spark.sql("INSERT OVERWRITE lake.default.history VALUES (1, 'bern', 1)")
     spark.sql("RESET spark.sql.sources.partitionOverwriteMode")
+
+
+def check_incremental_reads(spark, catalog, folder):
+    table, name = catalog.lake.create_table("events", SCHEMA), "lake.default.events"
+
+    def follow(stream="first", **options):
+        options = {key.replace("_", "-"): value for key, value in options.items()}
+        return spark.call("follow", name, folder / stream, options)
+
+    table.append(rows(0))
+    table.append(rows(1))
+    table.compact()
+    assert follow() == [0, 1]
+    start = table.version()
+    for id in range(2, 6):
+        table.append(rows(id))
+        if id == 3:
+            table.compact()
+    assert follow(streaming_max_files_per_micro_batch=1) == [2, 3, 4, 5]
+    table.append(rows(6))
+    table.delete("id in (0, 6)")
+    table.append(rows(7))
+    assert spark.call("appended", name, start) == [2, 3, 4, 5, 6, 7]
+    with pytest.raises(EngineError, match="Cannot process delete snapshot"):
+        follow()
+    assert follow(streaming_skip_delete_snapshots=True) == [6, 7]
+
+    # The stream's place is good in a history that was made anew, from other loads.
+    catalog.forget("events")
+    assert follow() == []
+    table.append(rows(8))
+    assert follow() == [8]
+
+    table.configure(properties={"ledgerline.incremental-commits": "1"})
+    last = table.append(rows(9))
+    with pytest.raises(EngineError, match="these-appends-are-unknown"):
+        follow()
+    with pytest.raises(EngineError, match="these-appends-are-unknown"):
+        spark.call("appended", name, last.version - 2)
+    since = table.append(rows(10)).timestamp - datetime.fromtimestamp(0, UTC)
+    assert follow("second", stream_from_timestamp=since // timedelta(milliseconds=1)) == [10]
+
+
+def check_imports(spark, catalog):
+    for expected in catalog.import_and_alter("imported"):
+        found = spark.sql("SELECT to_json(struct(*), map('ignoreNullFields', 'false')) AS row "
+                          "FROM lake.default.imported ORDER BY id")  # fmt: skip
+        assert [json.loads(it["row"]) for it in found] == expected
 
 
 def check_statements(spark, lake):
@@ -116,6 +166,8 @@ def test_spark(catalog, tmp_path):
 
     with ThreadPoolExecutor(1) as pool, start_spark(catalog, tmp_path) as spark:
         check_reads(spark, lake)
+        check_incremental_reads(spark, catalog, tmp_path / "follower")
+        check_imports(spark, catalog)
         check_statements(spark, lake)
         check_overwrite(spark, lake)
         check_merge(spark, lake)

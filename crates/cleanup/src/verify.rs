@@ -230,7 +230,7 @@ impl<'a, 'f> Check<'a, 'f> {
     async fn pieces(&mut self, manifest: &Manifest) -> Result<()> {
         let mut unseen = manifest.clone();
         unseen.runs.retain(|run| !self.seen_pieces.contains(&run.piece.name));
-        for Layers { layers, .. } in [&mut unseen.removed, &mut unseen.dead] {
+        for Layers { layers, .. } in [&mut unseen.removed, &mut unseen.dead, &mut unseen.imported] {
             layers.retain(|layer| !self.seen_pieces.contains(&layer.piece.name));
         }
         self.seen_pieces = manifest.pieces().collect();

@@ -11,10 +11,7 @@ use arrow::error::ArrowError;
 use arrow::{csv, ipc, json};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Error, Result, Rows, TableOptions};
-use ledgerline_data::{Shape, define, int96_as_microseconds};
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
-};
+use ledgerline_data::{Shape, define, read_local};
 
 use crate::Progress;
 
@@ -51,13 +48,7 @@ fn open(path: &Path, table: Option<&SchemaRef>) -> Result<Reader, ArrowError> {
     let mut file = BufReader::new(File::open(path)?);
     let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
     Ok(match extension.to_str().unwrap_or_default() {
-        "parquet" | "pq" => {
-            let file = file.into_inner();
-            let metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
-            let metadata = int96_as_microseconds(metadata)?;
-            let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
-            Box::new(builder.with_batch_size(BATCH_ROWS).build()?)
-        }
+        "parquet" | "pq" => Box::new(read_local(file.into_inner(), BATCH_ROWS)?),
         "arrow" | "feather" => Box::new(ipc::reader::FileReader::try_new(file, None)?),
         "csv" => {
             let format = csv::reader::Format::default().with_header(true);

@@ -52,14 +52,15 @@ pub fn rename(next: &mut Definition, path: &str, name: &str) -> Result<()> {
 /// Removes a field. Its id is never used again.
 pub fn remove(next: &mut Definition, path: &str) -> Result<()> {
     let (parent, siblings, index) = place(&mut next.fields, path)?;
-    let Field { id, name, .. } = siblings.remove(index);
+    let field = siblings.remove(index);
+    let id = field.id;
     if siblings.is_empty() {
         return Err(invalid(format!("{path:?} is the last field, so it cannot be dropped")));
     }
     if next.key.contains(&id) || next.partition_by.iter().any(|field| field.source == id) {
         return Err(invalid(format!("{path:?} is a key or a partition, so it cannot be dropped")));
     }
-    next.former_names.push(FormerName { id, parent, name, until: next.revision });
+    list_names(&[field], parent, next.revision, &mut next.former_names);
     Ok(())
 }
 

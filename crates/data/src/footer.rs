@@ -1,7 +1,6 @@
 //! Opens a Parquet file in a bucket, and fetches parts of it.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Fields, SchemaRef};
@@ -12,13 +11,16 @@ use ledgerline_format::{Bounds, ColumnBounds, DataFile, Error, Field, Location, 
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
-use parquet::file::metadata::{FooterTail, ParquetMetaDataReader};
+use parquet::file::metadata::{
+    FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
+};
 use parquet::file::reader::{ChunkReader, Length};
 
 use crate::conform::{Conform, Origin};
+use crate::int96::int96_as_microseconds;
 use crate::types::Form;
 use crate::work::decode;
-use crate::{Shape, WriteOptions, checksums, int96_as_microseconds, invalid, stats};
+use crate::{Shape, WriteOptions, checksums, invalid, stats};
 
 /// A file up to this long is read with one request, whatever is wanted of it.
 const SMALL_FILE_BYTES: u64 = 2 << 20;
@@ -28,6 +30,8 @@ const GAP_BYTES: u64 = 512 << 10;
 const REQUEST_BYTES: u64 = 16 << 20;
 /// Bounds the memory that checking a file takes.
 const CHUNKS_AT_ONCE: usize = 4;
+
+pub const WRONG_ROWS: &str = "a row group has the wrong number of rows";
 
 /// Where a file's bytes are.
 #[derive(Clone, Debug)]
@@ -141,11 +145,7 @@ impl Footer {
         }
         let metadata = decode(&source.key, || {
             let thrift = &footer[..footer_bytes - FOOTER_SIZE];
-            let metadata = Arc::new(ParquetMetaDataReader::decode_metadata(thrift)?);
-            int96_as_microseconds(ArrowReaderMetadata::try_new(
-                metadata,
-                ArrowReaderOptions::new(),
-            )?)
+            arrow_metadata(ParquetMetaDataReader::decode_metadata(thrift)?)
         })?;
         let tail = Fetched { length, parts: vec![(length - tail.len() as u64, tail)] };
         Ok(Self { source, metadata, tail, has_checksums })
@@ -223,7 +223,33 @@ impl Footer {
     }
 }
 
-/// Describes a file that something else wrote, from its footer, if the table can read it.
+/// How to read a file that anything may have written.
+pub fn arrow_metadata(mut metadata: ParquetMetaData) -> Result<ArrowReaderMetadata, ParquetError> {
+    let has_values =
+        |group: &RowGroupMetaData| group.columns().iter().any(|it| it.num_values() > 0);
+    if metadata.row_groups().iter().any(|group| group.num_rows() <= 0 && has_values(group)) {
+        return Err(ParquetError::General(WRONG_ROWS.to_owned()));
+    }
+    // Some writers get the file's count of rows wrong, and if it is 0 Arrow's reader gives none.
+    let rows =
+        metadata.row_groups().iter().map(RowGroupMetaData::num_rows).fold(0, i64::saturating_add);
+    let file = metadata.file_metadata();
+    if file.num_rows() != rows {
+        let file = FileMetaData::new(
+            file.version(),
+            rows,
+            file.created_by().map(str::to_owned),
+            file.key_value_metadata().cloned(),
+            file.schema_descr_ptr(),
+            file.column_orders().cloned(),
+        );
+        metadata = ParquetMetaData::new(file, metadata.row_groups().to_vec());
+    }
+    int96_as_microseconds(ArrowReaderMetadata::try_new(metadata.into(), ArrowReaderOptions::new())?)
+}
+
+/// Describes a file that something else wrote, from its footer, if it fits the table. Also gives its
+/// own schema.
 ///
 /// An imported file is matched by name, and any other by field id. It gets no partition values.
 pub async fn describe(
@@ -231,7 +257,7 @@ pub async fn describe(
     source: Source,
     location: Location,
     bytes: u64,
-) -> Result<DataFile> {
+) -> Result<(DataFile, SchemaRef)> {
     let (footer, definition) = (Footer::read(source, &location, bytes).await?, shape.definition());
     let origin =
         if matches!(location, Location::Imported(_)) { Origin::User } else { Origin::File };
@@ -256,7 +282,7 @@ pub async fn describe(
     }
     let recorded = stats::recorded(shape, WriteOptions::of(definition)?.bounds_columns);
     let bounds = recorded.filter_map(|f| stats::summarise(shape, f, footer.bounds(origin, f)?));
-    Ok(DataFile {
+    let file = DataFile {
         location,
         bytes,
         rows: footer.group_rows().fold(0, u64::saturating_add),
@@ -264,7 +290,8 @@ pub async fn describe(
         bounds: Bounds(bounds.collect()),
         stored_ids: None,
         amends: false,
-    })
+    };
+    Ok((file, footer.metadata.schema().clone()))
 }
 
 /// Checks a file against its checksums, if it has any, and says how many rows its footer lists.

@@ -17,7 +17,7 @@ use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
 
 use crate::conform::{Conform, Origin};
-use crate::footer::{Chunk, Fetched, Footer, Source};
+use crate::footer::{Chunk, Fetched, Footer, Source, WRONG_ROWS};
 use crate::ids::members;
 use crate::shape::{ROW_ID_FIELD, plain_schema};
 use crate::types::Form;
@@ -313,7 +313,7 @@ impl Group {
             let key = &self.open.footer.source.key;
             let Some(stored) = decode(key, || decoder.next().transpose())? else {
                 if self.unread.start != self.unread.end {
-                    return Err(Error::corrupt(key, "a row group has the wrong number of rows"));
+                    return Err(Error::corrupt(key, WRONG_ROWS));
                 }
                 return Ok((batches, None));
             };

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::layout::{self, Area};
 use crate::{
     Attached, Bounds, Definition, FileId, FileName, Filter, IdSet, KeySet, List, Position,
-    RequestId, RowId, TableId, Time, Version,
+    RequestId, RowId, SetEdit, TableId, Time, Version,
 };
 
 /// Where a data file lies.
@@ -40,6 +40,11 @@ impl Location {
             }
             Self::Imported(_) => None,
         }
+    }
+
+    /// What a table remembers an imported file by.
+    pub fn import_hash(&self) -> Option<u64> {
+        if let Self::Imported(uri) = self { Some(xxh3_64(uri.as_bytes())) } else { None }
     }
 
     fn stamp(&self) -> Option<Time> {
@@ -167,6 +172,9 @@ pub struct Change {
     /// Rows that stop being dead: their files are gone, or a restore brings them back.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retire: Option<Attached<IdSet>>,
+    /// How a restore makes [`crate::Manifest::imported`] what it was.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub imported: Option<Attached<SetEdit>>,
     /// The keys that a keyed write wrote.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keys: Option<Attached<KeySet>>,
@@ -208,7 +216,8 @@ impl Change {
     /// The files that hold its large sets.
     pub fn set_files(&self) -> impl Iterator<Item = FileName> {
         let ids = [&self.kill, &self.retire].into_iter().flatten().filter_map(Attached::file);
-        ids.chain(self.keys.iter().filter_map(Attached::file))
+        let keys = self.keys.iter().filter_map(Attached::file);
+        ids.chain(keys).chain(self.imported.iter().filter_map(Attached::file))
     }
 
     /// The names by which a table remembers its new data files, so that none is committed twice:

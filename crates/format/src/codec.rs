@@ -149,5 +149,6 @@ kinds! {
     b'N' => crate::NamedPin,
     b'I' => crate::IdSet,
     b'K' => crate::KeySet,
+    b'U' => crate::SetEdit,
     b'P' => crate::Pinned,
 }

@@ -72,7 +72,7 @@ pub(crate) fn footprint(change: &Change) -> Option<Change> {
     if change.is_blind() && !is_restore(change) {
         return None;
     }
-    let mut footprint = Change { definition: None, token: None, ..change.clone() };
+    let mut footprint = Change { definition: None, token: None, imported: None, ..change.clone() };
     footprint.revive.truncate(1);
     if change.operation == Operation::Compact {
         footprint.add.clear();

@@ -60,6 +60,6 @@ pub use reservation::{LEASE, Reservation, Reservations};
 pub use sets::{Attached, IdSet, KeySet};
 pub use state::{Entry, Outcome, State};
 pub use stretch::{STRETCH, Stretch, Trace, TraceName};
-pub use table::{Import, Stream, Table};
+pub use table::{Stream, Table};
 pub use tail::Tail;
 pub use transaction::{Ending, Transaction};

@@ -19,6 +19,9 @@ pub struct Manifest {
     pub removed: Layers,
     /// The dead rows.
     pub dead: Layers,
+    /// The [hash](crate::Location::import_hash) of every file ever imported, live or not.
+    #[serde(default, skip_serializing_if = "Layers::is_empty")]
+    pub imported: Layers,
     /// The commit that made this version, which stays in history when its segment is trimmed.
     #[serde(default)]
     pub last: Option<Digest>,
@@ -27,7 +30,8 @@ pub struct Manifest {
 impl Manifest {
     /// The names of its pieces. No piece names another.
     pub fn pieces(&self) -> impl Iterator<Item = FileName> {
-        let layers = self.removed.layers.iter().chain(&self.dead.layers);
+        let layers =
+            [&self.removed, &self.dead, &self.imported].into_iter().flat_map(|it| &it.layers);
         self.runs.iter().map(|run| run.piece.name).chain(layers.map(|layer| layer.piece.name))
     }
 }
@@ -115,6 +119,12 @@ pub struct Layers {
     pub layers: Vec<Layer>,
     /// The newest edit.
     pub top: SetEdit,
+}
+
+impl Layers {
+    fn is_empty(&self) -> bool {
+        self.layers.is_empty() && self.top.added.is_empty()
+    }
 }
 
 /// A piece that holds one edit of a set.

@@ -1,9 +1,8 @@
 //! The part of a state that describes a table. It lists no files.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet, Vector};
+use imbl::{OrdMap, OrdSet};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -31,18 +30,6 @@ struct Origin {
     numbers: RoaringBitmap,
 }
 
-/// How many imports a table remembers.
-const IMPORTS: usize = 256;
-
-/// A commit that imported files. It still tells which they were once they have been rewritten.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Import {
-    /// The commit.
-    pub version: Version,
-    /// The ids that its files got.
-    pub files: Range<FileId>,
-}
-
 /// A table as of its last commit.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Table {
@@ -66,9 +53,6 @@ pub struct Table {
     pub last_rewrite: Version,
     /// The commits that are restores, from [`Swept::oldest`] on.
     pub restores: OrdSet<Version>,
-    /// The last imports that no restore has undone, oldest first.
-    #[serde(default, skip_serializing_if = "Vector::is_empty")]
-    pub imports: Vector<Import>,
     /// The named writers.
     pub streams: OrdMap<String, Stream>,
     /// The pins in force, by id.
@@ -125,7 +109,6 @@ impl Table {
         self.mark = mark;
         self.note_files(&change);
         self.note_effects(request, &change);
-        self.note_imports(change.operation, first_file..self.next_file);
         Commit { mark, request, tables, change, first_file, first_row }
     }
 
@@ -169,17 +152,6 @@ impl Table {
             self.restores.insert(version);
         }
         self.dropped |= change.operation == Operation::Drop;
-    }
-
-    fn note_imports(&mut self, operation: Operation, files: Range<FileId>) {
-        match operation {
-            Operation::Import => {
-                self.imports.push_back(Import { version: self.mark.version, files });
-                self.imports = self.imports.skip(self.imports.len().saturating_sub(IMPORTS));
-            }
-            Operation::Restore(version) => self.imports.retain(|import| import.version <= version),
-            _ => {}
-        }
     }
 
     pub(crate) fn release(&mut self, pin: u64) {

@@ -1,5 +1,6 @@
 //! Schemas and values, both ways. Field ids are the same on both sides. No I/O.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field as ArrowField, TimeUnit as ArrowUnit};
@@ -211,28 +212,38 @@ fn shortest(number: i128) -> Vec<u8> {
 /// How engines find the columns of imported files, which have names and no ids.
 ///
 /// It is right for files from `reads_from_revision` on. Since then no name has changed hands.
+/// Dropped fields are in it too, as some engines misread a file with a column that it lacks.
 pub fn name_mapping(definition: &Definition) -> serde_json::Value {
-    mapping(definition, definition.fields.iter().map(|field| (field.name.as_str(), field)))
+    mapping(definition, 0, definition.fields.iter().map(|f| (f.name.as_str(), f)).collect()).into()
 }
 
-fn mapping<'a>(
+/// The entries for what `parent` holds, which is `fields`, and for what it once held.
+fn mapping(
     definition: &Definition,
-    fields: impl IntoIterator<Item = (&'a str, &'a Field)>,
-) -> serde_json::Value {
-    let entry = |(name, field): (&str, &Field)| {
-        let former = definition.former_names.iter();
-        let former =
-            former.filter(|f| f.id == field.id && f.until > definition.reads_from_revision);
-        let names = Vec::from_iter(former.map(|former| former.name.as_str()).chain([name]));
-        let parts: Vec<(&str, &Field)> = match &field.kind {
-            Type::Struct(fields) => fields.iter().map(|f| (f.name.as_str(), f)).collect(),
-            Type::List(item) | Type::FixedList(item, _) => vec![("element", item)],
-            Type::Map { key, value } => vec![("key", key), ("value", value)],
-            _ => return json!({"field-id": field.id, "names": names}),
+    parent: ColumnId,
+    fields: Vec<(&str, &Field)>,
+) -> Vec<serde_json::Value> {
+    let former = definition.former_names.iter();
+    let former = former.filter(|f| f.parent == parent && f.until > definition.reads_from_revision);
+    let mut names = BTreeMap::<ColumnId, Vec<&str>>::new();
+    let present = fields.iter().map(|(name, field)| (field.id, *name));
+    for (id, name) in former.map(|former| (former.id, former.name.as_str())).chain(present) {
+        names.entry(id).or_default().push(name);
+    }
+    let entry = |(id, names): (ColumnId, Vec<&str>)| {
+        let kind = fields.iter().find(|(_, field)| field.id == id).map(|(_, field)| &field.kind);
+        let parts: Vec<(&str, &Field)> = match kind {
+            Some(Type::Struct(fields)) => fields.iter().map(|f| (f.name.as_str(), f)).collect(),
+            Some(Type::List(item) | Type::FixedList(item, _)) => vec![("element", item)],
+            Some(Type::Map { key, value }) => vec![("key", key), ("value", value)],
+            _ => Vec::new(),
         };
-        json!({"field-id": field.id, "names": names, "fields": mapping(definition, parts)})
+        match mapping(definition, id, parts) {
+            parts if parts.is_empty() => json!({"field-id": id, "names": names}),
+            parts => json!({"field-id": id, "names": names, "fields": parts}),
+        }
     };
-    fields.into_iter().map(entry).collect()
+    names.into_iter().map(entry).collect()
 }
 
 #[cfg(test)]

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_data::evolve;
-use ledgerline_format::{Basis, Change, Filter, IdSet, RowId};
-use ledgerline_manifest::attach_ids;
+use ledgerline_format::{Basis, Change, Filter, IdSet};
+use ledgerline_manifest::{attach_edit, attach_ids};
 
 use crate::{
     Commit, Isolation, LiveFile, Operation, Result, Table, TableView, Target, Version, invalid,
@@ -22,16 +22,17 @@ impl Table {
             return Err(invalid("a table can be restored only to a version of its own"));
         }
         let now = self.view(Target::Latest).await?;
-        let ((mut files_then, dead_then), (files_now, dead_now)) =
+        let ((mut files_then, dead_then, imported_then), (files_now, dead_now, imported_now)) =
             futures::try_join!(contents(then), contents(&now))?;
         let ids = |files: &[LiveFile]| files.iter().map(|live| live.id).collect::<IdSet>();
         let (ids_then, ids_now) = (ids(&files_then), ids(&files_now));
         files_then.retain(|live| !ids_now.contains(live.id));
 
         let objects = self.lake.logs().objects();
-        let (kill, retire) = futures::try_join!(
+        let (kill, retire, imported) = futures::try_join!(
             attach_ids(objects, self.id, &dead_then - &dead_now),
             attach_ids(objects, self.id, &dead_now - &dead_then),
+            attach_edit(objects, self.id, &imported_now, &imported_then),
         )?;
         let mut change = Change {
             operation: Operation::Restore(then.version()),
@@ -39,6 +40,7 @@ impl Table {
             remove: ids_now - ids_then,
             kill,
             retire,
+            imported,
             replaces: Some(Filter::ALL),
             ..Change::default()
         };
@@ -57,7 +59,8 @@ impl Table {
     }
 }
 
-async fn contents(view: &TableView) -> Result<(Vec<LiveFile>, IdSet)> {
-    let (view, every_file, every_row) = (view.log_view(), Filter::ALL, [0..=RowId::MAX]);
-    futures::try_join!(view.files(&every_file), view.dead_rows(&every_row))
+/// The live files, the dead rows, and the hashes of what was imported.
+async fn contents(view: &TableView) -> Result<(Vec<LiveFile>, IdSet, IdSet)> {
+    let (view, every_file, every_id) = (view.log_view(), Filter::ALL, [0..=u64::MAX]);
+    futures::try_join!(view.files(&every_file), view.dead_rows(&every_id), view.imported(&every_id))
 }

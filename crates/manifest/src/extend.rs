@@ -39,7 +39,10 @@ impl Pieces<'_> {
             Ok((self.edit_set(&base.removed, &files.removed).await?, files))
         };
         let dead = async { self.edit_set(&base.dead, &self.row_edit(commits).await?).await };
-        let ((removed, Files { runs, loose, .. }), dead) = try_join!(files, dead)?;
+        let imported =
+            async { self.edit_set(&base.imported, &self.import_edit(commits).await?).await };
+        let ((removed, Files { runs, loose, .. }), dead, imported) =
+            try_join!(files, dead, imported)?;
         let last = commits.last().map(Digest::from).or_else(|| base.last.clone());
         Ok(Manifest {
             partition_by,
@@ -47,6 +50,7 @@ impl Pieces<'_> {
             loose: loose.into_values().collect(),
             removed,
             dead,
+            imported,
             last,
         })
     }

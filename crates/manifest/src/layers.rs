@@ -1,4 +1,4 @@
-//! Large sets of ids that change a little at a time, anywhere: dead rows and removed files.
+//! Large sets of ids that change a little at a time, anywhere: dead rows, removed files and imports.
 //!
 //! Each edit joins the top layer, which is in the root. When that grows heavy it becomes a piece,
 //! and takes with it the layers that are not much heavier.
@@ -46,7 +46,7 @@ pub fn follow(edit: &mut SetEdit, cleared: &IdSet, added: &IdSet) {
     edit.added |= added;
 }
 
-fn weight(edit: &SetEdit) -> u64 {
+pub fn weight(edit: &SetEdit) -> u64 {
     (edit.cleared.serialized_size() + edit.added.serialized_size()) as u64
 }
 

@@ -41,7 +41,9 @@ use crate::wanted::Wanted;
 
 pub use commits::CommitColumns;
 pub use ledgerline_format::Totals;
-pub use sets::{attach_file, attach_ids, attach_keys, detach_large_sets, fetch, holds_large_sets};
+pub use sets::{
+    attach_edit, attach_file, attach_ids, attach_keys, detach_large_sets, fetch, holds_large_sets,
+};
 
 /// How large the parts of new manifests are. Readers need not know.
 #[derive(Clone, Copy, Debug)]
@@ -155,6 +157,19 @@ impl Manifests {
         pieces.members(&base.dead, &pieces.row_edit(tail).await?, &ranges).await
     }
 
+    /// The hashes, within `ranges`, of the files that were ever imported.
+    pub async fn imported(
+        &self,
+        table: TableId,
+        base: &Manifest,
+        tail: &[Commit],
+        ranges: &[RangeInclusive<u64>],
+    ) -> Result<IdSet> {
+        let pieces = self.pieces(table);
+        let ranges = ranges.iter().cloned().collect();
+        pieces.members(&base.imported, &pieces.import_edit(tail).await?, &ranges).await
+    }
+
     /// How much the live files hold. Reads only the blocks of files that the tail removes.
     pub async fn totals(&self, table: TableId, base: &Manifest, tail: &[Commit]) -> Result<Totals> {
         self.pieces(table).totals(base, tail).await
@@ -167,7 +182,7 @@ impl Manifests {
         for run in &manifest.runs {
             pieces.check_run(run).await?;
         }
-        for set in [&manifest.removed, &manifest.dead] {
+        for set in [&manifest.removed, &manifest.dead, &manifest.imported] {
             pieces.members(set, &SetEdit::default(), &Ranges::all()).await?;
         }
         Ok(())

@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Attached, Change, IdSet, KeySet, Result, TableId};
+use ledgerline_format::{Attached, Change, IdSet, KeySet, Result, SetEdit, TableId};
+
+use crate::layers::weight;
 
 /// A larger set would slow the segment that carries it, and so every commit in that segment.
 const INLINE_BYTES: usize = 16 << 10;
@@ -50,6 +52,20 @@ pub async fn attach_keys(
         return Ok(None);
     }
     attach(objects, table, key_bytes(&set), set).await.map(Some)
+}
+
+/// Like [`attach_ids`], for the edit that turns one set into another.
+pub async fn attach_edit(
+    objects: &Objects,
+    table: TableId,
+    from: &IdSet,
+    to: &IdSet,
+) -> Result<Option<Attached<SetEdit>>> {
+    if from == to {
+        return Ok(None);
+    }
+    let edit = SetEdit { cleared: from - to, added: to - from };
+    attach(objects, table, weight(&edit) as usize, edit).await.map(Some)
 }
 
 fn key_bytes(set: &KeySet) -> usize {

@@ -56,4 +56,17 @@ impl Pieces<'_> {
         }
         Ok(edit)
     }
+
+    /// What some commits do to the hashes of the imported files.
+    pub async fn import_edit(self, commits: &[Commit]) -> Result<SetEdit> {
+        let mut edit = SetEdit::default();
+        for Commit { change, .. } in commits {
+            if let Some(restored) = &change.imported {
+                let restored = fetch(&self.shared.objects, self.table, restored).await?;
+                follow(&mut edit, &restored.cleared, &restored.added);
+            }
+            edit.added.extend(change.add.iter().filter_map(|file| file.location.import_hash()));
+        }
+        Ok(edit)
+    }
 }

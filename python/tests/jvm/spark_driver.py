@@ -25,6 +25,24 @@ def stream(source, checkpoint, table):
     query.trigger(availableNow=True).toTable(table).awaitTermination()
 
 
+def appended(table, after):
+    rows = spark.read.format("iceberg").option("start-snapshot-id", after).load(table)
+    return sorted(row.id for row in rows.collect())
+
+
+def follow(table, checkpoint, options):
+    """The ids that a stream reads, from its checkpoint until it has caught up."""
+    read = []
+    query = spark.readStream.format("iceberg").options(**options).load(table).writeStream
+    query = query.foreachBatch(lambda rows, _: read.extend(row.id for row in rows.collect()))
+    query = query.option("checkpointLocation", checkpoint).start()
+    try:
+        query.processAllAvailable()
+    finally:
+        query.stop()
+    return sorted(read)
+
+
 def job(path):
     return runpy.run_path(path, run_name="__main__")["attempts"]
 

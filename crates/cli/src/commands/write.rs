@@ -109,8 +109,13 @@ impl Import {
         let options = ImportOptions { only_new, table: TableOptions { key, ..Default::default() } };
         let progress = Progress::new("importing").callback();
         let report = context.lake()?.import(&name, &folder, &options, progress).await?;
-        let ImportReport { files, rows, version, .. } = report;
-        context.print(report, format!("imported {rows} rows in {files} files: version {version}"))
+        let ImportReport { files, rows, version, left_out, .. } = &report;
+        let mut text = format!("imported {rows} rows in {files} files: version {version}");
+        if let Some(first) = left_out.first() {
+            let count = left_out.len();
+            text += &format!("\nleft out {count} hidden, empty or text files, such as {first}");
+        }
+        context.print(report, text)
     }
 }
 

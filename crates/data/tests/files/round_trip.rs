@@ -126,7 +126,7 @@ async fn own_and_imported_files_follow_renames_drops_and_widening() {
     let (bytes, location) = (plain.into_inner().unwrap(), Location::Imported("outside".to_owned()));
     table.objects.put("outside", bytes.clone().into(), Haste::Idle).await.unwrap();
     let file = describe(&table.shape, table.source(&location), location, bytes.len() as u64).await;
-    table.files.push(LiveFile { id: 1, first_row: 1, file: file.unwrap() });
+    table.files.push(LiveFile { id: 1, first_row: 1, file: file.unwrap().0 });
 
     alter(&mut table, |next| evolve::remove(next, "b"));
     assert_eq!(table.shape.definition().reads_from_revision, 0);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream, try_join};
@@ -10,25 +11,39 @@ use ledgerline_format::{FileId, IdSet, Location, RowId, layout};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::appends::Appends;
 use super::chunks::{self, Chunk};
 use super::encode::{self, Content, DeleteFile, Entry, Manifest, Status};
-use super::metadata::Snapshot;
+use super::history::{self, Operation, Snapshot, SnapshotId, Span, Totals};
 use super::rows::{StoredIds, positions};
 use super::uploads::{Uploads, joined};
 use super::{Dead, Mirror, Served, metadata_of};
-use crate::failure::{Result, invalid, unsupported};
+use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::schema::Schema;
 
-/// A rewrite fails if more snapshots than this are served while it runs.
-const LONGEST_HISTORY: usize = 1000;
 const CHUNKS_AT_ONCE: usize = 128;
 const FILES_AT_ONCE: usize = 64;
+
+/// What comes before the snapshots of a new mirror.
+#[derive(Clone, Copy)]
+pub enum Lineage<'a> {
+    /// Those of an earlier version, or of the same one on an earlier day.
+    After(&'a Served),
+    /// None, so they stand for every commit since the table was created.
+    FromCreation,
+    /// None, and the table's commits are not read.
+    Unknown,
+}
 
 struct Builder {
     view: TableView,
     schema: Schema,
     day: u64,
     old: Arc<Mirror>,
+    span: Span,
+    appends: Appends,
+    /// The ids of the files in `appends`.
+    appended: IdSet,
     /// The files that the old mirror lacks.
     added: IdSet,
     dead: IdSet,
@@ -48,15 +63,25 @@ struct Built {
 }
 
 pub async fn mirror(
-    previous: Option<&Served>,
+    lineage: Lineage<'_>,
     view: &TableView,
     day: u64,
     stored_ids: &Arc<StoredIds>,
 ) -> Result<Mirror> {
     let schema = Schema::of(view.definition())?;
-    let before = previous.map(|previous| &previous.view);
-    let ((live, dead), (was_live, was_dead)) = try_join!(contents(Some(view)), contents(before))?;
-    let old = previous.map(|previous| previous.mirror.clone()).unwrap_or_default();
+    let (before, old) = match lineage {
+        Lineage::After(previous) => (Some(&previous.view), previous.mirror.clone()),
+        Lineage::FromCreation | Lineage::Unknown => (None, Arc::default()),
+    };
+    let span = Span { after: old.version, through: view.version() };
+    let appends = async {
+        match lineage {
+            Lineage::Unknown => Ok(Appends::UNKNOWN),
+            _ => Ok(Appends::after(span.after, view).await?),
+        }
+    };
+    let ((live, dead), (was_live, was_dead), appends) =
+        try_join!(contents(Some(view)), contents(before), appends)?;
     let (added, changed, turns) =
         (&live - &was_live, &dead ^ was_dead, Semaphore::new(FILES_AT_ONCE));
     let uploads = Uploads::new(view.table().lake().logs().objects().clone());
@@ -66,6 +91,9 @@ pub async fn mirror(
         schema,
         day,
         old,
+        span,
+        appended: appends.ids(),
+        appends,
         added,
         dead,
         changed,
@@ -76,8 +104,11 @@ pub async fn mirror(
 
     let mut removed = was_live - &live;
     let mut next = Mirror { dead: builder.old.dead.clone(), ..Mirror::default() };
-    let mut gone = Vec::new();
-    for Built { chunk, dead, emptied } in builder.chunks(&live, &removed, &mut next.chunks).await? {
+    let (built, appends) =
+        try_join!(builder.chunks(&live, &removed, &mut next.chunks), builder.list_appends())?;
+    let short_lived = builder.appends.known().iter().filter(|file| !live.contains(file.id));
+    let mut gone = Vec::from_iter(short_lived.cloned());
+    for Built { chunk, dead, emptied } in built {
         next.dead.retain(|id, _| !chunk.files.contains(id));
         next.dead.extend(dead);
         next.chunks.push(chunk);
@@ -89,7 +120,22 @@ pub async fn mirror(
         removed = removed.into_iter().filter(|id| builder.was_shown(*id)).collect();
         gone.extend(before.log_view().files_by_id(&removed).await?);
     }
-    builder.finish(next, &gone).await
+    builder.finish(next, appends, &gone).await
+}
+
+fn totals(manifests: &[&Manifest]) -> Totals {
+    let total = |content| {
+        let live = manifests.iter().filter(|m| m.content() == content).map(|m| m.live());
+        live.fold((0, 0), |sum, (files, rows)| (sum.0 + files, sum.1 + rows))
+    };
+    let ((data_files, rows), (delete_files, dead_rows)) =
+        (total(Content::Data), total(Content::Deletes));
+    Totals { data_files, rows, delete_files, dead_rows }
+}
+
+fn oldest_import(files: &[LiveFile]) -> Option<u32> {
+    let imports = files.iter().filter(|live| matches!(live.file.location, Location::Imported(_)));
+    imports.map(|live| live.file.revision).min()
 }
 
 /// The ids of the live files and of the dead rows.
@@ -136,37 +182,33 @@ impl Builder {
         let (mut shown, mut deletes, mut emptied) = (Vec::new(), Vec::new(), Vec::new());
         for (live, dead) in files.iter().zip(&dead) {
             match dead {
-                Some(Dead::All) if self.was_shown(live.id) => emptied.push(live.clone()),
+                Some(Dead::All) if self.was_listed(live.id) => emptied.push(live.clone()),
                 Some(Dead::All) => {}
                 _ => shown.push(live),
             }
             if let Some(Dead::Some(file)) = dead {
-                let is_new = file.version == self.version();
-                let status = if is_new { Status::Added } else { Status::Existing };
+                let status = self.status(file.version > self.span.after);
                 let path = format!("{}{}", self.view.table().lake().uri(), file.key);
                 deletes.push(Entry::deletes(status, path, file, self.path(live)));
             }
         }
+        let rest = self.span.id_of_the_rest();
         let is_same = emptied.is_empty() && shown.iter().all(|live| self.was_shown(live.id));
         let data = if let Some(old) = old.filter(|_| is_same) {
             old.data.clone()
         } else {
-            let entries = shown.iter().map(|live| match self.was_shown(live.id) {
-                true => self.entry((Status::Existing, self.old.version), live),
-                false => self.entry((Status::Added, self.version()), live),
-            });
-            self.manifest(Content::Data, entries.collect()).await
+            let entries =
+                shown.iter().map(|live| self.entry(self.status(!self.was_listed(live.id)), live));
+            self.manifest(rest, Content::Data, entries.collect()).await
         };
-        let deletes = self.manifest(Content::Deletes, deletes).await;
+        let deletes = self.manifest(rest, Content::Deletes, deletes).await;
 
         let lowest = files.iter().map(|live| live.first_row).min().unwrap_or_default();
         let highest = files.iter().map(|live| *live.row_range().end()).max().unwrap_or_default();
-        let imports =
-            files.iter().filter(|live| matches!(live.file.location, Location::Imported(_)));
         let chunk = Chunk {
             files: ids.min().unwrap_or_default()..=ids.max().unwrap_or_default(),
             rows: lowest..=highest,
-            oldest_import: imports.map(|live| live.file.revision).min(),
+            oldest_import: oldest_import(&files),
             data,
             deletes,
         };
@@ -213,27 +255,73 @@ impl Builder {
         Ok(())
     }
 
-    /// Adds the snapshot to a mirror that has its chunks, and stores its list and its metadata.
-    async fn finish(&self, mut next: Mirror, gone: &[LiveFile]) -> Result<Mirror> {
+    /// Stores the snapshot of the appends, unless there were none.
+    async fn list_appends(self: &Arc<Self>) -> Result<Option<Snapshot>> {
+        let (id, files) = (self.span.id_of_appends(), self.appends.known());
+        let unknown = self.snapshot(id, Operation::Append, oldest_import(files));
+        if files.is_empty() {
+            return Ok(self.appends.files.is_none().then_some(unknown));
+        }
+        // A file that has left the table is no reason to refuse the whole load.
+        let gone = files.iter().filter(|file| !self.added.contains(file.id));
+        let checks = stream::iter(Vec::from_iter(gone.map(|file| self.check_import(file))));
+        if checks.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await.is_err() {
+            return Ok(Some(unknown));
+        }
+        // Spark miscounts its place in a manifest that has other files beside the new ones.
+        let manifests = (0..files.len()).step_by(chunks::MOST_FILES).map(|first| {
+            let this = self.clone();
+            joined::<_, Failure>(AbortOnDropHandle::new(tokio::spawn(async move {
+                let files = this.appends.known()[first..].iter().take(chunks::MOST_FILES);
+                let entries = files.map(|live| this.entry((Status::Added, id), live));
+                Ok(this.manifest(id, Content::Data, entries.collect()).await)
+            })))
+        });
+        let manifests = try_join_all(Vec::from_iter(manifests)).await?;
+        let folder = layout::cache(self.view.table().id(), self.day);
+        let others = Manifest::missing(folder + "this-snapshot-is-not-a-version");
+        let manifests = Vec::from_iter(manifests.iter().flatten().chain([&others]));
+        Ok(Some(Snapshot { list_key: Some(self.list(id, &manifests).await), ..unknown }))
+    }
+
+    /// Adds the snapshots to a mirror that has its chunks, and stores its list and its metadata.
+    async fn finish(
+        &self,
+        mut next: Mirror,
+        appends: Option<Snapshot>,
+        gone: &[LiveFile],
+    ) -> Result<Mirror> {
         let (lake, definition) = (self.view.table().lake(), self.view.definition());
-        let mut imports = next.chunks.iter().filter_map(|chunk| chunk.oldest_import);
-        if imports.any(|revision| revision < definition.reads_from_revision) {
+        let is_mapped = |oldest_import: Option<u32>| {
+            oldest_import.is_none_or(|revision| revision >= definition.reads_from_revision)
+        };
+        let oldest_import = next.chunks.iter().filter_map(|chunk| chunk.oldest_import).min();
+        if !is_mapped(oldest_import) {
             return Err(unsupported(
                 "a column's name was reused after files were imported, and engines would misread them",
             ));
         }
-        let gone = gone.iter().map(|live| self.entry((Status::Deleted, self.version()), live));
-        let gone = self.manifest(Content::Data, gone.collect()).await;
+        let rest = self.span.id_of_the_rest();
+        let gone = gone.iter().map(|live| self.entry((Status::Deleted, rest), live));
+        let gone = self.manifest(rest, Content::Data, gone.collect()).await;
         let chunks = next.chunks.iter().flat_map(|chunk| chunk.data.iter().chain(&chunk.deletes));
         let manifests = Vec::from_iter(chunks.chain(&gone));
-        let list = encode::manifest_list(lake.uri(), self.version(), &manifests);
-        let only_appends = gone.is_none() && self.changed.is_empty();
-        let snapshot = self.snapshot(&manifests, only_appends);
-        let list_key = snapshot.list_key.clone();
+        let list_key = Some(self.list(self.version(), &manifests).await);
 
-        let recent = self.old.history.iter().rev().take(LONGEST_HISTORY - 1).rev();
-        next.history.extend(recent.filter(|older| older.day + 1 >= self.day).cloned());
-        next.history.extend(Some(snapshot).filter(|snapshot| snapshot.version > 0));
+        if self.version() > 0 {
+            let listed = |id, operation| Snapshot {
+                list_key: list_key.clone(),
+                // A stream from the commit's very time starts at the newest snapshot of that time.
+                time: self.view.timestamp() + Duration::from_millis(1),
+                ..self.snapshot(id, operation, oldest_import)
+            };
+            let rest = self.appends.rest.map(|operation| listed(rest, operation));
+            let totals = Some(totals(&manifests));
+            let version = Snapshot { totals, ..listed(self.version(), Operation::Append) };
+            let new = appends.into_iter().chain(rest).chain([version]).collect();
+            let usable = |it: &Snapshot| it.day + 1 >= self.day && is_mapped(it.oldest_import);
+            next.history = history::extend(&self.old.history, new, usable);
+        }
         let is_used = |id| next.history.iter().any(|snapshot| snapshot.revision == id);
         let schemas = self.old.schemas.iter().filter(|schema| is_used(schema.schema_id));
         let schemas = BTreeMap::from_iter(schemas.chain([&self.schema]).map(|s| (s.schema_id, s)));
@@ -241,53 +329,76 @@ impl Builder {
 
         let metadata = metadata_of(&self.view, self.day).render(&next.schemas, &next.history);
         let (metadata_key, metadata) = (self.new_key("metadata.json"), metadata.to_string());
-        self.uploads.start(&list_key, list).await;
         self.uploads.start(&metadata_key, metadata.into_bytes()).await;
         self.uploads.finish().await?;
         let (lake_uri, version) = (lake.uri().to_owned(), self.version());
         Ok(Mirror { lake_uri, version, day: self.day, metadata_key, ..next })
     }
 
-    fn snapshot(&self, manifests: &[&Manifest], only_appends: bool) -> Snapshot {
-        let total = |content| {
-            let live = manifests.iter().filter(|m| m.content() == content).map(|m| m.live());
-            live.fold((0, 0), |sum, (files, rows)| (sum.0 + files, sum.1 + rows))
-        };
-        let (data_files, rows) = total(Content::Data);
-        let (delete_files, dead_rows) = total(Content::Deletes);
+    /// One that has no list of manifests yet.
+    fn snapshot(
+        &self,
+        id: SnapshotId,
+        operation: Operation,
+        oldest_import: Option<u32>,
+    ) -> Snapshot {
         Snapshot {
+            id,
             version: self.version(),
-            parent: self.old.history.last().map(|parent| parent.version),
             time: self.view.timestamp(),
             day: self.day,
             revision: self.schema.schema_id,
-            only_appends,
-            list_key: self.new_key("list.avro"),
-            data_files,
-            rows,
-            delete_files,
-            dead_rows,
+            oldest_import,
+            operation,
+            list_key: None,
+            totals: None,
         }
     }
 
-    async fn manifest(&self, content: Content, entries: Vec<Entry>) -> Option<Manifest> {
+    /// Stores a list of manifests, and gives its key.
+    async fn list(&self, snapshot: SnapshotId, manifests: &[&Manifest]) -> String {
+        let (key, lake) = (self.new_key("list.avro"), self.view.table().lake());
+        let list = encode::manifest_list(lake.uri(), (snapshot, self.version()), manifests);
+        self.uploads.start(&key, list).await;
+        key
+    }
+
+    async fn manifest(
+        &self,
+        snapshot: SnapshotId,
+        content: Content,
+        entries: Vec<Entry>,
+    ) -> Option<Manifest> {
         if entries.is_empty() {
             return None;
         }
-        let key = self.new_key("manifest.avro");
+        let (key, added_by) = (self.new_key("manifest.avro"), (snapshot, self.version()));
         let (manifest, encoded) =
-            Manifest::encode(key.clone(), self.version(), &self.schema, content, &entries);
+            Manifest::encode(key.clone(), added_by, &self.schema, content, &entries);
         self.uploads.start(&key, encoded).await;
         Some(manifest)
     }
 
-    fn entry(&self, since: (Status, Version), live: &LiveFile) -> Entry {
+    /// That of an entry in a chunk's manifest.
+    fn status(&self, is_new: bool) -> (Status, SnapshotId) {
+        match is_new {
+            true => (Status::Added, self.span.id_of_the_rest()),
+            false => (Status::Existing, self.span.after),
+        }
+    }
+
+    fn entry(&self, since: (Status, SnapshotId), live: &LiveFile) -> Entry {
         Entry::data(since, self.path(live), &live.file, self.view.definition())
     }
 
     /// Whether the old mirror listed a file that one of the two versions has.
     fn was_shown(&self, id: FileId) -> bool {
         !self.added.contains(id) && !matches!(self.old.dead.get(&id), Some(Dead::All))
+    }
+
+    /// Whether the old mirror listed it, or the snapshot of the appends does.
+    fn was_listed(&self, id: FileId) -> bool {
+        self.was_shown(id) || self.appended.contains(id)
     }
 
     fn version(&self) -> Version {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::encode::Manifest;
 
-const MOST_FILES: usize = 1024;
+pub const MOST_FILES: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {

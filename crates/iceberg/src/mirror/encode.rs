@@ -13,6 +13,7 @@ use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
 
 use super::avro::{Encoder, container};
+use super::history::SnapshotId;
 use crate::schema::{self, Schema};
 
 const DELETED_PATH: ColumnId = 2_147_483_546;
@@ -37,7 +38,7 @@ pub enum Content {
 /// One file in a manifest.
 pub struct Entry {
     status: Status,
-    snapshot: Version,
+    snapshot: SnapshotId,
     sequence: u64,
     path: String,
     rows: u64,
@@ -50,7 +51,7 @@ pub struct Entry {
 
 impl Entry {
     pub fn data(
-        (status, snapshot): (Status, Version),
+        (status, snapshot): (Status, SnapshotId),
         path: String,
         file: &DataFile,
         definition: &Definition,
@@ -87,11 +88,16 @@ impl Entry {
     }
 
     /// Its sequence number tells an engine whether these rows died after it began a rewrite.
-    pub fn deletes(status: Status, path: String, file: &DeleteFile, data_path: String) -> Self {
+    pub fn deletes(
+        (status, snapshot): (Status, SnapshotId),
+        path: String,
+        file: &DeleteFile,
+        data_path: String,
+    ) -> Self {
         let only_path = vec![(DELETED_PATH, data_path.clone().into_bytes())];
         Self {
             status,
-            snapshot: file.version,
+            snapshot,
             sequence: file.version,
             path,
             rows: file.rows,
@@ -126,7 +132,7 @@ pub struct DeleteFile {
     pub key: String,
     pub bytes: u64,
     pub rows: u64,
-    /// The snapshot in which they last changed.
+    /// The version whose load found that they had changed.
     pub version: Version,
 }
 
@@ -136,6 +142,8 @@ pub struct Manifest {
     key: String,
     bytes: u64,
     content: Content,
+    /// The snapshot that added it.
+    snapshot: SnapshotId,
     version: Version,
     /// By [`Status`], as are `rows`.
     files: [u64; 3],
@@ -145,7 +153,7 @@ pub struct Manifest {
 impl Manifest {
     pub fn encode(
         key: String,
-        version: Version,
+        (snapshot, version): (SnapshotId, Version),
         schema: &Schema,
         content: Content,
         entries: &[Entry],
@@ -165,7 +173,14 @@ impl Manifest {
             files[entry.status as usize] += 1;
             rows[entry.status as usize] += entry.rows;
         }
-        (Self { key, bytes: encoded.len() as u64, content, version, files, rows }, encoded)
+        let bytes = encoded.len() as u64;
+        (Self { key, bytes, content, snapshot, version, files, rows }, encoded)
+    }
+
+    /// One that does not exist. It stops a scan of a snapshot, but not a read of what that added.
+    pub fn missing(key: String) -> Self {
+        let (content, one_file) = (Content::Data, [1, 0, 0]);
+        Self { key, bytes: 1, content, snapshot: 0, version: 1, files: one_file, rows: one_file }
     }
 
     /// How many live files it lists, and their rows.
@@ -179,10 +194,14 @@ impl Manifest {
     }
 }
 
-pub fn manifest_list(lake_uri: &str, version: Version, manifests: &[&Manifest]) -> Vec<u8> {
+pub fn manifest_list(
+    lake_uri: &str,
+    (snapshot, version): (SnapshotId, Version),
+    manifests: &[&Manifest],
+) -> Vec<u8> {
     let header = [
         ("avro.schema", include_str!("manifest-list.avsc")),
-        ("snapshot-id", &version.to_string()),
+        ("snapshot-id", &snapshot.to_string()),
         ("sequence-number", &version.to_string()),
         ("format-version", "2"),
     ];
@@ -190,7 +209,7 @@ pub fn manifest_list(lake_uri: &str, version: Version, manifests: &[&Manifest]) 
         out.bytes(format!("{lake_uri}{}", manifest.key)).long(manifest.bytes);
         let partition_spec = 0;
         out.long(partition_spec).long(manifest.content as u64);
-        out.long(manifest.version).long(DATA_SEQUENCE).long(manifest.version);
+        out.long(manifest.version).long(DATA_SEQUENCE).long(manifest.snapshot);
         for counts in [manifest.files, manifest.rows] {
             for status in [Status::Added, Status::Existing, Status::Deleted] {
                 out.long(counts[status as usize]);

@@ -2,54 +2,15 @@
 
 use ledgerline::{Definition, Lake, TableId, Time, Version};
 use ledgerline_format::layout;
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::history::Snapshot;
 use crate::notes::SortOrder;
 use crate::properties::{self, Properties};
 use crate::schema::Schema;
 
-/// A version that the catalog has served. Its id and its sequence number are both that version.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Snapshot {
-    pub version: Version,
-    /// The version served before it, which its manifests give the difference from.
-    pub parent: Option<Version>,
-    pub time: Time,
-    pub day: u64,
-    pub revision: u32,
-    pub only_appends: bool,
-    pub list_key: String,
-    pub data_files: u64,
-    pub rows: u64,
-    pub delete_files: u64,
-    pub dead_rows: u64,
-}
-
-impl Snapshot {
-    fn render(&self, lake: &Lake) -> Value {
-        let mut snapshot = json!({
-            "snapshot-id": self.version,
-            "sequence-number": self.version,
-            "timestamp-ms": self.time.0 / 1000,
-            "schema-id": self.revision,
-            "manifest-list": format!("{}{}", lake.uri(), self.list_key),
-            "summary": {
-                "operation": if self.only_appends { "append" } else { "overwrite" },
-                "total-data-files": self.data_files.to_string(),
-                "total-records": self.rows.to_string(),
-                "total-delete-files": self.delete_files.to_string(),
-                "total-position-deletes": self.dead_rows.to_string(),
-                "total-equality-deletes": "0",
-            },
-        });
-        if let Some(parent) = self.parent {
-            snapshot["parent-snapshot-id"] = parent.into();
-        }
-        snapshot
-    }
-}
-
+/// A list that does not exist. It is not in the bucket, since Spark leaves the name out of a 404.
+const UNKNOWN_APPENDS: &str = "/these-appends-are-unknown-so-start-from-a-later-snapshot";
 const SIGNPOST: i64 = i64::MAX;
 const TWIN: i64 = SIGNPOST - 1;
 const LONGEST_TRANSACTION_MS: i64 = 3_600_000;
@@ -124,8 +85,33 @@ impl Metadata<'_> {
         })
     }
 
+    fn snapshot(&self, snapshot: &Snapshot, parent: Option<&Snapshot>) -> Value {
+        let list = snapshot.list_key.as_ref().map(|key| format!("{}{key}", self.lake.uri()));
+        let mut summary = json!({"operation": snapshot.operation});
+        if let Some(totals) = snapshot.totals {
+            summary["total-data-files"] = totals.data_files.to_string().into();
+            summary["total-records"] = totals.rows.to_string().into();
+            summary["total-delete-files"] = totals.delete_files.to_string().into();
+            summary["total-position-deletes"] = totals.dead_rows.to_string().into();
+            summary["total-equality-deletes"] = "0".into();
+        }
+        let mut rendered = json!({
+            "snapshot-id": snapshot.id,
+            "sequence-number": snapshot.version,
+            "timestamp-ms": snapshot.time.0 / 1000,
+            "schema-id": snapshot.revision,
+            "manifest-list": list.as_deref().unwrap_or(UNKNOWN_APPENDS),
+            "summary": summary,
+        });
+        if let Some(parent) = parent {
+            rendered["parent-snapshot-id"] = parent.id.into();
+        }
+        rendered
+    }
+
     pub fn render(&self, schemas: &[Schema], history: &[Snapshot]) -> Value {
-        let snapshots = history.iter().map(|snapshot| snapshot.render(self.lake));
+        let parents = [None].into_iter().chain(history.iter().map(Some));
+        let snapshots = history.iter().zip(parents).map(|(it, parent)| self.snapshot(it, parent));
         let signpost = history.last().map(|_| self.signpost());
         let snapshots = Vec::from_iter(signpost.into_iter().chain(snapshots));
         let order = SortOrder::of(self.definition);
@@ -148,12 +134,12 @@ impl Metadata<'_> {
             "properties": self.properties(),
             "snapshots": snapshots,
         });
-        if let Some(Snapshot { version, time, .. }) = history.last() {
+        if let Some(Snapshot { version, .. }) = history.last() {
             metadata["current-snapshot-id"] = json!(version);
             metadata["refs"] = json!({"main": {"snapshot-id": version, "type": "branch"}});
             metadata["snapshot-log"] = json!([
                 {"snapshot-id": SIGNPOST, "timestamp-ms": 0},
-                {"snapshot-id": version, "timestamp-ms": time.0 / 1000},
+                {"snapshot-id": version, "timestamp-ms": self.time.0 / 1000},
             ]);
         }
         metadata

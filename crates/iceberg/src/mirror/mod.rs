@@ -1,13 +1,15 @@
 //! Versions of tables as Iceberg's metadata, made on demand and cached in the bucket.
 //!
 //! Only versions that somebody loads become snapshots. Each is built from the one served before
-//! it, and has that as its parent: an engine checks a rewrite by walking from the newest snapshot
-//! back to the one that it read, and gives up if it cannot get there.
+//! it, and descends from that: an engine checks a rewrite by walking from the newest snapshot back
+//! to the one that it read, and gives up if it cannot get there. [`history`] says what lies between.
 
+mod appends;
 mod avro;
 mod build;
 mod chunks;
 mod encode;
+mod history;
 pub mod metadata;
 mod rows;
 #[cfg(test)]
@@ -27,11 +29,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use self::build::Lineage;
 use self::chunks::Chunk;
 use self::encode::DeleteFile;
-use self::metadata::{Metadata, Snapshot};
+use self::history::Snapshot;
+use self::metadata::Metadata;
 use self::rows::StoredIds;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::schema::Schema;
 
 const TABLES_REMEMBERED: NonZeroUsize = NonZeroUsize::new(256).unwrap();
@@ -128,7 +132,8 @@ impl Mirrors {
                     Some(view) => view,
                     None => table.view(Target::Latest).await?,
                 };
-                self.build(previous, view, day, "latest").await?
+                let lineage = previous.as_ref().map_or(Lineage::FromCreation, Lineage::After);
+                self.build(lineage, view, day, "latest").await?
             }
         };
         Ok(slot.insert(served).clone())
@@ -140,7 +145,7 @@ impl Mirrors {
         let name = format!("v{}", view.version());
         match stored(view.table(), day, &name).await? {
             Some(mirror) => Ok(Served { mirror: Arc::new(mirror), view }),
-            None => self.build(None, view, day, &name).await,
+            None => self.build(Lineage::Unknown, view, day, &name).await,
         }
     }
 
@@ -149,7 +154,7 @@ impl Mirrors {
         let slot = self.latest.lock().get(&table.id()).cloned().unwrap_or_default();
         let find = |served: &Option<Served>| {
             let mut history = served.iter().flat_map(|served| &served.mirror.history);
-            history.find(|snapshot| snapshot.version == version).map(|found| found.data_files)
+            Some(history.find(|snapshot| snapshot.id == version)?.totals?.data_files)
         };
         if let Some(files) = find(&*slot.lock().await) {
             return Ok(Some(files));
@@ -160,19 +165,18 @@ impl Mirrors {
 
     async fn build(
         &self,
-        previous: Option<Served>,
+        lineage: Lineage<'_>,
         view: TableView,
         day: u64,
         name: &str,
     ) -> Result<Served> {
         let objects = view.table().lake().logs().objects();
         objects.prepare_to_write().await?;
-        let previous = previous.filter(|previous| previous.mirror.version < view.version());
-        let build = |previous| build::mirror(previous, &view, day, &self.stored_ids);
-        let mirror = match build(previous.as_ref()).await {
+        let build = |lineage| build::mirror(lineage, &view, day, &self.stored_ids);
+        let mirror = match build(lineage).await {
             // Cleanup has taken the previous version.
-            Err(crate::failure::Failure::Lake(Error::Expired(_))) if previous.is_some() => {
-                build(None).await?
+            Err(Failure::Lake(Error::Expired(_))) if matches!(lineage, Lineage::After(_)) => {
+                build(Lineage::Unknown).await?
             }
             result => result?,
         };

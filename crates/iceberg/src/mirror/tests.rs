@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::record_batch;
+use itertools::Itertools;
 use ledgerline::{Lake, Options, Table, TableOptions, Target, VacuumOptions};
 use ledgerline_bucket::testing::{Faults, Faulty};
 use ledgerline_bucket::{Env, Memory};
 use ledgerline_format::{Change, DataFile, Location, layout};
 use tokio::time::{Instant, sleep};
 
+use super::history::Operation;
 use super::{Dead, Mirrors, Served};
 
 const DAY: Duration = Duration::from_hours(24);
@@ -56,10 +58,10 @@ async fn a_load_writes_only_what_changed_even_in_a_new_process() {
     bucket.take_counts();
     let served = load(&Mirrors::new(), &table).await;
     let counts = bucket.take_counts();
-    assert_eq!(counts.puts, 4, "a manifest, their list, the metadata and the mirror");
+    assert_eq!(counts.puts, 6, "a manifest and a list, twice; the metadata and the mirror");
     assert!(counts.bytes_written < whole / 10, "{} of {whole}", counts.bytes_written);
-    let history = served.mirror.history.iter().map(|s| (s.parent, s.version, s.data_files));
-    assert_eq!(Vec::from_iter(history), [(None, 21, 20_001), (Some(21), 22, 20_004)]);
+    let history = served.mirror.history.iter().filter_map(|s| Some((s.id, s.totals?.data_files)));
+    assert_eq!(Vec::from_iter(history), [(21, 20_001), (22, 20_004)]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,6 +80,41 @@ async fn a_load_names_nothing_that_cleanup_takes_within_a_day() {
         assert_eq!(named.matches(&today).count(), 3, "{named}");
         // Or else a rewrite that spans midnight would be told of a conflict.
         assert!(matches!(&mirror.dead[&0], Dead::Some(file) if file.version == deleted));
-        assert_eq!(mirror.history.len(), 2);
+        let readable = mirror.history.iter().filter(|snapshot| snapshot.list_key.is_some());
+        let days = Vec::from_iter(readable.map(|snapshot| snapshot.day).dedup());
+        assert_eq!(days, [mirror.day - 1, mirror.day]);
     }
+}
+
+/// The ids of the snapshots, and whether each can be read.
+fn lineage(served: &Served) -> Vec<(u64, bool)> {
+    served.mirror.history.iter().map(|it| (it.id, it.list_key.is_some())).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_keeps_its_place_in_a_quiet_table_and_a_new_one_cannot_start_halfway() {
+    let (mirrors, (table, _)) = (Mirrors::new(), table_with_two_rows().await);
+    let first = lineage(&load(&mirrors, &table).await);
+    let appends = first[0].0;
+    assert_eq!(first, [(appends, true), (1, true)]);
+    sleep(DAY).await;
+    assert_eq!(lineage(&load(&mirrors, &table).await), first);
+    sleep(DAY).await;
+    assert_eq!(lineage(&load(&mirrors, &table).await), [(appends, false), (1, true)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn appends_that_have_expired_are_shown_as_unknown() {
+    let (table, _) = table_with_two_rows().await;
+    for _ in 0..100 {
+        add_files(&table, 1).await;
+    }
+    sleep(100 * DAY).await;
+    add_files(&table, 1).await;
+    for _ in 0..2 {
+        table.vacuum(VacuumOptions::default()).await.unwrap();
+        sleep(DAY).await;
+    }
+    let oldest = load(&Mirrors::new(), &table).await.mirror.history[0].clone();
+    assert_eq!((oldest.operation, oldest.list_key), (Operation::Append, None));
 }

@@ -119,7 +119,7 @@ impl Folder<'_> {
         {
             return Err(invalid(format!("{uri} has no field ids")));
         }
-        describe(shape, source, location, bytes).await.map_err(refuse)
+        Ok(describe(shape, source, location, bytes).await.map_err(refuse)?.0)
     }
 
     async fn records<T: DeserializeOwned>(self, uri: &str) -> Result<Vec<T>> {

@@ -1,14 +1,16 @@
-//! Finds the Parquet files under a folder, and refuses folders that are more than their files.
+//! Finds the files under a folder, and refuses folders that are more than their files.
 
-use std::collections::BTreeSet;
+use std::pin::pin;
 
+use futures::future::try_join_all;
+use futures::stream::{self, Stream, TryStreamExt};
+use ledgerline_bucket::Listed;
+use ledgerline_data::Source;
 use ledgerline_format::Location;
 
 use super::outside::absolute;
+use super::paths::{self, MARKER_FOLDERS};
 use crate::{Error, Lake, Result, TableId, invalid};
-
-/// One commit lists them all, and everyone who follows the log must read it.
-const MOST_FILES: usize = 100_000;
 
 /// A file to import.
 #[derive(Clone, Debug)]
@@ -20,90 +22,142 @@ pub struct Found {
 /// What lies under a folder.
 #[derive(Debug, Default)]
 pub struct Folder {
-    /// In the order of their names.
+    /// It ends in a slash.
+    pub uri: String,
+    /// In the order of their names. There is at least one.
     pub files: Vec<Found>,
-    /// The columns that subfolders such as `day=2027-01-01` give a value to.
-    pub named_columns: BTreeSet<String>,
+    /// The paths of the files that are taken to hold no rows.
+    pub left_out: Vec<String>,
 }
 
-/// `place` is a folder, a prefix in a bucket, or one Parquet file.
+/// `place` is a folder, a prefix in a bucket, or one file.
 pub async fn find(lake: &Lake, place: &str) -> Result<Folder> {
     let place = absolute(place)?;
-    let (uri, only) = match place.rsplit_once('/') {
-        Some((parent, name)) if is_parquet(name) && !is_local_folder(&place) => {
-            (format!("{parent}/"), Some(name))
+    refuse_what_listings_omit(&place)?;
+    let mut folder = Folder::at(place.trim_end_matches('/'));
+    if !std::path::Path::new(&place).is_file() {
+        let mut listing = pin!(list(folder.source(lake)?));
+        while let Some((path, bytes)) = listing.try_next().await? {
+            folder.consider(path, bytes)?;
         }
-        _ => (format!("{}/", place.trim_end_matches('/')), None),
-    };
-    let source = lake.source(TableId(0), &Location::Imported(uri.clone()))?;
-
-    let (mut folder, mut after) = (Folder::default(), None);
-    loop {
-        let page = source.objects.list(&source.key, after.as_deref()).await?;
-        let Some(last) = page.last() else { break };
-        after = Some(last.key.clone());
-        for listed in &page {
-            let path = listed.key.strip_prefix(&source.key).unwrap_or(&listed.key);
-            let found = Found { uri: format!("{uri}{path}"), bytes: listed.bytes };
-            if only.is_none_or(|name| name == path) {
-                folder.consider(path, found)?;
-            }
-        }
+    }
+    if folder.files.is_empty()
+        && let Some((parent, name)) = place.rsplit_once('/')
+        && let Some(bytes) = length(lake, &place).await?
+    {
+        folder = Folder::at(parent);
+        folder.add(name, bytes)?;
     }
     if folder.files.is_empty() {
-        return Err(Error::NotFound(format!("there is no .parquet file at {place}")));
+        let hint = folder.left_out.first().map(|path| format!(", only such as {path}"));
+        let hint = hint.unwrap_or_default();
+        return Err(Error::NotFound(format!("there is no file to import at {place}{hint}")));
     }
+    refuse_enclosing_tables(&folder, folder.source(lake)?).await?;
     Ok(folder)
 }
 
 impl Folder {
-    fn consider(&mut self, path: &str, found: Found) -> Result<()> {
-        let parts: Vec<_> = path.split('/').collect();
-        if parts.contains(&"_delta_log") || path.ends_with(".metadata.json") {
-            return Err(invalid(format!(
-                "{} belongs to a Delta or Iceberg table, whose folder also holds rows that were \
-                 deleted: read it with its own library, and append the rows",
-                found.uri
-            )));
+    fn at(place: &str) -> Self {
+        Self { uri: format!("{place}/"), ..Self::default() }
+    }
+
+    fn source(&self, lake: &Lake) -> Result<Source> {
+        lake.source(TableId(0), &Location::Imported(self.uri.clone()))
+    }
+
+    fn consider(&mut self, path: String, bytes: u64) -> Result<()> {
+        if bytes > 0 && !paths::holds_no_rows(&path) {
+            return self.add(&path, bytes);
         }
-        // Engines keep markers and unfinished work under such names.
-        if !is_parquet(path) || parts.iter().any(|part| part.starts_with(['_', '.'])) {
-            return Ok(());
-        }
-        if is_in_a_lake(&found.uri) {
-            return Err(invalid(format!(
-                "{} belongs to a lake: it may hold deleted rows, and cleanup may delete it. Scan \
-                 its table, and append the rows",
-                found.uri
-            )));
-        }
-        if self.files.len() >= MOST_FILES {
-            return Err(invalid(format!(
-                "import up to {MOST_FILES} files at a time, by subfolder"
-            )));
-        }
-        let named = parts.iter().rev().skip(1).filter_map(|part| part.split_once('='));
-        self.named_columns.extend(named.map(|(column, _)| column.to_owned()));
-        self.files.push(found);
+        refuse_table(&format!("{}{path}", self.uri))?;
+        self.left_out.extend(Some(path).filter(|path| !path.is_empty() && !path.ends_with('/')));
+        Ok(())
+    }
+
+    fn add(&mut self, path: &str, bytes: u64) -> Result<()> {
+        let uri = format!("{}{path}", self.uri);
+        refuse_table(&uri)?;
+        self.files.push(Found { uri, bytes });
         Ok(())
     }
 }
 
-/// Goes by the layout, which holds for every lake, however its address is spelt.
-fn is_in_a_lake(uri: &str) -> bool {
-    let is_id = |id: &str| id.len() == 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
-    let parts = Vec::from_iter(uri.split('/'));
-    parts
-        .windows(3)
-        .any(|run| matches!(run, ["tables", id, "data" | "foreign" | "iceberg"] if is_id(id)))
+/// The path and the length of everything under a folder.
+fn list(Source { objects, key }: Source) -> impl Stream<Item = Result<(String, u64)>> {
+    let pages = stream::try_unfold(None, move |after: Option<String>| {
+        let (objects, folder) = (objects.clone(), key.clone());
+        async move {
+            let page = objects.list(&folder, after.as_deref()).await?;
+            let last = page.last().map(|last| last.key.clone());
+            let entry = move |Listed { key, bytes, .. }| {
+                Ok((key.strip_prefix(&folder).unwrap_or(&key).to_owned(), bytes))
+            };
+            Result::<_>::Ok(
+                last.map(|last| (stream::iter(page.into_iter().map(entry)), Some(last))),
+            )
+        }
+    });
+    pages.try_flatten()
 }
 
-fn is_parquet(name: &str) -> bool {
-    name.rsplit_once('.').is_some_and(|(_, suffix)| {
-        ["parquet", "parq", "pq"].iter().any(|known| suffix.eq_ignore_ascii_case(known))
-    })
+/// The length of the file at `place`, if there is one. In a bucket only a listing tells.
+async fn length(lake: &Lake, place: &str) -> Result<Option<u64>> {
+    if !place.contains("://") {
+        return Ok(std::fs::metadata(place).ok().filter(|it| it.is_file()).map(|it| it.len()));
+    }
+    let split = place.rsplit_once('/').filter(|(parent, _)| !parent.ends_with('/'));
+    let Some((parent, name)) = split.filter(|(_, name)| !name.is_empty()) else { return Ok(None) };
+    let listing = list(Folder::at(parent).source(lake)?);
+    let mut matches = pin!(listing.try_filter(|(path, _)| std::future::ready(path == name)));
+    Ok(matches.try_next().await?.map(|(_, bytes)| bytes))
 }
 
-fn is_local_folder(place: &str) -> bool {
-    !place.contains("://") && std::path::Path::new(place).is_dir()
+fn refuse_table(uri: &str) -> Result<()> {
+    paths::table_format(uri).map_or(Ok(()), |format| Err(belongs_to(uri, format)))
+}
+
+pub fn belongs_to(uri: &str, format: &str) -> Error {
+    invalid(format!(
+        "{uri} belongs to a table of {format}. Its files may hold deleted rows, and its cleanup \
+         may delete them: read the table with its own library, and append the rows"
+    ))
+}
+
+/// Looks in each folder above for the metadata of a table, as far as the credentials reach.
+async fn refuse_enclosing_tables(folder: &Folder, Source { objects, key }: Source) -> Result<()> {
+    let root = folder.uri.strip_suffix(&key).unwrap_or_default();
+    let ancestors = [""].into_iter().chain(key.match_indices('/').map(|(end, _)| &key[..=end]));
+    let prefixes = ancestors.flat_map(|above| MARKER_FOLDERS.map(|name| format!("{above}{name}/")));
+    let look = async |prefix: String| match objects.list(&prefix, None).await {
+        // Deeper down may lie other tables, which are no concern of these files.
+        Ok(page) => page.iter().try_for_each(|Listed { key, .. }| {
+            let name = key.strip_prefix(&prefix).and_then(|path| path.split('/').next());
+            refuse_table(&format!("{root}{prefix}{}", name.unwrap_or_default()))
+        }),
+        Err(Error::InvalidInput(_)) => Ok(()),
+        Err(error) => Err(error),
+    };
+    try_join_all(Vec::from_iter(prefixes.map(look))).await.map(drop)
+}
+
+/// The listing of a local folder passes over some links and names. A link also gives a file a
+/// second path, under which it would be imported again.
+fn refuse_what_listings_omit(place: &str) -> Result<()> {
+    if place.contains("://") {
+        return Ok(());
+    }
+    let is_hidden = |entry: &walkdir::DirEntry| {
+        entry.depth() > 0 && paths::is_hidden(&entry.file_name().to_string_lossy())
+    };
+    for entry in walkdir::WalkDir::new(place).into_iter().filter_entry(|it| !is_hidden(it)) {
+        let entry = entry.map_err(|error| invalid(format!("cannot read {place}: {error}")))?;
+        let path = entry.path();
+        if entry.path_is_symlink() {
+            return Err(invalid(format!("{path:?} is a link: import what it points to")));
+        } else if path.to_str().is_none() {
+            return Err(invalid(format!("{path:?} is not UTF-8: rename it")));
+        }
+    }
+    Ok(())
 }

@@ -1,29 +1,23 @@
 //! Adding Parquet files where they lie. They are never written to, and never deleted.
 
 mod find;
+mod inspect;
 mod outside;
+mod paths;
 
-use std::collections::BTreeSet;
-use std::hash::Hasher;
-use std::pin::pin;
 use std::sync::Arc;
 
-use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::{Shape, define, describe, file_schema};
-use ledgerline_format::{Basis, Change, DataFile, Filter, IdSet, Location};
+use ledgerline_data::{Shape, define};
+use ledgerline_format::{Basis, Change};
 use ledgerline_manifest::attach_keys;
 use serde::Serialize;
-use siphasher::sip::SipHasher13;
 
 use self::find::{Folder, Found};
+use self::inspect::inspect;
 pub(crate) use self::outside::Outside;
 use crate::{
-    Error, Lake, Operation, Reason, Result, Table, TableId, TableOptions, TableView, Target,
-    Version, invalid,
+    Error, Lake, Operation, Reason, Result, Table, TableOptions, TableView, Target, Version,
 };
-
-const FOOTERS_AT_ONCE: usize = 64;
-const COMMITS_AT_ONCE: usize = 8;
 
 /// How to import.
 #[derive(Clone, Debug, Default)]
@@ -35,7 +29,7 @@ pub struct ImportOptions {
 }
 
 /// What an import did.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ImportReport {
     /// The version that has the files. With none to add, no version is made.
     pub version: Version,
@@ -47,15 +41,17 @@ pub struct ImportReport {
     pub rows: u64,
     /// Their length.
     pub bytes: u64,
-    /// Files that were empty, or imported before.
+    /// Parquet files that had no rows, or were imported before.
     pub skipped: u64,
+    /// The paths of the files that it did not open: hidden and empty ones, `.md` and `.txt`.
+    pub left_out: Vec<String>,
 }
 
 impl Lake {
     /// Adds the Parquet files under a folder or a prefix to a table, in place and as one commit.
     ///
-    /// A missing table is created with the first file's columns. `progress` hears how many footers
-    /// have been read, and of how many.
+    /// A missing table is created with the first file's columns. Every file is read through first,
+    /// and `progress` hears how many have been, and of how many.
     pub async fn import(
         &self,
         name: &str,
@@ -86,50 +82,13 @@ impl Lake {
         options: &ImportOptions,
         progress: &(impl Fn(u64, u64) + Sync),
     ) -> Result<(Table, bool)> {
-        let first = &folder.files[0];
-        let schema = file_schema(self.source_of(first)?, first.bytes).await?;
+        let schema = folder.files[0].schema(self).await?;
         let shape = Shape::new(Arc::new(define(&schema, &options.table)?));
-        self.describe_all(&shape, folder, folder.files.iter().collect(), progress).await?;
+        inspect(self, &shape, folder, &Vec::from_iter(&folder.files), progress).await?;
         match self.create_table(name, &schema, &options.table).await {
             Err(Error::AlreadyExists(_)) => Ok((self.table(name).await?, false)),
             created => Ok((created?, true)),
         }
-    }
-
-    async fn describe_all(
-        &self,
-        shape: &Shape,
-        folder: &Folder,
-        files: Vec<&Found>,
-        progress: &(impl Fn(u64, u64) + Sync),
-    ) -> Result<Vec<DataFile>> {
-        let reads = Vec::from_iter(files.iter().map(|found| self.describe(shape, folder, found)));
-        let (mut reads, mut described) = (stream::iter(reads).buffered(FOOTERS_AT_ONCE), vec![]);
-        while let Some(file) = reads.try_next().await? {
-            described.push(file);
-            progress(described.len() as u64, files.len() as u64);
-        }
-        Ok(described)
-    }
-
-    async fn describe(&self, shape: &Shape, folder: &Folder, found: &Found) -> Result<DataFile> {
-        let source = self.source_of(found)?;
-        if !folder.named_columns.is_empty() {
-            let schema = file_schema(source.clone(), found.bytes).await?;
-            if let Some(column) = folder.named_columns.iter().find(|c| schema.index_of(c).is_err())
-            {
-                return Err(invalid(format!(
-                    "{} has no column {column:?}, whose values are only in the names of folders: \
-                     read the files as a Hive-partitioned dataset, and append its rows",
-                    found.uri
-                )));
-            }
-        }
-        describe(shape, source, Location::Imported(found.uri.clone()), found.bytes).await
-    }
-
-    fn source_of(&self, found: &Found) -> Result<ledgerline_data::Source> {
-        self.source(TableId(0), &Location::Imported(found.uri.clone()))
     }
 }
 
@@ -139,8 +98,11 @@ async fn add(
     only_new: bool,
     progress: &(impl Fn(u64, u64) + Sync),
 ) -> Result<ImportReport> {
-    let (table, known) = (view.table(), imported(view).await?);
-    let (old, new): (Vec<_>, Vec<_>) = folder.files.iter().partition(|f| known.contains(&f.uri));
+    let (table, hash) = (view.table(), |found: &Found| found.location().import_hash());
+    let asked = Vec::from_iter(folder.files.iter().filter_map(hash).map(|hash| hash..=hash));
+    let known = view.log_view().imported(&asked).await?;
+    let is_known = |found: &&Found| hash(found).is_some_and(|hash| known.contains(hash));
+    let (old, new): (Vec<_>, Vec<_>) = folder.files.iter().partition(is_known);
     if let Some(first) = old.first().filter(|_| !only_new) {
         return Err(Error::AlreadyExists(format!(
             "{} of the files were imported before, such as {}: ask for only the new ones",
@@ -148,10 +110,7 @@ async fn add(
             first.uri
         )));
     }
-    // As keys, the files' names make two imports of one file conflict, and no others.
-    let keys = new.iter().map(|found| hash(&found.uri)).collect();
-    let mut add = table.lake.describe_all(view.shape(), folder, new, progress).await?;
-    add.retain(|file| file.rows > 0);
+    let add = inspect(&table.lake, view.shape(), folder, &new, progress).await?;
     let mut report = ImportReport {
         version: view.version(),
         created: false,
@@ -159,8 +118,11 @@ async fn add(
         rows: add.iter().map(|file| file.rows).fold(0, u64::saturating_add),
         bytes: add.iter().map(|file| file.bytes).sum(),
         skipped: (folder.files.len() - add.len()) as u64,
+        left_out: folder.left_out.clone(),
     };
     if !add.is_empty() {
+        // As keys, the files' names make two imports of one file conflict, and no others.
+        let keys = add.iter().filter_map(|file| file.location.import_hash()).collect();
         let keys = attach_keys(table.lake.logs().objects(), table.id, keys).await?;
         let change =
             Change { operation: Operation::Import, add: add.into(), keys, ..Change::default() };
@@ -168,33 +130,4 @@ async fn add(
         report.version = table.commit_change(change, Some(basis)).await?.version;
     }
     Ok(report)
-}
-
-/// The imported files that are live, and those of remembered imports that have been rewritten.
-async fn imported(view: &TableView) -> Result<BTreeSet<String>> {
-    let table = view.table();
-    let (live, head) = (view.files(&Filter::ALL).await?, table.head().await?);
-    let ids: IdSet = live.iter().map(|live| live.id).collect();
-    let mut locations = Vec::from_iter(live.into_iter().map(|live| live.file.location));
-
-    let log = table.lake.logs().log(table.id);
-    let rewritten = head.state.table.imports.iter().filter(|import| {
-        import.version >= head.state.fence.oldest && !ids.contains_range(import.files.clone())
-    });
-    let reads = rewritten.map(|import| log.commits(&head, import.version..=import.version));
-    let reads = Vec::from_iter(reads.map(TryStreamExt::try_concat));
-    let mut reads = pin!(stream::iter(reads).buffered(COMMITS_AT_ONCE));
-    while let Some(commits) = reads.next().await {
-        let commits =
-            commits.or_else(|e| if let Error::Expired(_) = e { Ok(vec![]) } else { Err(e) })?;
-        locations.extend(commits.iter().flat_map(|c| &c.change.add).map(|f| f.location.clone()));
-    }
-    let uri = |location| if let Location::Imported(uri) = location { Some(uri) } else { None };
-    Ok(locations.into_iter().filter_map(uri).collect())
-}
-
-fn hash(uri: &str) -> u64 {
-    let mut hasher = SipHasher13::new();
-    hasher.write(uri.as_bytes());
-    hasher.finish()
 }

@@ -68,8 +68,9 @@ impl Outside {
 /// One spelling for each place, which holds from any working directory.
 pub fn absolute(place: &str) -> Result<String> {
     let place = place.strip_prefix("file://").unwrap_or(place);
-    if place.contains("://") {
-        return Ok(place.to_owned());
+    if let Some((scheme, rest)) = place.split_once("://") {
+        let scheme = scheme.to_ascii_lowercase();
+        return Ok(format!("{}://{rest}", if scheme == "s3a" { "s3" } else { &scheme }));
     }
     let path = std::fs::canonicalize(place);
     let path = path.map_err(|error| Error::NotFound(format!("cannot read {place:?}: {error}")))?;

@@ -37,6 +37,7 @@ async fn files_are_added_once_and_never_deleted() {
     let (folder, lake) = (three_files(), World::new(1).lake());
     let report = import(&lake, folder.path(), false).await.unwrap();
     assert_eq!((report.created, report.files, report.rows, report.skipped), (true, 2, 3, 1));
+    assert_eq!(report.left_out, ["_temporary/unfinished.parquet", "notes.txt"]);
     let table = lake.table("t").await.unwrap();
     assert_eq!(latest(&table).await, [(1, 1), (2, 2), (3, 3)]);
     assert_eq!(table.compact(CompactOptions::background()).await.unwrap().attempts, 0);
@@ -49,7 +50,7 @@ async fn files_are_added_once_and_never_deleted() {
         }
         table.compact(CompactOptions::default()).await.unwrap();
     }
-    write(folder.path(), "d.parquet", &rows(&[(4, 4)]));
+    write(folder.path(), "000000_0", &rows(&[(4, 4)]));
     assert_eq!(import(&lake, folder.path(), true).await.unwrap().files, 1);
 
     table.compact(CompactOptions::default()).await.unwrap();
@@ -57,7 +58,64 @@ async fn files_are_added_once_and_never_deleted() {
     let full = VacuumOptions { full: true, dry_run: false };
     assert!(table.vacuum(full).await.unwrap().versions_expired > 0);
     assert!(folder.path().join("a.parquet").exists());
+    assert_eq!(import(&lake, folder.path(), true).await.unwrap().files, 0);
     assert_eq!(latest(&table).await, [(1, 1), (3, 3), (4, 4)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_is_remembered_after_any_number_of_imports_and_through_restores() {
+    let (folder, world) = (tempfile::tempdir().unwrap(), World::new(4));
+    let lake = world.lake();
+    // So many that their hashes leave the root for a piece, and a restore's edit for a file.
+    for id in 0..1500 {
+        write(folder.path(), &format!("{}/{id}.parquet", id % 300), &rows(&[(id, 0)]));
+    }
+    for part in 0..300 {
+        import(&lake, &folder.path().join(part.to_string()), true).await.unwrap();
+    }
+    let table = lake.table("t").await.unwrap();
+    assert!(table.compact(CompactOptions::default()).await.unwrap().files_removed >= 1500);
+    let whole = table.view(Target::Latest).await.unwrap().version();
+    table.restore(0).await.unwrap();
+    table.restore(whole).await.unwrap();
+    for id in 0..70 {
+        table.append(rows(&[(-1 - id, 0)])).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(60)).await;
+    }
+    tokio::time::sleep(Duration::from_hours(24)).await;
+    let full = VacuumOptions { full: true, dry_run: false };
+    assert!(table.vacuum(full).await.unwrap().versions_expired > 300);
+
+    write(folder.path(), "new.parquet", &rows(&[(1500, 0)]));
+    let report = import(&world.lake(), folder.path(), true).await.unwrap();
+    assert_eq!((report.files, report.skipped), (1, 1500));
+}
+
+#[tokio::test]
+async fn no_part_of_another_formats_table_is_imported() {
+    let lake = Lake::open("memory://", Options::default()).unwrap();
+    for (marker, format) in [
+        ("_delta_log/00000000000000000000.json", "Delta"),
+        ("metadata/00001-3f2a.metadata.json", "Iceberg"),
+        ("metadata/3f2a-m0.avro", "Iceberg"),
+        (".hoodie/hoodie.properties", "Hudi"),
+        ("snapshot/snapshot-1", "Paimon"),
+        ("_spark_metadata/0", "Spark"),
+    ] {
+        let home = tempfile::tempdir().unwrap();
+        write(home.path(), "t/data/0/a.parquet", &rows(&[(1, 1)]));
+        write(&home.path().join("t"), marker, &rows(&[]));
+        for place in ["", "t", "t/data", "t/data/0", "t/data/0/a.parquet"] {
+            let error = import(&lake, &home.path().join(place), false).await.unwrap_err();
+            assert!(matches!(&error, Error::InvalidInput(why) if why.contains(format)), "{error}");
+        }
+    }
+    // A neighbour of tables is no table, even where a namespace has a marker's name.
+    let home = tempfile::tempdir().unwrap();
+    write(home.path(), "metadata/t/metadata/1.metadata.json", &rows(&[]));
+    write(home.path(), "snapshot", &rows(&[]));
+    write(home.path(), "plain/a.parquet", &rows(&[(1, 1)]));
+    assert_eq!(import(&lake, &home.path().join("plain"), false).await.unwrap().rows, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -102,6 +160,14 @@ async fn folders_that_would_give_wrong_rows_are_refused_and_make_no_table() {
         let folder = three_files();
         write(folder.path(), name, &batch);
         let error = import(&lake, folder.path(), false).await.unwrap_err();
+        assert!(matches!(&error, Error::InvalidInput(why) if why.contains(word)), "{error}");
+    }
+    let folder = three_files();
+    write(folder.path(), "day=1/z.parquet", &rows(&[(1, 1)]));
+    std::os::unix::fs::symlink("../kg=3", folder.path().join("day=1/more")).unwrap();
+    fs::write(folder.path().join("kg=3/rows.csv"), "id,kg\n5,3\n").unwrap();
+    for (place, word) in [("day=1/z.parquet", "Hive"), ("day=1", "link"), ("kg=3", "rows.csv")] {
+        let error = import(&lake, &folder.path().join(place), false).await.unwrap_err();
         assert!(matches!(&error, Error::InvalidInput(why) if why.contains(word)), "{error}");
     }
     let other = lake.create_table("other", &schema(), &TableOptions::default()).await.unwrap();

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline_format::{
     Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Result, RowId, TableId,
     Time, Version,
@@ -84,9 +84,27 @@ impl View {
         ask!(self.dead_rows(ranges))
     }
 
+    /// The hashes, within `ranges`, of the files that were ever imported.
+    pub async fn imported(&self, ranges: &[RangeInclusive<u64>]) -> Result<IdSet> {
+        ask!(self.imported(ranges))
+    }
+
     /// How much the table holds.
     pub async fn totals(&self) -> Result<Totals> {
         ask!(self.totals())
+    }
+
+    /// The commits after a version, up to this one, oldest first and in batches.
+    pub async fn commits_after(
+        &self,
+        version: Version,
+    ) -> Result<impl Stream<Item = Result<Vec<Commit>>> + Send + use<>> {
+        let log = self.logs.log(self.table);
+        let head = match log.last_seen() {
+            Some(head) if head.state.table.mark.version >= self.mark.version => head,
+            _ => self.logs.settled(&log).await?,
+        };
+        Ok(log.commits(&head, version.saturating_add(1)..=self.mark.version))
     }
 
     /// Turns an error about a missing file into `Expired`, if this version has since expired.

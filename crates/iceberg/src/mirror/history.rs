@@ -1,0 +1,117 @@
+//! The snapshots that engines are shown, and how a load adds to them. No I/O.
+//!
+//! An incremental or streaming read takes the new files of each snapshot that is an `append`, and
+//! passes over the others. Many commits may lie between two loads, so a load adds up to three:
+//!
+//! 1. An `append` of every file that those commits appended, even if it has since been compacted.
+//! 2. A `replace`, `delete` or `overwrite` for all else that they did.
+//! 3. The version itself, as an `append` of nothing.
+//!
+//! A stream keeps its place as a snapshot's id and a count of its files. The ids of the first two
+//! are made from both versions, and the third has no files. So a place means the same on any
+//! server, whichever versions it happened to serve, and a stream that has caught up rests on the
+//! current snapshot, which is never forgotten.
+
+use ledgerline::{Operation as Native, Time, Version};
+use ledgerline_format::Change;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A rewrite fails if more snapshots than this are added while it runs. A load adds up to three.
+const LONGEST_HISTORY: usize = 3000;
+
+pub type SnapshotId = u64;
+
+/// Iceberg's operations. Each may stand for a mix of itself and those before it, but for `Append`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Operation {
+    Append,
+    Replace,
+    Delete,
+    Overwrite,
+}
+
+impl Operation {
+    /// Goes by what a commit did, so an upsert that replaced no row is an append.
+    pub fn of(change: &Change) -> Self {
+        let takes_rows = change.kill.is_some() || !change.remove.is_empty();
+        match change.operation {
+            Native::Compact => Self::Replace,
+            Native::Restore(_) => Self::Overwrite,
+            _ if !takes_rows => Self::Append,
+            _ if change.add.is_empty() => Self::Delete,
+            _ => Self::Overwrite,
+        }
+    }
+}
+
+/// The commits between two loads: those after one version, up to and including another.
+#[derive(Clone, Copy, Debug)]
+pub struct Span {
+    pub after: Version,
+    pub through: Version,
+}
+
+impl Span {
+    pub fn id_of_appends(self) -> SnapshotId {
+        self.id(0)
+    }
+
+    pub fn id_of_the_rest(self) -> SnapshotId {
+        self.id(1)
+    }
+
+    /// Above every version, and below the ids that `metadata` keeps for itself.
+    fn id(self, part: u64) -> SnapshotId {
+        let parts = [self.after, self.through, part].map(u64::to_le_bytes);
+        1 << 62 | xxh3_64(parts.as_flattened()) >> 3
+    }
+}
+
+/// One snapshot. Its parent is the one before it in the history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: SnapshotId,
+    /// The version whose load added it, which is also its sequence number.
+    pub version: Version,
+    pub time: Time,
+    /// The day of the cache that holds its files.
+    pub day: u64,
+    pub revision: u32,
+    /// The lowest revision that any of its files was imported under.
+    pub oldest_import: Option<u32>,
+    pub operation: Operation,
+    /// None where appends are unknown. Reading it then fails, so that no engine misses them.
+    pub list_key: Option<String>,
+    /// Only the snapshot of a version has them.
+    pub totals: Option<Totals>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Totals {
+    pub data_files: u64,
+    pub rows: u64,
+    pub delete_files: u64,
+    pub dead_rows: u64,
+}
+
+/// The history after a load has added `new`, less all up to the last that is not `usable`.
+///
+/// A new stream starts at the oldest snapshot. So the last one to be forgotten stays, unreadable.
+pub fn extend(
+    old: &[Snapshot],
+    new: Vec<Snapshot>,
+    usable: impl Fn(&Snapshot) -> bool,
+) -> Vec<Snapshot> {
+    // On a new day, a version that is served again takes the place of its own snapshot.
+    let old = old.iter().filter(|older| new.iter().all(|newer| newer.id != older.id));
+    let mut history = Vec::from_iter(old.cloned());
+    history.extend(new);
+    let too_old = history.len().checked_sub(LONGEST_HISTORY + 1);
+    if let Some(forgotten) = history.iter().rposition(|older| !usable(older)).max(too_old) {
+        history.drain(..forgotten);
+        (history[0].operation, history[0].list_key) = (Operation::Append, None);
+    }
+    history
+}

@@ -1,0 +1,98 @@
+//! Reads the files to import, so that none is committed that the table would misread or fail on.
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_data::{Reader, Shape, Source, describe, file_schema};
+use ledgerline_format::{DataFile, LiveFile, Location};
+
+use super::find::{Folder, Found, belongs_to};
+use super::paths::partition_columns;
+use crate::arrow::datatypes::SchemaRef;
+use crate::{Error, Lake, Result, TableId, invalid};
+
+/// One commit lists them all, and everyone who follows the log must read it.
+const MOST_FILES: usize = 100_000;
+const FOOTERS_AT_ONCE: usize = 64;
+/// Iceberg's writers put this in every footer, also where a table's files lie outside its folder.
+const ICEBERG_SCHEMA: &str = "iceberg.schema";
+
+impl Found {
+    pub fn location(&self) -> Location {
+        Location::Imported(self.uri.clone())
+    }
+
+    pub async fn schema(&self, lake: &Lake) -> Result<SchemaRef> {
+        file_schema(self.source(lake)?, self.bytes).await.map_err(refuse)
+    }
+
+    fn source(&self, lake: &Lake) -> Result<Source> {
+        lake.source(TableId(0), &self.location())
+    }
+}
+
+/// Describes those of a folder's `files` that have rows, once every row has been decoded.
+pub async fn inspect(
+    lake: &Lake,
+    shape: &Shape,
+    folder: &Folder,
+    files: &[&Found],
+    progress: &(impl Fn(u64, u64) + Sync),
+) -> Result<Vec<DataFile>> {
+    if files.len() > MOST_FILES {
+        return Err(invalid(format!(
+            "import up to {MOST_FILES} new files at a time, by subfolder"
+        )));
+    }
+    let footers =
+        Vec::from_iter(files.iter().map(|found| check_footer(lake, shape, folder, found)));
+    let mut described: Vec<_> =
+        stream::iter(footers).buffered(FOOTERS_AT_ONCE).try_collect().await?;
+    described.retain(|file| file.rows > 0);
+
+    let (lake, total) = (lake.clone(), described.len() as u64);
+    let sources = stream::iter(described.clone().into_iter().zip(1..)).map(move |(file, id)| {
+        let source = lake.source(TableId(0), &file.location)?;
+        Ok((LiveFile { id, first_row: 0, file }, source))
+    });
+    let mut batches = Reader::new(shape, &shape.names(), None)?.read_by_file(sources);
+    while let Some((file, _)) = batches.try_next().await.map_err(refuse)? {
+        progress(file, total);
+    }
+    Ok(described)
+}
+
+async fn check_footer(
+    lake: &Lake,
+    shape: &Shape,
+    folder: &Folder,
+    found: &Found,
+) -> Result<DataFile> {
+    let source = found.source(lake)?;
+    let (file, schema) =
+        describe(shape, source, found.location(), found.bytes).await.map_err(refuse)?;
+    if schema.metadata().contains_key(ICEBERG_SCHEMA) {
+        return Err(belongs_to(&found.uri, "Iceberg"));
+    }
+    // Hive writes the names of its folders in lower case.
+    let has = |schema: &SchemaRef, column: &str| {
+        schema.fields().iter().any(|field| field.name().eq_ignore_ascii_case(column))
+    };
+    let columns = partition_columns(&folder.uri, &found.uri, |name| has(shape.schema(), name));
+    match columns.iter().find(|column| !has(&schema, column)) {
+        Some(column) => Err(invalid(format!(
+            "{} has no column {column:?}, whose values are only in the names of folders: read the \
+             files as a Hive-partitioned dataset, and append its rows",
+            found.uri
+        ))),
+        None => Ok(file),
+    }
+}
+
+/// A file that is not committed yet can be bad without the lake being corrupt.
+fn refuse(error: Error) -> Error {
+    match error {
+        Error::Corrupt { key, problem } => {
+            invalid(format!("{key} cannot be read as Parquet, so nothing was imported: {problem}"))
+        }
+        error => error,
+    }
+}

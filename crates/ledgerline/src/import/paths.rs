@@ -1,0 +1,71 @@
+//! What a file's path tells about it. No I/O.
+
+/// The folders at the top of a table in which other formats keep the paths that give them away.
+pub const MARKER_FOLDERS: [&str; 5] =
+    ["_delta_log", "metadata", ".hoodie", "snapshot", "_spark_metadata"];
+
+/// The table format that makes such paths. Only its own metadata says which of its rows count.
+pub fn table_format(uri: &str) -> Option<&'static str> {
+    let parts = Vec::from_iter(uri.split('/'));
+    let is_id = |id: &str| id.len() == 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
+    let in_a_lake =
+        |run: &[&str]| matches!(run, ["tables", id, "data" | "foreign" | "iceberg"] if is_id(id));
+    let is_snapshot = |name: &str| {
+        name.strip_prefix("snapshot-").is_some_and(|number| number.parse::<u64>().is_ok())
+    };
+    let is_manifest = |name: &str| {
+        let number = name.strip_suffix(".avro").and_then(|name| name.rsplit_once("-m"));
+        number.is_some_and(|(_, number)| number.parse::<u64>().is_ok())
+    };
+    Some(match parts[..] {
+        _ if parts.windows(3).any(in_a_lake) => "Ledgerline",
+        _ if parts.contains(&"_delta_log") => "Delta Lake",
+        _ if parts.contains(&".hoodie") => "Hudi",
+        _ if parts.contains(&"_spark_metadata") => "Spark's file sink",
+        [.., name] if name.trim_end_matches(".gz").ends_with(".metadata.json") => "Iceberg",
+        [.., "metadata", name] if is_manifest(name) => "Iceberg",
+        [.., "snapshot", name] if is_snapshot(name) => "Paimon",
+        [.., name] if name.starts_with("ducklake-") => "DuckLake",
+        _ => return None,
+    })
+}
+
+/// Engines keep markers and unfinished work under such names. `_day=1` is a partition.
+pub fn is_hidden(name: &str) -> bool {
+    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
+}
+
+/// Whether a path within the imported folder is hidden, or is a note for people.
+pub fn holds_no_rows(path: &str) -> bool {
+    path.split('/').any(is_hidden) || path.ends_with(".md") || path.ends_with(".txt")
+}
+
+/// The columns that folders such as `day=2027-01-01` give a value to, for a file under `folder`.
+///
+/// A name with `=` far above the imported folder may mean anything, so it counts only if it `is_column`.
+pub fn partition_columns<'a>(
+    folder: &str,
+    uri: &'a str,
+    is_column: impl Fn(&str) -> bool,
+) -> Vec<&'a str> {
+    let (above, within) = uri.split_at(folder.len());
+    let column = |name: &'a str| Some(name.split_once('=')?.0);
+    let mut columns = Vec::from_iter(within.rsplit('/').skip(1).filter_map(column));
+    let mut above = above.rsplit_terminator('/');
+    columns.extend(above.by_ref().map_while(column));
+    columns.extend(above.filter_map(column).filter(|name| is_column(name)));
+    columns
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_partition_may_lie_above_the_imported_folder() {
+        let folder = "s3://b/env=a/region=b/t/year=1/month=2/";
+        let uri = format!("{folder}day=3/batch/a=b.parquet");
+        let columns = partition_columns(folder, &uri, |name| name == "region");
+        assert_eq!(columns, ["day", "month", "year", "region"]);
+    }
+}
