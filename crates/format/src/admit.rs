@@ -14,6 +14,10 @@ use crate::{
 /// That tells a search of history for a request where to start.
 pub const CLOCK_LEAD: Duration = Duration::from_secs(60);
 
+/// A commit is dated at most this far ahead of its segment, to follow what its writer had seen (R9).
+/// Committers' clocks are closer than this, so a time that is further ahead is wrong, and stops here.
+pub const ORDER_LEAD: Duration = Duration::from_secs(10);
+
 /// What to do with a request.
 #[derive(Debug)]
 pub enum Admission {
@@ -70,8 +74,10 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
         }
         Request::Write(write) | Request::LastPart(write, _) => match check(state, tail, write) {
             Ok(()) => {
-                let Write { id, action, part, .. } = write.clone();
-                Admission::Append(Record::Accepted { id, action, part })
+                let Write { id, action, part, after, .. } = write.clone();
+                let is_ahead = (state.time..state.time + ORDER_LEAD).contains(&after);
+                let time = is_ahead.then(|| after.next());
+                Admission::Append(Record::Accepted { id, action, part, time })
             }
             Err(Obstacle::Refusal(refusal)) => {
                 Admission::Append(Record::Refused { id: write.id, refusal })

@@ -11,6 +11,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use crate::tenure::Tenures;
 use crate::{
     Answer, Error, Position, Record, Refusal, Result, TableId, Ticket, Time, TxnId, Undecided,
     Version, is_valid_name, pairs,
@@ -133,6 +134,9 @@ pub struct NamespaceEdit {
 pub struct Catalog {
     /// The tables.
     pub names: OrdMap<String, TableId>,
+    /// When they got their names, and which they had before.
+    #[serde(default)]
+    pub(crate) tenures: Tenures,
     /// Dropped tables whose files remain, and when they were dropped.
     #[serde(with = "pairs")]
     pub dropped: OrdMap<TableId, Time>,
@@ -150,7 +154,7 @@ pub struct Catalog {
     /// Where and when the present generation of verdicts began.
     generation: (Position, Time),
     /// The time of the last commit verdict.
-    time: Time,
+    pub(crate) time: Time,
 }
 
 impl Catalog {
@@ -263,6 +267,7 @@ impl Catalog {
         let Ruling::Commit { time, naming } = &verdict.ruling else { return };
         self.time = *time;
         let Some(naming) = naming else { return };
+        self.tenures.note(naming, *time);
         if let Some(from) = &naming.from {
             self.names.remove(from);
         }
@@ -295,6 +300,7 @@ impl Catalog {
         let horizon = old.fold(self.horizon, Position::max);
         pairs::retain(&mut self.verdicts, |verdict| verdict.position >= first);
         pairs::retain(&mut self.waiting, |proposal| proposal.subject.since >= horizon);
+        self.tenures.forget_old(&self.dropped);
         self.horizon = horizon;
         self.generation = (position, now);
     }

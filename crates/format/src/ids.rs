@@ -26,6 +26,11 @@ pub type ColumnId = i32;
 pub struct Time(pub i64);
 
 impl Time {
+    /// Before every other time.
+    pub const MIN: Self = Self(i64::MIN);
+    /// After every other time.
+    pub const MAX: Self = Self(i64::MAX);
+
     /// The very next instant.
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))

@@ -14,6 +14,7 @@ mod catalog;
 mod change;
 mod checkpoint;
 pub mod codec;
+mod collect;
 pub mod conflict;
 mod definition;
 mod digest;
@@ -32,15 +33,17 @@ mod state;
 mod stretch;
 mod table;
 mod tail;
+mod tenure;
 mod transaction;
 
-pub use admit::{Admission, CLOCK_LEAD, admit};
+pub use admit::{Admission, CLOCK_LEAD, ORDER_LEAD, admit};
 pub use bounds::{Bounds, ColumnBounds, Filter, Value};
 pub use catalog::{
     Catalog, GENERATION, NamedPin, NamespaceEdit, Naming, Proposal, Ruling, Verdict,
 };
 pub use change::{Change, Commit, DataFile, LiveFile, Location, Mark, Operation, RowIds, Token};
 pub use checkpoint::{Checkpoint, Checkpoints, Floor, Hint, Root, Step};
+pub use collect::{Collect, Reading};
 pub use definition::{
     Definition, Field, FormerName, Isolation, PartitionField, TimeUnit, Transform, Type,
     is_valid_name,

@@ -52,6 +52,9 @@ pub enum Record {
         /// Present when it counts only if a verdict says so.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         part: Option<Part>,
+        /// Present when it must be dated later than its segment (R9).
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        time: Option<Time>,
     },
     /// A request that no copy of it can now get through (R3).
     Refused {

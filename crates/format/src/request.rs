@@ -80,6 +80,9 @@ pub struct Write {
     pub basis: Option<Basis>,
     /// Present when it belongs to a transaction.
     pub part: Option<Part>,
+    /// The time of the newest commit that its writer had made or read. It is dated later (R9).
+    #[serde(default)]
+    pub after: Time,
 }
 
 /// What a write saw.
@@ -107,7 +110,7 @@ pub struct Ticket {
     pub since: Position,
     /// The undecided parts ahead of it (R5).
     pub ahead: Vec<Undecided>,
-    /// The latest time known among the commits ahead of it (R8).
+    /// The latest time known among the commits ahead of it (R8), or its own if later (R9).
     pub time: Time,
     /// How many of those have no time yet.
     pub untimed: u32,
@@ -118,6 +121,7 @@ pub struct Ticket {
 #[serde(rename_all = "snake_case")]
 pub enum Answer {
     /// It is saved. This is its commit, or the one before it if it takes no version.
+    /// A rename gets that mark with its own time.
     Saved(Mark),
     /// It will never be saved.
     Refused(Refusal),

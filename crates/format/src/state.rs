@@ -57,7 +57,7 @@ pub struct Entry {
     pub id: RequestId,
     /// What it does.
     pub action: Action,
-    /// The time of its segment.
+    /// The time of its record, or else of its segment.
     pub time: Time,
     /// Present when it belongs to a transaction.
     pub part: Option<Part>,
@@ -136,11 +136,12 @@ impl State {
     /// Replays one record.
     pub fn record(&mut self, record: &Record, commits: &mut impl Extend<Commit>) {
         match record {
-            Record::Accepted { id, action, part } => {
+            Record::Accepted { id, action, part, time } => {
                 self.apply_bookkeeping(action);
                 self.remember(*id, Outcome::Queued(part.as_ref().map_or(0, |part| part.attempt)));
                 let (action, part) = (action.clone(), part.clone());
-                let entry = Entry { id: *id, action, time: self.time, part, verdict: None };
+                let time = time.unwrap_or(self.time);
+                let entry = Entry { id: *id, action, time, part, verdict: None };
                 self.queue.push_back(entry);
                 self.drain(commits);
             }
@@ -171,6 +172,11 @@ impl State {
             Some(Answer::Decided(verdict)) => verdict.position.saturating_sub(1),
             _ => self.position,
         }
+    }
+
+    /// The time of the newest commit or change of names that it shows.
+    pub fn newest_time(&self) -> Time {
+        self.table.mark.time.max(self.table.named_at).max(self.catalog.time)
     }
 
     /// The parts with no verdict, in order.
@@ -241,6 +247,7 @@ impl State {
         let time = self.time.max(self.table.mark.time);
         let mut ticket = Ticket { since: 0, ahead: Vec::new(), time, untimed: 0 };
         for entry in &self.queue {
+            ticket.time = ticket.time.max(entry.time);
             if entry.txn() == Some(txn) {
                 return Some(Ticket { since: entry.part.as_ref()?.since, ..ticket });
             }
@@ -272,7 +279,11 @@ impl State {
             None => (entry.time, 0),
             Some(Verdict { ruling: Ruling::Commit { time, naming }, position, .. }) => {
                 if let Some(naming) = naming {
-                    (self.table.name, self.table.named_at) = (naming.to.map(Arc::from), position);
+                    (self.table.name, self.table.named_at) = (naming.to.map(Arc::from), time);
+                    if let Action::Nothing = entry.action {
+                        // A rename takes no version, but its writer's next commit must follow it (R9).
+                        return Outcome::Saved(Mark { time, ..self.table.mark });
+                    }
                 }
                 (time, position)
             }

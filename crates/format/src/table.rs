@@ -36,9 +36,9 @@ pub struct Table {
     /// What the lake calls it, as its own log has noted.
     #[serde(default)]
     pub name: Option<Arc<str>>,
-    /// The lake position of the verdict that gave it that name.
+    /// The time of the verdict that gave it that name.
     #[serde(default)]
-    pub named_at: Position,
+    pub named_at: Time,
     /// The last commit.
     pub mark: Mark,
     /// None until the table is created.
@@ -76,6 +76,11 @@ impl Table {
     /// Whether it has been created and not dropped.
     pub fn exists(&self) -> bool {
         self.definition.is_some() && !self.dropped
+    }
+
+    /// Whether it has had this name ever since a time.
+    pub fn was_named(&self, name: &str, since: Time) -> bool {
+        self.name.as_deref() == Some(name) && self.named_at <= since
     }
 
     /// A pin in force on this version.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Answer, Basis, Mark, Naming, Refusal, RequestId, TableId};
+use crate::{Action, Answer, Basis, Mark, Naming, Refusal, RequestId, TableId, Time};
 
 /// One request over one or more tables.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,6 +13,9 @@ pub struct Transaction {
     pub writes: Vec<(TableId, Action, Option<Basis>)>,
     /// Its change of names.
     pub naming: Option<Naming>,
+    /// The [`Write::after`](crate::Write::after) of its parts.
+    #[serde(default)]
+    pub after: Time,
 }
 
 /// How a request ended.

@@ -48,8 +48,12 @@ impl Listing {
 impl Catalog {
     pub async fn listing(&self, when: &When) -> Result<Listing> {
         let names = self.lake.logs().lake().refresh().await?.state.catalog.clone();
-        let When::Pinned(name) = when else {
-            return Ok(Listing { tables: names.names.keys().cloned().collect(), names });
+        let name = match when {
+            When::Pinned(name) => name,
+            When::At(target) => {
+                let tables = names.names_at(target.time())?.keys().cloned().collect();
+                return Ok(Listing { tables, names });
+            }
         };
         let pin = self.lake.pins().await?.into_iter().find(|pin| pin.name == *name);
         let pin = pin.ok_or_else(|| Failure::NoNamespace(format!("there is no pin {name:?}")))?;

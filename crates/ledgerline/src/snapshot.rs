@@ -2,15 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::is_valid_name;
 use ledgerline_log::{Cut, View};
 
-use crate::{Error, Lake, Result, Table, TableView, Target, Time, Version, invalid};
+use crate::{Error, Lake, Result, Table, TableView, Time, Version, invalid};
 
-const TABLES_AT_ONCE: usize = 64;
-
-/// One version of each of several tables. A transaction is in all of them or in none.
+/// One version of each of several tables. A transaction is in all of them or in none,
+/// and no commit is in it without those that came before.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     pub(crate) lake: Lake,
@@ -20,46 +18,18 @@ pub struct Snapshot {
 impl Lake {
     /// The named tables, or all, as they are now or as they were at a time.
     ///
-    /// Names are today's. With no list, tables that are younger than `as_of` are left out.
+    /// At a time, the names are those of that time, and may be of tables that were since dropped.
     pub async fn snapshot(
         &self,
         names: Option<&[String]>,
         as_of: Option<Time>,
     ) -> Result<Snapshot> {
-        let target = as_of.map_or(Target::Latest, Target::AsOf);
-        if let Some([name]) = names {
-            // One table is consistent with itself.
-            let view = self.logs().view_named(name, target).await?;
-            let view = TableView::new(self.table_by_id(view.table, name), view);
-            return Ok(Snapshot { lake: self.clone(), tables: [(name.clone(), view)].into() });
-        }
-        if let Some(names) = names
-            && let Some(views) = self.logs().views_by_label(names, target).await?
-        {
-            let named = |(name, view): (&String, View)| {
-                (name.clone(), TableView::new(self.table_by_id(view.table, name), view))
-            };
-            let tables = names.iter().zip(views).map(named).collect();
-            return Ok(Snapshot { lake: self.clone(), tables });
-        }
-        let cut = self.logs().cut_of(names.unwrap_or_default()).await?;
-        let all = &cut.lake.state.catalog.names;
-        let tables: Vec<_> = match names {
-            Some(names) => {
-                names.iter().map(|name| self.table_in(&cut, name)).collect::<Result<_>>()?
-            }
-            None => all.iter().map(|(name, id)| self.table_by_id(*id, name)).collect(),
+        let named = |(name, view): (String, View)| {
+            let view = TableView::new(self.table_by_id(view.table, &name), view);
+            (name, view)
         };
-        let (cut, is_optional) = (&cut, names.is_none() && as_of.is_some());
-        let views = stream::iter(tables).map(|table| async move {
-            match cut.view(table.id, target).await {
-                Ok(view) => Ok(Some((table.name().to_owned(), TableView::new(table, view)))),
-                Err(Error::NotFound(_)) if is_optional => Ok(None),
-                Err(error) => Err(error),
-            }
-        });
-        let views: Vec<_> = views.buffer_unordered(TABLES_AT_ONCE).try_collect().await?;
-        Ok(Snapshot { lake: self.clone(), tables: views.into_iter().flatten().collect() })
+        let tables = self.logs().snapshot(names, as_of).await?.into_iter().map(named).collect();
+        Ok(Snapshot { lake: self.clone(), tables })
     }
 
     /// The table that has this name in a cut.

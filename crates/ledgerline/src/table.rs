@@ -79,8 +79,11 @@ impl Table {
     }
 
     /// The table at one version.
+    ///
+    /// At a time when another table had the name that this one was opened by, it is that table.
     pub async fn view(&self, target: Target) -> Result<TableView> {
-        Ok(TableView::new(self.clone(), self.lake.logs().view(self.id, target).await?))
+        let view = self.lake.logs().view_opened_as(self.id, &self.name, target).await?;
+        Ok(TableView::new(Self { id: view.table, ..self.clone() }, view))
     }
 
     /// Fixes a version to read. Files are not looked at until the scan is used.

@@ -64,6 +64,7 @@ impl Transaction {
     /// Saves every write or none, and ends the transaction either way.
     ///
     /// Gives the commit of each table that was written to, by name. There may be up to 100 tables.
+    /// A serializable transaction that only read several tables conflicts if what it read has changed.
     pub async fn commit(&self) -> Result<BTreeMap<String, Commit>> {
         let commits = draft::commit(self.end().await?).await?;
         Ok(commits.into_iter().map(|(table, commit)| (table.name().to_owned(), commit)).collect())

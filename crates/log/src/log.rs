@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::bases::Bases;
 use crate::committer::Door;
-use crate::read::{Floors, Head, Need, on_own_task, stopping};
+use crate::read::{Floors, Head, Need, Observed, on_own_task, stopping};
 
 /// A process that is back within this time does better to follow the log than to skim it again.
 const RETURNING: Duration = Duration::from_secs(1);
@@ -47,6 +47,8 @@ pub struct Log {
     me: Weak<Self>,
     pub(crate) id: LogId,
     pub(crate) objects: Objects,
+    /// Shared by all the lake's logs.
+    pub(crate) observed: Observed,
     /// The newest confirmed head, and when it was last known to be the newest.
     known: Mutex<Option<(Arc<Head>, Instant)>>,
     /// The last abridged head, less its commits, and when it was read.
@@ -69,11 +71,12 @@ pub struct Log {
 }
 
 impl Log {
-    pub(crate) fn new(id: LogId, objects: Objects) -> Arc<Self> {
+    pub(crate) fn new(id: LogId, objects: Objects, observed: Observed) -> Arc<Self> {
         Arc::new_cyclic(|me| Self {
             me: me.clone(),
             id,
             objects,
+            observed,
             known: Mutex::default(),
             skimmed: Mutex::default(),
             last_gist: Mutex::default(),
@@ -171,6 +174,7 @@ impl Log {
         // Boxed because nearly every future holds this one, some several times over.
         let head = Box::pin(self.read_confirmed(from, need)).await?;
         if head.is_abridged {
+            self.observed.note(head.state.newest_time());
             let tail = Tail::new(head.state.table.mark.version);
             let kept = Head { state: head.state.clone(), tail, ..head };
             *self.skimmed.lock() = Some((Arc::new(kept), Instant::now()));
@@ -202,6 +206,7 @@ impl Log {
 
     /// Shares a confirmed head, and returns the newest one known.
     pub(crate) fn publish(&self, head: Head) -> Arc<Head> {
+        self.observed.note(head.state.newest_time());
         let mut known = self.known.lock();
         let newest = match known.take() {
             Some((other, _)) if other.state.position > head.state.position => other,

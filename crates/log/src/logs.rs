@@ -16,6 +16,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::Log;
 use crate::committer::Driver;
+use crate::read::Observed;
 use crate::relay::{Network, Relays};
 use crate::write::{Clients, Turns};
 
@@ -115,6 +116,7 @@ pub(crate) struct Shared {
     pub options: Options,
     pub relays: Option<Arc<Relays>>,
     pub clients: Clients,
+    pub observed: Observed,
     /// The labels read by a process that has not read the lake log.
     pub labels: Mutex<BTreeMap<String, TableId>>,
     /// How long parts wait for their verdicts, in whichever logs this process leads.
@@ -155,6 +157,7 @@ impl Logs {
             options,
             relays,
             clients: Clients::default(),
+            observed: Observed::default(),
             labels: Mutex::default(),
             verdict_wait: Latency::new(Duration::from_millis(150)),
             driver: Arc::default(),
@@ -194,7 +197,7 @@ impl Logs {
             open.pruned = now;
             open.logs.retain(|_, (log, used)| Arc::strong_count(log) > 1 || now - *used < IDLE);
         }
-        let new = || (Log::new(id, self.objects().clone()), now);
+        let new = || (Log::new(id, self.objects().clone(), self.0.observed.clone()), now);
         let (log, used) = open.logs.entry(id).or_insert_with(new);
         *used = now;
         log.clone()

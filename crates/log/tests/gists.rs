@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_format::{Filter, LogId, TableId, layout};
+use ledgerline_format::{Error, Filter, LogId, TableId, layout};
 use ledgerline_log::{Target, Via, View};
 use tokio::time::sleep;
 use world::{Process, World};
@@ -81,14 +81,14 @@ async fn a_snapshot_needs_no_names_and_trusts_no_label() {
     let names = ["a", "b"].map(String::from);
     let saved = writer.append(&[a, b]).await.unwrap();
     let reader = world.process(Via::Direct).logs;
-    let views = reader.views_by_label(&names, Target::Latest).await.unwrap().unwrap();
-    assert_eq!(Vec::from_iter(views.iter().map(|view| view.mark)), saved.marks);
+    let views = reader.snapshot(Some(&names), None).await.unwrap();
+    assert_eq!(Vec::from_iter(views.values().map(|view| view.mark)), saved.marks);
     assert!(reader.log(LogId::Lake).cached().is_none(), "it read the lake's root");
 
     writer.logs.rename_table("b", "c").await.unwrap();
     writer.logs.relabel("b", Some(&b)).await;
     let reader = world.process(Via::Direct).logs;
-    assert!(reader.views_by_label(&names, Target::Latest).await.unwrap().is_none());
+    assert!(matches!(reader.snapshot(Some(&names), None).await, Err(Error::NotFound(_))));
 }
 
 #[tokio::test(start_paused = true)]

@@ -42,7 +42,13 @@ fn txn(logs: &Logs, client: u64) -> TxnId {
 
 async fn plant_part(logs: &Logs, log: LogId, txn: TxnId, since: Position) {
     let part = Some(Part { attempt: 0, since, tables: [].into() });
-    plant(logs, log, |_| Record::Accepted { id: txn.request, action: Action::Nothing, part }).await;
+    plant(logs, log, |_| Record::Accepted {
+        id: txn.request,
+        action: Action::Nothing,
+        part,
+        time: None,
+    })
+    .await;
 }
 
 async fn plant_abort(logs: &Logs, txn: TxnId) -> Position {
@@ -84,7 +90,7 @@ async fn a_late_part_is_decided_by_its_own_abort_and_not_by_an_earlier_one() {
     let since = pass_generations(logs, 2).await;
     plant_part(logs, table.into(), late, since).await;
     let (id, action) = (txn(logs, 2).request, Action::Change(process.staged(table).await.into()));
-    plant(logs, table.into(), |_| Record::Accepted { id, action, part: None }).await;
+    plant(logs, table.into(), |_| Record::Accepted { id, action, part: None, time: None }).await;
     plant_abort(logs, late).await;
     assert_eq!(logs.view(table, Target::Latest).await.unwrap().mark.version, 1);
 

@@ -1,6 +1,6 @@
 //! Models of Ledgerline's protocol, each searched exhaustively at a small size.
 //!
-//! One model of everything would never finish, so there are five. `log` shows that positions in
+//! One model of everything would never finish, so there are six. `log` shows that positions in
 //! a bucket behave as one sequence with atomic appends. The others take that as given, and run
 //! the shipped rules of `ledgerline-format` on it. `docs/model.md` says what each leaves out.
 
@@ -9,6 +9,7 @@ mod cleanup;
 mod ledger;
 mod log;
 mod merges;
+mod order;
 mod requests;
 mod rules;
 mod search;

@@ -10,14 +10,14 @@ use serde::Serialize;
 
 macro_rules! rules {
     ($($group:ident { $($(#[doc = $doc:literal])+ $rule:ident,)* })*) => {
-        /// One clause of R1 to R8, or of the conflict check.
+        /// One clause of R1 to R11, or of the conflict check.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
         pub enum Rule {
             $($($(#[doc = $doc])+ $rule,)*)*
         }
 
         impl Rule {
-            /// Which of R1 to R8 it belongs to, or P3 for the conflict check.
+            /// Which of R1 to R11 it belongs to, or P3 for the conflict check.
             pub fn group(self) -> &'static str {
                 match self {
                     $($(Self::$rule)|* => stringify!($group),)*
@@ -135,9 +135,9 @@ rules! {
         AcknowledgeInOrder,
     }
     R7 {
-        /// A snapshot reads the lake log once, before any table.
+        /// A transaction's cut reads the lake log once, before any table.
         LakeFirst,
-        /// A snapshot leaves out commits that rest on a verdict past its lake position.
+        /// It leaves out commits that rest on a verdict past its lake position.
         CutAtLakePosition,
         /// A verdict that the lake's state has forgotten is looked for in its segments.
         SearchHistory,
@@ -151,6 +151,24 @@ rules! {
         TimeAfterTables,
         /// A verdict's time leaves room for the commits ahead that have no time yet.
         RoomForUntimed,
+    }
+    R9 {
+        /// A commit is dated after the last that its writer had seen.
+        DateAfterObserved,
+    }
+    R10 {
+        /// A snapshot's cut is the time of the newest commit that it finds, and not its clock's.
+        CutAtNewestCommit,
+        /// A snapshot leaves out the commits that are dated after its cut.
+        CutAtOneTime,
+        /// A snapshot reads a table again once another has shown something new.
+        ReadAgain,
+        /// It does so until a round shows nothing new, and not only once.
+        ReadUntilNoNews,
+    }
+    R11 {
+        /// A read at a past time goes by the names of that time.
+        NamesOfThatTime,
     }
     P3 {
         /// A late write checks each stretch that it missed.

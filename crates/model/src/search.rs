@@ -22,18 +22,24 @@ pub enum Promise {
     Fresh,
     /// Cleanup deletes nothing that is still needed.
     Kept,
+    /// A snapshot holds no commit without those that its writer had made before.
+    Ordered,
+    /// The names at a past time stay as they were.
+    Repeatable,
     /// No part holds up its table for ever: cycles are broken, and an abort takes effect.
     Progress,
 }
 
 impl Promise {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 9] = [
         Self::Saved,
         Self::Exact,
         Self::Conflicts,
         Self::AllOrNone,
         Self::Fresh,
         Self::Kept,
+        Self::Ordered,
+        Self::Repeatable,
         Self::Progress,
     ];
 
@@ -45,6 +51,8 @@ impl Promise {
             Self::AllOrNone => "P4 all or none",
             Self::Fresh => "P5 fresh",
             Self::Kept => "P6 kept",
+            Self::Ordered => "P7 ordered",
+            Self::Repeatable => "P8 repeatable",
             Self::Progress => "progress",
         }
     }
@@ -157,7 +165,7 @@ impl<P: Protocol> Model for Search<P> {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let kept = Promise::ALL.iter().zip(conditions!(is_kept: 0 1 2 3 4 5 6));
+        let kept = Promise::ALL.iter().zip(conditions!(is_kept: 0 1 2 3 4 5 6 7 8));
         let reached = self.branches.iter().zip(conditions!(is_reached: 0 1 2 3 4 5 6 7 8 9));
         kept.map(|(promise, condition)| Property::always(promise.name(), condition))
             .chain(reached.map(|(branch, condition)| Property::sometimes(branch, condition)))

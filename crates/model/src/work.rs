@@ -61,7 +61,7 @@ impl Work {
             }
             _ => None,
         };
-        Write { id, action, basis, part }
+        Write { id, action, basis, part, after: Time::default() }
     }
 
     fn change(self) -> Option<Change> {
@@ -98,7 +98,7 @@ pub const fn id(client: u64, sequence: u64, stamp: i64) -> RequestId {
 }
 
 pub fn bookkeeping(id: RequestId, action: Action) -> Request {
-    Request::Write(Write { id, action, basis: None, part: None })
+    Request::Write(Write { id, action, basis: None, part: None, after: Time::default() })
 }
 
 pub fn part(attempt: u32, since: Position) -> Part {

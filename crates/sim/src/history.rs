@@ -24,6 +24,8 @@ pub struct History {
     pub fillings: BTreeMap<TableId, usize>,
     pub declarings: Vec<Declaring>,
     pub reads: Vec<Read>,
+    pub named_reads: Vec<NamedRead>,
+    pub observations: Vec<Observation>,
     pub lookups: Vec<Lookup>,
     pub pins: Vec<Pin>,
     pub reservings: Vec<Reserving>,
@@ -64,6 +66,9 @@ pub struct Intent {
 #[derive(Debug)]
 pub struct Write {
     pub intents: Vec<Intent>,
+    /// The handle that sent it, and at what moment.
+    pub handle: u64,
+    pub began: u64,
     pub sent: Time,
     /// Empty if its process died first. More follow if it is resolved.
     pub replies: Vec<Reply>,
@@ -138,12 +143,44 @@ pub struct Read {
     pub began: u64,
     pub ended: u64,
     pub ended_at: Time,
+    pub way: Way,
     pub target: Target,
     pub keys: Range<i64>,
     /// For a cut: its lake position, and the names there.
     pub lake: Option<(Position, BTreeMap<String, TableId>)>,
     pub namespaces: Namespaces,
     pub tables: Vec<(TableId, Result<Seen, Error>)>,
+}
+
+/// How a read came by its tables, which decides what is promised of them together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    OneByOne,
+    Snapshot,
+    /// One by one, in a serializable transaction that then committed.
+    Serializable,
+}
+
+/// The tables that a snapshot found by their names.
+#[derive(Debug)]
+pub struct NamedRead {
+    /// The moment at which it began.
+    pub number: u64,
+    pub during: RangeInclusive<Time>,
+    pub target: Target,
+    /// None for the whole lake.
+    pub names: Option<Vec<String>>,
+    pub found: Result<BTreeMap<String, TableId>, Error>,
+}
+
+/// A handle had committed or read this version by then.
+#[derive(Debug)]
+pub struct Observation {
+    pub handle: u64,
+    pub moment: u64,
+    pub time: Time,
+    pub table: TableId,
+    pub version: Version,
 }
 
 #[derive(Debug)]

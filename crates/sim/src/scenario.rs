@@ -105,7 +105,7 @@ async fn live(client: &Client, job: Job) {
         Job::Define => client.keep_defining().await,
         Job::Pad => client.keep_padding().await,
         Job::Read => {
-            client.read().await;
+            futures::join!(client.read(), client.read_together());
             insist(client, || client.read_cut(client.banks(), Target::Latest)).await;
         }
         Job::Clean => {

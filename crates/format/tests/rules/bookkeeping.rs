@@ -51,7 +51,13 @@ fn a_fence_never_passes_the_newest_version() {
     let action = Action::Fence(Fence { oldest: 1, ..Fence::default() });
     assert_eq!(log.record(action.clone()), Err(Refusal::Malformed));
     log.submit(&part(txn(1, 0), append()));
-    let request = Request::Write(Write { id: id(2, 0), action, basis: None, part: None });
+    let request = Request::Write(Write {
+        id: id(2, 0),
+        action,
+        basis: None,
+        part: None,
+        after: Time::default(),
+    });
     assert!(matches!(log.admit(&request), Admission::Blocked(None)));
 }
 

@@ -71,7 +71,13 @@ impl Log {
         self.next_client += 1;
         let stamp = NOW.max(self.state.fence.stamp);
         let id = RequestId { stamp, ..id(1000 + self.next_client, 0) };
-        match self.submit(&Request::Write(Write { id, action, basis, part: None })) {
+        match self.submit(&Request::Write(Write {
+            id,
+            action,
+            basis,
+            part: None,
+            after: Time::default(),
+        })) {
             Some(Answer::Saved(mark)) => Ok(mark.version),
             Some(Answer::Refused(refusal)) => Err(refusal),
             other => panic!("no final answer: {other:?}"),
@@ -129,7 +135,13 @@ pub fn part(txn: TxnId, change: Change) -> Request {
 
 fn write_as(id: RequestId, change: Change, part: Option<Part>) -> Request {
     let basis = (!change.is_blind()).then_some(Basis { version: 0, read: None });
-    Request::Write(Write { id, action: Action::Change(change.into()), basis, part })
+    Request::Write(Write {
+        id,
+        action: Action::Change(change.into()),
+        basis,
+        part,
+        after: Time::default(),
+    })
 }
 
 pub fn committed(txn: TxnId, position: u64, time: Time) -> Verdict {

@@ -7,5 +7,6 @@ mod catalog;
 mod conflicts;
 mod log;
 mod once;
+mod order;
 mod parts;
 mod replay;

@@ -24,6 +24,11 @@ pub async fn commit_one(draft: Draft) -> Result<Commit> {
 pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
     drafts.retain(|draft| draft.operation.is_some() || !draft.reads.lock().is_empty());
     let Some(written) = drafts.iter().find(|draft| draft.operation.is_some()) else {
+        // One table is read at one version, and so at one instant.
+        if let [first, _, ..] = drafts.as_slice() {
+            let edits = drafts.iter().map(Draft::edit).try_collect()?;
+            first.table.lake.logs().confirm_reads(edits).await?;
+        }
         return Ok(Vec::new());
     };
     let logs = written.table.lake.logs().clone();

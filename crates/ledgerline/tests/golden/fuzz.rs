@@ -7,7 +7,7 @@ use std::sync::{LazyLock, Once};
 use itertools::Itertools;
 use ledgerline::Error;
 use ledgerline_format::codec::decode;
-use ledgerline_format::{Basis, Record, Request, Root, Segment, State, Tail, Write, admit};
+use ledgerline_format::{Basis, Record, Request, Root, Segment, State, Tail, Time, Write, admit};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::{Config, RngSeed};
@@ -99,9 +99,9 @@ fn replay(state: &mut State, tail: &mut Tail, segment: &Segment) {
     state.begin(segment);
     for record in &segment.records {
         let request = match record.clone() {
-            Record::Accepted { id, action, part } => {
+            Record::Accepted { id, action, part, .. } => {
                 let basis = Some(Basis { version: 0, read: None });
-                Request::Write(Write { id, action, basis, part })
+                Request::Write(Write { id, action, basis, part, after: Time::default() })
             }
             Record::Proposal(proposal) => Request::Propose(proposal),
             Record::Refused { id, .. } => Request::Withdraw(id),

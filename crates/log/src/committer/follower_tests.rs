@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use ledgerline_bucket::{Env, Memory, Policy};
-use ledgerline_format::{Action, PROMISE, Part, Ruling, TableId, TxnId, Verdict, Write};
+use ledgerline_format::{Action, PROMISE, Part, Ruling, TableId, Time, TxnId, Verdict, Write};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -54,7 +54,13 @@ impl Committer {
 
     fn nothing(&self) -> Request {
         let id = self.new_txn().request;
-        Request::Write(Write { id, action: Action::Nothing, basis: None, part: None })
+        Request::Write(Write {
+            id,
+            action: Action::Nothing,
+            basis: None,
+            part: None,
+            after: Time::default(),
+        })
     }
 
     async fn stored_board(&self) -> Board {
@@ -95,7 +101,13 @@ async fn a_leader_that_saw_a_board_late_still_notes_its_verdicts_and_closes() {
     let mut committer = committer().await;
     let txn = committer.new_txn();
     let part = Some(Part { attempt: 0, since: 0, tables: [TABLE].into() });
-    let write = Write { id: txn.request, action: Action::Nothing, basis: None, part };
+    let write = Write {
+        id: txn.request,
+        action: Action::Nothing,
+        basis: None,
+        part,
+        after: Time::default(),
+    };
     committer.settle(Request::Write(write)).await;
 
     // A look that began before it won ends only now.
@@ -114,7 +126,8 @@ async fn a_leader_that_saw_a_board_late_still_notes_its_verdicts_and_closes() {
 async fn a_sweeper_that_follows_takes_no_posts() {
     let mut committer = committer().await;
     let id = committer.new_txn().request;
-    let write = Write { id, action: Action::Nothing, basis: None, part: None };
+    let write =
+        Write { id, action: Action::Nothing, basis: None, part: None, after: Time::default() };
     committer.settle(Request::Write(write)).await;
 
     committer.sweeper.start(0);
@@ -143,7 +156,13 @@ async fn a_board_that_the_one_before_may_have_hidden_is_written_again() {
     let mut committer = committer().await;
     let id = committer.new_txn().request;
     committer
-        .settle(Request::Write(Write { id, action: Action::Nothing, basis: None, part: None }))
+        .settle(Request::Write(Write {
+            id,
+            action: Action::Nothing,
+            basis: None,
+            part: None,
+            after: Time::default(),
+        }))
         .await;
 
     committer.sweeper.start(0);

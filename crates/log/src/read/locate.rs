@@ -80,7 +80,7 @@ impl Logs {
             head = self.with_latest_verdicts(log, head).await?;
         }
         let state = &head.state;
-        match early.filter(|view| view.mark.version >= state.fence.oldest && !state.table.dropped) {
+        match early.filter(|view| view.mark.version >= state.fence.oldest) {
             Some(view) => Ok((Ok(view), head)),
             None => Ok((self.view_in(log, head.clone(), target, limit.lake).await, head)),
         }
@@ -194,7 +194,8 @@ async fn replay_to(mut replay: Replay, head: &Head, limit: Limit) -> Result<Vec<
 fn check_exists(head: &Head, limit: Limit) -> Result<()> {
     let table = &head.state.table;
     match limit.target {
-        _ if table.definition.is_none() || table.dropped && table.mark.lake <= limit.lake => {
+        // The versions before a drop stay readable until the table is purged (P8).
+        _ if table.definition.is_none() || table.dropped && limit.includes(table.mark) => {
             Err(dropped())
         }
         Target::Version(version) if version > table.mark.version => Err(Error::NotFound(format!(

@@ -5,8 +5,10 @@ mod head;
 mod labels;
 mod locate;
 mod names;
+mod observed;
 mod pinned;
 mod replay;
+mod snapshot;
 mod verdicts;
 mod view;
 
@@ -17,8 +19,12 @@ pub use floors::Floors;
 pub use head::Head;
 pub(crate) use head::Need;
 pub(crate) use names::Description;
+pub(crate) use observed::Observed;
 pub use replay::{Replay, Run};
 pub use view::{Cut, Target, View};
+
+/// How many tables a read of several asks for at once.
+const TABLES_AT_ONCE: usize = 64;
 
 pub(crate) fn dropped() -> Error {
     Error::NotFound("the table was dropped".to_owned())

@@ -7,19 +7,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use ledgerline_format::{Action, Definition, Error, NamedPin, Operation, Result, State, TableId};
+use ledgerline_format::{Action, Definition, NamedPin, Operation, Result, State, TableId};
 
-use super::head::NEAR;
 use super::short_cut;
+use super::snapshot::purged;
 use crate::write::check_name;
-use crate::{Cut, Head, Log, Logs, Target, View};
+use crate::{Log, Logs, Target, View};
 
 /// With no more positions than this to read, following the lake log is the cheaper way.
 const FEW: u64 = 4;
-const MOST_OPENED_EARLY: usize = 100;
-/// A log that was read this lately needs no opening.
-const FRESH: Duration = Duration::from_millis(500);
 
 /// What a writer needs to know of a table.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -57,61 +53,32 @@ impl Logs {
         Ok((table, self.describe(table, true).await?))
     }
 
-    /// The table that has this name now, at one version. Reads its log only once.
+    /// The table that has this name now, or had it at the target's time. Reads its log only once.
     pub async fn view_named(&self, name: &str, target: Target) -> Result<View> {
         check_name(name)?;
         if let Some(table) = self.guess_table(name).await?
             && let Some((view, head)) =
                 short_cut(self.view_and_head(&self.log(table), target).await)?
-            && head.state.table.name.as_deref() == Some(name)
+            && head.state.table.was_named(name, target.time())
         {
             return view;
         }
-        self.view(self.lake().look().await?.state.catalog.table(name)?, target).await
+        let table = self.lake().look().await?.state.catalog.table_at(name, target.time())?;
+        let view = self.view(table, target).await;
+        if let Target::AsOf(_) = target { view.map_err(purged) } else { view }
     }
 
-    /// Begins a consistent read of these tables, and opens their logs while it reads the lake's.
-    pub async fn cut_of(&self, names: &[String]) -> Result<Cut> {
-        for name in names.iter().take(MOST_OPENED_EARLY) {
-            let (logs, name) = (self.clone(), name.clone());
-            tokio::spawn(async move {
-                let log = logs.log(logs.last_table_named(&name).await.ok()??);
-                if log.staleness() > FRESH { log.look().await.ok() } else { None }
-            });
+    /// A table that was opened by `name`. At a time when another table had that name, it is the
+    /// other: to open a name and read it at a time gives the same rows after a swap (P8).
+    pub async fn view_opened_as(&self, table: TableId, name: &str, target: Target) -> Result<View> {
+        let (view, head) = self.view_and_head(&self.log(table), target).await?;
+        if head.state.table.named_at <= target.time() {
+            return view;
         }
-        self.cut().await
-    }
-
-    /// A consistent read of a few tables that needs no list of names, if their labels hold.
-    ///
-    /// None leaves it to [`Self::cut_of`], which also finds the right error.
-    pub async fn views_by_label(
-        &self,
-        names: &[String],
-        target: Target,
-    ) -> Result<Option<Vec<View>>> {
-        let lake = self.lake();
-        let unread = |head: Arc<Head>| head.positions_in(lake.staleness(), self.objects().now());
-        if names.len() > MOST_OPENED_EARLY || lake.cached().is_some_and(|head| unread(head) <= NEAR)
-        {
-            return Ok(None);
+        match self.lake().look().await?.state.catalog.predecessor(table, name, target.time())? {
+            Some(earlier) => self.view(earlier, target).await.map_err(purged),
+            None => view,
         }
-        let views = async {
-            let guesses = try_join_all(names.iter().map(|name| self.last_table_named(name)));
-            let (guesses, lake) = futures::try_join!(guesses, lake.skim())?;
-            let view = async |(name, guess): (&String, Option<TableId>)| {
-                let unnamed = || Error::NotFound(format!("no table is labelled {name:?}"));
-                let (log, cut) = (self.log(guess.ok_or_else(unnamed)?), lake.state.position);
-                let head = self.with_verdicts(&log, log.skim().await?, &lake).await?;
-                let table = &head.state.table;
-                if table.name.as_deref() != Some(name) || table.named_at > cut {
-                    return Err(unnamed());
-                }
-                self.view_in(&log, head, target, cut).await
-            };
-            try_join_all(names.iter().zip(guesses).map(view)).await
-        };
-        short_cut(views.await)
     }
 
     /// The pin that had this name a while ago, which is good only as a guess.

@@ -41,7 +41,7 @@ impl Logs {
     ) -> Result<Arc<Head>> {
         let parts: Vec<_> = head.state.undecided().collect();
         let (verdicts, later) = self.latest_verdicts(log, &parts).await?;
-        Ok(noted(later.unwrap_or(head), &verdicts))
+        Ok(noted(log, later.unwrap_or(head), &verdicts))
     }
 
     /// As [`Self::verdicts`], by the lake log as it is now.
@@ -73,7 +73,7 @@ impl Logs {
     ) -> Result<Arc<Head>> {
         let parts: Vec<_> = head.state.undecided().collect();
         let (verdicts, later) = self.verdicts(log, &parts, lake).await?;
-        Ok(noted(later.unwrap_or(head), &verdicts))
+        Ok(noted(log, later.unwrap_or(head), &verdicts))
     }
 
     /// The verdicts that `lake` gives these parts of `log`.
@@ -156,15 +156,13 @@ async fn search(log: &Arc<Log>, lake: &Head, part: Undecided) -> Result<Option<V
     Ok(None)
 }
 
-fn noted(head: Arc<Head>, verdicts: &[Verdict]) -> Arc<Head> {
-    if verdicts.is_empty() {
-        return head;
-    }
-    let mut head = Arc::unwrap_or_clone(head);
+fn noted(log: &Log, mut head: Arc<Head>, verdicts: &[Verdict]) -> Arc<Head> {
     for verdict in verdicts {
+        let head = Arc::make_mut(&mut head);
         head.state.note(verdict, &mut head.tail);
     }
-    Arc::new(head)
+    log.observed.note(head.state.newest_time());
+    head
 }
 
 /// Looks in the few segments just after the parts began, which needs none of the lake's state.

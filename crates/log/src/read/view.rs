@@ -1,4 +1,4 @@
-//! A table at one version, and several tables at one instant.
+//! A table at one version, and the tables that a transaction reads.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -10,11 +10,8 @@ use ledgerline_format::{
 };
 use ledgerline_manifest::Totals;
 
-use super::Head;
+use super::{Head, TABLES_AT_ONCE};
 use crate::{Base, Logs};
-
-/// How many tables a cut reads at once.
-const TABLES_AT_ONCE: usize = 64;
 
 /// Which version to read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,6 +23,13 @@ pub enum Target {
     Version(Version),
     /// The newest whose time is no later than this.
     AsOf(Time),
+}
+
+impl Target {
+    /// The time whose names it goes by.
+    pub fn time(self) -> Time {
+        if let Self::AsOf(time) = self { time } else { Time::MAX }
+    }
 }
 
 /// A table at one version: a checkpoint, and the commits after it. It never moves.
@@ -130,6 +134,8 @@ impl View {
 }
 
 /// Several tables, with every transaction in all of them or in none (P4).
+///
+/// Each is read only when it is asked for, so unlike [`Logs::snapshot`] they need not be in order.
 #[derive(Clone, Debug)]
 pub struct Cut {
     logs: Logs,

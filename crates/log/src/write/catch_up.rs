@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::conflict::{self, Unfetched};
 use ledgerline_format::layout::{self, Area};
@@ -26,11 +27,30 @@ const SETS_AT_ONCE: usize = 32;
 const REPLAYS_AT_ONCE: usize = 2;
 
 impl Logs {
+    /// Fails unless what a transaction read of each table still holds. It then all held at once, just
+    /// before this call, so a transaction that writes nothing is serializable with no record.
+    pub async fn confirm_reads(&self, mut edits: Vec<Edit>) -> Result<()> {
+        let confirm = async |edit: &mut Edit| {
+            let head = self.settled(&self.log(edit.table)).await?;
+            if !head.state.table.exists() {
+                return Err(explain(&edit.name, Refusal::NoTable));
+            }
+            self.catch_up_to(&head, edit).await
+        };
+        try_join_all(edits.iter_mut().map(confirm)).await.map(drop)
+    }
+
     /// Checks an edit against the commits since its basis, and moves its basis up to the head.
     pub(super) async fn catch_up(&self, edit: &mut Edit) -> Result<()> {
+        if edit.basis.is_none() {
+            return Ok(());
+        }
+        self.catch_up_to(&*self.log(edit.table).refresh().await?, edit).await
+    }
+
+    async fn catch_up_to(&self, head: &Head, edit: &mut Edit) -> Result<()> {
         let Some(basis) = &mut edit.basis else { return Ok(()) };
         let (log, mine) = (self.log(edit.table), edit.change.as_deref());
-        let head = log.refresh().await?;
         let table = &head.state.table;
         // A replay conflicts with its own first copy, and the committer tells it so.
         let token = mine.and_then(|change| change.token.as_ref());
@@ -41,7 +61,7 @@ impl Logs {
         let check = Check {
             logs: self,
             log: &log,
-            head: &head,
+            head,
             name: &edit.name,
             mine: edit.change.as_ref(),
             read: basis.read.as_ref(),

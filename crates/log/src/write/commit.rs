@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
     Action, Answer, Basis, Change, CommitId, DataFile, Definition, Ending, Error, Filter, LogId,
-    Mark, Naming, Operation, Refusal, Request, Result, TableId, Transaction, Write, is_valid_name,
+    Mark, Naming, Operation, Refusal, Request, Result, TableId, Time, Transaction, Write,
+    is_valid_name,
 };
 use ledgerline_manifest::{detach_large_sets, holds_large_sets};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -141,7 +142,8 @@ impl Logs {
     pub async fn record(&self, log: LogId, action: Action) -> Result<Result<Mark, Refusal>> {
         self.objects().prepare_to_write().await?;
         let id = self.0.clients.begin(self.objects());
-        let request = Request::Write(Write { id, action, basis: None, part: None });
+        let request =
+            Request::Write(Write { id, action, basis: None, part: None, after: Time::default() });
         let answer =
             timeout(self.0.options.timeout, self.submit(log, request, Delivery::default()));
         let outcome = match answer.await.map_err(|_| timed_out())?? {
@@ -171,6 +173,7 @@ impl Logs {
             let (id, ending) = self.send(&edits, naming.clone(), deadline).await?;
             match ending {
                 Ending::Saved(marks) => {
+                    marks.iter().for_each(|mark| self.0.observed.note(mark.time));
                     self.move_label(naming.as_ref()).await;
                     return Ok(Saved { id, marks, replayed: false });
                 }
@@ -221,7 +224,8 @@ impl Logs {
             let action = edit.change.clone().map_or(Action::Nothing, Action::Change);
             (edit.table, action, edit.basis.clone())
         });
-        let txn = Transaction { id: request, writes: writes.collect(), naming };
+        let after = self.0.observed.newest();
+        let txn = Transaction { id: request, writes: writes.collect(), naming, after };
         let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);
         let id = CommitId { table: changed.table, request, is_versioned: changed.change.is_some() };
 
@@ -249,7 +253,8 @@ impl Logs {
         let ([(table, action, basis)], None) = (txn.writes.as_slice(), &txn.naming) else {
             return self.drive(txn, delivery).await;
         };
-        let write = Write { id: txn.id, action: action.clone(), basis: basis.clone(), part: None };
+        let (action, basis) = (action.clone(), basis.clone());
+        let write = Write { id: txn.id, action, basis, part: None, after: txn.after };
         let answer = self.submit((*table).into(), Request::Write(write), delivery.clone()).await?;
         Ok(Ending::of(&[answer]).unwrap_or(Ending::Forgotten))
     }

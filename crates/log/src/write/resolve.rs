@@ -29,7 +29,10 @@ impl Logs {
         let withdraw =
             self.submit(id.table.into(), Request::Withdraw(id.request), Delivery::default());
         match timeout(self.0.options.timeout, withdraw).await.map_err(|_| timed_out())?? {
-            Answer::Saved(mark) => Ok(Some(mark)),
+            Answer::Saved(mark) => {
+                self.0.observed.note(mark.time);
+                Ok(Some(mark))
+            }
             Answer::Refused(_) => Ok(None),
             _ => self.find_request(id).await,
         }

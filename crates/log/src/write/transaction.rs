@@ -154,7 +154,10 @@ impl Logs {
     ) -> Result<Vec<Answer>> {
         let mut writes =
             Vec::from_iter(txn.writes.iter().cloned().map(|(table, action, basis)| {
-                (table, Write { id: txn.id, action, basis, part: Some(part.clone()) })
+                (
+                    table,
+                    Write { id: txn.id, action, basis, part: Some(part.clone()), after: txn.after },
+                )
             }));
         let last = last.map(|index| (index, writes.remove(index)));
         let submit = |table: TableId, request| self.submit(table.into(), request, delivery.clone());

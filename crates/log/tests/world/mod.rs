@@ -58,14 +58,28 @@ impl World {
     }
 
     fn objects(&self) -> (Objects, Arc<Faulty>) {
+        self.objects_ahead(Duration::ZERO)
+    }
+
+    fn objects_ahead(&self, lead: Duration) -> (Objects, Arc<Faulty>) {
         let bucket = Faulty::new(self.memory.clone(), self.env(), self.faults);
         self.buckets.lock().push(bucket.clone());
         let policy = Policy { hedge: self.hedge, ..Policy::default() };
-        (Objects::new(bucket.clone(), self.env(), policy), bucket)
+        let (seed, right) =
+            (self.seed.fetch_add(1, Ordering::Relaxed), Env::simulated(0, self.began));
+        (
+            Objects::new(bucket.clone(), Env::seeded(seed, move || right.now() + lead), policy),
+            bucket,
+        )
     }
 
     pub fn process(&self, via: Via) -> Process {
-        let (objects, bucket) = self.objects();
+        self.process_ahead(via, Duration::ZERO)
+    }
+
+    /// One whose clock is fast by so much.
+    pub fn process_ahead(&self, via: Via, lead: Duration) -> Process {
+        let (objects, bucket) = self.objects_ahead(lead);
         let options = Options { via, network: Some(self.wires.clone()), ..Options::default() };
         Process { logs: Logs::new(objects, options), bucket }
     }

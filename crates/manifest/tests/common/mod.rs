@@ -32,7 +32,12 @@ impl History {
 
     pub fn commit(&mut self, change: Change) -> Vec<Commit> {
         let id = RequestId { stamp: Time(0), client: ClientId(0), sequence: 0 };
-        let record = Record::Accepted { id, action: Action::Change(Arc::new(change)), part: None };
+        let record = Record::Accepted {
+            id,
+            action: Action::Change(Arc::new(change)),
+            part: None,
+            time: None,
+        };
         let mut commits = Vec::new();
         self.0.record(&record, &mut commits);
         commits

@@ -3,6 +3,7 @@
 mod cleanup;
 mod log;
 mod merges;
+mod order;
 mod removals;
 mod requests;
 mod transactions;
@@ -10,6 +11,7 @@ mod transactions;
 use crate::cleanup::{Cleanup, Job};
 use crate::log::{Log, Size};
 use crate::merges::Merges;
+use crate::order::{Script, Snapshots};
 use crate::requests::{Requests, Sent};
 use crate::rules::{Rule, Rules};
 use crate::search::{Order, Report, search};
@@ -30,6 +32,7 @@ enum Setup {
     Log(Size),
     Cleanup { first: &'static [Job], racing: &'static [Job] },
     Merges { rivals: &'static [Work], late: &'static [Work] },
+    Order(&'static [Script]),
     Requests(&'static [Sent]),
     Transactions(Cast),
 }
@@ -37,9 +40,16 @@ enum Setup {
 impl Case {
     /// Every search.
     pub fn all() -> impl Iterator<Item = &'static Self> {
-        [log::CASES, requests::CASES, transactions::CASES, cleanup::CASES, merges::CASES]
-            .into_iter()
-            .flatten()
+        [
+            log::CASES,
+            requests::CASES,
+            transactions::CASES,
+            order::CASES,
+            cleanup::CASES,
+            merges::CASES,
+        ]
+        .into_iter()
+        .flatten()
     }
 
     /// The search with this name.
@@ -59,6 +69,7 @@ impl Case {
             Setup::Merges { rivals, late } => {
                 search(Merges { rivals, late, rules }, self.branches, order)
             }
+            Setup::Order(writers) => search(Snapshots { writers, rules }, self.branches, order),
             Setup::Requests(sent) => search(Requests::new(sent, rules), self.branches, order),
             Setup::Transactions(cast) => search(Transactions { cast, rules }, self.branches, order),
         }

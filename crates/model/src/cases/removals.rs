@@ -1,7 +1,9 @@
 //! What goes wrong without each rule. The searches are only worth as much as this table.
 
 use crate::rules::Rule;
-use crate::search::Promise::{self, AllOrNone, Conflicts, Exact, Fresh, Kept, Progress, Saved};
+use crate::search::Promise::{
+    self, AllOrNone, Conflicts, Exact, Fresh, Kept, Ordered, Progress, Repeatable, Saved,
+};
 
 impl Rule {
     /// A short search that notices the rule's removal, and the promise that breaks first.
@@ -66,6 +68,12 @@ impl Rule {
             | Self::LogWhenTraceIsGone
             | Self::LogWhenAppendsMatter
             | Self::TraceCompactions => ("merges/traces", Conflicts),
+            Self::DateAfterObserved
+            | Self::CutAtOneTime
+            | Self::ReadAgain
+            | Self::ReadUntilNoNews => ("order/appends", Ordered),
+            Self::CutAtNewestCommit => ("order/appends", Fresh),
+            Self::NamesOfThatTime => ("transactions/names", Repeatable),
             Self::RereadTable => ("transactions/forgetting", Fresh),
         };
         (search, Some(promise))

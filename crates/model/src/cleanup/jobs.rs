@@ -54,7 +54,7 @@ impl Cleanup {
             matches!(self.jobs[job], Job::Overwrite | Job::Restore | Job::Prolong { .. });
         let basis = has_basis.then_some(Basis { version, read: None });
         let part = self.jobs[job].is_part().then(|| work::part(0, 0));
-        let write = Write { id: request_id(job, 0), action, basis, part };
+        let write = Write { id: request_id(job, 0), action, basis, part, after: Time::default() };
         world.progress[job] =
             Progress { request: Some(Digested::new(Request::Write(write))), ..progress };
     }

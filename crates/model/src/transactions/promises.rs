@@ -1,9 +1,10 @@
 //! The promises, as seen by someone who has the whole history of every log.
 
-use ledgerline_format::{Commit, Proposal, Ruling, TableId, Undecided};
+use ledgerline_format::{Commit, Proposal, Ruling, TableId, Time, Undecided};
 
 use super::{Lookup, Transactions, World, is_commit, job_of, look_up};
 use crate::ledger::Ledger;
+use crate::rules::Rule;
 use crate::search::{Promise, Remarks};
 use crate::work::Work;
 
@@ -88,16 +89,26 @@ impl Transactions {
         }
     }
 
-    /// Replays the changes of names in order. Each must find what it expects.
+    /// Replays the changes of names in order. Each must find what it expects, and the catalog must
+    /// still give the names that there were just before it.
     fn check_names(&self, world: &World, remarks: &mut Remarks) {
         let mut names: Vec<Option<&str>> = self.cast.tables.to_vec();
+        let mut past = Vec::new();
         for verdict in &world.lake.verdicts {
-            let Ruling::Commit { naming: Some(naming), .. } = &verdict.ruling else { continue };
+            let Ruling::Commit { naming: Some(naming), time } = &verdict.ruling else { continue };
             let TableId(table) = naming.table;
             let (from, to) = (naming.from.as_deref(), naming.to.as_deref());
             remarks.require(Promise::Conflicts, names[table as usize] == from);
             remarks.require(Promise::Conflicts, to.is_none() || !names.contains(&to));
+            past.push((Time(time.0 - 1), names.clone()));
             names[table as usize] = to;
+        }
+        for (time, names) in past {
+            let time = if self.rules.has(Rule::NamesOfThatTime) { time } else { Time::MAX };
+            let tables =
+                names.into_iter().zip(0..).filter_map(|(name, at)| Some((name?, TableId(at))));
+            let found = world.lake.state.catalog.names_at(time);
+            remarks.require(Promise::Repeatable, found == Ok(tables.collect()));
         }
     }
 

@@ -1,4 +1,4 @@
-//! A snapshot of every table, one request to the bucket at a time (R7).
+//! A transaction's cut of every table, one request to the bucket at a time (R7).
 
 use ledgerline_format::{Answer, Commit, TableId, TxnId};
 

@@ -8,6 +8,7 @@ mod merger;
 mod names;
 mod padder;
 mod reader;
+mod snapshots;
 mod stream;
 mod upkeep;
 mod writer;
@@ -15,9 +16,10 @@ mod writer;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ledgerline_format::TableId;
+use ledgerline_format::{TableId, Version};
 use ledgerline_log::Logs;
 
+use crate::history::Observation;
 use crate::world::{Process, World};
 
 /// A process's handle on the lake.
@@ -26,11 +28,26 @@ pub struct Client {
     pub world: Arc<World>,
     pub process: Arc<Process>,
     pub logs: Logs,
+    /// Tells it from other handles, the same process's too.
+    pub handle: u64,
 }
 
 impl Client {
     pub fn new(process: &Arc<Process>) -> Self {
-        Self { world: process.world.clone(), process: process.clone(), logs: process.open() }
+        let (world, logs) = (process.world.clone(), process.open());
+        Self { handle: world.next_number(), world, process: process.clone(), logs }
+    }
+
+    /// Writes down that this handle knows of a version.
+    fn observe(&self, table: TableId, version: Version) {
+        let (handle, moment, time) = (self.handle, self.world.next_number(), self.world.now());
+        self.world.history().observations.push(Observation {
+            handle,
+            moment,
+            time,
+            table,
+            version,
+        });
     }
 
     pub fn banks(&self) -> Vec<TableId> {

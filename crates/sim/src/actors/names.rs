@@ -20,15 +20,27 @@ impl Client {
     pub(super) async fn change_names(&self) -> Result<()> {
         let (dice, logs) = (&self.world.dice, &self.logs);
         let (name, other) = dice.one_of([("a", "b"), ("b", "a")]);
-        match dice.within(0..4) {
+        match dice.within(0..5) {
             0 => self.naming(Some(name), Some(other), logs.rename_table(name, other)).await,
             1 => self.naming(Some(name), None, logs.drop_table(name)).await,
+            2 => self.swap(name, other).await,
             _ => {
                 let table = self.naming(None, Some(name), self.create(name)).await?;
                 self.world.history().scratch.push(table);
                 Ok(())
             }
         }
+    }
+
+    /// Two tables trade names, by way of a third.
+    async fn swap(&self, one: &str, other: &str) -> Result<()> {
+        let spare = format!("spare-{}", self.world.next_number());
+        self.logs.table_id(other).await?;
+        for (from, to) in [(one, &*spare), (other, one), (&spare, other)] {
+            self.naming(Some(from), Some(to), self.logs.rename_table(from, to)).await?;
+        }
+        self.world.count("names: swapped");
+        Ok(())
     }
 
     pub(super) async fn look_up(&self, name: &'static str) -> Result<Option<TableId>> {

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::Client;
 use crate::check::Checker;
-use crate::history::{Read, Seen};
+use crate::history::{Read, Seen, Way};
 use crate::plan::seconds;
 use crate::rows::{EVERY_KEY, Scan};
 
@@ -64,14 +64,10 @@ impl Client {
             self.world.add("read: from a table's gist", is_uncached(table.into()));
             return Ok(());
         }
-        let (mut read, banks) = (self.begin_read(target, EVERY_KEY), self.banks());
-        let names = Vec::from_iter((0..banks.len()).map(|number| format!("bank-{number}")));
-        let Some(views) = self.logs.views_by_label(&names, target).await? else { return Ok(()) };
-        self.world.add("read: a cut from the lake's gist", is_uncached(LogId::Lake));
-        for (table, view) in banks.into_iter().zip(views) {
-            read.tables.push((table, self.see(Ok(view), &read.keys).await));
-        }
-        self.end_read(read)
+        let names = (0..self.banks().len()).map(|number| format!("bank-{number}"));
+        self.read_named(Some(names.collect()), target).await?;
+        self.world.add("read: a snapshot without the lake's root", is_uncached(LogId::Lake));
+        Ok(())
     }
 
     pub async fn read_table(&self, table: TableId, target: Target, keys: Range<i64>) -> Result<()> {
@@ -115,8 +111,9 @@ impl Client {
         Ok(())
     }
 
-    async fn see(&self, view: Result<View>, keys: &Range<i64>) -> Result<Seen> {
+    pub(super) async fn see(&self, view: Result<View>, keys: &Range<i64>) -> Result<Seen> {
         let view = view?;
+        self.observe(view.table, view.mark.version);
         if self.world.strikes(self.world.plan.dawdling) {
             sleep(self.world.fault_span()).await;
         }
@@ -126,14 +123,24 @@ impl Client {
         Ok(Seen { mark: view.mark, rows, padding: scan.padding() })
     }
 
-    fn begin_read(&self, target: Target, keys: Range<i64>) -> Read {
+    pub(super) fn begin_read(&self, target: Target, keys: Range<i64>) -> Read {
         let (began, ended_at) = (self.world.next_number(), self.world.now());
         self.process.trace(format_args!("begins read {began} of {target:?}"));
         let (lake, namespaces, tables) = Default::default();
-        Read { began, ended: began, ended_at, target, keys, lake, namespaces, tables }
+        Read {
+            began,
+            ended: began,
+            ended_at,
+            way: Way::OneByOne,
+            target,
+            keys,
+            lake,
+            namespaces,
+            tables,
+        }
     }
 
-    fn end_read(&self, mut read: Read) -> Result<()> {
+    pub(super) fn end_read(&self, mut read: Read) -> Result<()> {
         (read.ended, read.ended_at) = (self.world.next_number(), self.world.now());
         let marks = read.tables.iter().map(|(table, seen)| (table, seen.as_ref().map(|s| s.mark)));
         self.process.trace(format_args!("ends read {}: {:x?}", read.began, Vec::from_iter(marks)));

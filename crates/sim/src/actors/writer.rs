@@ -135,12 +135,25 @@ impl Client {
         let intents: Vec<_> = drafts.iter().map(|draft| draft.intent.clone()).collect();
         let (write, sent) = (self.world.history().writes.len(), self.world.now());
         self.process.trace(format_args!("sends write {write}: {intents:?}"));
-        self.world.history().writes.push(Write { intents, sent, replies: Vec::new() });
+        for intent in &intents {
+            intent.basis.inspect(|version| self.observe(intent.table, *version));
+        }
+        let (handle, began) = (self.handle, self.world.next_number());
+        self.world.history().writes.push(Write {
+            intents,
+            handle,
+            began,
+            sent,
+            replies: Vec::new(),
+        });
         write
     }
 
     pub(super) fn heard(&self, write: usize, reply: Reply) {
         self.process.trace(format_args!("hears of write {write}: {reply:?}"));
+        if let Reply::Saved { marks, .. } = &reply {
+            marks.iter().for_each(|(table, mark)| self.observe(*table, mark.version));
+        }
         self.world.history().writes[write].replies.push(reply);
     }
 

@@ -21,6 +21,13 @@ impl Evidence<'_> {
         Some(next.or(self.truth.dropped(table))? + self.plan.settings.retention - CLOCK_ERROR)
     }
 
+    /// Whether a table was dropped, and its retention was over, by `time`.
+    pub(super) fn may_purge(&self, table: TableId, time: Time) -> bool {
+        let drop = self.truth.dropped(table).and(self.truth.commits_of(table).last());
+        let due = drop.and_then(|drop| self.may_expire(table, drop.mark.version));
+        due.is_some_and(|due| due <= time)
+    }
+
     /// The pins that hold a version until after `time`.
     fn pins_on(&self, version: (TableId, Version), time: Time) -> impl Iterator<Item = &Pin> {
         let pins = self.history.pins.iter().filter(move |pin| pin.until - CLOCK_ERROR > time);

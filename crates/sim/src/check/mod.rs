@@ -4,6 +4,8 @@ mod conflicts;
 mod coverage;
 mod kept;
 mod namespaces;
+mod order;
+mod past;
 mod reads;
 mod reservations;
 mod truth;
@@ -32,6 +34,10 @@ pub enum Checker {
     Fresh,
     /// P6: no file is deleted, and no version expires, before its time.
     Kept,
+    /// P7: a snapshot holds no write without those before it, and serializable readers agree.
+    Ordered,
+    /// P8: a read of the past is the same whatever has since been renamed or dropped.
+    Repeatable,
     /// No write, file or batch of a named writer is committed twice.
     Once,
     /// A write that was said not to be saved never is.
@@ -59,6 +65,8 @@ impl fmt::Display for Checker {
             Self::AllOrNone => "P4 all or none",
             Self::Fresh => "P5 fresh",
             Self::Kept => "P6 kept",
+            Self::Ordered => "P7 ordered",
+            Self::Repeatable => "P8 repeatable",
             Self::Once => "once",
             Self::NotSaved => "not saved",
             Self::Refusals => "fair refusals",
@@ -121,6 +129,10 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::Kept, kept::files(&evidence, &past)),
         (Checker::Kept, kept::versions(&evidence)),
         (Checker::Kept, kept::dates(&evidence)),
+        (Checker::Ordered, order::snapshots(&evidence)),
+        (Checker::Ordered, order::serializable_readers(&evidence)),
+        (Checker::Repeatable, past::names(&evidence, &past)),
+        (Checker::Repeatable, past::dropped_tables(&evidence)),
         (Checker::Once, writes::once(&evidence)),
         (Checker::NotSaved, writes::not_saved(&evidence)),
         (Checker::Refusals, conflicts::refusals(&evidence)),

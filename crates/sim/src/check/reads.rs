@@ -10,14 +10,14 @@ use crate::history::{Read, Reply, Seen};
 use crate::rows::{ACCOUNTS, EVERY_KEY};
 
 impl Read {
-    fn seen(&self) -> impl Iterator<Item = (TableId, &Seen)> + Clone {
+    pub(super) fn seen(&self) -> impl Iterator<Item = (TableId, &Seen)> + Clone {
         self.tables.iter().filter_map(|(table, seen)| Some((*table, seen.as_ref().ok()?)))
     }
 }
 
 impl Evidence<'_> {
     /// The newest version of a table that anyone had been given when a read began.
-    fn known_before(&self, read: &Read, table: TableId) -> Version {
+    pub(super) fn known_before(&self, read: &Read, table: TableId) -> Version {
         let acknowledged = self.replies().flat_map(|(_, reply)| match reply {
             Reply::Saved { at, marks, .. } if *at < read.began => marks.as_slice(),
             _ => &[],

@@ -96,7 +96,7 @@ fn decisions<'a>(evidence: &'a Evidence, table: TableId, past: &Past) -> Vec<Dec
                 Record::Refused { refusal: Refusal::Taken, .. } => {
                     decisions.push(Decision { granted: None, held: held.clone(), time, written });
                 }
-                Record::Accepted { id, action, part } => queue.push_back((
+                Record::Accepted { id, action, part, .. } => queue.push_back((
                     if let Action::Change(change) = action { Some(&change.remove) } else { None },
                     part.as_ref().map(|part| TxnId { request: *id, attempt: part.attempt }),
                 )),

@@ -135,7 +135,10 @@ impl Table {
         let mut is_held_up = false;
         let records = segments.iter().flat_map(|s| s.records.iter().map(|record| (s.time, record)));
         for (mut time, record) in records {
-            let Record::Accepted { id: request, action, part } = record else { continue };
+            let Record::Accepted { id: request, action, part, time: own } = record else {
+                continue;
+            };
+            time = own.unwrap_or(time);
             let mut lake = 0;
             if let Some(part) = part {
                 let txn = TxnId { request: *request, attempt: part.attempt };

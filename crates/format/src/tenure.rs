@@ -1,0 +1,117 @@
+//! Which table had which name, and when. A read at a past time goes by the names of that time.
+
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Error, Naming, Result, TableId, Time, pairs};
+
+/// So many ended tenures are always remembered. Older ones stay while their tables await a purge.
+const REMEMBERED: usize = 1024;
+
+/// A name that a table had from `since` until just before `until`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Tenure {
+    name: String,
+    table: TableId,
+    since: Time,
+    until: Time,
+}
+
+/// The times of a catalog's names.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tenures {
+    /// When each table got the name that it has.
+    #[serde(with = "pairs")]
+    since: OrdMap<TableId, Time>,
+    /// The names that tables have given up, in that order.
+    ended: Vector<Tenure>,
+    /// The latest end of a tenure that has been forgotten.
+    forgotten: Time,
+}
+
+impl Tenures {
+    pub fn note(&mut self, Naming { table, from, to }: &Naming, time: Time) {
+        let since = self.since.remove(table).unwrap_or_default();
+        self.ended.extend(from.clone().map(|name| Tenure {
+            name,
+            table: *table,
+            since,
+            until: time,
+        }));
+        self.since.extend(to.as_ref().map(|_| (*table, time)));
+    }
+
+    pub fn forget_old(&mut self, awaiting_purge: &OrdMap<TableId, Time>) {
+        let mut old = self.ended.len().saturating_sub(REMEMBERED);
+        if old == 0 {
+            return;
+        }
+        let is_kept = |tenure: &&Tenure| {
+            let is_kept = old == 0 || awaiting_purge.contains_key(&tenure.table);
+            old = old.saturating_sub(1);
+            if !is_kept {
+                self.forgotten = tenure.until.max(self.forgotten);
+            }
+            is_kept
+        };
+        self.ended = self.ended.iter().filter(is_kept).cloned().collect();
+    }
+
+    fn since(&self, table: TableId) -> Time {
+        self.since.get(&table).copied().unwrap_or_default()
+    }
+
+    fn ended_after(&self, time: Time) -> impl Iterator<Item = &Tenure> {
+        self.ended.iter().rev().take_while(move |tenure| tenure.until > time)
+    }
+
+    fn require_remembered(&self, time: Time) -> Result<()> {
+        if time >= self.forgotten {
+            return Ok(());
+        }
+        Err(Error::Expired("the lake no longer knows what tables were named at that time".into()))
+    }
+}
+
+impl Catalog {
+    /// The tables at a time, by the names that they had then.
+    pub fn names_at(&self, time: Time) -> Result<OrdMap<String, TableId>> {
+        let tenures = &self.tenures;
+        tenures.require_remembered(time)?;
+        let mut names = self.names.clone();
+        pairs::retain(&mut names, |table| tenures.since(*table) <= time);
+        let former = tenures.ended_after(time).filter(|tenure| tenure.since <= time);
+        names.extend(former.map(|tenure| (tenure.name.clone(), tenure.table)));
+        Ok(names)
+    }
+
+    /// The table that had this name at a time.
+    pub fn table_at(&self, name: &str, time: Time) -> Result<TableId> {
+        self.holder(name, time)?.ok_or_else(|| match self.table(name) {
+            Ok(_) => Error::NotFound(format!(
+                "no table was named {name:?} at that time: today's was created or renamed since"
+            )),
+            Err(error) => error,
+        })
+    }
+
+    /// The table that had this name at a time, if `table` has taken the name over since.
+    pub fn predecessor(&self, table: TableId, name: &str, time: Time) -> Result<Option<TableId>> {
+        let is_later = |it: &Tenure| it.table == table && it.name == name && it.since > time;
+        let has_it = self.names.get(name) == Some(&table) && self.tenures.since(table) > time;
+        if has_it || self.tenures.ended_after(time).any(is_later) {
+            return self.holder(name, time);
+        }
+        Ok(None)
+    }
+
+    fn holder(&self, name: &str, time: Time) -> Result<Option<TableId>> {
+        let tenures = &self.tenures;
+        let current = self.names.get(name).copied().filter(|table| tenures.since(*table) <= time);
+        let former = || tenures.ended_after(time).find(|it| it.name == name && it.since <= time);
+        match current.or_else(|| former().map(|tenure| tenure.table)) {
+            None => tenures.require_remembered(time).map(|()| None),
+            found => Ok(found),
+        }
+    }
+}

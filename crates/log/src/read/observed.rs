@@ -1,0 +1,20 @@
+//! The newest commit that a process has made or read. Its next write is dated after that (R9).
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use ledgerline_format::Time;
+
+/// Holds only times that some log holds, and never a reading of this process's clock.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Observed(Arc<AtomicI64>);
+
+impl Observed {
+    pub fn note(&self, time: Time) {
+        self.0.fetch_max(time.0, Ordering::SeqCst);
+    }
+
+    pub fn newest(&self) -> Time {
+        Time(self.0.load(Ordering::SeqCst))
+    }
+}

@@ -1,0 +1,230 @@
+//! Several tables at one instant, with no commit in them that lacks an earlier one (P7).
+//!
+//! [`Collect`] has the rule. This file does the reads, and finds which tables the names stand for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_format::{Collect, Error, LogId, Position, Reading, Result, TableId, Time};
+use tokio::time::{Instant, sleep};
+
+use super::{Need, TABLES_AT_ONCE, on_own_task, short_cut};
+use crate::write::check_name;
+use crate::{Head, Log, Logs, Target, View};
+
+/// For more names than this, one read of the lake log is cheaper than a guess at each.
+const MOST_GUESSED: usize = 100;
+/// One round finds the cut, one fills in the commits up to it, and one finds that there are no more.
+/// A fourth sees to commits that were under way at the cut.
+const PROMPT_ROUNDS: u32 = 4;
+/// Later rounds wait for a committer whose clock is behind the cut, each twice as long as the last.
+const FIRST_PAUSE: Duration = Duration::from_millis(16);
+/// The pauses add up to 16 s, which is four times as far as committers' clocks are ever apart.
+const MOST_ROUNDS: u32 = PROMPT_ROUNDS + 10;
+
+type Names = BTreeMap<String, TableId>;
+
+impl Logs {
+    /// The tables with these names, or all, as they are now or as they were at a time.
+    ///
+    /// The names too are those of that time.
+    pub async fn snapshot(
+        &self,
+        names: Option<&[String]>,
+        as_of: Option<Time>,
+    ) -> Result<BTreeMap<String, View>> {
+        names.into_iter().flatten().try_for_each(|name| check_name(name))?;
+        if let Some([name]) = names {
+            let view = self.view_named(name, as_of.map_or(Target::Latest, Target::AsOf)).await?;
+            return Ok([(name.clone(), view)].into());
+        }
+        let as_of = as_of.unwrap_or(Time::MAX);
+        if let Some(names) = names
+            && let Some(Some(views)) = short_cut(self.snapshot_by_guess(names, as_of).await)?
+        {
+            return Ok(views);
+        }
+        let lake = self.lake().look().await?;
+        let tables = select(&lake, names, as_of)?;
+        let mut snapshot = Snapshot::new(self, tables, Naming::ByLake(names));
+        let cut = snapshot.collect(Some(Reading::of_lake(&lake.state, false)), as_of).await?;
+        snapshot.views(cut).await
+    }
+
+    /// Needs no list of names, which in a busy lake is costly. None if a guess was wrong.
+    async fn snapshot_by_guess(
+        &self,
+        names: &[String],
+        as_of: Time,
+    ) -> Result<Option<BTreeMap<String, View>>> {
+        if names.len() > MOST_GUESSED {
+            return Ok(None);
+        }
+        let guesses = try_join_all(names.iter().map(|name| self.last_table_named(name))).await?;
+        let tables = names.iter().zip(guesses).map(|(name, table)| Some((name.clone(), table?)));
+        let Some(tables) = tables.collect() else { return Ok(None) };
+        let mut snapshot = Snapshot::new(self, tables, Naming::ByGuess);
+        let cut = snapshot.collect(None, as_of).await?;
+        let is_right = |(name, table): (&String, &TableId)| {
+            snapshot.heads.get(table).is_some_and(|(head, _)| head.state.table.was_named(name, cut))
+        };
+        if !snapshot.tables.iter().all(is_right) {
+            return Ok(None);
+        }
+        snapshot.views(cut).await.map(Some)
+    }
+}
+
+/// The tables that had these names at a time, or all that there were.
+fn select(lake: &Head, names: Option<&[String]>, time: Time) -> Result<Names> {
+    let catalog = &lake.state.catalog;
+    match names {
+        Some(names) => {
+            names.iter().map(|it| Ok((it.clone(), catalog.table_at(it, time)?))).collect()
+        }
+        None => Ok(catalog.names_at(time)?.into_iter().collect()),
+    }
+}
+
+/// How a snapshot knows what its names stand for.
+#[derive(Clone, Copy)]
+enum Naming<'a> {
+    /// Each table's own log has to confirm its name.
+    ByGuess,
+    /// The lake log is one of the snapshot's logs. It gives these names, or all.
+    ByLake(Option<&'a [String]>),
+}
+
+/// A snapshot that is being read.
+struct Snapshot<'a> {
+    logs: &'a Logs,
+    naming: Naming<'a>,
+    tables: Names,
+    /// Each table's head with its verdicts applied, and when it was read.
+    heads: BTreeMap<TableId, (Arc<Head>, Instant)>,
+}
+
+impl<'a> Snapshot<'a> {
+    fn new(logs: &'a Logs, tables: Names, naming: Naming<'a>) -> Self {
+        Self { logs, naming, tables, heads: BTreeMap::new() }
+    }
+
+    /// Reads in rounds until the heads hold all that came before the cut, and gives the cut.
+    async fn collect(&mut self, lake: Option<Reading>, as_of: Time) -> Result<Time> {
+        let (heads, mut first) = self.read_tables(self.tables.values().copied().collect()).await?;
+        self.heads.extend(heads);
+        first.extend(lake);
+        let mut collect = Collect::new(&first, as_of);
+        for round in 1.. {
+            let due = self.tables.values().copied().filter(|it| collect.is_due((*it).into()));
+            let due = Vec::from_iter(due);
+            let is_lake_due = lake.is_some() && collect.is_due(LogId::Lake);
+            if due.is_empty() && !is_lake_due {
+                break;
+            }
+            pause_after(round).await?;
+            let names = async {
+                let Naming::ByLake(names) = self.naming else { return Ok(None) };
+                if !is_lake_due {
+                    return Ok(None);
+                }
+                let lake = self.logs.lake().look().await?;
+                let tables = select(&lake, names, collect.cut())?;
+                Ok(Some((Reading::of_lake(&lake.state, tables != self.tables), tables)))
+            };
+            let ((heads, mut readings), names) = futures::try_join!(self.read_tables(due), names)?;
+            self.heads.extend(heads);
+            if let Some((reading, tables)) = names {
+                readings.push(reading);
+                self.tables = tables;
+            }
+            collect.add_round(&readings);
+        }
+        Ok(collect.cut())
+    }
+
+    async fn read_tables(
+        &self,
+        tables: Vec<TableId>,
+    ) -> Result<(Vec<(TableId, (Arc<Head>, Instant))>, Vec<Reading>)> {
+        // Taken before any read begins: what another caller learns meanwhile is news to this one.
+        let known = tables.into_iter().map(|table| {
+            let (log, last) = (self.logs.log(table), self.heads.get(&table));
+            (table, last.map(|(head, _)| head.clone()).or_else(|| log.last_seen()))
+        });
+        let reads = stream::iter(Vec::from_iter(known)).map(|(table, known)| async move {
+            let (log, last) = (self.logs.log(table), self.heads.get(&table));
+            let head = self.read_table(&log, last).await.map_err(purged)?;
+            let known = known.as_ref().map(|known| &known.state);
+            let reading = Reading::of_table(log.id, known, &head.state, &head.tail);
+            Ok(((table, (head, Instant::now())), reading))
+        });
+        reads.buffer_unordered(TABLES_AT_ONCE).try_collect().await
+    }
+
+    /// A head with every commit that anyone could have seen before this call.
+    async fn read_table(
+        &self,
+        log: &Arc<Log>,
+        last: Option<&(Arc<Head>, Instant)>,
+    ) -> Result<Arc<Head>> {
+        let head = match last {
+            // The process does not keep an abridged head, and would open the log anew.
+            Some((head, read)) if head.is_abridged => {
+                let (log, from) = (log.clone(), Some((Head::clone(head), read.elapsed())));
+                Arc::new(
+                    on_own_task(async move {
+                        let _turn = log.objects.turn_to_read(Instant::now()).await?;
+                        Box::pin(log.read_confirmed(from, Need::Gist)).await
+                    })
+                    .await?,
+                )
+            }
+            _ => log.skim().await?,
+        };
+        match self.naming {
+            // All the tables can share one read of a lake log that is being followed anyway.
+            Naming::ByLake(_) if head.state.undecided().next().is_some() => {
+                self.logs.with_verdicts(log, head, &*self.logs.lake().look().await?).await
+            }
+            _ => self.logs.with_latest_verdicts(log, head).await,
+        }
+    }
+
+    async fn views(&self, cut: Time) -> Result<BTreeMap<String, View>> {
+        let tables = self.tables.iter().filter_map(|(name, table)| {
+            Some((name.clone(), self.logs.log(*table), self.heads.get(table)?.0.clone()))
+        });
+        let views = stream::iter(Vec::from_iter(tables)).map(|(name, log, head)| async move {
+            let view = self.logs.view_in(&log, head, Target::AsOf(cut), Position::MAX).await;
+            Ok((name, view.map_err(purged)?))
+        });
+        views.buffer_unordered(TABLES_AT_ONCE).try_collect().await
+    }
+}
+
+/// Waits before the next round, or gives up.
+async fn pause_after(round: u32) -> Result<()> {
+    if round >= MOST_ROUNDS {
+        let why = "the snapshot's tables keep gaining commits that are dated before its newest: \
+                   a committer's clock is wrong. Try again, or read them as of an earlier time";
+        return Err(Error::Unavailable(why.to_owned()));
+    }
+    if let Some(doublings) = round.checked_sub(PROMPT_ROUNDS) {
+        sleep(FIRST_PAUSE * (1 << doublings)).await;
+    }
+    Ok(())
+}
+
+/// For a table that had its name at the time asked for, and can only be missing if it was purged.
+pub(super) fn purged(error: Error) -> Error {
+    match error {
+        Error::NotFound(_) => {
+            Error::Expired("a table of that time was dropped, and its retention is over".to_owned())
+        }
+        error => error,
+    }
+}

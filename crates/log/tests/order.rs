@@ -1,0 +1,99 @@
+//! Snapshots hold commits in order, and end, though committers' clocks disagree.
+#![allow(clippy::unwrap_used)]
+
+mod world;
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_bucket::testing::{Profile, Verb};
+use ledgerline_format::TableId;
+use ledgerline_log::{Target, Via};
+use tokio::time::sleep;
+use world::{Process, World};
+
+/// Too little for a look at the store's clock to correct.
+const FAST: Duration = Duration::from_millis(900);
+
+async fn create(process: &Process, count: usize) -> Vec<TableId> {
+    join_all((0..count).map(async |number| process.create(&format!("t{number:03}")).await)).await
+}
+
+/// Appends to each table in turn, for ever.
+fn keep_writing(writer: Process, tables: Vec<TableId>) {
+    tokio::spawn(async move {
+        for table in tables.iter().cycle() {
+            writer.append(&[*table]).await.unwrap();
+        }
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_is_dated_after_all_that_its_process_had_committed_or_read() {
+    let world = World::new(Profile::S3, 1);
+    let (me, fast) = (world.process(Via::Direct), world.process_ahead(Via::Direct, FAST));
+    let tables = create(&me, 3).await;
+    for mine in [&tables[1..2], &tables[1..]] {
+        for reads in [true, false] {
+            sleep(FAST * 2).await;
+            fast.append(&tables[..1]).await.unwrap();
+            let seen = match reads {
+                true => me.logs.view(tables[0], Target::Latest).await.unwrap().mark,
+                false => me.append(&tables[..1]).await.unwrap().marks[0],
+            };
+            assert!(me.append(mine).await.unwrap().marks[0].time > seen.time, "{mine:?} {reads}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_with_a_write_has_the_rename_that_its_writer_made_before() {
+    let world = World::new(Profile::S3, 1);
+    world.start_relay("relay").await;
+    let (me, fast) = (world.process(Via::Relay), world.process_ahead(Via::Direct, FAST * 2));
+    let tables = create(&me, 2).await;
+    sleep(FAST * 2).await;
+    fast.create("sets-the-lake-ahead").await;
+    me.logs.rename_table("t000", "renamed").await.unwrap();
+    let time = me.append(&tables[1..]).await.unwrap().marks[0].time;
+    assert!(me.logs.snapshot(None, Some(time)).await.unwrap().contains_key("renamed"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_of_many_busy_tables_is_fresh_and_in_order_after_a_few_rounds() {
+    let world = World::new(Profile::S3, 1);
+    let tables = create(&world.process(Via::Direct), 150).await;
+    for pair in 0..20 {
+        keep_writing(world.process(Via::Direct), vec![tables[pair], tables[149 - pair]]);
+    }
+    let (reader, fast) = (world.process(Via::Direct), world.process_ahead(Via::Direct, FAST));
+    let looks = world.count_requests(Verb::Get, tables[75]);
+    for round in 0..12 {
+        let writer = if round % 2 == 0 { &fast } else { &reader };
+        let saved = writer.append(&[tables[74]]).await.unwrap().marks[0];
+        looks.store(0, std::sync::atomic::Ordering::Relaxed);
+        let views = Vec::from_iter(reader.logs.snapshot(None, None).await.unwrap().into_values());
+        assert_eq!(views[74].mark, saved);
+        for pair in 0..20 {
+            let (first, second) = (views[pair].mark.version, views[149 - pair].mark.version);
+            assert!(first == second || first == second + 1, "{first} and {second}");
+        }
+        // A round asks a quiet table for two positions, its floor and at most its hint.
+        let looks = looks.load(std::sync::atomic::Ordering::Relaxed);
+        assert!(round == 0 || looks <= 6 * 4, "{looks} requests");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_of_tables_that_have_not_moved_reads_each_once() {
+    let mut world = World::new(Profile::S3, 1);
+    world.hedge = false;
+    create(&world.process(Via::Direct), 3).await;
+    sleep(FAST * 10).await;
+    let reader = world.process(Via::Direct);
+    reader.logs.snapshot(None, None).await.unwrap();
+    reader.bucket.take_counts();
+    reader.logs.snapshot(None, None).await.unwrap();
+    // Two positions and the floor, of each table and of the lake.
+    assert_eq!(reader.bucket.take_counts().gets, 4 * 3);
+}

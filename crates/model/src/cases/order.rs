@@ -1,0 +1,18 @@
+//! The searches of [`crate::order`].
+
+use super::{Case, Setup};
+
+pub const CASES: &[Case] = &[
+    Case {
+        name: "order/appends",
+        is_short: true,
+        setup: Setup::Order(&[&[&[0], &[1]], &[&[1], &[2], &[1], &[2]]]),
+        branches: &["a commit is past the cut", "a fourth round is needed"],
+    },
+    Case {
+        name: "order/transactions",
+        is_short: true,
+        setup: Setup::Order(&[&[&[0], &[1, 2], &[0]], &[&[2], &[1]]]),
+        branches: &["a commit is past the cut", "a fourth round is needed"],
+    },
+];

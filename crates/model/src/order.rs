@@ -1,0 +1,179 @@
+//! A snapshot that is read in rounds, beside writers whose committers' clocks disagree (R9, R10).
+//!
+//! Each writer makes its commits one after another. Which logs the reader reads again, and where it
+//! cuts them, is decided by the shipped [`Collect`].
+
+use ledgerline_format::{
+    Answer, Collect, LogId, Proposal, Reading, Request, RequestId, TableId, Tail, Time, TxnId,
+    Write,
+};
+
+use crate::ledger::Ledger;
+use crate::rules::{Rule, Rules};
+use crate::search::{Promise, Protocol, Remarks};
+use crate::work::{self, Work};
+
+/// Where the clocks of each table's committers stand. The lake's and the reader's stand at zero.
+const CLOCKS: [Time; 3] = [Time(1000), Time(0), Time(0)];
+
+/// A writer's commits in order, each with the tables that it appends to.
+pub type Script = &'static [&'static [usize]];
+
+pub struct Snapshots {
+    pub writers: &'static [Script],
+    pub rules: Rules,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    lake: Ledger,
+    tables: Vec<Ledger>,
+    /// How many commits each writer has had acknowledged, and the time of the last.
+    writers: Vec<(usize, Time)>,
+    reader: Reader,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Reader {
+    /// How many of each writer's commits had been acknowledged when it began.
+    owed: Option<Vec<usize>>,
+    heads: [Option<Ledger>; 3],
+    /// The tables that this round has yet to read, and what it found in the others.
+    due: Vec<usize>,
+    readings: Vec<Reading>,
+    rounds: u8,
+    collect: Option<Collect>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    /// This writer's next request reaches its log.
+    Write(usize),
+    Read(usize),
+}
+
+fn request_id(writer: usize, commit: usize) -> RequestId {
+    work::id(writer as u64, commit as u64 + 1, 0)
+}
+
+fn log(table: usize) -> LogId {
+    TableId(table as u64).into()
+}
+
+impl World {
+    /// A table with the lake's verdicts applied, as a reader finds it.
+    fn settled(&self, table: usize) -> Ledger {
+        self.lake.verdicts.iter().fold(self.tables[table].clone(), |table, it| table.note(it))
+    }
+}
+
+impl Snapshots {
+    /// Places a commit's parts one by one, gets its verdict, has that noted, and takes the answer.
+    fn write(&self, world: &mut World, writer: usize) {
+        let (done, after) = world.writers[writer];
+        let (tables, id) = (self.writers[writer][done], request_id(writer, done));
+        let after = if self.rules.has(Rule::DateAfterObserved) { after } else { Time(0) };
+        let part = (tables.len() > 1).then(|| work::part(0, 0));
+        let request = Request::Write(Write { after, ..Work::Append.write(id, part) });
+        let txn = TxnId { request: id, attempt: 0 };
+        let verdict = world.lake.verdicts.iter().find(|verdict| verdict.txn == txn);
+        let (mut tickets, mut time) = (Vec::new(), None);
+        for &at in tables {
+            let table = &mut world.tables[at];
+            match (table.state.answer(&request), verdict) {
+                (None, _) => return *table = table.submit(&[&request], self.rules),
+                (Some(Answer::Placed(_)), Some(verdict)) => return *table = table.note(verdict),
+                (Some(Answer::Placed(ticket)), None) => tickets.push(ticket),
+                (Some(Answer::Saved(mark)), _) => time = Some(mark.time),
+                _ => return,
+            }
+        }
+        if let Some(time) = time {
+            return world.writers[writer] = (done + 1, time);
+        }
+        let proposal = Proposal::new(txn, [].into(), &tickets, None);
+        world.lake = world.lake.submit_to_lake(&Request::Propose(proposal), self.rules);
+    }
+
+    fn read(&self, world: &mut World, table: usize, remarks: &mut Remarks) {
+        let (head, reader) = (world.settled(table), &mut world.reader);
+        reader.owed.get_or_insert_with(|| world.writers.iter().map(|(done, _)| *done).collect());
+        let mut tail = Tail::new(0);
+        tail.extend(head.commits.iter().cloned());
+        let known = reader.heads[table].replace(head.clone());
+        let known = known.as_ref().map(|known| &known.state);
+        reader.readings.push(Reading::of_table(log(table), known, &head.state, &tail));
+        reader.readings.sort_by_key(|reading| reading.log);
+        reader.due.retain(|other| *other != table);
+        if reader.due.is_empty() {
+            self.end_round(reader, remarks);
+        }
+    }
+
+    fn end_round(&self, reader: &mut Reader, remarks: &mut Remarks) {
+        let readings = std::mem::take(&mut reader.readings);
+        let limit = if self.rules.has(Rule::CutAtNewestCommit) { Time::MAX } else { Time(1) };
+        if let Some(collect) = &mut reader.collect {
+            collect.add_round(&readings);
+        }
+        let collect = reader.collect.get_or_insert_with(|| Collect::new(&readings, limit));
+        reader.rounds += 1;
+        reader.due = (0..CLOCKS.len()).filter(|table| collect.is_due(log(*table))).collect();
+        let stops_early = self.rules.lacks(Rule::ReadAgain)
+            || self.rules.lacks(Rule::ReadUntilNoNews) && reader.rounds == 2;
+        remarks.reach_if(reader.rounds == 4, "a fourth round is needed");
+        if reader.due.is_empty() || stops_early {
+            let cut = if self.rules.has(Rule::CutAtOneTime) { collect.cut() } else { Time::MAX };
+            self.check(reader, cut, remarks);
+            *reader = Reader::default();
+        }
+    }
+
+    fn check(&self, reader: &Reader, cut: Time, remarks: &mut Remarks) {
+        let time_of =
+            |table: &usize, id| Some(reader.heads[*table].as_ref()?.commit(id)?.mark.time);
+        for (writer, script) in self.writers.iter().enumerate() {
+            let mut has_gap = false;
+            for (index, tables) in script.iter().enumerate() {
+                let mut times =
+                    tables.iter().map(|table| time_of(table, request_id(writer, index)));
+                remarks
+                    .reach_if(times.clone().any(|it| it > Some(cut)), "a commit is past the cut");
+                let is_in = |time: Option<Time>| time.is_some_and(|time| time <= cut);
+                let is_held = times.clone().any(is_in);
+                let is_owed = reader.owed.as_ref().is_some_and(|owed| index < owed[writer]);
+                remarks.require(Promise::AllOrNone, !is_held || times.all(is_in));
+                remarks.require(Promise::Fresh, is_held || !is_owed);
+                remarks.require(Promise::Ordered, !(is_held && has_gap));
+                has_gap |= !is_held;
+            }
+        }
+    }
+}
+
+impl Protocol for Snapshots {
+    type World = World;
+    type Step = Step;
+
+    fn start(&self) -> World {
+        World {
+            lake: Ledger::empty(Time(0)),
+            tables: CLOCKS.map(work::new_table).into(),
+            writers: vec![(0, Time(0)); self.writers.len()],
+            reader: Reader { due: (0..CLOCKS.len()).collect(), ..Reader::default() },
+        }
+    }
+
+    fn steps(&self, world: &World) -> Vec<Step> {
+        let has_work = |writer: &usize| world.writers[*writer].0 < self.writers[*writer].len();
+        let writes = (0..self.writers.len()).filter(has_work).map(Step::Write);
+        writes.chain(world.reader.due.iter().copied().map(Step::Read)).collect()
+    }
+
+    fn take(&self, world: &mut World, step: Step, remarks: &mut Remarks) {
+        match step {
+            Step::Write(writer) => self.write(world, writer),
+            Step::Read(table) => self.read(world, table, remarks),
+        }
+    }
+}
