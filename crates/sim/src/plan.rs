@@ -62,6 +62,8 @@ pub struct Plan {
     /// thousands of files at once.
     pub definers: Vec<Via>,
     pub padder: Option<Via>,
+    /// The way of one that only creates, renames, swaps and drops tables, and appends to them.
+    pub renamer: Option<Via>,
     pub readers: u64,
     pub relays: u64,
     pub cleaners: u64,
@@ -140,6 +142,7 @@ impl Plan {
             compactors: Vec::new(),
             definers: Vec::new(),
             padder: None,
+            renamer: None,
             readers: dice.within(1..3),
             relays,
             neglects_tables: age.is_some() && dice.chance(0.35),
@@ -157,6 +160,7 @@ impl Plan {
         let ways = |count| Vec::from_iter((0..count).map(|_| shared.unwrap_or_else(via)));
         plan.mergers = ways(dice.one_of([0, 0, 0, 2, 3]));
         plan.compactors = ways(dice.one_of([0, 0, 0, 1, 2, 3]));
+        plan.renamer = ways(dice.one_of([0, 0, 0, 1])).pop();
         if age.is_none() && dice.chance(0.04) {
             plan.mergers = ways(4);
             plan.lengthen(dice);

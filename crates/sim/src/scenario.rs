@@ -29,6 +29,7 @@ enum Job {
     Compact,
     Define,
     Pad,
+    Rename,
     Read,
     Clean,
 }
@@ -51,6 +52,7 @@ pub async fn play(world: &Arc<World>) {
         .chain(plan.compactors.iter().map(|&via| (Role::Writer(via), Job::Compact)))
         .chain(plan.definers.iter().map(|&via| (Role::Writer(via), Job::Define)))
         .chain(plan.padder.map(|via| (Role::Writer(via), Job::Pad)))
+        .chain(plan.renamer.map(|via| (Role::Writer(via), Job::Rename)))
         .chain((0..plan.readers).map(|_| (Role::Reader, Job::Read)))
         .chain((0..plan.cleaners).map(|_| (Role::Cleaner, Job::Clean)));
     let clients = clients.map(|(role, job)| spawn_local(keep(world.clone(), role, job)));
@@ -104,6 +106,7 @@ async fn live(client: &Client, job: Job) {
         Job::Compact => client.keep_compacting().await,
         Job::Define => client.keep_defining().await,
         Job::Pad => client.keep_padding().await,
+        Job::Rename => client.keep_renaming().await,
         Job::Read => {
             futures::join!(client.read(), client.read_together());
             insist(client, || client.read_cut(client.banks(), Target::Latest)).await;

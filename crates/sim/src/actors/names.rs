@@ -20,22 +20,43 @@ impl Client {
     pub(super) async fn change_names(&self) -> Result<()> {
         let (dice, logs) = (&self.world.dice, &self.logs);
         let (name, other) = dice.one_of([("a", "b"), ("b", "a")]);
-        match dice.within(0..5) {
+        match dice.within(0..4) {
             0 => self.naming(Some(name), Some(other), logs.rename_table(name, other)).await,
             1 => self.naming(Some(name), None, logs.drop_table(name)).await,
-            2 => self.swap(name, other).await,
-            _ => {
-                let table = self.naming(None, Some(name), self.create(name)).await?;
-                self.world.history().scratch.push(table);
-                Ok(())
+            _ => self.create_scratch(name).await.map(drop),
+        }
+    }
+
+    /// Keeps both names in use, and moves them about, until the storm is over.
+    pub async fn keep_renaming(&self) {
+        while self.world.next_step().await {
+            self.excuse(self.fill_and_rename().await);
+        }
+    }
+
+    async fn fill_and_rename(&self) -> Result<()> {
+        for name in ["a", "b"] {
+            if self.look_up(name).await?.is_none() {
+                let table = self.create_scratch(name).await?;
+                self.commit(&[self.append(table).await?]).await?;
             }
         }
+        if self.world.dice.chance(0.5) {
+            self.swap("a", "b").await
+        } else {
+            self.change_names().await
+        }
+    }
+
+    async fn create_scratch(&self, name: &str) -> Result<TableId> {
+        let table = self.naming(None, Some(name), self.create(name)).await?;
+        self.world.history().scratch.push(table);
+        Ok(table)
     }
 
     /// Two tables trade names, by way of a third.
     async fn swap(&self, one: &str, other: &str) -> Result<()> {
         let spare = format!("spare-{}", self.world.next_number());
-        self.logs.table_id(other).await?;
         for (from, to) in [(one, &*spare), (other, one), (&spare, other)] {
             self.naming(Some(from), Some(to), self.logs.rename_table(from, to)).await?;
         }
