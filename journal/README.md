@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options and their figures, and what went wrong.
 [docs/](../docs/) says what the system does. This says why. The *starting design*, which some entries mention, is the sketch that was
-made before any code. Its rules, as corrected since, are R1 to R8 of [the format](../docs/format.md#writing).
+made before any code. Its rules, as corrected since, are R1 to R11 of [the format](../docs/format.md#writing).
 
 ## The log
 
@@ -16,6 +16,7 @@ made before any code. Its rules, as corrected since, are R1 to R8 of [the format
 - [relays.md](relays.md): how writers find, trust and leave relays, and what hedging buys.
 - [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.
 - [verdict-horizon.md](verdict-horizon.md): why the lake forgets verdicts after half a minute, and why that is safe.
+- [ordered.md](ordered.md): snapshots that never hold a write without an earlier one, and names that have a past.
 - [opening.md](opening.md): five steps that cut the requests it takes to open a table.
 - [gists.md](gists.md): one overwritten object that halves the cost of a cold read of a busy table.
 - [crowds.md](crowds.md): readers that chased the head for ever, and why one that was empty a while ago is far enough.

@@ -139,7 +139,10 @@ class Lake:
         as_of: datetime | None = None,
         pin: str | None = None,
     ) -> Snapshot:
-        """One consistent cut through the named tables or all, now, at a time, or as pinned."""
+        """One consistent cut through the named tables or all, now, at a time, or as pinned.
+
+        It holds no write without those before it. At a time, the names are those of that time.
+        """
         names = None if tables is None else _convert.names(tables)
         if pin is None:
             return Snapshot(self, self._handle.snapshot(names, _convert.micros(as_of)))

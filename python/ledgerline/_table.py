@@ -49,6 +49,7 @@ class Table(RowWrites[Commit]):
         """The given columns, or all, of the rows that meet a SQL condition, or of all.
 
         It reads the latest version, or `version`, or the last one made by the time `as_of`.
+        If another table had this name at that time, it reads that table.
         """
         return self.at(version, as_of=as_of).scan(columns, where)
 

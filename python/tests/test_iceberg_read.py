@@ -195,6 +195,20 @@ def test_the_past_and_pins(catalog):
             db.sql(f"FROM lake.default.a AT (TIMESTAMP => TIMESTAMPTZ '{time}')").fetchall()
 
 
+def test_a_name_at_a_past_time_is_the_table_that_had_it(catalog):
+    lake = catalog.lake
+    lake.create_table("next", SCHEMA).append(rows(99))
+    old = lake.create_table("rates", SCHEMA)
+    then = f"{old.append(rows(1)).timestamp:%Y-%m-%dT%H:%M:%S.%fZ}"
+    lake.drop_table("rates")
+    lake.rename_table("next", "rates")
+    catalog.check(f"rates@{then}", old.scan(version=1))
+    assert [name for _, name in catalog.pyiceberg().list_tables(f"default@{then}")] == [
+        "next",
+        "rates",
+    ]
+
+
 def test_a_load_has_every_acknowledged_commit(catalog):
     table = catalog.lake.create_table("t", SCHEMA)
     with racing(lambda n: table.append(rows(n))) as done:

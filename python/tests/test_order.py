@@ -40,12 +40,19 @@ def test_a_name_at_a_past_time_is_the_table_that_had_it(lake, folder, replaced, 
     query = f"SELECT id FROM rates TIMESTAMP AS OF '{then.isoformat()}'"
     assert opened().sql(query).to_arrow()["id"].to_pylist() == [1]
     assert ids(opened().snapshot(pin="before").table("rates").scan()) == [1]
-    assert [row["id"] for row in run_json("--lake", folder, "scan", "rates", "--as-of", then.isoformat())] == [1]
+    assert [
+        row["id"]
+        for row in run_json("--lake", folder, "scan", "rates", "--as-of", then.isoformat())
+    ] == [1]
 
 
 def test_a_handle_reads_its_own_past_whatever_became_of_its_name(replaced):
     old, then = replaced
-    assert (ids(old.scan(as_of=then)), ids(old.scan(version=2)), ids(old.scan(version=0))) == ([1], [1], [])
+    assert (ids(old.scan(as_of=then)), ids(old.scan(version=2)), ids(old.scan(version=0))) == (
+        [1],
+        [1],
+        [],
+    )
 
 
 def test_a_renamed_table_keeps_its_history_but_a_snapshot_goes_by_the_old_name(lake, table):
@@ -71,7 +78,9 @@ def test_the_past_of_a_purged_table_has_expired_and_is_not_another_tables(lake):
 
 
 @pytest.mark.parametrize("writes_both", [False, True])
-def test_a_serializable_reader_of_several_tables_is_refused_if_what_it_read_changed(lake, table, writes_both):
+def test_a_serializable_reader_of_several_tables_is_refused_if_what_it_read_changed(
+    lake, table, writes_both
+):
     other = lake.create_table("other", SCHEMA)
     readers = [lake.transaction("serializable") for _ in range(3)]
     stale, elsewhere, alone = readers

@@ -100,9 +100,11 @@ async fn a_handle_follows_a_rename_and_ends_with_a_drop() {
     assert_fails!(NotFound:
         table.append(rows(&[(2, 20)])),
         table.version(),
-        table.scan(ScanOptions::version(1)),
+        table.scan(ScanOptions::default()),
+        table.scan(ScanOptions::version(2)),
         table.history(1),
     );
+    assert_eq!(table.scan(ScanOptions::version(1)).await.unwrap().count().await, Ok(1));
     assert_eq!(latest(&successor).await, []);
 }
 
