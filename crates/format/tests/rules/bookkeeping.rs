@@ -75,7 +75,13 @@ fn a_fence_is_refused_unless_its_definition_is_in_force() {
     assert_eq!(log.record(fence(Some(1))), Ok(1));
 
     log.submit(&part(txn(1, 0), alter(2)));
-    let request = Write { id: id(2, 0), action: fence(Some(1)), basis: None, part: None };
+    let request = Write {
+        id: id(2, 0),
+        action: fence(Some(1)),
+        basis: None,
+        part: None,
+        after: Time::default(),
+    };
     assert!(matches!(log.admit(&Request::Write(request)), Admission::Blocked(Some(_))));
 }
 

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_format::{Action, Definition, NamedPin, Operation, Result, State, TableId};
+use ledgerline_format::{Action, Definition, NamedPin, Operation, Result, State, TableId, Time};
 
 use super::short_cut;
 use super::snapshot::purged;
@@ -64,8 +64,7 @@ impl Logs {
             return view;
         }
         let table = self.lake().look().await?.state.catalog.table_at(name, target.time())?;
-        let view = self.view(table, target).await;
-        if let Target::AsOf(_) = target { view.map_err(purged) } else { view }
+        self.view_of_holder(table, target).await
     }
 
     /// A table that was opened by `name`. At a time when another table had that name, it is the
@@ -76,8 +75,16 @@ impl Logs {
             return view;
         }
         match self.lake().look().await?.state.catalog.predecessor(table, name, target.time())? {
-            Some(earlier) => self.view(earlier, target).await.map_err(purged),
+            Some(earlier) => self.view_of_holder(earlier, target).await,
             None => view,
+        }
+    }
+
+    /// A table that had its name at the target's time. If its log is gone, that time has expired.
+    async fn view_of_holder(&self, table: TableId, target: Target) -> Result<View> {
+        match self.view_and_head(&self.log(table), target).await {
+            Err(error) if target.time() < Time::MAX => Err(purged(error)),
+            found => found?.0,
         }
     }
 
