@@ -137,7 +137,8 @@ async fn start_console(store: &Store) -> Result<String> {
     let objects = Objects::new(store.connect()?, Env::system(), Policy::default());
     let listed = store.environment().get("AWS_ENDPOINT_URL");
     let endpoints = listed.iter().flat_map(|list| list.split(',')).map(String::from).collect();
-    let subject = Subject { uri, logs: Logs::new(objects, Default::default()), endpoints };
+    let subject =
+        Subject { uri, logs: Logs::new(objects, ledgerline_manifest::Shape::USUAL), endpoints };
     let console = Console::bind(subject, Args { listen: Listen::loopback(), token: None }).await?;
     let url = console.url();
     tokio::spawn(console.run(std::future::pending()));

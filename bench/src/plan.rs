@@ -73,7 +73,7 @@ impl Plan {
     /// A handle that shares no cache and no committer with any other.
     pub fn open(&self, bucket: Arc<dyn Bucket>) -> Result<Lake> {
         let commit = &self.workload.commit;
-        let network = ledgerline_relay::Http::new(self.objects(bucket.clone()));
+        let network = ledgerline_relay::http::Http::new(self.objects(bucket.clone()));
         let (via, hedge) = (commit.via.parse()?, commit.hedging);
         // As `Lake::open` has it.
         let lobby = Some(Lobby::shared(&self.lake));

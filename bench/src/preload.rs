@@ -12,11 +12,11 @@ use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Lake, Options, Table, TableOptions, Time, VacuumOptions, Via};
 use ledgerline_bucket::{Bucket, Env, Haste, Memory, Objects, Policy};
+use ledgerline_commit::Edit;
 use ledgerline_format::{
     Attached, Basis, Bounds, Change, ColumnBounds, DataFile, Definition, FileName, KeySet,
     Location, Operation, Value,
 };
-use ledgerline_log::Edit;
 use parking_lot::Mutex;
 
 use crate::past::{PIN, PINNED_TICK, Past, ROWS, TICKS};
@@ -84,7 +84,7 @@ pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time
         tables[..workload.lake.hot_tables].iter().map(|it| it.vacuum(VacuumOptions::default())),
     )
     .await?;
-    ledgerline_cleanup::vacuum_lake_log(lake.logs(), VacuumOptions::default()).await?;
+    ledgerline_cleanup::vacuum_lake_log(lake.writer(), VacuumOptions::default()).await?;
     lake.close().await;
     let written = began.elapsed();
 
@@ -208,7 +208,7 @@ impl Scribe {
     async fn commit(&self, change: Change, basis: Option<Basis>) -> ledgerline::Result<()> {
         let (table, name) = (self.table.id(), self.table.name().to_owned());
         let edit = Edit { table, name, change: Some(Arc::new(change)), basis };
-        self.table.lake().logs().commit(vec![edit]).await.map(drop)
+        self.table.lake().writer().commit(vec![edit]).await.map(drop)
     }
 
     /// In memory, commits can outrun checkpoints as they never would on a store.

@@ -190,7 +190,7 @@ impl Workload {
 
     fn validate(&self) -> Result<()> {
         let Self { lake, streams, merges, analysts, .. } = self;
-        self.commit.via.parse::<ledgerline_log::Via>()?;
+        self.commit.via.parse::<ledgerline_relay::Via>()?;
         ensure!((1..=lake.tables).contains(&lake.hot_tables), "hot_tables must be 1 to tables");
         ensure!((1..=BLOCK).contains(&streams.rows), "streams.rows must be 1 to {BLOCK}");
         ensure!(streams.writers == 0 || streams.rate > 0.0, "writers need a rate");

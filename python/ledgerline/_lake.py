@@ -139,7 +139,10 @@ class Lake:
         as_of: datetime | None = None,
         pin: str | None = None,
     ) -> Snapshot:
-        """One consistent cut through the named tables or all, now, at a time, or as pinned."""
+        """One consistent cut through the named tables or all, now, at a time, or as pinned.
+
+        It holds no write without those before it. At a time, the names are those of that time.
+        """
         names = None if tables is None else _convert.names(tables)
         if pin is None:
             return Snapshot(self, self._handle.snapshot(names, _convert.micros(as_of)))
@@ -162,7 +165,8 @@ class Lake:
 
         The files are read where they lie and never deleted, so they must stay there unchanged.
         A missing table is created with their columns. A file that was imported before raises
-        `AlreadyExistsError`, or with `only_new` is passed over.
+        `AlreadyExistsError`, or with `only_new` is passed over. Every row is decoded first, and a
+        file that is damaged, is not Parquet or belongs to another table raises `InvalidInputError`.
         """
         report = self._handle.import_files(table, os.fspath(folder), only_new)
         return ImportReport(**json.loads(report))

@@ -36,7 +36,9 @@ class ImportReport:
     rows: int
     bytes: int
     skipped: int
-    """Files that were empty, or imported before."""
+    """Parquet files that had no rows, or were imported before."""
+    left_out: list[str]
+    """The paths of the files that it did not open: hidden and empty ones, `.md` and `.txt`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,7 +57,7 @@ class VacuumReport:
     tables_purged: int
     """Dropped tables that are now gone altogether."""
     outrun: int
-    """Times that it left the work to another vacuum, which had got further."""
+    """Times that it left the work to a vacuum that had got further, or met a new definition."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -61,8 +61,9 @@ impl Blows {
 
     pub async fn strike_sweeper(&self, lakes: &[Lake]) -> Result<()> {
         let (plan, share) = (&self.process.plan, self.process.past.tables.share(0));
-        let swept =
-            || lakes.iter().map(|lake| lake.logs().stats().swept.load(Relaxed)).sum::<u64>();
+        let swept = || {
+            lakes.iter().map(|lake| lake.router().inbox().stats().taken.load(Relaxed)).sum::<u64>()
+        };
         for fault in self.process.faults(&[Victim::Sweeper]) {
             plan.sleep_until(fault.at_s - WATCH_S).await;
             let before = swept();

@@ -1,8 +1,8 @@
 //! The shipped relay, with its requests counted.
 
 use anyhow::Result;
-use ledgerline_log::relay::roster;
-use ledgerline_relay::Args;
+use ledgerline_relay::http::Args;
+use ledgerline_relay::roster;
 use ledgerline_serve::{Listen, terminated};
 
 use super::Process;
@@ -16,7 +16,7 @@ pub async fn serve(process: &Process) -> Result<()> {
     let listen = Listen { listen, ..Listen::loopback() };
     let args = Args { listen, advertise: Some(address.clone()) };
     tokio::select! {
-        served = ledgerline_relay::serve(process.plan.objects(process.bucket()?), args, terminated()) => {
+        served = ledgerline_relay::http::serve(process.plan.objects(process.bucket()?), args, terminated()) => {
             Ok(served?)
         }
         failed = await_blows(process, &address) => failed,

@@ -69,7 +69,8 @@ async fn clean_the_rest(process: Arc<Process>) -> Result<()> {
     };
     let log = async {
         for time in periodic(upkeep.vacuum_every_s, workload.duration_s, &mut chance) {
-            let vacuum = ledgerline_cleanup::vacuum_lake_log(lake.logs(), VacuumOptions::default());
+            let vacuum =
+                ledgerline_cleanup::vacuum_lake_log(lake.writer(), VacuumOptions::default());
             clean(&process, time, 0, vacuum).await;
         }
     };

@@ -95,7 +95,7 @@ impl Site {
 /// A handle that shares nothing with any other, and uses relays if there are any.
 fn open(bucket: Arc<dyn Bucket>) -> Lake {
     let objects = Objects::new(bucket.clone(), Env::system(), Policy::default());
-    let network = ledgerline_relay::Http::new(objects);
+    let network = ledgerline_relay::http::Http::new(objects);
     Lake::new(bucket, Env::system(), Options { network: Some(network), ..Options::default() })
 }
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use ledgerline::{Lake, Version};
 use ledgerline_format::Change;
-use ledgerline_log::relay::roster;
+use ledgerline_relay::roster;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::process::Child;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_commit::Writer;
 use ledgerline_format::{
     Action, Checkpoint, Error, Fence, LogId, NamedPin, Record, Result, Ruling, Swept, TableId,
     Undecided,
 };
-use ledgerline_log::{Head, Log, Logs};
+use ledgerline_log::{Head, Log};
 
 use crate::sweep::{Sweep, outrun};
 use crate::trim::Retained;
@@ -24,13 +25,14 @@ const TRIES_TO_NOTE: usize = 8;
 ///
 /// A table that fails does not hold up the others. The first error comes back at the end.
 pub async fn vacuum_lake(
-    logs: &Logs,
+    writer: &Writer,
     options: Options,
     progress: impl Fn(u64, u64),
 ) -> Result<Report> {
-    let tables = Vec::from_iter(logs.lake().refresh().await?.state.catalog.names.values().copied());
+    let tables =
+        Vec::from_iter(writer.logs().lake().refresh().await?.state.catalog.names.values().copied());
     let (mut report, mut failure, mut done) = (Report::default(), None, 0);
-    let runs = Vec::from_iter(tables.iter().map(|table| vacuum_table(logs, *table, options)));
+    let runs = Vec::from_iter(tables.iter().map(|table| vacuum_table(writer, *table, options)));
     let mut runs = stream::iter(runs).buffer_unordered(TABLES_AT_ONCE);
     while let Some(outcome) = runs.next().await {
         match outcome {
@@ -42,25 +44,25 @@ pub async fn vacuum_lake(
         done += 1;
         progress(done, tables.len() as u64);
     }
-    let rest = vacuum_lake_log(logs, options).await;
+    let rest = vacuum_lake_log(writer, options).await;
     failure.map_or(Ok(()), Err)?;
     report += rest?;
     Ok(report)
 }
 
 /// Cleans all that belongs to no named table: lapsed pin names, dropped tables and the lake log.
-pub async fn vacuum_lake_log(logs: &Logs, options: Options) -> Result<Report> {
-    let head = logs.lake().refresh().await?;
+pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report> {
+    let head = writer.logs().lake().refresh().await?;
     if head.state.position == 0 {
         return Ok(Report::default());
     }
-    let mut sweep = Sweep::begin(logs, LogId::Lake, options).await?;
+    let mut sweep = Sweep::begin(writer, LogId::Lake, options).await?;
     let catalog = &head.state.catalog;
     for (name, pin) in &catalog.pins {
-        if pin.expires <= sweep.objects.now() {
+        if pin.expires <= sweep.now() {
             sweep.record(Action::ForgetPin(name.clone(), pin.id)).await?;
             if !options.dry_run {
-                logs.relabel::<NamedPin>(name, None).await;
+                writer.logs().relabel::<NamedPin>(name, None).await;
             }
         }
     }
@@ -69,7 +71,7 @@ pub async fn vacuum_lake_log(logs: &Logs, options: Options) -> Result<Report> {
         sweep.excuse(error, &head).await?;
     }
     for table in catalog.dropped.keys() {
-        sweep.report += vacuum_dropped(logs, *table, options).await?;
+        sweep.report += vacuum_dropped(writer, *table, options).await?;
     }
     if is_full {
         sweep.finish_strays(&head).await?;
@@ -81,9 +83,9 @@ pub async fn vacuum_lake_log(logs: &Logs, options: Options) -> Result<Report> {
     Ok(sweep.report)
 }
 
-async fn vacuum_dropped(logs: &Logs, table: TableId, options: Options) -> Result<Report> {
-    let mut sweep = Sweep::begin(logs, table.into(), options).await?;
-    match vacuum_table(logs, table, options).await {
+async fn vacuum_dropped(writer: &Writer, table: TableId, options: Options) -> Result<Report> {
+    let mut sweep = Sweep::begin(writer, table.into(), options).await?;
+    match vacuum_table(writer, table, options).await {
         // Another cleaner began to purge it, and may have died.
         Err(Error::NotFound(_)) if sweep.is_gone().await? => {
             sweep.erase(None).await?;
@@ -96,7 +98,7 @@ async fn vacuum_dropped(logs: &Logs, table: TableId, options: Options) -> Result
 
 impl Sweep<'_> {
     async fn trim_lake(&mut self, head: &Head, is_full: bool) -> Result<()> {
-        let stamp = self.objects.now() - RETENTION;
+        let stamp = self.now() - RETENTION;
         let floor = head.floors.checkpoint();
         let is_early =
             |c: &Checkpoint| c.root.stamp < stamp || floor.is_some_and(|f| c.number <= f.number);
@@ -104,7 +106,7 @@ impl Sweep<'_> {
         let Some(retained) = self.retained(retained).await? else { return Ok(()) };
         if floor != Some(retained.checkpoint) {
             self.have_verdicts_noted(head, &retained).await?;
-            let fence = Fence { stamp, oldest: 0, checkpoint: retained.checkpoint.number };
+            let fence = Fence { stamp, checkpoint: retained.checkpoint.number, ..Fence::default() };
             self.record(Action::Fence(fence)).await?;
             self.delete_taken_slots(head, &retained).await?;
         }
@@ -150,7 +152,7 @@ impl Sweep<'_> {
                 return Ok(head);
             }
             // The first record makes its committer learn the verdicts, and the next carries them.
-            let _ = self.logs.record(log.id(), Action::Nothing).await?;
+            let _ = self.writer.record(log.id(), Action::Nothing).await?;
         }
         Err(Error::Unavailable("a table has yet to note its verdicts; try again".to_owned()))
     }
@@ -165,7 +167,7 @@ impl Sweep<'_> {
             let Some(last) = page.last() else { return Ok(()) };
             let tables = BTreeSet::from_iter(page.iter().filter_map(|found| table_of(&found.key)));
             for table in tables.iter().filter(|table| !known.contains(table)) {
-                let mut stray = Sweep::begin(self.logs, (*table).into(), self.options).await?;
+                let mut stray = Sweep::begin(self.writer, (*table).into(), self.options).await?;
                 stray.finish_stray().await?;
                 self.report += stray.report;
             }

@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::Haste;
+use ledgerline_commit::Writer;
+use ledgerline_commit::explain;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Error, LogId, NamedPin, Pin, Pinned, Refusal, Result, TableId, Time, codec,
     is_valid_name,
 };
-use ledgerline_log::{Logs, Target, View, explain};
+use ledgerline_log::{Logs, Target, View};
 
 const TABLES_AT_ONCE: usize = 32;
 /// Each try after the first needs cleanup to have retired yet another checkpoint.
@@ -22,7 +24,7 @@ const TRIES: usize = 5;
 
 /// Keeps these versions of these named tables readable for `lifetime`, under a name.
 pub async fn pin(
-    logs: &Logs,
+    writer: &Writer,
     name: &str,
     views: &BTreeMap<String, View>,
     lifetime: Duration,
@@ -31,11 +33,11 @@ pub async fn pin(
         let advice = "use letters, digits, '_', '-' and '.', and start with a letter";
         return Err(Error::InvalidInput(format!("{name:?} is not a valid pin name: {advice}")));
     }
-    let objects = logs.objects();
+    let objects = writer.objects();
     objects.prepare_to_write().await?;
-    match logs.lake().refresh().await?.state.catalog.pins.get(name) {
-        Some(old) if old.expires > objects.now() => return Err(name_taken(name)),
-        Some(old) => forget(logs, name, old).await?,
+    match writer.logs().lake().refresh().await?.state.catalog.pins.get(name) {
+        Some(old) if old.expires > objects.now_or_earlier() => return Err(name_taken(name)),
+        Some(old) => forget(writer, name, old).await?,
         None => {}
     }
     let (id, expires) = (objects.env().random(), objects.now_or_later() + lifetime);
@@ -43,15 +45,18 @@ pub async fn pin(
     let named = NamedPin { id, expires, tables: tables.collect() };
 
     let pins =
-        Vec::from_iter(views.iter().map(|(name, view)| pin_one(logs, name, view, id, expires)));
+        Vec::from_iter(views.iter().map(|(name, view)| pin_one(writer, name, view, id, expires)));
     let pinned: Vec<_> = stream::iter(pins).buffered(TABLES_AT_ONCE).collect().await;
     let error = match pinned.into_iter().find_map(Result::err) {
         Some(error) => error,
         // After an error here the name may still land, so the pins have to stay.
         None => {
-            match logs.record(LogId::Lake, Action::NamePin(name.to_owned(), named.clone())).await? {
+            match writer
+                .record(LogId::Lake, Action::NamePin(name.to_owned(), named.clone()))
+                .await?
+            {
                 Ok(_) => {
-                    logs.relabel(name, Some(&named)).await;
+                    writer.logs().relabel(name, Some(&named)).await;
                     return Ok(named);
                 }
                 Err(Refusal::NameTaken(_)) => name_taken(name),
@@ -59,44 +64,44 @@ pub async fn pin(
             }
         }
     };
-    if let Err(error) = release(logs, &named).await {
+    if let Err(error) = release(writer, &named).await {
         tracing::warn!(%error, "a pin that got no name stays until its lifetime is over");
     }
     Err(error)
 }
 
 /// Releases a pin. Later cleanup deletes what only it held.
-pub async fn unpin(logs: &Logs, name: &str) -> Result<()> {
-    let lake = logs.lake().refresh().await?;
+pub async fn unpin(writer: &Writer, name: &str) -> Result<()> {
+    let lake = writer.logs().lake().refresh().await?;
     let named = lake.state.catalog.pins.get(name).ok_or_else(|| no_such_pin(name))?;
     // The name goes last, so that a second call can finish what a first one began.
-    release(logs, named).await?;
-    forget(logs, name, named).await
+    release(writer, named).await?;
+    forget(writer, name, named).await
 }
 
 /// The pins whose lifetime is not over, by name.
 pub async fn pins(logs: &Logs) -> Result<BTreeMap<String, NamedPin>> {
     let mut pins = BTreeMap::from_iter(logs.lake().refresh().await?.state.catalog.pins.clone());
-    pins.retain(|_, pin| pin.expires > logs.objects().now());
+    pins.retain(|_, pin| pin.expires > logs.objects().now_or_earlier());
     Ok(pins)
 }
 
 /// One pin. Its tables can be read by the versions that it gives.
 pub async fn pin_named(logs: &Logs, name: &str) -> Result<NamedPin> {
     match logs.lake().refresh().await?.state.catalog.pins.get(name) {
-        Some(pin) if pin.expires > logs.objects().now() => Ok(pin.clone()),
+        Some(pin) if pin.expires > logs.objects().now_or_earlier() => Ok(pin.clone()),
         Some(_) => Err(Error::Expired(format!("the lifetime of the pin {name:?} is over"))),
         None => Err(no_such_pin(name)),
     }
 }
 
-async fn pin_one(logs: &Logs, name: &str, view: &View, id: u64, expires: Time) -> Result<()> {
+async fn pin_one(writer: &Writer, name: &str, view: &View, id: u64, expires: Time) -> Result<()> {
     let (table, version) = (view.table, view.mark.version);
     let mut view = view.clone();
     let mut error = explain(name, Refusal::Outrun);
     for _ in 0..TRIES {
-        match materialise(logs, &view, id, expires).await {
-            Ok(pin) => match logs.record(table.into(), Action::Pin(pin)).await? {
+        match materialise(writer.logs(), &view, id, expires).await {
+            Ok(pin) => match writer.record(table.into(), Action::Pin(pin)).await? {
                 Ok(_) => return Ok(()),
                 Err(refusal) => error = explain(name, refusal),
             },
@@ -104,7 +109,7 @@ async fn pin_one(logs: &Logs, name: &str, view: &View, id: u64, expires: Time) -
             Err(other) => return Err(other),
         }
         // Cleanup may have retired what the view stood on, and left the version itself.
-        view = logs.view(table, Target::Version(version)).await?;
+        view = writer.logs().view(table, Target::Version(version)).await?;
     }
     Err(error)
 }
@@ -125,7 +130,7 @@ async fn materialise(logs: &Logs, view: &View, id: u64, expires: Time) -> Result
     Ok(Pin { id, mark: *mark, expires, snapshot, base: base.checkpoint.map_or(0, |c| c.number) })
 }
 
-async fn release(logs: &Logs, named: &NamedPin) -> Result<()> {
+async fn release(writer: &Writer, named: &NamedPin) -> Result<()> {
     let unpin = async |table: TableId| match logs
         .record(table.into(), Action::Unpin(named.id))
         .await
@@ -138,9 +143,9 @@ async fn release(logs: &Logs, named: &NamedPin) -> Result<()> {
     stream::iter(unpins).buffered(TABLES_AT_ONCE).try_collect().await
 }
 
-async fn forget(logs: &Logs, name: &str, named: &NamedPin) -> Result<()> {
-    let outcome = logs.record(LogId::Lake, Action::ForgetPin(name.to_owned(), named.id)).await?;
-    logs.relabel::<NamedPin>(name, None).await;
+async fn forget(writer: &Writer, name: &str, named: &NamedPin) -> Result<()> {
+    let outcome = writer.record(LogId::Lake, Action::ForgetPin(name.to_owned(), named.id)).await?;
+    writer.logs().relabel::<NamedPin>(name, None).await;
     outcome.map(drop).map_err(|refusal| explain("the lake", refusal))
 }
 

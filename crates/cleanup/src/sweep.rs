@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::{Haste, Objects};
-use ledgerline_format::{Action, Error, Floor, LogId, Result, State, Time, codec, layout};
+use ledgerline_commit::Writer;
+use ledgerline_format::{
+    Action, Error, Fence, Floor, LogId, Refusal, Result, State, Time, codec, layout,
+};
 use ledgerline_log::{Floors, Head, Log, Logs};
 
 use crate::listing::Listing;
@@ -25,6 +28,7 @@ pub enum Kind {
 
 /// One run over one log.
 pub struct Sweep<'a> {
+    pub writer: &'a Writer,
     pub logs: &'a Logs,
     pub objects: &'a Objects,
     pub log: Arc<Log>,
@@ -33,39 +37,58 @@ pub struct Sweep<'a> {
 }
 
 impl<'a> Sweep<'a> {
-    pub async fn begin(logs: &'a Logs, log: LogId, options: Options) -> Result<Self> {
-        let objects = logs.objects();
+    pub async fn begin(writer: &'a Writer, log: LogId, options: Options) -> Result<Self> {
+        let (logs, objects) = (writer.logs(), writer.objects());
         if !options.dry_run {
             objects.prepare_to_write().await?;
         }
-        Ok(Self { logs, objects, log: logs.log(log), options, report: Report::default() })
+        Ok(Self { writer, logs, objects, log: logs.log(log), options, report: Report::default() })
+    }
+
+    /// The only time that cleanup goes by. One wrong clock can make it late, but never early.
+    pub fn now(&self) -> Time {
+        self.objects.now_or_earlier()
     }
 
     pub fn is_full(&self, state: &State) -> bool {
         let last = state.swept.full;
-        self.options.full || last != Time::default() && self.objects.now().since(last) > FULL_EVERY
+        self.options.full || last != Time::default() && self.now().since(last) > FULL_EVERY
     }
 
     /// What to record as the time of the last full sweep.
     pub fn full_time(&self, state: &State, was_full: bool) -> Time {
         let last = state.swept.full;
-        if was_full || last == Time::default() { self.objects.now() } else { last }
+        if was_full || last == Time::default() { self.now() } else { last }
     }
 
     /// Appends a record, and waits until every part ahead of it has a verdict.
     pub async fn record(&self, action: Action) -> Result<()> {
+        self.submit(action).await?.map_err(refused)
+    }
+
+    /// Appends a fence. False if the table has had a new definition since the fence was chosen,
+    /// which leaves the work to the next run.
+    pub async fn raise_fence(&mut self, fence: Fence) -> Result<bool> {
+        match self.submit(Action::Fence(fence)).await? {
+            Ok(()) => Ok(true),
+            Err(Refusal::Outrun) => {
+                self.report.outrun += 1;
+                Ok(false)
+            }
+            Err(refusal) => Err(refused(refusal)),
+        }
+    }
+
+    async fn submit(&self, action: Action) -> Result<Result<(), Refusal>> {
         if self.options.dry_run {
-            return Ok(());
+            return Ok(Ok(()));
         }
         // After a pause, another cleaner's fence shuts out the request. A repeat does no harm.
-        let outcome = match self.logs.record(self.log.id(), action.clone()).await {
-            Err(Error::Unavailable(_)) => self.logs.record(self.log.id(), action).await,
+        let outcome = match self.writer.record(self.log.id(), action.clone()).await {
+            Err(Error::Unavailable(_)) => self.writer.record(self.log.id(), action).await,
             outcome => outcome,
         };
-        match outcome? {
-            Ok(_) => Ok(()),
-            Err(refusal) => Err(Error::Unavailable(format!("cleanup was refused: {refusal}"))),
-        }
+        Ok(outcome?.map(drop))
     }
 
     /// Makes sure that the floor is at least this high (R1). Says how many floors there are,
@@ -132,6 +155,10 @@ impl<'a> Sweep<'a> {
         self.report.outrun += 1;
         if has_moved { Ok(()) } else { Err(error) }
     }
+}
+
+fn refused(refusal: Refusal) -> Error {
+    Error::Unavailable(format!("cleanup was refused: {refusal}"))
 }
 
 pub fn outrun() -> Error {

@@ -36,10 +36,10 @@ async fn assert_sound_then_empty(world: &World, table: TableId, options: Options
     let process = world.process();
     process.verify(table).await.unwrap();
     for name in pins(&process.logs).await.unwrap().keys() {
-        unpin(&process.logs, name).await.unwrap();
+        unpin(&process.writer, name).await.unwrap();
     }
     sleep(HOUR * 10).await;
-    vacuum_table(&process.logs, table, options).await.unwrap();
+    vacuum_table(&process.writer, table, options).await.unwrap();
     world.assert_no_garbage(table).await;
 }
 
@@ -60,12 +60,12 @@ async fn a_frozen_writer_is_saved_and_readable_or_told_that_it_is_not() {
                 for table in &tables[..1 + step as usize % 2] {
                     edits.push(edit(*table, adding(writer.upload(*table).await?), None));
                 }
-                writer.logs.commit(edits).await
+                writer.writer.commit(edits).await
             });
             for _ in 0..8 {
                 sleep(SECOND * 6).await;
                 other.append(tables[0]).await.unwrap();
-                vacuum_lake(&other.logs, Options::default(), |_, _| {}).await.unwrap();
+                vacuum_lake(&other.writer, Options::default(), |_, _| {}).await.unwrap();
             }
             let outcome = write.await.unwrap();
             let reader = world.process();
@@ -105,7 +105,7 @@ async fn cluttered(process: &Process) -> TableId {
             process.vacuum(table).await;
         }
     }
-    unpin(&process.logs, "released").await.unwrap();
+    unpin(&process.writer, "released").await.unwrap();
     table
 }
 
@@ -120,7 +120,7 @@ async fn a_frozen_cleaner_wakes_to_delete_nothing_that_has_come_back_into_use() 
             sleep(MINUTE * 2).await;
             let requests = cleaner.freeze_at(step, MINUTE * 3);
             let vacuum =
-                tokio::spawn(async move { vacuum_table(&cleaner.logs, table, options).await });
+                tokio::spawn(async move { vacuum_table(&cleaner.writer, table, options).await });
             sleep(SECOND).await;
 
             // Each of these needs what the cleaner may be about to delete.
@@ -128,7 +128,7 @@ async fn a_frozen_cleaner_wakes_to_delete_nothing_that_has_come_back_into_use() 
             allowed(other.pin("late", table, 4, HOUR * 9).await);
             let held = pins(&other.logs).await.unwrap()["held"].tables["t"].1;
             other.restore(table, held).await.unwrap();
-            unpin(&other.logs, "held").await.unwrap();
+            unpin(&other.writer, "held").await.unwrap();
             other.append(table).await.unwrap();
             sleep(MINUTE * 2).await;
             if has_rival {
@@ -159,11 +159,11 @@ async fn act(process: &Process, tables: [TableId; 2]) -> Result<()> {
         5 => process.restore(table, old).await.map(drop),
         6 => {
             let other = edit(tables[1], adding(process.upload(tables[1]).await?), None);
-            process.logs.commit(vec![process.restoring(table, old).await?, other]).await.map(drop)
+            process.writer.commit(vec![process.restoring(table, old).await?, other]).await.map(drop)
         }
         7 => process.pin(&format!("pin{}", random(3)), table, old, SECOND * 60).await.map(drop),
-        8 => unpin(&process.logs, &name).await,
-        _ => vacuum_table(&process.logs, table, Options { dry_run: false, full: random(3) == 0 })
+        8 => unpin(&process.writer, &name).await,
+        _ => vacuum_table(&process.writer, table, Options { dry_run: false, full: random(3) == 0 })
             .await
             .map(drop),
     }

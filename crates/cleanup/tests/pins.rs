@@ -27,7 +27,7 @@ async fn a_pinned_version_can_be_read_pinned_again_and_restored_after_its_log_is
     process.pin("first", table, version, HOUR * 2).await.unwrap();
     process.compact(table).await.unwrap();
     sleep(HOUR).await;
-    assert_eq!(vacuum_table(&process.logs, table, FULL).await.unwrap().data_files, 0);
+    assert_eq!(vacuum_table(&process.writer, table, FULL).await.unwrap().data_files, 0);
 
     process.pin("second", table, version, HOUR * 9).await.unwrap();
     sleep(HOUR * 2).await;
@@ -46,7 +46,7 @@ async fn a_pinned_version_can_be_read_pinned_again_and_restored_after_its_log_is
     ));
 
     reader.restore(table, version).await.unwrap();
-    unpin(&process.logs, "second").await.unwrap();
+    unpin(&process.writer, "second").await.unwrap();
     assert_eq!(process.vacuum(table).await.data_files, 0);
     sleep(HOUR).await;
     assert_eq!(process.vacuum(table).await.data_files, 1);
@@ -65,13 +65,13 @@ async fn releasing_a_pin_frees_only_what_nothing_else_holds() {
     sleep(HOUR).await;
     process.vacuum(table).await;
     for (name, freed) in [("nine", 6), ("three", 3)] {
-        unpin(&process.logs, name).await.unwrap();
+        unpin(&process.writer, name).await.unwrap();
         assert_eq!(process.vacuum(table).await.data_files, freed);
         process.verify(table).await.unwrap();
     }
     world.assert_no_garbage(table).await;
     assert_eq!(world.keys(table, "checkpoints/").await.len(), 2, "a root and the dead rows");
-    assert!(matches!(unpin(&process.logs, "nine").await, Err(Error::NotFound(_))));
+    assert!(matches!(unpin(&process.writer, "nine").await, Err(Error::NotFound(_))));
 }
 
 #[tokio::test(start_paused = true)]
@@ -82,7 +82,7 @@ async fn a_view_whose_checkpoint_was_retired_is_pinned_from_a_newer_one() {
     let stale = process.logs.view(table, Target::Latest).await.unwrap();
     sleep(HOUR).await;
     world.process().vacuum(table).await;
-    pin(&process.logs, "late", &[("t".to_owned(), stale)].into(), HOUR * 9).await.unwrap();
+    pin(&process.writer, "late", &[("t".to_owned(), stale)].into(), HOUR * 9).await.unwrap();
     let head = process.logs.log(table).refresh().await.unwrap();
     assert!(head.state.table.pin_on(version).unwrap().base >= head.state.fence.checkpoint);
     process.compact(table).await.unwrap();
@@ -103,7 +103,7 @@ async fn a_pin_that_cannot_be_made_leaves_nothing_held() {
         [("t".to_owned(), view(table, 2).await), ("other".to_owned(), view(other, 0).await)].into();
     sleep(HOUR).await;
     process.vacuum(table).await;
-    assert!(matches!(pin(&process.logs, "p", &views, HOUR).await, Err(Error::Expired(_))));
+    assert!(matches!(pin(&process.writer, "p", &views, HOUR).await, Err(Error::Expired(_))));
     assert!(process.logs.log(other).refresh().await.unwrap().state.table.pins.is_empty());
 
     assert!(matches!(process.pin("../p", other, 0, HOUR).await, Err(Error::InvalidInput(_))));

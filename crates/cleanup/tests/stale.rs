@@ -14,8 +14,9 @@ use ledgerline_cleanup::{Options, vacuum_lake, vacuum_table};
 use ledgerline_format::{
     Board, Change, Definition, Error, Operation, Result, TableId, Version, codec, layout,
 };
-use ledgerline_log::{Floors, Target, Via};
+use ledgerline_log::{Floors, Target};
 use ledgerline_manifest::{attach_ids, attach_keys};
+use ledgerline_relay::Via;
 use tokio::time::{sleep, timeout};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -50,9 +51,9 @@ async fn append_across_a_purge(earlier: u64) -> (Process, TableId, Result<Versio
     let purge = async {
         sleep(SECOND).await;
         assert_eq!(other.logs.view(table, Target::Latest).await.unwrap().mark.version, earlier + 1);
-        other.logs.drop_table("t").await.unwrap();
+        other.writer.drop_table("t").await.unwrap();
         sleep(SECOND * 5).await;
-        assert_eq!(vacuum_lake(&other.logs, FULL, |_, _| {}).await.unwrap().tables_purged, 1);
+        assert_eq!(vacuum_lake(&other.writer, FULL, |_, _| {}).await.unwrap().tables_purged, 1);
         assert!(writer.logs.view(table, Target::Latest).await.is_err());
     };
     let (outcome, ()) = tokio::join!(writer.append(table), purge);
@@ -148,7 +149,7 @@ async fn a_checkpoint_whose_sets_are_gone_has_only_been_outrun() {
     sleep(MINUTE).await;
     other.vacuum(table).await;
 
-    assert_eq!(slow.logs.checkpoint(&log, &head).await, Ok(None));
+    assert_eq!(slow.writer.checkpoint(&log, &head).await, Ok(None));
 }
 
 #[tokio::test(start_paused = true)]
@@ -173,7 +174,7 @@ async fn a_pinned_version_is_read_when_the_floor_is_newer_than_the_head() {
     other.pin("p", table, pinned, HOUR * 9).await.unwrap();
     other.append(table).await.unwrap();
     let log = other.logs.log(table);
-    other.logs.checkpoint(&log, &log.refresh().await.unwrap()).await.unwrap();
+    other.writer.checkpoint(&log, &log.refresh().await.unwrap()).await.unwrap();
     sleep(HOUR * 2).await;
     other.append(table).await.unwrap();
 
@@ -198,7 +199,7 @@ async fn a_slow_dry_run_does_not_look_for_a_pin_that_another_cleaner_has_swept()
         sleep(MINUTE).await;
 
         let requests = slow.freeze_at(step, MINUTE);
-        let dry_run = vacuum_table(&slow.logs, table, Options { dry_run: true, full: false });
+        let dry_run = vacuum_table(&slow.writer, table, Options { dry_run: true, full: false });
         let (outcome, _) = tokio::join!(dry_run, async {
             sleep(SECOND).await;
             other.vacuum(table).await
@@ -261,7 +262,7 @@ async fn history_from_before_every_indexed_checkpoint_has_expired_and_is_not_dam
     let log = writer.logs.log(table);
     for _ in 0..70 {
         writer.append(table).await.unwrap();
-        writer.logs.checkpoint(&log, &log.refresh().await.unwrap()).await.unwrap();
+        writer.writer.checkpoint(&log, &log.refresh().await.unwrap()).await.unwrap();
     }
     sleep(HOUR).await;
     writer.vacuum(table).await;
@@ -286,7 +287,7 @@ async fn a_writer_that_waits_behind_a_trimmed_part_learns_from_the_board_that_th
     other.faulty.script(|_, key| key.starts_with("lake/log").then_some(Fault::Stall(SECOND / 4)));
     let log = world.process().logs.log(tables[0]);
     let (saved, ()) = tokio::join!(
-        other.logs.commit(vec![edit(tables[0], alter, Some(0)), edit(tables[1], append, None)]),
+        other.writer.commit(vec![edit(tables[0], alter, Some(0)), edit(tables[1], append, None)]),
         async {
             while log.refresh().await.unwrap().state.undecided().all(|it| it.since == 0) {
                 sleep(SECOND / 20).await;

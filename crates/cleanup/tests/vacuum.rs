@@ -11,7 +11,8 @@ use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
 use ledgerline_cleanup::{Options, Report, vacuum_lake, vacuum_lake_log, vacuum_table};
 use ledgerline_format::{Change, Error, Location, LogId, Operation, layout};
-use ledgerline_log::{Target, Via};
+use ledgerline_log::Target;
+use ledgerline_relay::Via;
 use tokio::time::sleep;
 
 #[tokio::test(start_paused = true)]
@@ -52,7 +53,7 @@ async fn a_quiet_table_gets_all_its_space_back_as_a_dry_run_foretold() {
 
         let (cleaner, before) = (world.process(), world.keys_under("").await);
         let dry = Options { dry_run: true, full: false };
-        let foretold = vacuum_lake(&cleaner.logs, dry, |_, _| {}).await.unwrap();
+        let foretold = vacuum_lake(&cleaner.writer, dry, |_, _| {}).await.unwrap();
         let counts = cleaner.faulty.take_counts();
         assert_eq!(
             (counts.puts + counts.creates + counts.deletes, world.keys_under("").await),
@@ -133,7 +134,7 @@ async fn foreign_files_go_by_their_dates_and_imported_or_unknown_ones_never() {
     sleep(HOUR * 2).await;
     put("foreign/young").await;
 
-    let report = vacuum_table(&process.logs, table, FULL).await.unwrap();
+    let report = vacuum_table(&process.writer, table, FULL).await.unwrap();
     assert_eq!((report.data_files, report.orphan_files), (1, 1));
     let left = world.keys(table, "").await.join(" ");
     for kept in ["foreign/live", "foreign/young", "notes.txt", "imported"] {
@@ -152,7 +153,10 @@ async fn a_restore_keeps_the_files_that_it_brings_back() {
     process.restore(table, first).await.unwrap();
     sleep(MINUTE * 2).await;
     for (data_files, wait) in [(0, HOUR), (1, Duration::ZERO)] {
-        assert_eq!(vacuum_table(&process.logs, table, FULL).await.unwrap().data_files, data_files);
+        assert_eq!(
+            vacuum_table(&process.writer, table, FULL).await.unwrap().data_files,
+            data_files
+        );
         process.verify(table).await.unwrap();
         sleep(wait).await;
     }
@@ -200,7 +204,7 @@ async fn a_read_error_stops_the_run_before_it_deletes() {
     let pin = process.logs.log(table).refresh().await.unwrap().state.table.pin_on(version).cloned();
     let snapshot = pin.unwrap().snapshot.to_string();
     cleaner.faulty.script(move |_, key| key.ends_with(&snapshot).then_some(Fault::Rejected));
-    assert!(vacuum_table(&cleaner.logs, table, FULL).await.is_err());
+    assert!(vacuum_table(&cleaner.writer, table, FULL).await.is_err());
     assert_eq!(cleaner.faulty.take_counts().deletes, 0);
 }
 
@@ -211,8 +215,9 @@ async fn a_dropped_table_goes_when_its_retention_and_its_pins_are_over() {
     let table = process.create("t", HOUR, MINUTE).await;
     let version = process.append(table).await.unwrap();
     process.pin("held", table, version, HOUR * 3).await.unwrap();
-    process.logs.drop_table("t").await.unwrap();
-    let vacuum = async || vacuum_lake(&process.logs, Options::default(), |_, _| {}).await.unwrap();
+    process.writer.drop_table("t").await.unwrap();
+    let vacuum =
+        async || vacuum_lake(&process.writer, Options::default(), |_, _| {}).await.unwrap();
     for _ in 0..2 {
         assert_eq!(vacuum().await.tables_purged, 0);
         assert_eq!(world.process().files(table, Target::Version(version)).await.unwrap().len(), 1);
@@ -228,7 +233,7 @@ async fn a_dropped_table_goes_when_its_retention_and_its_pins_are_over() {
 
     // A writer that slept through it all is refused, and a full sweep finds what it left.
     assert!(matches!(process.append(table).await, Err(Error::NotFound(_))));
-    vacuum_lake_log(&process.logs, FULL).await.unwrap();
+    vacuum_lake_log(&process.writer, FULL).await.unwrap();
     assert_eq!(world.keys(table, "").await.len(), 2);
 }
 
@@ -237,9 +242,9 @@ async fn a_table_whose_creation_failed_leaves_only_a_floor() {
     let world = World::new(1);
     let process = world.process();
     let table = process.create("t", HOUR, HOUR).await;
-    assert!(process.logs.create_table("t", definition(HOUR, HOUR)).await.is_err());
+    assert!(process.writer.create_table("t", definition(HOUR, HOUR)).await.is_err());
     let strays = async || {
-        vacuum_lake_log(&process.logs, FULL).await.unwrap();
+        vacuum_lake_log(&process.writer, FULL).await.unwrap();
         let mut keys = world.keys_under("tables/").await;
         keys.retain(|key| !key.contains(&table.to_string()));
         keys
@@ -256,12 +261,13 @@ async fn a_table_has_a_day_to_write_its_first_rows() {
         let world = World::new(1);
         let (process, cleaner) = (world.process(), world.process());
         process.create("other", HOUR, HOUR).await;
-        let table = process.logs.reserve_table().await.unwrap();
+        let table = process.writer.reserve_table().await.unwrap();
         let files = vec![process.upload(table).await.unwrap()];
         sleep(HOUR * hours).await;
-        vacuum_lake_log(&cleaner.logs, FULL).await.unwrap();
+        vacuum_lake_log(&cleaner.writer, FULL).await.unwrap();
 
-        let created = process.logs.create_table_at(table, "t", definition(HOUR, HOUR), files).await;
+        let created =
+            process.writer.create_table_at(table, "t", definition(HOUR, HOUR), files).await;
         assert_eq!(created.is_ok(), is_in_time, "{created:?}");
         assert_eq!(cleaner.logs.table_id("t").await.is_ok(), is_in_time);
         let data = world.keys_under(&format!("tables/{table}/data/")).await;
@@ -299,13 +305,13 @@ async fn a_table_that_never_got_its_name_is_cleaned_away_and_one_that_did_is_not
 async fn first_rows_that_lose_their_name_are_cleaned_away() {
     let world = World::new(1);
     let process = world.process();
-    let table = process.logs.reserve_table().await.unwrap();
+    let table = process.writer.reserve_table().await.unwrap();
     let files = vec![process.upload(table).await.unwrap()];
     let winner = process.create("t", HOUR, HOUR).await;
-    let lost = process.logs.create_table_at(table, "t", definition(HOUR, HOUR), files).await;
+    let lost = process.writer.create_table_at(table, "t", definition(HOUR, HOUR), files).await;
     assert!(matches!(lost, Err(Error::AlreadyExists(_))), "{lost:?}");
     sleep(HOUR * 3).await;
-    vacuum_lake_log(&process.logs, FULL).await.unwrap();
+    vacuum_lake_log(&process.writer, FULL).await.unwrap();
     assert_eq!(world.keys_under(&format!("tables/{table}/data/")).await, [""; 0]);
     assert_eq!(process.logs.table_id("t").await, Ok(winner));
 }
@@ -326,7 +332,7 @@ async fn trimming_the_lake_log_does_not_lose_a_verdict_that_a_table_never_noted(
         (is_decided && verb == Verb::Create && key.starts_with("tables/"))
             .then_some(Fault::Stall(HOUR * 20))
     });
-    tokio::spawn(async move { driver.logs.commit(edits).await });
+    tokio::spawn(async move { driver.writer.commit(edits).await });
     for name in 0..20 {
         sleep(MINUTE).await;
         process.create(&format!("t{name}"), HOUR, HOUR).await;
@@ -334,7 +340,7 @@ async fn trimming_the_lake_log_does_not_lose_a_verdict_that_a_table_never_noted(
     sleep(HOUR).await;
     assert_eq!(process.logs.log(tables[0]).refresh().await.unwrap().state.undecided().count(), 1);
 
-    vacuum_lake_log(&world.process().logs, Options::default()).await.unwrap();
+    vacuum_lake_log(&world.process().writer, Options::default()).await.unwrap();
     assert!(world.keys_under("lake/log/").await.len() < 12);
     let reader = world.process();
     for table in tables {
@@ -360,10 +366,10 @@ async fn a_position_that_a_paused_committer_holds_stays_occupied() {
     other.vacuum(table).await;
     assert!(world.keys(table, "log/").await.contains(&held));
 
-    other.logs.drop_table("t").await.unwrap();
+    other.writer.drop_table("t").await.unwrap();
     sleep(HOUR).await;
     for _ in 0..2 {
-        vacuum_lake_log(&other.logs, FULL).await.unwrap();
+        vacuum_lake_log(&other.writer, FULL).await.unwrap();
         assert_eq!(world.keys(table, "log/").await, [held.as_str()]);
     }
 }

@@ -20,7 +20,7 @@ async fn every_object_that_is_altered_or_lost_is_named() {
     }
     process.pin("p", table, 4, HOUR).await.unwrap();
     process.compact(table).await.unwrap();
-    process.logs.close().await;
+    process.writer.close().await;
     let sound = world.process().verify(table).await.unwrap();
     assert_eq!((sound.commits, sound.files, sound.pins), (17, 13, 1));
 
@@ -57,7 +57,7 @@ async fn an_intact_checkpoint_that_disagrees_with_the_log_is_named() {
     for _ in 0..20 {
         process.append(table).await.unwrap();
     }
-    process.logs.close().await;
+    process.writer.close().await;
     let log = world.process().logs.log(table);
     let checkpoint = log.refresh().await.unwrap().state.checkpoints.iter().next().unwrap();
     let root =

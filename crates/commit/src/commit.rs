@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
     Action, Answer, Basis, Change, CommitId, DataFile, Definition, Ending, Error, Filter, LogId,
-    Mark, Naming, Operation, Refusal, Request, Result, TableId, Transaction, Write,
+    Mark, Naming, Operation, Refusal, Request, Result, TableId, Time, Transaction, Write,
 };
 use ledgerline_log::check_name;
 use ledgerline_manifest::{detach_large_sets, holds_large_sets};
@@ -141,7 +141,8 @@ impl Writer {
     pub async fn record(&self, log: LogId, action: Action) -> Result<Result<Mark, Refusal>> {
         self.objects().prepare_to_write().await?;
         let id = self.0.clients.begin(self.objects());
-        let request = Request::Write(Write { id, action, basis: None, part: None });
+        let request =
+            Request::Write(Write { id, action, basis: None, part: None, after: Time::default() });
         let answer = timeout(self.options().timeout, self.ask(log, request));
         let outcome = match answer.await.map_err(|_| timed_out())?? {
             Answer::Saved(mark) => Ok(mark),
@@ -170,6 +171,7 @@ impl Writer {
             let (id, ending) = self.send(&edits, naming.clone(), deadline).await?;
             match ending {
                 Ending::Saved(marks) => {
+                    marks.iter().for_each(|mark| self.logs().observed().note(mark.time));
                     self.move_label(naming.as_ref()).await;
                     return Ok(Saved { id, marks, replayed: false });
                 }
@@ -220,7 +222,8 @@ impl Writer {
             let action = edit.change.clone().map_or(Action::Nothing, Action::Change);
             (edit.table, action, edit.basis.clone())
         });
-        let txn = Transaction { id: request, writes: writes.collect(), naming };
+        let after = self.logs().observed().newest();
+        let txn = Transaction { id: request, writes: writes.collect(), naming, after };
         let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);
         let id = CommitId { table: changed.table, request, is_versioned: changed.change.is_some() };
 
@@ -248,7 +251,8 @@ impl Writer {
         let ([(table, action, basis)], None) = (txn.writes.as_slice(), &txn.naming) else {
             return self.transact(txn, delivery).await;
         };
-        let write = Write { id: txn.id, action: action.clone(), basis: basis.clone(), part: None };
+        let (action, basis) = (action.clone(), basis.clone());
+        let write = Write { id: txn.id, action, basis, part: None, after: txn.after };
         let answer = self.submit((*table).into(), Request::Write(write), delivery).await?;
         Ok(Ending::of(&[answer]).unwrap_or(Ending::Forgotten))
     }

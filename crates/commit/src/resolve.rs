@@ -26,7 +26,10 @@ impl Writer {
         }
         let withdraw = self.ask(id.table.into(), Request::Withdraw(id.request));
         match timeout(self.options().timeout, withdraw).await.map_err(|_| timed_out())?? {
-            Answer::Saved(mark) => Ok(Some(mark)),
+            Answer::Saved(mark) => {
+                self.logs().observed().note(mark.time);
+                Ok(Some(mark))
+            }
             Answer::Refused(_) => Ok(None),
             _ => self.find_request(id).await,
         }

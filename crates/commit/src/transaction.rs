@@ -115,7 +115,8 @@ impl Writer {
         let part = Part { attempt, since, tables: tables.clone() };
         let began = Instant::now();
         let answers = try_join_all(txn.writes.iter().cloned().map(|(table, action, basis)| {
-            let write = Write { id: txn.id, action, basis, part: Some(part.clone()) };
+            let write =
+                Write { id: txn.id, action, basis, part: Some(part.clone()), after: txn.after };
             self.submit(table.into(), Request::Write(write), delivery)
         }))
         .await?;

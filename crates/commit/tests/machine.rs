@@ -62,7 +62,8 @@ impl World {
             _ => {
                 // Mostly the newest, so that the older ones can grow very late.
                 let newest = self.pending.len() - 1;
-                let index = if dice.random_bool(0.7) { newest } else { dice.random_range(0..=newest) };
+                let index =
+                    if dice.random_bool(0.7) { newest } else { dice.random_range(0..=newest) };
                 let pending = self.pending.remove(index);
                 self.happen(pending, dice.random_bool(0.15));
             }
@@ -171,7 +172,8 @@ impl World {
     }
 
     fn records_of(&self, client: u64) -> usize {
-        let is_its = |it: &&Record| matches!(it, Record::Accepted { id, .. } if id.client.0 == client);
+        let is_its =
+            |it: &&Record| matches!(it, Record::Accepted { id, .. } if id.client.0 == client);
         self.truth.iter().flat_map(|segment| &segment.records).filter(is_its).count()
     }
 }
@@ -182,7 +184,13 @@ fn id(client: u64) -> RequestId {
 
 fn request(client: u64) -> Request {
     let action = format::Action::Nothing;
-    Request::Write(Write { id: id(client), action, basis: None, part: None })
+    Request::Write(Write {
+        id: id(client),
+        action,
+        basis: None,
+        part: None,
+        after: Time::default(),
+    })
 }
 
 #[test]
@@ -196,7 +204,8 @@ fn no_order_of_events_loses_or_doubles_a_commit() {
         (0..300).for_each(|_| world.step(dice));
         met.append(&mut world.met);
     }
-    let rare = ["a put lands after it has failed", "a trimmed position is written again", "an answer"];
+    let rare =
+        ["a put lands after it has failed", "a trimmed position is written again", "an answer"];
     assert_eq!(Vec::from_iter(met), rare);
 }
 

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use ledgerline_format::{Error, Result};
-use ledgerline_log::relay::roster;
+use ledgerline_relay::roster;
 use reqwest::{Client, StatusCode, Url, redirect};
 use serde::Serialize;
 

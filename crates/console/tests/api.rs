@@ -2,9 +2,6 @@
 
 #![allow(clippy::unwrap_used, reason = "tests")]
 
-#[path = "../../log/tests/world/mod.rs"]
-mod world;
-
 use std::future::pending;
 use std::sync::Arc;
 
@@ -12,14 +9,14 @@ use axum::routing::get;
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Faults, Faulty};
 use ledgerline_bucket::{Env, Memory, Objects, Policy};
+use ledgerline_commit::Options;
 use ledgerline_console::{Args, Console, Subject};
 use ledgerline_format::{Change, Token};
-use ledgerline_log::relay::Relay;
-use ledgerline_log::{Logs, Options};
+use ledgerline_relay::{Member, Relay, Via};
+use ledgerline_scenarios::Process;
 use ledgerline_serve::Listen;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde_json::{Value, json};
-use world::Process;
 
 const TOKEN: &str = "correct-horse-battery";
 
@@ -34,11 +31,11 @@ impl Lake {
         let bucket = Faulty::new(self.0.clone(), Env::system(), Faults::default());
         let policy = Policy { hedge: false, ..Policy::default() };
         let objects = Objects::new(bucket.clone(), Env::system(), policy);
-        Process { logs: Logs::new(objects, Options::default()), bucket }
+        Process::new(objects, bucket, Via::Auto, None)
     }
 
     async fn console(&self, token: Option<&str>, endpoints: Vec<String>) -> Viewer {
-        let Process { logs, bucket } = self.process();
+        let Process { logs, bucket, .. } = self.process();
         let args = Args { listen: Listen::loopback(), token: token.map(String::from) };
         let subject = Subject { uri: "memory:".to_owned(), logs, endpoints };
         let console = Console::bind(subject, args).await.unwrap();
@@ -84,7 +81,7 @@ async fn it_tells_of_a_table_and_writes_nothing() {
         let token = Some(Token { name: "scanner".to_owned(), epoch: 0, sequence });
         let mut change = Change { token, ..writer.staged(a).await };
         change.add[0].bytes = 1 << 20;
-        writer.logs.commit(vec![world::edit(a, change)]).await.unwrap();
+        writer.writer.commit(vec![ledgerline_scenarios::edit(a, change)]).await.unwrap();
     }
     let viewer = lake.console(None, Vec::new()).await;
 
@@ -154,11 +151,12 @@ async fn it_asks_relays_and_store_nodes_for_their_health() {
         tokio::spawn(server.run(axum::Router::new().route("/health", get(code)), pending()));
     }
     let lake = Lake::new();
-    let objects = lake.process().logs.objects().clone();
-    let wires = Arc::new(world::Wires::default());
-    let relay = Relay::new(objects.clone(), Options::default(), wires, &urls[0]);
+    let logs = lake.process().logs;
+    let wires = Arc::new(ledgerline_scenarios::Wires::default());
+    let me = Member { address: urls[0].clone(), public_key: [0; 32] };
+    let relay = Relay::new(logs.clone(), Options::default(), wires, me);
     tokio::spawn(async move { relay.run().await });
-    while ledgerline_log::relay::roster(&objects).await.unwrap().is_empty() {
+    while ledgerline_relay::roster(logs.objects()).await.unwrap().is_empty() {
         tokio::task::yield_now().await;
     }
     urls.push("http://user:secret@127.0.0.1:1/path".to_owned());

@@ -1,9 +1,8 @@
 //! The part of a state that describes a table. It lists no files.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet, Vector};
+use imbl::{OrdMap, OrdSet};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -31,27 +30,15 @@ struct Origin {
     numbers: RoaringBitmap,
 }
 
-/// How many imports a table remembers.
-const IMPORTS: usize = 256;
-
-/// A commit that imported files. It still tells which they were once they have been rewritten.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Import {
-    /// The commit.
-    pub version: Version,
-    /// The ids that its files got.
-    pub files: Range<FileId>,
-}
-
 /// A table as of its last commit.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Table {
     /// What the lake calls it, as its own log has noted.
     #[serde(default)]
     pub name: Option<Arc<str>>,
-    /// The lake position of the verdict that gave it that name.
+    /// The time of the verdict that gave it that name.
     #[serde(default)]
-    pub named_at: Position,
+    pub named_at: Time,
     /// The last commit.
     pub mark: Mark,
     /// None until the table is created.
@@ -66,9 +53,6 @@ pub struct Table {
     pub last_rewrite: Version,
     /// The commits that are restores, from [`Swept::oldest`] on.
     pub restores: OrdSet<Version>,
-    /// The last imports that no restore has undone, oldest first.
-    #[serde(default, skip_serializing_if = "Vector::is_empty")]
-    pub imports: Vector<Import>,
     /// The named writers.
     pub streams: OrdMap<String, Stream>,
     /// The pins in force, by id.
@@ -92,6 +76,11 @@ impl Table {
     /// Whether it has been created and not dropped.
     pub fn exists(&self) -> bool {
         self.definition.is_some() && !self.dropped
+    }
+
+    /// Whether it has had this name ever since a time.
+    pub fn was_named(&self, name: &str, since: Time) -> bool {
+        self.name.as_deref() == Some(name) && self.named_at <= since
     }
 
     /// A pin in force on this version.
@@ -125,7 +114,6 @@ impl Table {
         self.mark = mark;
         self.note_files(&change);
         self.note_effects(request, &change);
-        self.note_imports(change.operation, first_file..self.next_file);
         Commit { mark, request, tables, change, first_file, first_row }
     }
 
@@ -169,17 +157,6 @@ impl Table {
             self.restores.insert(version);
         }
         self.dropped |= change.operation == Operation::Drop;
-    }
-
-    fn note_imports(&mut self, operation: Operation, files: Range<FileId>) {
-        match operation {
-            Operation::Import => {
-                self.imports.push_back(Import { version: self.mark.version, files });
-                self.imports = self.imports.skip(self.imports.len().saturating_sub(IMPORTS));
-            }
-            Operation::Restore(version) => self.imports.retain(|import| import.version <= version),
-            _ => {}
-        }
     }
 
     pub(crate) fn release(&mut self, pin: u64) {

@@ -48,8 +48,12 @@ impl Listing {
 impl Catalog {
     pub async fn listing(&self, when: &When) -> Result<Listing> {
         let names = self.lake.logs().lake().refresh().await?.state.catalog.clone();
-        let When::Pinned(name) = when else {
-            return Ok(Listing { tables: names.names.keys().cloned().collect(), names });
+        let name = match when {
+            When::Pinned(name) => name,
+            When::At(target) => {
+                let tables = names.names_at(target.time())?.keys().cloned().collect();
+                return Ok(Listing { tables, names });
+            }
         };
         let pin = self.lake.pins().await?.into_iter().find(|pin| pin.name == *name);
         let pin = pin.ok_or_else(|| Failure::NoNamespace(format!("there is no pin {name:?}")))?;
@@ -122,10 +126,10 @@ impl Catalog {
                 return Err(invalid(format!("properties may take {MOST_PROPERTY_BYTES} bytes")));
             }
             let action = Action::Namespace(NamespaceEdit { name, from: from.clone(), to });
-            match self.lake.logs().record(LogId::Lake, action).await? {
+            match self.lake.writer().record(LogId::Lake, action).await? {
                 Ok(_) => return Ok(from.unwrap_or_default()),
                 Err(Refusal::Outrun) => {}
-                Err(refusal) => return Err(ledgerline_log::explain("the lake", refusal).into()),
+                Err(refusal) => return Err(ledgerline_commit::explain("the lake", refusal).into()),
             }
         }
         Err(Error::Unavailable("others keep changing the namespace; try again".to_owned()).into())

@@ -62,7 +62,7 @@ enum Done {
     Post(Vec<u64>, Option<Slot>),
     ReadBoard(Instant, Result<Option<Board>>),
     /// A damaged post has no requests.
-    Poll(Slot, Option<Post>),
+    Poll(Slot, Result<Option<Post>>),
     Coordination(RequestId, Option<Ending>),
     WriteBoard,
 }
@@ -391,17 +391,19 @@ impl Station {
             let key = layout::inbox_slot(self.log, lane, slot);
             self.start(async move {
                 let post = match objects.read::<Post>(&key, Haste::Idle).await {
-                    Ok(post) => post,
-                    Err(Error::Corrupt { .. }) => Some(Post::default()),
-                    Err(_) => None,
+                    Err(Error::Corrupt { .. }) => Ok(Some(Post::default())),
+                    Err(Error::Unavailable(_)) => Ok(None),
+                    post => post,
                 };
                 Done::Poll((lane, slot), post)
             });
         }
     }
 
-    fn polled(&mut self, slot: Slot, post: Option<Post>) {
+    fn polled(&mut self, slot: Slot, post: Result<Option<Post>>) {
         self.leader.polled(slot.0);
+        // A refusal takes so long to confirm that the polls would never all be back, to show a lull.
+        let Ok(post) = post else { return self.stop_leading() };
         // While it is winning the log back, its last segment is not the tip.
         let leads = self.committer.wrote_tip() || self.leader.is_on();
         let is_wanted = |_: &Post| leads && !self.writer.is_closing() && !self.is_following();

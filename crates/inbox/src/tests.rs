@@ -1,7 +1,7 @@
 use ledgerline_bucket::{Env, Memory, Objects, Policy};
 use ledgerline_commit::{Local, Options};
 use ledgerline_format::{
-    Action, ClientId, Part, Position, Ruling, TableId, TxnId, Verdict, Write,
+    Action, ClientId, Part, Position, Ruling, TableId, Time, TxnId, Verdict, Write,
 };
 use ledgerline_log::Logs;
 use ledgerline_manifest::Shape;
@@ -52,7 +52,13 @@ impl Station {
 
     fn nothing(&self) -> Request {
         let id = self.new_txn().request;
-        Request::Write(Write { id, action: Action::Nothing, basis: None, part: None })
+        Request::Write(Write {
+            id,
+            action: Action::Nothing,
+            basis: None,
+            part: None,
+            after: Time::default(),
+        })
     }
 
     async fn stored_board(&self) -> Board {
@@ -76,7 +82,13 @@ async fn a_writer_that_saw_a_board_late_can_close_with_verdicts_unnoted() {
     let mut station = station().await;
     let txn = station.new_txn();
     let part = Some(Part { attempt: 0, since: 0, tables: [TableId(1)].into() });
-    let write = Write { id: txn.request, action: Action::Nothing, basis: None, part };
+    let write = Write {
+        id: txn.request,
+        action: Action::Nothing,
+        basis: None,
+        part,
+        after: Time::default(),
+    };
     station.settle(Request::Write(write)).await;
 
     // A read of the board that began before it won ends only now.

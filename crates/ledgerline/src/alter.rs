@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field};
+use ledgerline_commit::Edit;
 use ledgerline_data::evolve;
 use ledgerline_format::{Basis, Change};
-use ledgerline_log::Edit;
 
 use crate::{Commit, Definition, Error, Isolation, Operation, Reason, Result, Table};
 
@@ -69,7 +69,7 @@ impl Table {
         let redefines = change.definition.is_some();
         let change = Some(Arc::new(Change { token: self.token.clone(), ..change }));
         let edit = Edit { table: self.id, name: self.name().to_owned(), change, basis };
-        let result = self.lake.logs().commit(vec![edit]).await;
+        let result = self.lake.writer().commit(vec![edit]).await;
         if redefines && result.is_ok() || result.as_ref().is_err_and(is_out_of_date) {
             self.learn_definition().await;
         }

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use arrow::datatypes::Schema;
 use ledgerline_bucket::{Bucket, Env, Lobby, Objects, Policy};
+use ledgerline_commit::Writer;
 use ledgerline_data::{Folder, Shape, Source, define};
 use ledgerline_format::Location;
 use ledgerline_log::Logs;
-use ledgerline_log::relay::Network;
+use ledgerline_relay::{Network, Router};
 
 use crate::import::Outside;
 use crate::stage::Stager;
@@ -46,16 +47,16 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        let log = ledgerline_log::Options::default();
+        let commit = ledgerline_commit::Options::default();
         Self {
             storage_options: BTreeMap::new(),
             allow_imports: None,
-            via: log.via,
-            timeout: log.timeout,
+            via: Via::default(),
+            timeout: commit.timeout,
             hedge: Policy::default().hedge,
-            checkpoint_every: log.checkpoint_every,
-            manifest_shape: log.manifest_shape,
-            network: log.network,
+            checkpoint_every: commit.checkpoint_every,
+            manifest_shape: ledgerline_manifest::Shape::USUAL,
+            network: None,
             lobby: None,
         }
     }
@@ -74,7 +75,8 @@ pub struct Lake(Arc<Shared>);
 struct Shared {
     /// Empty, or ends in a slash.
     uri: String,
-    logs: Logs,
+    writer: Writer,
+    router: Arc<Router>,
     outside: Outside,
 }
 
@@ -90,7 +92,7 @@ impl Lake {
         let objects = Objects::new(bucket, Env::system(), options.policy());
         options.lobby.get_or_insert_with(|| Lobby::shared(&uri));
         if options.network.is_none() && !uri.starts_with("memory:") {
-            options.network = Some(ledgerline_relay::Http::new(objects.clone()));
+            options.network = Some(ledgerline_relay::http::Http::new(objects.clone()));
         }
         Ok(Self::at(uri, objects, options))
     }
@@ -105,9 +107,10 @@ impl Lake {
         let objects = objects.sharing(options.lobby.unwrap_or_default());
         let timeout = timeout.min(LONGEST_TIMEOUT);
         let outside = Outside::new(options.allow_imports, options.storage_options);
-        let options =
-            ledgerline_log::Options { via, timeout, checkpoint_every, manifest_shape, network };
-        Self(Arc::new(Shared { uri, logs: Logs::new(objects, options), outside }))
+        let router = Router::new(objects.clone(), via, network);
+        let options = ledgerline_commit::Options { timeout, checkpoint_every, is_server: false };
+        let writer = Writer::new(Logs::new(objects, manifest_shape), router.clone(), options);
+        Self(Arc::new(Shared { uri, writer, router, outside }))
     }
 
     /// Where it lies, with a trailing slash. Empty for a lake made with [`Self::new`].
@@ -117,7 +120,17 @@ impl Lake {
 
     /// Its logs, for tools that work below the level of rows.
     pub fn logs(&self) -> &Logs {
-        &self.0.logs
+        self.0.writer.logs()
+    }
+
+    /// What commits to them, for the same tools.
+    pub fn writer(&self) -> &Writer {
+        &self.0.writer
+    }
+
+    /// How its commits reach a committer.
+    pub fn router(&self) -> &Router {
+        &self.0.router
     }
 
     /// Creates a table, whose version 0 is empty.
@@ -127,7 +140,7 @@ impl Lake {
         schema: &Schema,
         options: &TableOptions,
     ) -> Result<Table> {
-        let saved = self.logs().create_table(name, define(schema, options)?).await?;
+        let saved = self.writer().create_table(name, define(schema, options)?).await?;
         Ok(self.table_by_id(saved.id.table, name))
     }
 
@@ -141,10 +154,10 @@ impl Lake {
     ) -> Result<Table> {
         let definition = define(schema, options)?;
         self.require_free(name).await?;
-        let table = self.table_by_id(self.logs().reserve_table().await?, name);
+        let table = self.table_by_id(self.writer().reserve_table().await?, name);
         let stager = Stager::new(&table, Some(Shape::new(Arc::new(definition.clone())))).await?;
         let staged = stager.stage(rows.into(), |_, _| Ok(())).await?;
-        self.logs().create_table_at(table.id, name, definition, staged.files).await?;
+        self.writer().create_table_at(table.id, name, definition, staged.files).await?;
         Ok(table)
     }
 
@@ -175,22 +188,22 @@ impl Lake {
 
     /// Renames a table. Its history and its files stay as they are.
     pub async fn rename_table(&self, from: &str, to: &str) -> Result<()> {
-        self.logs().rename_table(from, to).await
+        self.writer().rename_table(from, to).await
     }
 
     /// Drops a table. Cleanup removes its files once its retention is over.
     pub async fn drop_table(&self, name: &str) -> Result<()> {
-        self.logs().drop_table(name).await
+        self.writer().drop_table(name).await
     }
 
     /// Settles an unknown outcome: the commit if it is saved, or None if it never will be.
     pub async fn resolve(&self, id: CommitId) -> Result<Option<Commit>> {
-        Ok(self.logs().resolve(id).await?.map(|mark| Commit::at(id, mark)))
+        Ok(self.writer().resolve(id).await?.map(|mark| Commit::at(id, mark)))
     }
 
     /// Waits for background work such as checkpoints. Skipping this loses nothing.
     pub async fn close(&self) {
-        self.logs().close().await;
+        self.writer().close().await;
     }
 
     /// Where to read a data file from.
@@ -217,7 +230,7 @@ impl Lake {
 
     /// Where a table's new data files go.
     pub async fn folder(&self, table: TableId) -> Result<Folder> {
-        let names = Arc::new(self.logs().data_names(table).await?);
+        let names = Arc::new(self.writer().data_names(table).await?);
         Ok(Folder { objects: self.logs().objects().clone(), table, names })
     }
 }

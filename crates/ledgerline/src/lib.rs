@@ -61,7 +61,8 @@ pub use ledgerline_format::{
     CommitId, Definition, Error, Isolation, LiveFile, Operation, Result, TableId, Time, Token,
     Version,
 };
-pub use ledgerline_log::{Target, Via};
+pub use ledgerline_log::Target;
+pub use ledgerline_relay::Via;
 pub use maintain::{MaintainReport, Maintainer};
 pub use pins::Pin;
 pub use provider::{from_datafusion, to_datafusion};

@@ -36,7 +36,7 @@ impl Snapshot {
     /// Keeps these versions readable and restorable for `lifetime`, even if a table is dropped.
     pub async fn pin(&self, name: &str, lifetime: Duration) -> Result<Pin> {
         let views = self.tables.iter().map(|(name, table)| (name.clone(), table.view.clone()));
-        let pin = cleanup::pin(self.lake.logs(), name, &views.collect(), lifetime).await?;
+        let pin = cleanup::pin(self.lake.writer(), name, &views.collect(), lifetime).await?;
         Ok(Pin::new(name.to_owned(), pin))
     }
 
@@ -54,7 +54,7 @@ impl Lake {
 
     /// Releases a pin. Later cleanup deletes what only it held.
     pub async fn unpin(&self, name: &str) -> Result<()> {
-        cleanup::unpin(self.logs(), name).await
+        cleanup::unpin(self.writer(), name).await
     }
 
     /// The snapshot that was pinned under a name: these of its tables, or all of them.

@@ -12,7 +12,7 @@ impl Table {
     ///
     /// Any number of these may run at once, beside any writers.
     pub async fn vacuum(&self, options: VacuumOptions) -> Result<VacuumReport> {
-        cleanup::vacuum_table(self.lake.logs(), self.id, options).await
+        cleanup::vacuum_table(self.lake.writer(), self.id, options).await
     }
 
     /// Checks the log, the checkpoints and the data files against each other, by reading them all.
@@ -42,7 +42,7 @@ impl Lake {
         options: VacuumOptions,
         progress: impl Fn(u64, u64),
     ) -> Result<VacuumReport> {
-        cleanup::vacuum_lake(self.logs(), options, progress).await
+        cleanup::vacuum_lake(self.writer(), options, progress).await
     }
 
     /// Checks the lake's own log, and then every table.

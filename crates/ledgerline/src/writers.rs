@@ -1,7 +1,7 @@
 //! Named writers, whose batches are saved exactly once.
 
+use ledgerline_commit::explain;
 use ledgerline_format::{Action, Refusal};
-use ledgerline_log::explain;
 use serde::Serialize;
 
 use crate::{Error, Result, Table, Version, invalid};
@@ -37,7 +37,7 @@ impl Table {
         for _ in 0..CLAIM_ATTEMPTS {
             let epoch = self.writer(name).await?.epoch.saturating_add(1);
             let claim = Action::Claim { name: name.to_owned(), epoch };
-            match self.lake.logs().record(self.id.into(), claim).await? {
+            match self.lake.writer().record(self.id.into(), claim).await? {
                 // The old instance may have saved more before the claim stopped it.
                 Ok(_) => return Ok(WriterState { epoch, ..self.writer(name).await? }),
                 Err(Refusal::Conflict(..)) => {}

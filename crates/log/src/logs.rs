@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Log;
+use crate::read::Observed;
 
 /// A log that nothing has used for this long is forgotten.
 const IDLE: Duration = Duration::from_secs(600);
@@ -23,6 +24,7 @@ pub struct Logs(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub objects: Objects,
     pub manifests: Manifests,
+    pub observed: Observed,
     /// The labels read by a process that has not read the lake log.
     pub labels: Mutex<BTreeMap<String, TableId>>,
     open: Mutex<Open>,
@@ -40,6 +42,7 @@ impl Logs {
         Self(Arc::new(Shared {
             manifests: Manifests::with_shape(objects.clone(), shape),
             objects,
+            observed: Observed::default(),
             labels: Mutex::default(),
             open: Mutex::new(Open { logs: BTreeMap::new(), pruned: Instant::now() }),
         }))
@@ -55,6 +58,11 @@ impl Logs {
         &self.0.manifests
     }
 
+    /// The newest commit that this process has made or read.
+    pub fn observed(&self) -> &Observed {
+        &self.0.observed
+    }
+
     /// One log. Makes no request.
     pub fn log(&self, id: impl Into<LogId>) -> Arc<Log> {
         let (id, now) = (id.into(), Instant::now());
@@ -63,7 +71,7 @@ impl Logs {
             open.pruned = now;
             open.logs.retain(|_, (log, used)| Arc::strong_count(log) > 1 || now - *used < IDLE);
         }
-        let new = || (Log::new(id, self.objects().clone()), now);
+        let new = || (Log::new(id, self.objects().clone(), self.0.observed.clone()), now);
         let (log, used) = open.logs.entry(id).or_insert_with(new);
         *used = now;
         log.clone()

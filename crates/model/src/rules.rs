@@ -10,14 +10,14 @@ use serde::Serialize;
 
 macro_rules! rules {
     ($($group:ident { $($(#[doc = $doc:literal])+ $rule:ident,)* })*) => {
-        /// One clause of R1 to R8, or of the conflict check.
+        /// One clause of R1 to R11, or of the conflict check.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
         pub enum Rule {
             $($($(#[doc = $doc])+ $rule,)*)*
         }
 
         impl Rule {
-            /// Which of R1 to R8 it belongs to, or P3 for the conflict check.
+            /// Which of R1 to R11 it belongs to, or P3 for the conflict check.
             pub fn group(self) -> &'static str {
                 match self {
                     $($(Self::$rule)|* => stringify!($group),)*
@@ -57,6 +57,10 @@ rules! {
     R2 {
         /// The log accepts no new file that began before the fence.
         FenceRefusesFiles,
+        /// A fence is refused unless it was chosen by the definition in force.
+        FenceNamesDefinition,
+        /// A fence waits while a new definition is queued.
+        FenceWaitsForDefinition,
         /// A cleaner's fence is in the log before it deletes.
         FenceBeforeDelete,
         /// A cleaner waits for the verdict of every part ahead of its fence.
@@ -131,9 +135,9 @@ rules! {
         AcknowledgeInOrder,
     }
     R7 {
-        /// A snapshot reads the lake log once, before any table.
+        /// A transaction's cut reads the lake log once, before any table.
         LakeFirst,
-        /// A snapshot leaves out commits that rest on a verdict past its lake position.
+        /// It leaves out commits that rest on a verdict past its lake position.
         CutAtLakePosition,
         /// A verdict that the lake's state has forgotten is looked for in its segments.
         SearchHistory,
@@ -147,6 +151,24 @@ rules! {
         TimeAfterTables,
         /// A verdict's time leaves room for the commits ahead that have no time yet.
         RoomForUntimed,
+    }
+    R9 {
+        /// A commit is dated after the last that its writer had seen.
+        DateAfterObserved,
+    }
+    R10 {
+        /// A snapshot's cut is the time of the newest commit that it finds, and not its clock's.
+        CutAtNewestCommit,
+        /// A snapshot leaves out the commits that are dated after its cut.
+        CutAtOneTime,
+        /// A snapshot reads a table again once another has shown something new.
+        ReadAgain,
+        /// It does so until a round shows nothing new, and not only once.
+        ReadUntilNoNews,
+    }
+    R11 {
+        /// A read at a past time goes by the names of that time.
+        NamesOfThatTime,
     }
     P3 {
         /// A late write checks each stretch that it missed.
@@ -215,6 +237,9 @@ fn hide_state(rule: Rule, state: &mut State, request: &Request) {
         {
             forget_clients(state);
         }
+        (Rule::FenceWaitsForDefinition, Request::Write(Write { action: Action::Fence(_), .. })) => {
+            state.queue.clear();
+        }
         (Rule::UndecidedCounts, _) => state.queue.clear(),
         (Rule::FirstVerdictWins, Request::Propose(proposal)) if proposal.ahead.is_empty() => {
             let names = state.catalog.names.clone();
@@ -238,6 +263,12 @@ fn hide_request(rule: Rule, state: &State, request: &mut Request) {
         (Rule::VerdictsInOrder, Request::Propose(proposal)) => proposal.ahead.clear(),
         (Rule::TimeAfterTables, Request::Propose(proposal)) => proposal.time = Time(0),
         (Rule::RoomForUntimed, Request::Propose(proposal)) => proposal.untimed = 0,
+        (
+            Rule::FenceNamesDefinition,
+            Request::Write(Write { action: Action::Fence(fence), .. }),
+        ) => {
+            fence.revision = state.table.definition.as_ref().map(|it| it.revision);
+        }
         (Rule::CheckpointFollowsNewest, Request::Write(write)) => {
             if let Action::Checkpoint(checkpoint) = &mut write.action {
                 checkpoint.number = state.checkpoints.next_number();

@@ -4,13 +4,10 @@
 //! cargo run --release -p ledgerline-relay --example flood -- 300 100000 1 30
 //! ```
 //! The numbers are the callers; the files in each call; 1 if their names are to be random, so that
-//! they do not pack; and the seconds after which a caller hangs up and calls again. All callers send
-//! the same bytes, so the memory is nearly all the relay's.
+//! they do not pack; and the seconds after which a caller hangs up and calls again. The memory
+//! includes each caller's sealed copy of its call, while that is being sent.
 
 #![allow(clippy::unwrap_used, clippy::panic, missing_docs)]
-
-#[path = "../../log/tests/world/mod.rs"]
-mod world;
 
 use std::future::pending;
 use std::sync::Arc;
@@ -21,13 +18,13 @@ use bytes::Bytes;
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Bucket, Env, Memory, Objects, Policy};
 use ledgerline_format::{DataFile, Location, TableId};
-use ledgerline_log::relay::{Health, Network, Unreachable, roster};
-use ledgerline_log::{Logs, Options, Via};
-use ledgerline_relay::{Args, Http, serve};
+use ledgerline_relay::Via;
+use ledgerline_relay::http::{Args, Http, serve};
+use ledgerline_relay::{Health, Member, Network, Unreachable, roster};
+use ledgerline_scenarios::{Process, edit};
 use ledgerline_serve::Listen;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
-use world::{Process, edit};
 
 const FLOOD: Duration = Duration::from_secs(20);
 
@@ -37,12 +34,12 @@ struct Tap(mpsc::UnboundedSender<Bytes>);
 
 #[async_trait]
 impl Network for Tap {
-    async fn call(&self, _: &str, call: Bytes) -> Result<Bytes, Unreachable> {
+    async fn call(&self, _: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         let _ = self.0.send(call);
         pending().await
     }
 
-    async fn health(&self, _: &str) -> Option<Health> {
+    async fn health(&self, _: &Member) -> Option<Health> {
         Some(Health { is_up: true, ..Health::default() })
     }
 }
@@ -53,8 +50,7 @@ fn objects(bucket: Arc<dyn Bucket>) -> Objects {
 
 fn writer(memory: &Arc<Memory>, network: Arc<dyn Network>) -> Process {
     let bucket = Faulty::new(memory.clone(), Env::system(), Faults::default());
-    let options = Options { via: Via::Relay, network: Some(network), ..Options::default() };
-    Process { logs: Logs::new(objects(bucket.clone()), options), bucket }
+    Process::new(objects(bucket.clone()), bucket, Via::Relay, Some(network))
 }
 
 /// The bytes of a call that commits so many files.
@@ -68,7 +64,7 @@ async fn call_of(memory: &Arc<Memory>, table: TableId, files: u64, is_random: bo
     let file = |number| DataFile { location: Location::Imported(name(number)), ..like.clone() };
     change.add = (0..files).map(file).collect();
     tokio::select! {
-        ended = me.logs.commit(vec![edit(table, change)]) => panic!("{ended:?}"),
+        ended = me.writer.commit(vec![edit(table, change)]) => panic!("{ended:?}"),
         call = async { loop {
             if let Some(call) = calls.recv().await.filter(|call| call.len() > 200) { break call }
         } } => call,
@@ -90,7 +86,7 @@ async fn main() {
     let args = Args { listen: Listen::loopback(), advertise: None };
     tokio::spawn(serve(objects(bucket.clone()), args, pending()));
     sleep(Duration::from_millis(500)).await;
-    let address = roster(&objects(memory.clone())).await.unwrap().remove(0).address;
+    let relay = roster(&objects(memory.clone())).await.unwrap().remove(0);
 
     let me = writer(&memory, Http::new(objects(memory.clone())));
     let (stuck, free) = (me.create("stuck").await, me.create("free").await);
@@ -100,12 +96,11 @@ async fn main() {
     let call = call_of(&memory, stuck, files, is_random == 1).await;
     let before = resident_mb();
     for _ in 0..callers {
-        let (http, address, call) =
-            (Http::new(objects(memory.clone())), address.clone(), call.clone());
+        let (http, relay, call) = (Http::new(objects(memory.clone())), relay.clone(), call.clone());
         tokio::spawn(async move {
             loop {
                 let _ =
-                    timeout(Duration::from_secs(patience), http.call(&address, call.clone())).await;
+                    timeout(Duration::from_secs(patience), http.call(&relay, call.clone())).await;
                 sleep(Env::system().jitter(Duration::from_secs(2))).await;
             }
         });

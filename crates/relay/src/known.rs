@@ -217,7 +217,7 @@ impl Relays {
     /// A relay is left only for doing worse than the bucket. When the store, the network or this
     /// process is what is slow, every writer would leave at once, and make it slower.
     async fn judge(&self, relay: &Member) -> Health {
-        let mut health = pin!(self.network.health(&relay.address));
+        let mut health = pin!(self.network.health(relay));
         let answer = match timeout(PING_TIMEOUT, &mut health).await {
             Ok(answer) => answer,
             Err(_) => tokio::select! {
@@ -253,14 +253,14 @@ impl Relays {
         };
         tokio::select! {
             biased;
-            health = self.network.health(&relay.address) => health.is_none(),
+            health = self.network.health(relay) => health.is_none(),
             () = outwait => true,
         }
     }
 
     /// Whether a relay can reach the bucket, unless it is silent.
     async fn ask_health(&self, relay: &Member) -> Option<bool> {
-        Some(timeout(BUCKET_TIMEOUT, self.network.health(&relay.address)).await.ok()??.is_up)
+        Some(timeout(BUCKET_TIMEOUT, self.network.health(relay)).await.ok()??.is_up)
     }
 
     /// Whether the bucket answers. If so, waits about as long again, so that a relay has had twice its time.
@@ -341,6 +341,6 @@ impl Relays {
     }
 
     async fn send(&self, relay: &Member, call: &Call) -> Result<Bytes, Unreachable> {
-        self.network.call(&relay.address, codec::encode(call)).await
+        self.network.call(relay, codec::encode(call)).await
     }
 }

@@ -77,7 +77,8 @@ impl Route for Router {
         request: Request,
         delivery: &Delivery,
     ) -> Result<Answer> {
-        let call = Call::Submit { log, request: request.clone(), forwarded: from.options().is_server };
+        let call =
+            Call::Submit { log, request: request.clone(), forwarded: from.options().is_server };
         let by_bucket = || self.inbox.submit(from, log, request.clone(), delivery);
         let mut stay = FIRST_STAY;
         loop {
@@ -111,7 +112,11 @@ impl Router {
         Self::with_relays(objects, via, relays)
     }
 
-    pub(crate) fn with_relays(objects: Objects, via: Via, relays: Option<Arc<Relays>>) -> Arc<Self> {
+    pub(crate) fn with_relays(
+        objects: Objects,
+        via: Via,
+        relays: Option<Arc<Relays>>,
+    ) -> Arc<Self> {
         let inbox = Inbox::new(if via == Via::Direct { Use::Sparingly } else { Use::Freely });
         Arc::new(Self { objects, via, relays, inbox })
     }

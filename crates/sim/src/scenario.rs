@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use ledgerline_commit::Writer;
 use ledgerline_format::{Error, Result};
-use ledgerline_log::{Logs, Target, Via};
+use ledgerline_log::Target;
+use ledgerline_relay::{Router, Via};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
 
@@ -29,6 +31,7 @@ enum Job {
     Compact,
     Define,
     Pad,
+    Rename,
     Read,
     Clean,
 }
@@ -51,6 +54,7 @@ pub async fn play(world: &Arc<World>) {
         .chain(plan.compactors.iter().map(|&via| (Role::Writer(via), Job::Compact)))
         .chain(plan.definers.iter().map(|&via| (Role::Writer(via), Job::Define)))
         .chain(plan.padder.map(|via| (Role::Writer(via), Job::Pad)))
+        .chain(plan.renamer.map(|via| (Role::Writer(via), Job::Rename)))
         .chain((0..plan.readers).map(|_| (Role::Reader, Job::Read)))
         .chain((0..plan.cleaners).map(|_| (Role::Cleaner, Job::Clean)));
     let clients = clients.map(|(role, job)| spawn_local(keep(world.clone(), role, job)));
@@ -75,11 +79,11 @@ pub async fn play(world: &Arc<World>) {
 }
 
 /// Collects a process's counts however it ends.
-struct Meter(Arc<World>, Logs);
+struct Meter(Arc<World>, Writer, Arc<Router>);
 
 impl Drop for Meter {
     fn drop(&mut self) {
-        collect_stats(&self.0, &self.1);
+        collect_stats(&self.0, &self.1, &self.2);
     }
 }
 
@@ -88,7 +92,7 @@ async fn keep(world: Arc<World>, role: Role, job: Job) {
     loop {
         let process = Process::start(&world, role);
         let client = Client::new(&process);
-        let _meter = Meter(world.clone(), client.logs.clone());
+        let _meter = Meter(world.clone(), client.writer.clone(), client.router.clone());
         tokio::select! {
             biased;
             () = process.crashed.cancelled() => {}
@@ -104,8 +108,9 @@ async fn live(client: &Client, job: Job) {
         Job::Compact => client.keep_compacting().await,
         Job::Define => client.keep_defining().await,
         Job::Pad => client.keep_padding().await,
+        Job::Rename => client.keep_renaming().await,
         Job::Read => {
-            client.read().await;
+            futures::join!(client.read(), client.read_together());
             insist(client, || client.read_cut(client.banks(), Target::Latest)).await;
         }
         Job::Clean => {
@@ -129,7 +134,7 @@ async fn keep_relay(world: Arc<World>, address: u64) {
     loop {
         let process = Process::start(&world, Role::Relay(address));
         let relay = process.open_relay(address);
-        let _meter = Meter(world.clone(), relay.logs().clone());
+        let _meter = Meter(world.clone(), relay.writer().clone(), relay.router().clone());
         tokio::select! {
             biased;
             () = process.crashed.cancelled() => {}

@@ -19,7 +19,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::Logs;
 use ledgerline_manifest::{Shape, attach_ids, attach_keys};
-use ledgerline_relay::{Health, Network, Relay, Router, Unreachable, Via};
+use ledgerline_relay::{Health, Member, Network, Relay, Router, Unreachable, Via};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -61,25 +61,36 @@ impl World {
     }
 
     fn objects(&self) -> (Objects, Arc<Faulty>) {
+        self.objects_ahead(Duration::ZERO)
+    }
+
+    fn objects_ahead(&self, lead: Duration) -> (Objects, Arc<Faulty>) {
         let bucket = Faulty::new(self.memory.clone(), self.env(), self.faults);
         self.buckets.lock().push(bucket.clone());
         let policy = Policy { hedge: self.hedge, ..Policy::default() };
-        (Objects::new(bucket.clone(), self.env(), policy), bucket)
+        let (seed, right) =
+            (self.seed.fetch_add(1, Ordering::Relaxed), Env::simulated(0, self.began));
+        (
+            Objects::new(bucket.clone(), Env::seeded(seed, move || right.now() + lead), policy),
+            bucket,
+        )
     }
 
     pub fn process(&self, via: Via) -> Process {
-        let (objects, bucket) = self.objects();
+        self.process_ahead(via, Duration::ZERO)
+    }
+
+    /// One whose clock is fast by so much.
+    pub fn process_ahead(&self, via: Via, lead: Duration) -> Process {
+        let (objects, bucket) = self.objects_ahead(lead);
         Process::new(objects, bucket, via, Some(self.wires.clone()))
     }
 
     pub async fn start_relay(&self, address: &str) -> Arc<Relay> {
         let (objects, bucket) = self.objects();
-        let relay = Arc::new(Relay::new(
-            Logs::new(objects, Shape::USUAL),
-            Options::default(),
-            self.wires.clone(),
-            address,
-        ));
+        let me = Member { address: address.to_owned(), public_key: [0; 32] };
+        let logs = Logs::new(objects, Shape::USUAL);
+        let relay = Arc::new(Relay::new(logs, Options::default(), self.wires.clone(), me));
         let running = relay.clone();
         let beat = tokio::spawn(async move { drop(running.run().await) });
         let host = Host { relay: relay.clone(), bucket, beat };
@@ -261,19 +272,19 @@ impl Wires {
 
 #[async_trait]
 impl Network for Wires {
-    async fn health(&self, address: &str) -> Option<Health> {
+    async fn health(&self, to: &Member) -> Option<Health> {
         self.pings.fetch_add(1, Ordering::Relaxed);
         let queue = *self.queue.lock();
-        Some(self.carry(address, async |relay| relay.health(queue).await).await)
+        Some(self.carry(&to.address, async |relay| relay.health(queue).await).await)
     }
 
-    async fn call(&self, address: &str, call: Bytes) -> Result<Bytes, Unreachable> {
+    async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         self.calls.fetch_add(1, Ordering::Relaxed);
         let queue = *self.queue.lock();
         if !queue.is_zero() {
             sleep(queue).await;
         }
-        Ok(self.carry(address, async |relay| relay.serve(&call).await).await)
+        Ok(self.carry(&to.address, async |relay| relay.serve(&call).await).await)
     }
 }
 

@@ -14,12 +14,15 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
-use crate::clock::Calibration;
+use crate::clock::Clock;
 use crate::race::{Budget, Plan, race};
 use crate::{Bucket, Creation, Env, Failure, Latency, Listed, Lobby, Object};
 
 /// Without hedging, a request is still sent again after this long, in case its server froze.
 const STUCK: Duration = Duration::from_millis(800);
+/// A store that has refused a request for this long means it. A shorter refusal may come from one
+/// node whose clock is wrong, from a token that is being renewed, or from a throttled key service.
+const LASTING_REFUSAL: Duration = Duration::from_secs(2);
 /// A transfer slower than this is stuck.
 const SLOW_BYTES_PER_SECOND: f64 = 10e6;
 /// More wait their turn, so that a process with too much to do still has sockets, and time to answer pings.
@@ -76,8 +79,8 @@ pub struct Objects {
     thrifty_until: Arc<Mutex<Option<Instant>>>,
     places: Arc<Semaphore>,
     lobby: Lobby,
-    calibration: Arc<Mutex<Option<Calibration>>>,
-    calibrating: Arc<tokio::sync::Mutex<()>>,
+    clock: Arc<Mutex<Option<Clock>>>,
+    setting_clock: Arc<tokio::sync::Mutex<()>>,
     honours_conditions: Arc<OnceCell<()>>,
     last_stamp: Arc<Mutex<Time>>,
 }
@@ -96,8 +99,8 @@ impl Objects {
             thrifty_until: Arc::default(),
             places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
             lobby: Lobby::default(),
-            calibration: Arc::default(),
-            calibrating: Arc::default(),
+            clock: Arc::default(),
+            setting_clock: Arc::default(),
             honours_conditions: Arc::default(),
             last_stamp: Arc::default(),
         }
@@ -205,8 +208,8 @@ impl Objects {
 
     /// Puts if absent, and finds out who won. Nobody else may write the same `bytes`.
     ///
-    /// Only [`Failure::Rejected`] proves that the object will never land.
-    pub async fn claim(&self, key: &str, bytes: Bytes, haste: Haste) -> Result<Claim, Failure> {
+    /// After any error, a refusal too, the object may have landed or may yet.
+    pub async fn claim(&self, key: &str, bytes: Bytes, haste: Haste) -> Result<Claim> {
         let plan = self.plan(&self.writes, haste, bytes.len() as u64);
         let won = Arc::new(AtomicBool::new(false));
         let attempt = || {
@@ -218,15 +221,14 @@ impl Objects {
                 if won.fetch_or(created, Ordering::Relaxed) || created {
                     return Ok(Claim::Won);
                 }
-                match bucket.get(&key, None).await {
-                    Ok(Some(object)) if object.bytes == bytes => Ok(Claim::Won),
-                    Ok(Some(object)) => Ok(Claim::Lost(object.bytes)),
-                    Ok(None) => Err(Failure::Transient(format!("overlapping writes to {key}"))),
-                    Err(failure) => Err(Failure::Transient(failure.to_string())),
+                match bucket.get(&key, None).await? {
+                    Some(object) if object.bytes == bytes => Ok(Claim::Won),
+                    Some(object) => Ok(Claim::Lost(object.bytes)),
+                    None => Err(Failure::Transient(format!("overlapping writes to {key}"))),
                 }
             }
         };
-        self.race(plan, attempt).await
+        Ok(self.race(plan, attempt).await?)
     }
 
     /// Deletes objects.
@@ -248,7 +250,13 @@ impl Objects {
             let after = after.map(str::to_owned);
             async move { bucket.list(&prefix, after.as_deref()).await }
         };
-        Ok(self.race(self.plan(&self.writes, Haste::Idle, 16 << 20), attempt).await?)
+        let page = self.race(self.plan(&self.writes, Haste::Idle, 16 << 20), attempt).await?;
+        match page.last().zip(after) {
+            Some((last, after)) if last.key.as_str() <= after => Err(Error::Unsupported(format!(
+                "this bucket's listing does not resume after {after:?}, and so would never end"
+            ))),
+            _ => Ok(page),
+        }
     }
 
     /// Waits about `span`, at random, so that many who wait do not wake together.
@@ -298,6 +306,7 @@ impl Objects {
             places: self.places.clone(),
             stuck: stuck + transfer,
             deadline: Instant::now() + self.policy.patience + transfer * 10,
+            lasting_refusal: if self.bucket.is_remote() { LASTING_REFUSAL } else { Duration::ZERO },
             latency: is_small.then(|| latency.clone()),
         }
     }

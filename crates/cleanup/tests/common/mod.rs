@@ -10,13 +10,15 @@ use futures::FutureExt;
 use ledgerline_bucket::testing::{Fault, Faults, Faulty};
 use ledgerline_bucket::{Bucket, Env, Haste, Memory, Objects, Policy};
 use ledgerline_cleanup::{Options, Report, Verified, vacuum_table, verify};
+use ledgerline_commit::{Edit, Writer};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Attached, Basis, Change, DataFile, Definition, Error, Filter, IdSet, LiveFile, Location,
-    NamedPin, Operation, Result, TableId, Version, codec,
+    NamedPin, Operation, Result, TableId, Time, Version, codec,
 };
-use ledgerline_log::{Edit, Logs, Target, Via};
+use ledgerline_log::{Logs, Target};
 use ledgerline_manifest::Shape;
+use ledgerline_relay::{Router, Via};
 use tokio::time::Instant;
 
 pub const MINUTE: Duration = Duration::from_secs(60);
@@ -42,18 +44,28 @@ impl World {
     }
 
     pub fn process_via(&self, via: Via) -> Process {
-        let env = Env::simulated(self.seed.fetch_add(1, SeqCst), self.began);
+        self.start(via, Env::simulated(self.seed.fetch_add(1, SeqCst), self.began))
+    }
+
+    /// A process whose machine's clock is so many seconds ahead.
+    pub fn process_ahead_by(&self, seconds: i64) -> Process {
+        let truth = Env::simulated(0, self.began);
+        let clock = move || Time(truth.now().0 + seconds * 1_000_000);
+        self.start(Via::Direct, Env::seeded(self.seed.fetch_add(1, SeqCst), clock))
+    }
+
+    fn start(&self, via: Via, env: Env) -> Process {
         let faulty = Faulty::new(self.bucket.clone(), env.clone(), Faults::default());
         let objects =
             Objects::new(faulty.clone(), env, Policy { patience: HOUR * 24, hedge: false });
-        let options = ledgerline_log::Options {
-            via,
+        let (router, logs) =
+            (Router::new(objects.clone(), via, None), Logs::new(objects, Shape::TINY));
+        let options = ledgerline_commit::Options {
             timeout: HOUR * 24,
             checkpoint_every: 6,
-            manifest_shape: Shape::TINY,
-            ..Default::default()
+            is_server: false,
         };
-        Process { logs: Logs::new(objects, options), faulty }
+        Process { writer: Writer::new(logs.clone(), router, options), logs, faulty }
     }
 
     /// The keys under a folder of a table.
@@ -86,6 +98,7 @@ impl World {
 #[derive(Clone)]
 pub struct Process {
     pub logs: Logs,
+    pub writer: Writer,
     pub faulty: Arc<Faulty>,
 }
 
@@ -105,11 +118,11 @@ impl Process {
     }
 
     pub async fn create(&self, name: &str, retention: Duration, grace: Duration) -> TableId {
-        self.logs.create_table(name, definition(retention, grace)).await.unwrap().id.table
+        self.writer.create_table(name, definition(retention, grace)).await.unwrap().id.table
     }
 
     pub async fn upload(&self, table: TableId) -> Result<DataFile> {
-        let location = Location::Own(self.logs.data_names(table).await?());
+        let location = Location::Own(self.writer.data_names(table).await?());
         let key = location.key(table).unwrap();
         self.logs.objects().put(&key, Bytes::from_static(b"rows"), Haste::Idle).await?;
         Ok(described(location))
@@ -121,7 +134,7 @@ impl Process {
         change: Change,
         saw: Option<Version>,
     ) -> Result<Version> {
-        Ok(self.logs.commit(vec![edit(table, change, saw)]).await?.marks[0].version)
+        Ok(self.writer.commit(vec![edit(table, change, saw)]).await?.marks[0].version)
     }
 
     pub async fn append(&self, table: TableId) -> Result<Version> {
@@ -169,7 +182,7 @@ impl Process {
     }
 
     pub async fn restore(&self, table: TableId, version: Version) -> Result<Version> {
-        Ok(self.logs.commit(vec![self.restoring(table, version).await?]).await?.marks[0].version)
+        Ok(self.writer.commit(vec![self.restoring(table, version).await?]).await?.marks[0].version)
     }
 
     pub async fn pin(
@@ -180,7 +193,8 @@ impl Process {
         lifetime: Duration,
     ) -> Result<NamedPin> {
         let view = self.logs.view(table, Target::Version(version)).await?;
-        ledgerline_cleanup::pin(&self.logs, name, &[("t".to_owned(), view)].into(), lifetime).await
+        ledgerline_cleanup::pin(&self.writer, name, &[("t".to_owned(), view)].into(), lifetime)
+            .await
     }
 
     pub async fn files(&self, table: TableId, target: Target) -> Result<Vec<LiveFile>> {
@@ -188,7 +202,7 @@ impl Process {
     }
 
     pub async fn vacuum(&self, table: TableId) -> Report {
-        vacuum_table(&self.logs, table, Options::default()).await.unwrap()
+        vacuum_table(&self.writer, table, Options::default()).await.unwrap()
     }
 
     pub async fn verify(&self, table: TableId) -> Result<Verified> {

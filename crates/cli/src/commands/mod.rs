@@ -56,7 +56,7 @@ pub enum Command {
         table: Option<String>,
     },
     /// Commit for many writers at once, which makes a busy lake faster.
-    Relay(ledgerline_relay::Args),
+    Relay(ledgerline_relay::http::Args),
     /// Serve the lake to Spark, Trino, DuckDB and others, as an Iceberg REST catalog.
     Iceberg(ledgerline_iceberg::Args),
     /// Serve a read-only web page about the lake.
@@ -110,7 +110,8 @@ impl Command {
             Self::Verify { table } => upkeep::verify(context, table).await,
             Self::Relay(args) => {
                 let objects = context.lake()?.logs().objects().clone();
-                Ok(ledgerline_relay::serve(objects, args, ledgerline_serve::terminated()).await?)
+                Ok(ledgerline_relay::http::serve(objects, args, ledgerline_serve::terminated())
+                    .await?)
             }
             Self::Iceberg(args) => {
                 let (lake, stop) = (context.lake()?.clone(), ledgerline_serve::terminated());

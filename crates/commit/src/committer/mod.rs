@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_bucket::{Claim, Failure};
+use ledgerline_bucket::Claim;
 use ledgerline_format::{
     Answer, Error, LogId, Request, Result, Segment, State, Verdict, codec, layout,
 };
@@ -51,7 +51,7 @@ pub struct Committer {
 enum Done {
     /// None if it was given up.
     Read(Option<Result<Box<Head>>>),
-    Put(Box<Segment>, Result<Claim, Failure>),
+    Put(Box<Segment>, Result<Claim>),
     Floors(u64, Result<Floors>),
     Fetch(Number, Result<()>),
     Lookup(Result<Vec<Verdict>>),
@@ -247,9 +247,6 @@ impl Committer {
         let key = layout::segment(self.log.id(), segment.position);
         self.start(async move {
             let result = objects.claim(&key, codec::encode(&segment), haste).await;
-            if let Err(Failure::Rejected(_)) = result {
-                sent.iter().for_each(Delivery::bounced);
-            }
             Done::Put(Box::new(segment), result)
         });
     }
@@ -263,9 +260,9 @@ impl Committer {
             Done::Read(head) => self.was_read(head.transpose())?,
             Done::Put(segment, Ok(Claim::Won)) => self.won(&segment),
             Done::Put(_, Ok(Claim::Lost(winner))) => return Ok(Some(self.lost(&winner))),
-            Done::Put(_, Err(failure)) => {
+            Done::Put(_, Err(error)) => {
                 self.tell(Event::PutFailed);
-                return Err(failure.into());
+                return Err(error);
             }
             Done::Floors(segment, floors) => {
                 self.machine.handle(Event::FloorsRead(segment, floors.as_ref().ok().copied()));

@@ -12,9 +12,9 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target};
+use ledgerline_commit::Edit;
 use ledgerline_data::Shape;
 use ledgerline_format::{Basis, Change, layout};
-use ledgerline_log::Edit;
 use serde_json::{Value, json};
 
 use self::files::{FileEdit, Folder};
@@ -38,7 +38,7 @@ impl Catalog {
         let (spec, order) = (request.partition_spec.as_ref(), request.write_order.as_ref());
         let definition = define::create(&request.schema, spec, order, &request.properties)?;
         let table = match request.stage_create {
-            true => lake.require_free(name).and_then(|()| lake.logs().reserve_table()).await?,
+            true => lake.require_free(name).and_then(|()| lake.writer().reserve_table()).await?,
             false => TableId(objects.env().random()),
         };
         let time = objects.now();
@@ -48,7 +48,7 @@ impl Catalog {
         if request.stage_create {
             return Ok(json!({"metadata": metadata.render(&[Schema::of(&definition)?], &[])}));
         }
-        lake.logs().create_table_at(table, name, definition, Vec::new()).await?;
+        lake.writer().create_table_at(table, name, definition, Vec::new()).await?;
         self.after_commit(&lake.table_by_id(table, name)).await
     }
 
@@ -84,7 +84,7 @@ impl Catalog {
         let folder = Folder { lake: &self.lake, table: id };
         let shape = Shape::new(Arc::new(definition.clone()));
         let add = folder.describe(&shape, &folder.edit(&wish.snapshots).await?).await?;
-        match self.lake.logs().create_table_at(id, name, definition, add).await {
+        match self.lake.writer().create_table_at(id, name, definition, add).await {
             Ok(_) => Ok(self.lake.table_by_id(id, name)),
             // A repeat, as the id has its table. Told that it failed, the engine would delete files.
             Err(error @ Error::Conflict { .. }) => Err(Failure::Unknown(error.to_string())),
@@ -150,7 +150,7 @@ impl Catalog {
         if tables == 0 {
             return Ok(());
         }
-        match self.lake.logs().commit(edits).await {
+        match self.lake.writer().commit(edits).await {
             Ok(_) => Ok(()),
             // A stream repeats a batch from before its last, which Iceberg's own sink would skip.
             Err(Error::Conflict { reason: Reason::Sequence, .. }) if tables == 1 => Ok(()),

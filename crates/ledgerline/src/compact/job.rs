@@ -4,9 +4,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_commit::explain;
 use ledgerline_data::{ROW_ID_COLUMN, Reader, WriteOptions, Writer};
 use ledgerline_format::{Action, Basis, Change, DataFile, IdSet, LEASE, Refusal, Reservation};
-use ledgerline_log::explain;
 use ledgerline_manifest::attach_ids;
 
 use super::plan::{self, Group};
@@ -66,7 +66,7 @@ impl<'a> Job<'a> {
 
     async fn reserve(&self, reservation: Reservation) -> Result<bool> {
         let table = self.view.table();
-        match table.lake().logs().record(table.id().into(), Action::Reserve(reservation)).await? {
+        match table.lake().writer().record(table.id().into(), Action::Reserve(reservation)).await? {
             Ok(_) => Ok(true),
             Err(Refusal::Taken) => Ok(false),
             Err(refusal) => Err(explain(table.name(), refusal)),

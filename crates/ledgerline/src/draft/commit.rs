@@ -5,9 +5,9 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
+use ledgerline_commit::Edit;
 use ledgerline_data::Reader;
 use ledgerline_format::{Attached, Basis, Change, DataFile, Filter, IdSet, KeySet};
-use ledgerline_log::Edit;
 
 use super::Draft;
 use crate::alter::is_out_of_date;
@@ -24,6 +24,11 @@ pub async fn commit_one(draft: Draft) -> Result<Commit> {
 pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
     drafts.retain(|draft| draft.operation.is_some() || !draft.reads.lock().is_empty());
     let Some(written) = drafts.iter().find(|draft| draft.operation.is_some()) else {
+        // One table is read at one version, and so at one instant.
+        if let [first, _, ..] = drafts.as_slice() {
+            let edits = drafts.iter().map(Draft::edit).try_collect()?;
+            first.table.lake.writer().confirm_reads(edits).await?;
+        }
         return Ok(Vec::new());
     };
     let logs = written.table.lake.logs().clone();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_bucket::Haste;
+use ledgerline_commit::Writer;
 use ledgerline_format::{Action, LogId, Position};
 use ledgerline_log::{Floors, Head, Log, Logs};
 use tokio::sync::Semaphore;
@@ -89,7 +90,8 @@ impl TableState {
             compacted = self.compactor.run(|_, _| ()).await.map(|done| report.compaction += done);
         }
         let latest = log.recent(Duration::MAX).await?;
-        if self.is_thorough || now >= schedule::vacuum_at(&latest, &definition) {
+        let is_due = logs.objects().now_or_earlier() >= schedule::vacuum_at(&latest, &definition);
+        if self.is_thorough || is_due {
             report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
         }
         compacted?;
@@ -108,18 +110,18 @@ impl TableState {
 
 /// Finishes what a log's committers would have done, had they stayed.
 pub async fn maintain_log(
-    logs: &Logs,
+    writer: &Writer,
     log: &Log,
     head: &Head,
     report: &mut MaintainReport,
 ) -> Result<()> {
-    let now = logs.objects().now();
+    let now = writer.objects().now();
     if log.id() != LogId::Lake && schedule::is_stuck(&head.state, now) {
         // Its committer gets the verdicts that this record waits behind.
-        let _ = logs.record(log.id(), Action::Nothing).await?;
+        let _ = writer.record(log.id(), Action::Nothing).await?;
     }
     if schedule::needs_checkpoint(head, now) {
-        match logs.checkpoint(log, head).await {
+        match writer.checkpoint(log, head).await {
             Ok(checkpoint) => report.checkpoints += u64::from(checkpoint.is_some()),
             // Cleanup may have retired the parent since `head` was read.
             Err(_)

@@ -163,13 +163,13 @@ async fn reserve_all(lake: &Lake, table: &Table) -> Result<()> {
     let view = table.view(Target::Latest).await?;
     let files = view.files(&Filter::ALL).await?.iter().map(|live| live.id).collect();
     let reservation = Reservation { id: 7, files, seen: view.version() };
-    lake.logs().record(table.id().into(), Action::Reserve(reservation)).await?.unwrap();
+    lake.writer().record(table.id().into(), Action::Reserve(reservation)).await?.unwrap();
     Ok(())
 }
 
 pub async fn checkpoint(lake: &Lake, log: LogId) -> Result<()> {
     let log = lake.logs().log(log);
-    lake.logs().checkpoint(&log, &*log.refresh().await?).await.map(drop)
+    lake.writer().checkpoint(&log, &*log.refresh().await?).await.map(drop)
 }
 
 fn plain_schema() -> SchemaRef {

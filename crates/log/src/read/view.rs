@@ -1,20 +1,17 @@
-//! A table at one version, and several tables at one instant.
+//! A table at one version, and the tables that a transaction reads.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline_format::{
     Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Result, RowId, TableId,
     Time, Version,
 };
 use ledgerline_manifest::Totals;
 
-use super::Head;
+use super::{Head, TABLES_AT_ONCE};
 use crate::{Base, Logs};
-
-/// How many tables a cut reads at once.
-const TABLES_AT_ONCE: usize = 64;
 
 /// Which version to read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,6 +23,13 @@ pub enum Target {
     Version(Version),
     /// The newest whose time is no later than this.
     AsOf(Time),
+}
+
+impl Target {
+    /// The time whose names it goes by.
+    pub fn time(self) -> Time {
+        if let Self::AsOf(time) = self { time } else { Time::MAX }
+    }
 }
 
 /// A table at one version: a checkpoint, and the commits after it. It never moves.
@@ -84,9 +88,27 @@ impl View {
         ask!(self.dead_rows(ranges))
     }
 
+    /// The hashes, within `ranges`, of the files that were ever imported.
+    pub async fn imported(&self, ranges: &[RangeInclusive<u64>]) -> Result<IdSet> {
+        ask!(self.imported(ranges))
+    }
+
     /// How much the table holds.
     pub async fn totals(&self) -> Result<Totals> {
         ask!(self.totals())
+    }
+
+    /// The commits after a version, up to this one, oldest first and in batches.
+    pub async fn commits_after(
+        &self,
+        version: Version,
+    ) -> Result<impl Stream<Item = Result<Vec<Commit>>> + Send + use<>> {
+        let log = self.logs.log(self.table);
+        let head = match log.last_seen() {
+            Some(head) if head.state.table.mark.version >= self.mark.version => head,
+            _ => self.logs.settled(&log).await?,
+        };
+        Ok(log.commits(&head, version.saturating_add(1)..=self.mark.version))
     }
 
     /// Turns an error about a missing file into `Expired`, if this version has since expired.
@@ -112,6 +134,8 @@ impl View {
 }
 
 /// Several tables, with every transaction in all of them or in none (P4).
+///
+/// Each is read only when it is asked for, so unlike [`Logs::snapshot`] they need not be in order.
 #[derive(Clone, Debug)]
 pub struct Cut {
     logs: Logs,

@@ -1,14 +1,17 @@
 //! What a relay reports at `/metrics`.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ledgerline_log::Logs;
+use ledgerline_commit::Writer;
 use ledgerline_serve::encode_metric;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+
+use crate::{Relay, Router};
 
 pub struct Metrics {
     pub call_seconds: Histogram,
@@ -17,7 +20,7 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(logs: Logs) -> (Self, Registry) {
+    pub fn new(relay: &Relay) -> (Self, Registry) {
         let metrics = Self {
             call_seconds: Histogram::new(exponential_buckets(0.005, 2.0, 12)),
             unauthorized: Counter::default(),
@@ -27,13 +30,16 @@ impl Metrics {
         registry.register("call_seconds", "How long calls took", metrics.call_seconds.clone());
         registry.register("unauthorized", "Calls with no valid pass", metrics.unauthorized.clone());
         registry.register("overloaded", "Calls turned away", metrics.overloaded.clone());
-        registry.register_collector(Box::new(Committers(logs)));
+        registry.register_collector(Box::new(Committers(
+            relay.writer().clone(),
+            relay.router().clone(),
+        )));
         (metrics, registry)
     }
 }
 
 #[derive(Debug)]
-struct Committers(Logs);
+struct Committers(Writer, Arc<Router>);
 
 impl Collector for Committers {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
@@ -42,7 +48,7 @@ impl Collector for Committers {
             ("positions_won", "Segments written", &stats.won),
             ("positions_lost", "Claims lost to another committer", &stats.lost),
             ("records", "Records written", &stats.records),
-            ("inbox_slots_swept", "Posts taken from inboxes", &stats.swept),
+            ("inbox_slots_swept", "Posts taken from inboxes", &self.1.inbox().stats().taken),
             ("aborts", "Overdue transactions that it asked to abort", &stats.aborts),
             ("checkpoints", "Checkpoints recorded", &stats.checkpoints),
         ] {

@@ -1,7 +1,8 @@
 //! A compactor that reserves its files first, as the table layer's does.
 
+use ledgerline_commit::explain;
 use ledgerline_format::{Action, IdSet, LEASE, Refusal, Reservation, Result, TableId};
-use ledgerline_log::{Target, explain};
+use ledgerline_log::Target;
 use tokio::time::sleep;
 
 use super::Client;
@@ -54,7 +55,7 @@ impl Client {
 
     async fn reserve(&self, table: TableId, wanted: &Reservation) -> Result<bool> {
         let began = self.world.now();
-        let answer = self.logs.record(table.into(), Action::Reserve(wanted.clone())).await?;
+        let answer = self.writer.record(table.into(), Action::Reserve(wanted.clone())).await?;
         self.process.trace(format_args!("reserves {wanted:?} of {table}: {answer:?}"));
         let is_granted = match answer {
             Ok(_) => true,

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_commit::explain;
 use ledgerline_format::{Action, Error, LogId, NamespaceEdit, Operation, Refusal, Result};
-use ledgerline_log::{Target, explain};
+use ledgerline_log::Target;
 use tokio::time::sleep;
 
 use super::Client;
@@ -20,7 +21,7 @@ impl Client {
             let result = match self.world.dice.within(0..10) {
                 0..4 => self.edit_namespace(name).await,
                 4..7 => self.create_filled(name).await,
-                7 => self.naming(Some(name), None, self.logs.drop_table(name)).await,
+                7 => self.naming(Some(name), None, self.writer.drop_table(name)).await,
                 _ => self.find_filled(name).await,
             };
             self.excuse(result);
@@ -35,7 +36,7 @@ impl Client {
         self.process.trace(format_args!("sends {edit:?}"));
         let number = self.world.history().declarings.len();
         self.world.history().declarings.push(Declaring { edit: edit.clone(), answer: None });
-        let is_saved = match self.logs.record(LogId::Lake, Action::Namespace(edit)).await? {
+        let is_saved = match self.writer.record(LogId::Lake, Action::Namespace(edit)).await? {
             Ok(_) => true,
             Err(Refusal::Outrun) => false,
             Err(refusal) => return Err(explain(name, refusal)),
@@ -46,7 +47,7 @@ impl Client {
     }
 
     async fn create_filled(&self, name: &str) -> Result<()> {
-        let table = self.logs.reserve_table().await?;
+        let table = self.writer.reserve_table().await?;
         let mut draft = Draft::blind(table, Operation::Append);
         draft.intent.inserted = self.new_rows(GOODS);
         let rows = Vec::from_iter(draft.intent.inserted.iter().map(|row| (0, *row)));
@@ -56,7 +57,7 @@ impl Client {
         }
         let write = self.announce(&[draft]);
         self.world.history().fillings.insert(table, write);
-        let create = self.logs.create_table_at(table, name, self.definition(), files);
+        let create = self.writer.create_table_at(table, name, self.definition(), files);
         let result = self.naming(None, Some(name), create).await;
         let reply = match &result {
             Ok(saved) => {

@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_bucket::Haste;
+use ledgerline_commit::Edit;
 use ledgerline_format::codec::Framed;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Attached, Basis, Change, DataFile, Error, IdSet, Location, Operation, Result, RowId, TableId,
     Time,
 };
-use ledgerline_log::{Edit, View};
+use ledgerline_log::View;
 use ledgerline_manifest::attach_file;
 
 use super::Client;
@@ -122,7 +123,7 @@ impl Client {
         revision: u32,
         rows: &[(RowId, Row)],
     ) -> Result<DataFile> {
-        let name = self.logs.data_names(table).await?();
+        let name = self.writer.data_names(table).await?();
         let (objects, bytes) = (self.logs.objects(), rows::encode(rows));
         let length = bytes.len() as u64;
         let mut location = match self.world.dice.chance(self.world.plan.foreign_files) {

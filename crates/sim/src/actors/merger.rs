@@ -37,7 +37,7 @@ impl Client {
         // A new handle holds no commit from before the newest checkpoint, so it needs the traces.
         let cold = Self::new(&self.process);
         let result = cold.commit(&drafts).await;
-        cold.logs.close().await;
+        cold.writer.close().await;
         result
     }
 

@@ -8,6 +8,7 @@ mod merger;
 mod names;
 mod padder;
 mod reader;
+mod snapshots;
 mod stream;
 mod upkeep;
 mod writer;
@@ -15,9 +16,12 @@ mod writer;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ledgerline_format::TableId;
+use ledgerline_commit::Writer;
+use ledgerline_format::{TableId, Version};
 use ledgerline_log::Logs;
+use ledgerline_relay::Router;
 
+use crate::history::Observation;
 use crate::world::{Process, World};
 
 /// A process's handle on the lake.
@@ -26,11 +30,29 @@ pub struct Client {
     pub world: Arc<World>,
     pub process: Arc<Process>,
     pub logs: Logs,
+    pub writer: Writer,
+    pub router: Arc<Router>,
+    /// Tells it from other handles, the same process's too.
+    pub handle: u64,
 }
 
 impl Client {
     pub fn new(process: &Arc<Process>) -> Self {
-        Self { world: process.world.clone(), process: process.clone(), logs: process.open() }
+        let (world, (writer, router)) = (process.world.clone(), process.open());
+        let logs = writer.logs().clone();
+        Self { handle: world.next_number(), world, process: process.clone(), logs, writer, router }
+    }
+
+    /// Writes down that this handle knows of a version.
+    fn observe(&self, table: TableId, version: Version) {
+        let (handle, moment, time) = (self.handle, self.world.next_number(), self.world.now());
+        self.world.history().observations.push(Observation {
+            handle,
+            moment,
+            time,
+            table,
+            version,
+        });
     }
 
     pub fn banks(&self) -> Vec<TableId> {
@@ -45,14 +67,14 @@ impl Client {
 }
 
 /// Moves what a process's committers have counted into the run's counts.
-pub fn collect_stats(world: &World, logs: &Logs) {
-    let stats = logs.stats();
+pub fn collect_stats(world: &World, writer: &Writer, router: &Router) {
+    let (stats, inbox) = (writer.stats(), router.inbox().stats());
     for (what, count) in [
         ("committer: won a position", &stats.won),
         ("committer: lost a position", &stats.lost),
-        ("committer: posted to an inbox", &stats.posted),
-        ("committer: swept an inbox slot", &stats.swept),
-        ("committer: drove a posted transaction", &stats.driven),
+        ("committer: posted to an inbox", &inbox.posted),
+        ("committer: swept an inbox slot", &inbox.taken),
+        ("committer: drove a posted transaction", &inbox.coordinated),
         ("committer: gave up on a part", &stats.aborts),
         ("committer: found itself under a floor", &stats.trimmed),
         ("committer: recorded a checkpoint", &stats.checkpoints),

@@ -1,8 +1,8 @@
 //! Named writers, which take over from each other and replay batches that are already saved.
 
+use ledgerline_commit::explain;
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{Action, Error, Operation, Result, TableId, Token};
-use ledgerline_log::explain;
 
 use super::Client;
 use super::draft::Draft;
@@ -54,7 +54,7 @@ impl Client {
         let head = self.logs.log(tables[0]).refresh().await?;
         let epoch = head.state.table.streams.get(&name).map_or(1, |stream| stream.epoch + 1);
         let claim = Action::Claim { name: name.clone(), epoch };
-        self.logs.record(tables[0].into(), claim).await?.map_err(|why| explain(&name, why))?;
+        self.writer.record(tables[0].into(), claim).await?.map_err(|why| explain(&name, why))?;
         let sequence = self.world.history().offsets.get(&name).copied().unwrap_or(0);
         Ok(Instance { number, tables, next: Token { name, epoch, sequence } })
     }

@@ -22,7 +22,7 @@ impl Client {
             let Some(&table) = self.some_tables(1).first() else { return };
             let result = match dice.within(0..10) {
                 _ if self.world.plan.neglects_tables => self.clean_lake_log(options).await,
-                0..4 => cleanup::vacuum_table(&self.logs, table, options).await.map(drop),
+                0..4 => cleanup::vacuum_table(&self.writer, table, options).await.map(drop),
                 4..7 => self.clean_lake(options).await,
                 7..9 => self.clean_lake_log(options).await,
                 _ => self.verify(table).await,
@@ -33,7 +33,7 @@ impl Client {
 
     pub async fn clean_lake(&self, options: cleanup::Options) -> Result<()> {
         self.process.trace(format_args!("cleans the lake with {options:?}"));
-        let report = cleanup::vacuum_lake(&self.logs, options, |_, _| {}).await?;
+        let report = cleanup::vacuum_lake(&self.writer, options, |_, _| {}).await?;
         for (what, count) in [
             ("cleanup: expired a version", report.versions_expired),
             ("cleanup: deleted an expired file", report.data_files),
@@ -48,7 +48,7 @@ impl Client {
     }
 
     async fn clean_lake_log(&self, options: cleanup::Options) -> Result<()> {
-        cleanup::vacuum_lake_log(&self.logs, options).await.map(drop)
+        cleanup::vacuum_lake_log(&self.writer, options).await.map(drop)
     }
 
     /// The system's own check, which must never find fault.
@@ -75,7 +75,7 @@ impl Client {
             pin.name.clone()
         };
         self.process.trace(format_args!("unpins {name}"));
-        cleanup::unpin(&self.logs, &name).await
+        cleanup::unpin(&self.writer, &name).await
     }
 
     async fn pin(&self) -> Result<()> {
@@ -95,7 +95,7 @@ impl Client {
         let until = self.world.now() + lifetime;
         let versions = Vec::from_iter(views.values().map(|view| (view.table, view.mark.version)));
         self.process.trace(format_args!("pins {versions:x?} as {name} for {lifetime:?}"));
-        cleanup::pin(&self.logs, &name, &views, lifetime).await?;
+        cleanup::pin(&self.writer, &name, &views, lifetime).await?;
         self.world.count("pin: made");
         let made = self.world.next_number();
         self.world.history().pins.push(Pin { name, versions, made, until });

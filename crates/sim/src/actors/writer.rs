@@ -22,7 +22,7 @@ impl Client {
                 Work::Pin => self.pin_or_unpin().await,
                 Work::Resolve => self.resolve_one().await,
                 Work::Exit if self.world.dice.chance(0.3) => {
-                    self.logs.close().await;
+                    self.writer.close().await;
                     return self.process.stop();
                 }
                 Work::Exit => Ok(()),
@@ -113,7 +113,8 @@ impl Client {
 
     pub(super) async fn commit(&self, drafts: &[Draft]) -> Result<()> {
         let write = self.announce(drafts);
-        let result = self.logs.commit(drafts.iter().map(|draft| draft.edit(write)).collect()).await;
+        let result =
+            self.writer.commit(drafts.iter().map(|draft| draft.edit(write)).collect()).await;
         let reply = match &result {
             Ok(saved) => {
                 let tables = drafts.iter().map(|draft| draft.intent.table);
@@ -135,12 +136,25 @@ impl Client {
         let intents: Vec<_> = drafts.iter().map(|draft| draft.intent.clone()).collect();
         let (write, sent) = (self.world.history().writes.len(), self.world.now());
         self.process.trace(format_args!("sends write {write}: {intents:?}"));
-        self.world.history().writes.push(Write { intents, sent, replies: Vec::new() });
+        for intent in &intents {
+            intent.basis.inspect(|version| self.observe(intent.table, *version));
+        }
+        let (handle, began) = (self.handle, self.world.next_number());
+        self.world.history().writes.push(Write {
+            intents,
+            handle,
+            began,
+            sent,
+            replies: Vec::new(),
+        });
         write
     }
 
     pub(super) fn heard(&self, write: usize, reply: Reply) {
         self.process.trace(format_args!("hears of write {write}: {reply:?}"));
+        if let Reply::Saved { marks, .. } = &reply {
+            marks.iter().for_each(|(table, mark)| self.observe(*table, mark.version));
+        }
         self.world.history().writes[write].replies.push(reply);
     }
 
@@ -148,7 +162,7 @@ impl Client {
     pub async fn resolve_one(&self) -> Result<()> {
         let unknown = self.world.dice.pick(&self.world.history().unknown);
         let Some((write, id)) = unknown else { return Ok(()) };
-        let reply = match self.logs.resolve(id).await {
+        let reply = match self.writer.resolve(id).await {
             Ok(Some(mark)) => {
                 let (at, marks) = (self.world.next_number(), vec![(id.table, mark)]);
                 Reply::Saved { at, marks, replayed: false }

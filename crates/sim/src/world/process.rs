@@ -13,10 +13,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_bucket::testing::Verb;
 use ledgerline_bucket::{Bucket, Creation, Env, Failure, Listed, Object, Objects, Policy};
+use ledgerline_commit::{Options, Writer};
 use ledgerline_format::Time;
-use ledgerline_log::relay::Relay;
-use ledgerline_log::{Logs, Options, Via};
+use ledgerline_log::Logs;
 use ledgerline_manifest::Shape;
+use ledgerline_relay::{Member, Relay};
+use ledgerline_relay::{Router, Via};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -77,32 +79,40 @@ impl Process {
     }
 
     /// The code under test, as this process runs it.
-    pub fn open(self: &Arc<Self>) -> Logs {
-        Logs::new(self.objects(), self.options())
+    pub fn open(self: &Arc<Self>) -> (Writer, Arc<Router>) {
+        let via = if let Role::Writer(via) = self.role { via } else { Via::Auto };
+        let logs = self.logs();
+        let router = Router::new(logs.objects().clone(), via, Some(self.clone()));
+        (Writer::new(logs, router.clone(), self.options()), router)
     }
 
     pub fn open_relay(self: &Arc<Self>, address: u64) -> Arc<Relay> {
-        let relay = Relay::new(self.objects(), self.options(), self.clone(), &address.to_string());
+        let me = Member { address: address.to_string(), public_key: self.public_key() };
+        let relay = Relay::new(self.logs(), self.options(), self.clone(), me);
         let relay = Arc::new(relay);
         self.relay.get_or_init(|| Arc::downgrade(&relay));
         relay
     }
 
-    fn objects(self: &Arc<Self>) -> Objects {
+    /// Stands for the key that a relay makes when it starts.
+    pub(super) fn public_key(&self) -> [u8; 32] {
+        std::array::from_fn(|at| self.number.to_le_bytes()[at % 8])
+    }
+
+    fn logs(self: &Arc<Self>) -> Logs {
         let (me, settings) = (self.clone(), &self.world.plan.settings);
         let clock = move || Time(me.world.now().0 + me.skew.load(Relaxed));
         let policy = Policy { patience: settings.patience, hedge: settings.hedge };
-        Objects::new(self.clone(), Env::seeded(self.world.dice.bits(), clock), policy)
+        let env = Env::seeded(self.world.dice.bits(), clock);
+        Logs::new(Objects::new(self.clone(), env, policy), Shape::TINY)
     }
 
     fn options(self: &Arc<Self>) -> Options {
         let settings = &self.world.plan.settings;
         Options {
-            via: if let Role::Writer(via) = self.role { via } else { Via::Auto },
             timeout: settings.timeout,
             checkpoint_every: settings.checkpoint_every,
-            manifest_shape: Shape::TINY,
-            network: Some(self.clone()),
+            is_server: false,
         }
     }
 
