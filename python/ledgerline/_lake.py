@@ -180,7 +180,11 @@ class Lake:
         return VerifyReport(**json.loads(self._handle.verify()))
 
     def resolve(self, commit_id: str) -> Commit | None:
-        """Settles a `CommitUnknownError`: the commit if it is saved, None if it never will be."""
+        """Settles a `CommitUnknownError`: the commit if it is saved, None if it never will be.
+
+        It answers for as long as the table's retention, and for 7 days if the call makes no
+        version. Later it may raise `IndeterminateError`. No error of its own means "not saved".
+        """
         saved = self._handle.resolve(commit_id)
         return None if saved is None else Commit._of(saved)
 

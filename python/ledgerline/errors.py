@@ -1,4 +1,7 @@
-"""Errors, named for the caller's next move. Only after an unknown outcome may anything be saved."""
+"""Errors, named for the caller's next move.
+
+Only after `CommitUnknownError` or `IndeterminateError` may anything be saved.
+"""
 
 from __future__ import annotations
 
@@ -30,6 +33,13 @@ class CommitUnknownError(LedgerlineError):
     def __init__(self, message: str, commit_id: str) -> None:
         super().__init__(message, commit_id)
         self.commit_id = commit_id
+
+
+class IndeterminateError(LedgerlineError):
+    """The call may have taken effect, in whole or in part, and `resolve` cannot tell.
+
+    Look at the lake before making it again.
+    """
 
 
 class UnavailableError(LedgerlineError):

@@ -8,6 +8,7 @@ import_exception!(ledgerline.errors, CommitUnknownError);
 import_exception!(ledgerline.errors, ConflictError);
 import_exception!(ledgerline.errors, CorruptError);
 import_exception!(ledgerline.errors, ExpiredError);
+import_exception!(ledgerline.errors, IndeterminateError);
 import_exception!(ledgerline.errors, InvalidInputError);
 import_exception!(ledgerline.errors, NotFoundError);
 import_exception!(ledgerline.errors, UnavailableError);
@@ -21,6 +22,7 @@ pub fn raise(error: Error) -> PyErr {
             ConflictError::new_err((message, table, version, reason))
         }
         Error::CommitUnknown(id) => CommitUnknownError::new_err((message, id.to_string())),
+        Error::Indeterminate(_) => IndeterminateError::new_err(message),
         Error::Unavailable(_) => UnavailableError::new_err(message),
         Error::Expired(_) => ExpiredError::new_err(message),
         Error::NotFound(_) => NotFoundError::new_err(message),

@@ -143,7 +143,7 @@ def test_appends_are_never_refused(catalog):
 def test_a_repeated_commit_adds_nothing_and_is_not_called_a_failure(catalog):
     native = catalog.lake.create_table("t", SCHEMA)
     change = prepare(catalog, "t", lambda t: t.append(rows(1)))
-    assert [send(catalog, change), send(catalog, change)] == [204, 500]
+    assert [send(catalog, change), send(catalog, change)] == [204, 204]
     assert ids(native.scan()) == [1]
 
 

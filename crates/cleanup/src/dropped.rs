@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ledgerline_bucket::Haste;
 use ledgerline_format::{
-    Action, CLOCK_LEAD, Error, Fence, Floor, IdSet, LogId, Pin, Result, State, Table, TableId,
-    codec, layout,
+    Action, CLOCK_LEAD, Error, Fence, Floor, IdSet, LogId, Pin, Result, State, TableId, codec,
+    layout,
 };
 use ledgerline_log::{Floors, Head};
 
@@ -60,20 +60,9 @@ impl Sweep<'_> {
         let state = &head.state;
         let grace = if state.has_only_saved() { FILLING_GRACE } else { CREATION_GRACE };
         let stamp = self.now() - grace;
-        if state.position == 0 || state.time + CLOCK_LEAD >= stamp {
+        let is_young = state.time + CLOCK_LEAD >= stamp;
+        if state.position == 0 || is_young || state.table.definition.is_some() {
             return Ok(());
-        }
-        if state.table.definition.is_some() {
-            // Its creator died before the commit that was to bring its first rows and its name.
-            let Table { name, mark, dropped, .. } = &state.table;
-            return match self.log.id() {
-                LogId::Table(table)
-                    if name.is_none() && mark.version == 0 && !dropped && !self.options.dry_run =>
-                {
-                    self.logs.drop_unnamed(table).await
-                }
-                _ => Ok(()),
-            };
         }
         // This settles any attempt at creating it, and refuses all later ones.
         if !self.raise_fence(Fence { stamp, ..Fence::default() }).await? {

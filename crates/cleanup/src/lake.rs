@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_format::{
     Action, Checkpoint, Error, Fence, LogId, NamedPin, Record, Result, Ruling, Swept, TableId,
-    Undecided,
+    Undecided, layout,
 };
 use ledgerline_log::{Head, Log, Logs};
 
@@ -163,20 +163,16 @@ impl Sweep<'_> {
         loop {
             let page = self.objects.list("tables/", after.as_deref()).await?;
             let Some(last) = page.last() else { return Ok(()) };
-            let tables = BTreeSet::from_iter(page.iter().filter_map(|found| table_of(&found.key)));
+            let tables =
+                BTreeSet::from_iter(page.iter().filter_map(|found| layout::table_of(&found.key)));
             for table in tables.iter().filter(|table| !known.contains(table)) {
                 let mut stray = Sweep::begin(self.logs, (*table).into(), self.options).await?;
                 stray.finish_stray().await?;
                 self.report += stray.report;
             }
             // '0' is the character after the slash, so this leaps the rest of the folder.
-            let leap = table_of(&last.key).map(|table| format!("tables/{table}0"));
+            let leap = layout::table_of(&last.key).map(|table| format!("tables/{table}0"));
             after = Some(leap.unwrap_or_else(|| last.key.clone()));
         }
     }
-}
-
-fn table_of(key: &str) -> Option<TableId> {
-    let (folder, _) = key.strip_prefix("tables/")?.split_once('/')?;
-    u64::from_str_radix(folder, 16).ok().map(TableId).filter(|table| table.to_string() == folder)
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline_bucket::Haste;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
@@ -31,6 +31,7 @@ pub async fn pin(
         let advice = "use letters, digits, '_', '-' and '.', and start with a letter";
         return Err(Error::InvalidInput(format!("{name:?} is not a valid pin name: {advice}")));
     }
+    views.values().try_for_each(|view| view.definition.check_writable())?;
     let objects = logs.objects();
     objects.prepare_to_write().await?;
     match logs.lake().refresh().await?.state.catalog.pins.get(name) {
@@ -47,15 +48,18 @@ pub async fn pin(
     let pinned: Vec<_> = stream::iter(pins).buffered(TABLES_AT_ONCE).collect().await;
     let error = match pinned.into_iter().find_map(Result::err) {
         Some(error) => error,
-        // After an error here the name may still land, so the pins have to stay.
         None => {
-            match logs.record(LogId::Lake, Action::NamePin(name.to_owned(), named.clone())).await? {
-                Ok(_) => {
+            let naming = Action::NamePin(name.to_owned(), named.clone());
+            match logs.commit_record(LogId::Lake, naming).await {
+                Ok(Ok(_)) => {
                     logs.relabel(name, Some(&named)).await;
                     return Ok(named);
                 }
-                Err(Refusal::NameTaken(_)) => name_taken(name),
-                Err(refusal) => explain("the lake", refusal),
+                Ok(Err(Refusal::NameTaken(_))) => name_taken(name),
+                Ok(Err(refusal)) => explain("the lake", refusal),
+                // The name may still land, so the pins have to stay.
+                Err(unknown @ Error::CommitUnknown(_)) => return Err(unknown),
+                Err(error) => error,
             }
         }
     };
@@ -70,8 +74,13 @@ pub async fn unpin(logs: &Logs, name: &str) -> Result<()> {
     let lake = logs.lake().refresh().await?;
     let named = lake.state.catalog.pins.get(name).ok_or_else(|| no_such_pin(name))?;
     // The name goes last, so that a second call can finish what a first one began.
-    release(logs, named).await?;
-    forget(logs, name, named).await
+    let unpinned = release(logs, named).and_then(|()| forget(logs, name, named)).await;
+    unpinned.map_err(|error| match error {
+        Error::Unavailable(why) => Error::Indeterminate(format!(
+            "the pin {name:?} may be partly released: unpin it again ({why})"
+        )),
+        error => error,
+    })
 }
 
 /// The pins whose lifetime is not over, by name.

@@ -162,7 +162,11 @@ async fn act(process: &Process, tables: [TableId; 2]) -> Result<()> {
             process.logs.commit(vec![process.restoring(table, old).await?, other]).await.map(drop)
         }
         7 => process.pin(&format!("pin{}", random(3)), table, old, SECOND * 60).await.map(drop),
-        8 => unpin(&process.logs, &name).await,
+        8 => match unpin(&process.logs, &name).await {
+            // This is how an unpin that has begun says that it ran out of time.
+            Err(Error::Indeterminate(_)) => Ok(()),
+            outcome => outcome,
+        },
         _ => vacuum_table(&process.logs, table, Options { dry_run: false, full: random(3) == 0 })
             .await
             .map(drop),

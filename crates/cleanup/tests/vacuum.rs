@@ -273,19 +273,13 @@ async fn a_table_has_a_day_to_write_its_first_rows() {
 async fn a_table_that_never_got_its_name_is_cleaned_away_and_one_that_did_is_not() {
     let world = World::new(1);
     let process = world.process();
-    let (logs, defined) = (&process.logs, definition(HOUR, HOUR));
+    let logs = &process.logs;
     let (named, unnamed) =
         (logs.reserve_table().await.unwrap(), logs.reserve_table().await.unwrap());
     let files = vec![process.upload(named).await.unwrap()];
-    logs.create_table_at(named, "t", defined.clone(), files).await.unwrap();
-    assert!(matches!(logs.drop_unnamed(named).await, Err(Error::Conflict { .. })));
+    logs.create_table_at(named, "t", definition(HOUR, HOUR), files).await.unwrap();
 
     process.upload(unnamed).await.unwrap();
-    let create = Change { operation: Operation::Create, ..Change::default() };
-    process
-        .commit(unnamed, Change { definition: Some(defined.into()), ..create }, None)
-        .await
-        .unwrap();
     for _ in 0..2 {
         sleep(HOUR * 25).await;
         vacuum_lake_log(logs, FULL).await.unwrap();

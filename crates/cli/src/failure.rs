@@ -45,6 +45,7 @@ impl Failure {
             Self::Lake(Error::Unavailable(_)) => ("unavailable", 8),
             Self::Lake(Error::Expired(_)) => ("expired", 9),
             Self::Lake(Error::Unsupported(_)) => ("unsupported", 10),
+            Self::Lake(Error::Indeterminate(_)) => ("indeterminate", 11),
         };
         let line = if as_json { self.to_json(kind).to_string() } else { format!("error: {self}") };
         let _ = writeln!(io::stderr(), "{line}");

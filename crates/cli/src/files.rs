@@ -10,8 +10,8 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Sche
 use arrow::error::ArrowError;
 use arrow::{csv, ipc, json};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline::{Error, Result, Rows, TableOptions};
-use ledgerline_data::{Shape, define, read_local};
+use ledgerline::{Error, Result, Rows};
+use ledgerline_data::read_local;
 
 use crate::Progress;
 
@@ -22,15 +22,6 @@ type Reader = Box<dyn RecordBatchReader + Send>;
 /// A file's columns. Those of a text file are guessed from all its rows.
 pub fn schema(path: &Path) -> Result<SchemaRef> {
     open(path, None).map(|reader| reader.schema()).map_err(|error| unreadable(path, &error))
-}
-
-/// Checks that a table with these options would take the file's rows, before the table is made.
-pub fn check(path: &Path, schema: &SchemaRef, options: &TableOptions) -> Result<()> {
-    let shape = Shape::new(Arc::new(define(schema, options)?));
-    for batch in open(path, Some(schema)).map_err(|error| unreadable(path, &error))? {
-        shape.conform(&batch.map_err(|error| unreadable(path, &error))?)?;
-    }
-    Ok(())
 }
 
 /// The rows of some files. Text is read as the types of `table`, so `007` stays a string.

@@ -1,6 +1,7 @@
 //! The committer's rules: what record a request gets.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -88,8 +89,8 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
     }
 }
 
-fn require(condition: bool, otherwise: Refusal) -> Result<(), Obstacle> {
-    if condition { Ok(()) } else { Err(otherwise.into()) }
+fn require(condition: bool, otherwise: Refusal) -> Result<(), Refusal> {
+    if condition { Ok(()) } else { Err(otherwise) }
 }
 
 fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
@@ -103,17 +104,34 @@ fn check(state: &State, tail: &Tail, write: &Write) -> Result<(), Obstacle> {
         }
     };
     check_queue(state, change, write.basis.as_ref())?;
+    let basis = write.basis.as_ref();
+    let suspects = check_write(state, change.map(Arc::as_ref), basis)?;
+    match basis.filter(|_| !suspects.is_empty()) {
+        Some(basis) => check_commits(tail, change, basis),
+        None => Ok(()),
+    }
+}
+
+/// Judges a write by a table's state, and gives the commits that it must then be compared with.
+///
+/// The committer and a writer that checks old commits for itself both begin here. A write that was
+/// saved before conflicts with its own first copy, so it has to be recognised before any comparing.
+pub fn check_write(
+    state: &State,
+    change: Option<&Change>,
+    basis: Option<&Basis>,
+) -> Result<RangeInclusive<Version>, Refusal> {
     if let Some(change) = change {
-        require(change.is_blind() || write.basis.is_some(), Refusal::Malformed)?;
-        if let (Operation::Restore(version), Some(basis)) = (change.operation, &write.basis) {
+        require(change.is_blind() || basis.is_some(), Refusal::Malformed)?;
+        if let (Operation::Restore(version), Some(basis)) = (change.operation, basis) {
             require(version <= basis.version, Refusal::Malformed)?;
         }
         check_change(state, change)?;
     }
-    match &write.basis {
-        Some(basis) => check_commits(state, tail, change, basis),
-        None => Ok(()),
-    }
+    require(basis.is_none() || state.table.exists(), Refusal::NoTable)?;
+    let seen = basis.map_or(0, |basis| basis.version);
+    let last = basis.map_or(0, |basis| conflict::last_suspect(change, basis, &state.table));
+    Ok(seen.saturating_add(1)..=last)
 }
 
 /// The queued changes that may yet become commits.
@@ -157,22 +175,24 @@ fn share_a_name(a: &Change, b: &Change) -> bool {
     many.new_names().any(|name| names.contains(&name))
 }
 
-fn check_change(state: &State, change: &Change) -> Result<(), Obstacle> {
+fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     let table = &state.table;
     require(change.is_well_formed(), Refusal::Malformed)?;
+    // Encoding such a definition again would drop the fields that this release does not know.
+    if let Some(feature) = change.definition.as_ref().and_then(|it| it.unknown_writer_feature()) {
+        return Err(Refusal::Unsupported(feature.to_owned()));
+    }
     let Some(definition) = &table.definition else {
         require(change.operation == Operation::Create, Refusal::NoTable)?;
         // Cleanup fences a log that has no table only when it is about to erase the folder.
         return require(state.fence.stamp == Time::default(), Refusal::BehindFence);
     };
     require(!table.dropped, Refusal::NoTable)?;
-    if let Some(feature) = definition.unknown_writer_feature() {
-        return Err(Refusal::Unsupported(feature.to_owned()).into());
-    }
+    let is_repeat = change.new_names().any(|name| table.has_committed(name));
     if let Some(token) = &change.token {
-        check_token(state, token)?;
+        check_token(state, token, is_repeat)?;
     }
-    require(!change.new_names().any(|name| table.has_committed(name)), Refusal::FileCommitted)?;
+    require(!is_repeat, Refusal::FileCommitted)?;
     let is_fresh = change.oldest_stamp().is_none_or(|stamp| stamp >= state.fence.stamp);
     require(is_fresh, Refusal::BehindFence)?;
     if let Operation::Restore(version) = change.operation {
@@ -185,12 +205,12 @@ fn check_change(state: &State, change: &Change) -> Result<(), Obstacle> {
     require(fits, Refusal::Conflict(table.defined_at, Reason::Definition))
 }
 
-fn check_token(state: &State, token: &Token) -> Result<(), Obstacle> {
+fn check_token(state: &State, token: &Token, is_repeat: bool) -> Result<(), Refusal> {
     let stream = state.table.streams.get(&token.name).copied().unwrap_or_default();
     let shut_out = Refusal::Conflict(state.table.mark.version, Reason::Epoch);
-    require(token.epoch >= stream.epoch, shut_out)?;
+    require(token.epoch >= stream.epoch || is_repeat, shut_out)?;
     match stream.saved {
-        Some((last, mark)) if last >= token.sequence => Err(Refusal::Replayed(last, mark).into()),
+        Some((last, mark)) if last >= token.sequence => Err(Refusal::Replayed(last, mark)),
         _ => Ok(()),
     }
 }
@@ -199,17 +219,8 @@ fn is_readable(state: &State, version: Version) -> bool {
     version >= state.fence.oldest || state.table.pin_on(version).is_some()
 }
 
-fn check_commits(
-    state: &State,
-    tail: &Tail,
-    mine: Option<&Arc<Change>>,
-    basis: &Basis,
-) -> Result<(), Obstacle> {
-    require(state.table.exists(), Refusal::NoTable)?;
+fn check_commits(tail: &Tail, mine: Option<&Arc<Change>>, basis: &Basis) -> Result<(), Obstacle> {
     let change = mine.map(Arc::as_ref);
-    if conflict::last_suspect(change, basis, &state.table) <= basis.version {
-        return Ok(());
-    }
     let mut unfetched = Vec::new();
     for commit in &tail.after(basis.version).ok_or(Refusal::Behind)? {
         match conflict::check(change, basis.read.as_ref(), &commit.change) {
@@ -236,11 +247,11 @@ fn check_fence(state: &State, fence: &Fence) -> Result<(), Obstacle> {
         return Err(Obstacle::Blocked(None));
     }
     let in_force = state.table.definition.as_ref().map(|definition| definition.revision);
-    require(fence.revision == in_force, Refusal::Outrun)
+    Ok(require(fence.revision == in_force, Refusal::Outrun)?)
 }
 
 fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), Obstacle> {
-    match action {
+    Ok(match action {
         Action::Checkpoint(checkpoint) => {
             require(checkpoint.position < state.position, Refusal::Malformed)?;
             require(checkpoint.number == state.checkpoints.next_number(), Refusal::Outrun)?;
@@ -249,7 +260,7 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             require(stamp <= state.time + CLOCK_LEAD, Refusal::ClockAhead)?;
             require(stamp >= state.fence.stamp, Refusal::BehindFence)
         }
-        Action::Fence(fence) => check_fence(state, fence),
+        Action::Fence(fence) => return check_fence(state, fence),
         Action::Swept(Swept { oldest, orphans, .. }) => require(
             *oldest <= state.fence.oldest && *orphans <= state.fence.stamp,
             Refusal::Malformed,
@@ -287,5 +298,5 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             require(!state.catalog.pins.contains_key(name), Refusal::NameTaken(name.clone()))
         }
         _ => Ok(()),
-    }
+    }?)
 }

@@ -190,6 +190,16 @@ pub struct Change {
     /// Makes the change exactly-once for a named writer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token: Option<Token>,
+    /// Remembered as the name of a new file is, so that a repeat is known even if it adds none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub idempotency_key: Option<FileName>,
+}
+
+impl From<Vec<DataFile>> for Change {
+    /// An append of these files.
+    fn from(files: Vec<DataFile>) -> Self {
+        Self { add: files.into(), ..Self::default() }
+    }
 }
 
 impl Change {
@@ -223,13 +233,24 @@ impl Change {
     /// The names by which a table remembers its new data files, so that none is committed twice:
     /// removing one copy would then delete both. A foreign file's name is made from its path.
     pub(crate) fn new_names(&self) -> impl Iterator<Item = FileName> {
-        self.add.iter().filter_map(|file| match file.location {
+        let files = self.add.iter().filter_map(|file| match file.location {
             Location::Own(name) => Some(name),
             Location::Foreign { ref path, modified } => {
                 Some(FileName { stamp: modified, origin: xxh3_64(path.as_bytes()), number: 0 })
             }
             Location::Imported(_) => None,
-        })
+        });
+        files.chain(self.idempotency_key)
+    }
+
+    /// A create that adds files, as the two versions that it makes: the empty table, and its rows.
+    pub(crate) fn split_create(&self) -> Option<(Self, Self)> {
+        let first = self.add.iter().next().filter(|_| self.operation == Operation::Create)?;
+        let is_import = matches!(first.location, Location::Imported(_));
+        let operation = if is_import { Operation::Import } else { Operation::Append };
+        let definition = self.definition.clone();
+        let create = Self { operation: Operation::Create, definition, ..Self::default() };
+        Some((create, Self { operation, definition: None, ..self.clone() }))
     }
 
     /// When the oldest of its new files began.

@@ -32,7 +32,7 @@ pub enum Reason {
 pub struct Unfetched;
 
 /// The last commit of `table` that could conflict with such a write. Later ones need no check.
-pub fn last_suspect(change: Option<&Change>, basis: &Basis, table: &Table) -> Version {
+pub(crate) fn last_suspect(change: Option<&Change>, basis: &Basis, table: &Table) -> Version {
     match change {
         _ if basis.read.is_some() => table.mark.version,
         Some(change) if minds_compaction(change) => table.last_rewrite,
@@ -72,7 +72,13 @@ pub(crate) fn footprint(change: &Change) -> Option<Change> {
     if change.is_blind() && !is_restore(change) {
         return None;
     }
-    let mut footprint = Change { definition: None, token: None, imported: None, ..change.clone() };
+    let mut footprint = Change {
+        definition: None,
+        token: None,
+        imported: None,
+        idempotency_key: None,
+        ..change.clone()
+    };
     footprint.revive.truncate(1);
     if change.operation == Operation::Compact {
         footprint.add.clear();

@@ -5,12 +5,12 @@ use std::str::FromStr;
 
 use crate::codec::DecodeError;
 use crate::conflict::Reason;
-use crate::{ClientId, RequestId, TableId, Time, Version};
+use crate::{ClientId, LogId, RequestId, TableId, Time, Version};
 
 /// The result of anything that Ledgerline does.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why an operation failed. Only after `CommitUnknown` may it have changed anything.
+/// Why an operation failed. Only after `CommitUnknown` or `Indeterminate` may it have changed anything.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// Another commit came first. Redo the work.
@@ -26,6 +26,10 @@ pub enum Error {
     /// The commit may or may not be saved. Resolve its id.
     #[error("the outcome of commit {0} is unknown: resolve it before writing the same rows again")]
     CommitUnknown(CommitId),
+    /// The call may have taken effect, in whole or in part, and there is no id to resolve.
+    /// Look at the lake before making it again.
+    #[error("{0}")]
+    Indeterminate(String),
     /// Nothing was saved. Try again.
     #[error("{0}")]
     Unavailable(String),
@@ -77,28 +81,57 @@ impl Error {
 /// All that is needed to find out what became of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct CommitId {
-    /// Its table, or any one of its transaction's.
+    /// Its table, or any one of its transaction's. Zero stands for the lake log.
     pub table: TableId,
     /// Its request.
     pub request: RequestId,
-    /// False for a request that takes no version, as a rename, and so leaves no trace in history.
-    pub is_versioned: bool,
+    /// What it leaves behind if it is saved.
+    pub kind: CommitKind,
 }
 
-const UNVERSIONED: &str = "-u";
+/// What a saved request leaves behind, which says where to look for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum CommitKind {
+    /// A version of a table that was there before.
+    Change,
+    /// A new table, whose log may not have begun.
+    Create,
+    /// Only an [`Outcome::Recorded`](crate::Outcome::Recorded).
+    Record,
+}
+
+impl CommitKind {
+    fn suffix(self) -> &'static str {
+        match self {
+            Self::Change => "",
+            Self::Create => "-n",
+            Self::Record => "-r",
+        }
+    }
+}
 
 impl CommitId {
     /// The id of a request that changes `table`.
     pub fn new(table: TableId, request: RequestId) -> Self {
-        Self { table, request, is_versioned: true }
+        Self { table, request, kind: CommitKind::Change }
+    }
+
+    /// The id of a request that takes no version.
+    pub fn of_record(log: LogId, request: RequestId) -> Self {
+        let table = if let LogId::Table(table) = log { table } else { TableId(0) };
+        Self { table, request, kind: CommitKind::Record }
+    }
+
+    /// The log that has its outcome.
+    pub fn log(self) -> LogId {
+        if self.table == TableId(0) { LogId::Lake } else { self.table.into() }
     }
 }
 
 impl fmt::Display for CommitId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let RequestId { stamp, client, sequence } = self.request;
-        let suffix = if self.is_versioned { "" } else { UNVERSIONED };
-        write!(f, "{}-{:x}-{:x}-{sequence:x}{suffix}", self.table, stamp.0, client.0)
+        write!(f, "{}-{:x}-{:x}-{sequence:x}{}", self.table, stamp.0, client.0, self.kind.suffix())
     }
 }
 
@@ -106,14 +139,16 @@ impl FromStr for CommitId {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let bare = text.strip_suffix(UNVERSIONED);
+        let strip = |kind: CommitKind| Some((text.strip_suffix(kind.suffix())?, kind));
+        let (bare, kind) = strip(CommitKind::Create)
+            .or_else(|| strip(CommitKind::Record))
+            .unwrap_or((text, CommitKind::Change));
         let numbers: Result<Vec<_>, _> =
-            bare.unwrap_or(text).split('-').map(|part| u64::from_str_radix(part, 16)).collect();
+            bare.split('-').map(|part| u64::from_str_radix(part, 16)).collect();
         let Ok(&[table, stamp, client, sequence]) = numbers.as_deref() else {
             return Err(Error::InvalidInput(format!("{text:?} is not a commit id")));
         };
         let (stamp, client) = (Time(stamp.cast_signed()), ClientId(client));
-        let request = RequestId { stamp, client, sequence };
-        Ok(Self { table: TableId(table), request, is_versioned: bare.is_none() })
+        Ok(Self { table: TableId(table), request: RequestId { stamp, client, sequence }, kind })
     }
 }

@@ -114,3 +114,9 @@ pub fn file_name(log: LogId, area: Area, key: &str) -> Option<FileName> {
     let name = key.rsplit('/').next()?.strip_suffix(area.folder_and_suffix().1)?.parse().ok()?;
     (file(log, area, name) == key).then_some(name)
 }
+
+/// The table in whose folder a key lies.
+pub fn table_of(key: &str) -> Option<TableId> {
+    let (folder, _) = key.strip_prefix("tables/")?.split_once('/')?;
+    u64::from_str_radix(folder, 16).ok().map(TableId).filter(|table| table.to_string() == folder)
+}

@@ -36,7 +36,7 @@ mod tail;
 mod tenure;
 mod transaction;
 
-pub use admit::{Admission, CLOCK_LEAD, ORDER_LEAD, admit};
+pub use admit::{Admission, CLOCK_LEAD, ORDER_LEAD, admit, check_write};
 pub use bounds::{Bounds, ColumnBounds, Filter, Value};
 pub use catalog::{
     Catalog, GENERATION, NamedPin, NamespaceEdit, Naming, Proposal, Ruling, Verdict,
@@ -49,7 +49,7 @@ pub use definition::{
     is_valid_name,
 };
 pub use digest::Digest;
-pub use error::{CommitId, Error, Result};
+pub use error::{CommitId, CommitKind, Error, Result};
 pub use ids::{
     ClientId, ColumnId, FileId, FileName, LogId, Position, RequestId, RowId, TableId, Time, TxnId,
     Version,
@@ -61,7 +61,7 @@ pub use record::{Action, Fence, Lane, Part, Pin, Pinned, Record, Refusal, Segmen
 pub use request::{Answer, Basis, Question, Request, Ticket, Undecided, Write};
 pub use reservation::{LEASE, Reservation, Reservations};
 pub use sets::{Attached, IdSet, KeySet};
-pub use state::{Entry, Outcome, State};
+pub use state::{Entry, OUTCOME_MEMORY, Outcome, State};
 pub use stretch::{STRETCH, Stretch, Trace, TraceName};
 pub use table::{Stream, Table};
 pub use tail::Tail;

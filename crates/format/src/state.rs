@@ -1,15 +1,19 @@
 //! Replay: what a log says up to one position.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, Lane, Mark, Part, Position,
-    Question, Record, Refusal, Request, RequestId, Ruling, Segment, Swept, Table, Ticket, Time,
-    TxnId, Undecided, Verdict, pairs,
+    Question, Record, Refusal, Request, RequestId, Result, Ruling, Segment, Swept, Table, Ticket,
+    Time, TxnId, Undecided, Verdict, pairs,
 };
+
+/// How long past the fence a log remembers an [`Outcome::Recorded`], which no history shows.
+pub const OUTCOME_MEMORY: Duration = Duration::from_hours(7 * 24);
 
 /// The state of a log. Its size follows the number of writers, not the history or the files,
 /// and a clone shares nearly all of it.
@@ -86,6 +90,8 @@ pub enum Outcome {
     Queued(u32),
     /// It is saved.
     Saved(Mark),
+    /// It is saved and took no version, but a user may ask after it, as for a rename or a claim.
+    Recorded(Mark),
     /// It was refused.
     Refused(Refusal),
     /// This attempt was aborted.
@@ -213,7 +219,7 @@ impl State {
 
     fn answer_attempt(&self, id: RequestId, attempt: Option<u32>) -> Option<Answer> {
         match self.outcome(id) {
-            Some(Outcome::Saved(mark)) => Some(Answer::Saved(*mark)),
+            Some(Outcome::Saved(mark) | Outcome::Recorded(mark)) => Some(Answer::Saved(*mark)),
             Some(Outcome::Refused(refusal)) => Some(Answer::Refused(refusal.clone())),
             Some(Outcome::Aborted(last)) if *last >= attempt? => Some(Answer::Aborted(*last)),
             Some(Outcome::Queued(last)) if *last > attempt? => Some(Answer::Aborted(*last - 1)),
@@ -230,6 +236,17 @@ impl State {
             Some(outcome) => matches!(outcome, Outcome::Queued(_)),
             None => self.is_closed_to(id) && self.queue.iter().any(|entry| entry.id == id),
         }
+    }
+
+    /// Fails if the table uses a feature that this release does not know, or is about to.
+    ///
+    /// Then it must add nothing to the log. Its checkpoints would lack the fields of that feature.
+    pub fn check_writable(&self) -> Result<()> {
+        let queued = self.queue.iter().filter_map(|entry| match &entry.action {
+            Action::Change(change) => change.definition.as_ref(),
+            _ => None,
+        });
+        queued.chain(&self.table.definition).try_for_each(|definition| definition.check_writable())
     }
 
     /// Whether every request that it remembers was saved.
@@ -282,7 +299,7 @@ impl State {
                     (self.table.name, self.table.named_at) = (naming.to.map(Arc::from), time);
                     if let Action::Nothing = entry.action {
                         // A rename takes no version, but its writer's next commit must follow it (R9).
-                        return Outcome::Saved(Mark { time, ..self.table.mark });
+                        return Outcome::Recorded(Mark { time, ..self.table.mark });
                     }
                 }
                 (time, position)
@@ -292,11 +309,28 @@ impl State {
                 return Outcome::Aborted(txn.attempt);
             }
         };
-        if let Action::Change(change) = entry.action {
-            let tables = entry.part.map_or_else(Arc::default, |part| part.tables);
-            commits.extend([self.table.commit(entry.id, change, tables, time, lake)]);
+        match entry.action {
+            Action::Change(mut change) => {
+                let tables = entry.part.map_or_else(Arc::default, |part| part.tables);
+                if let Some((create, rows)) = change.split_create() {
+                    let (create, before) = (Arc::new(create), time - Duration::from_micros(1));
+                    commits.extend([self.table.commit(
+                        entry.id,
+                        create,
+                        tables.clone(),
+                        before,
+                        lake,
+                    )]);
+                    change = Arc::new(rows);
+                }
+                commits.extend([self.table.commit(entry.id, change, tables, time, lake)]);
+                Outcome::Saved(self.table.mark)
+            }
+            Action::Claim { .. } | Action::NamePin(..) | Action::Namespace(_) => {
+                Outcome::Recorded(self.table.mark)
+            }
+            _ => Outcome::Saved(self.table.mark),
         }
-        Outcome::Saved(self.table.mark)
     }
 
     /// Bookkeeping is never part of a transaction, so it takes effect without queueing.
@@ -332,8 +366,10 @@ impl State {
             revision: None,
         };
         self.fence = fence;
-        pairs::retain(&mut self.clients, |(id, outcome)| {
-            id.stamp >= fence.stamp || matches!(outcome, Outcome::Queued(_))
+        pairs::retain(&mut self.clients, |(id, outcome)| match outcome {
+            Outcome::Queued(_) => true,
+            Outcome::Recorded(_) => id.stamp >= fence.stamp - OUTCOME_MEMORY,
+            _ => id.stamp >= fence.stamp,
         });
     }
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use ledgerline_format::codec::{self, DecodeError, Framed};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    ClientId, CommitId, FileName, Floor, IdSet, KeySet, List, LogId, RequestId, Root, Segment,
-    TableId, Time,
+    ClientId, CommitId, CommitKind, FileName, Floor, IdSet, KeySet, List, LogId, RequestId, Root,
+    Segment, TableId, Time,
 };
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -75,7 +75,8 @@ proptest! {
     #[test]
     fn commit_ids_are_read_back((table, stamp, client, sequence) in any::<(u64, i64, u64, u64)>()) {
         let request = RequestId { stamp: Time(stamp), client: ClientId(client), sequence };
-        let id = CommitId { table: TableId(table), request, is_versioned: table % 2 == 0 };
+        let kind = [CommitKind::Change, CommitKind::Create, CommitKind::Record][table as usize % 3];
+        let id = CommitId { table: TableId(table), request, kind };
         prop_assert_eq!(id.to_string().parse(), Ok(id));
     }
 }

@@ -73,7 +73,7 @@ impl Failure {
             Self::Outdated(_) | Self::Lake(Error::Conflict { .. }) => {
                 (Is::CONFLICT, "CommitFailedException")
             }
-            Self::Unknown(_) | Self::Lake(Error::CommitUnknown(_)) => {
+            Self::Unknown(_) | Self::Lake(Error::CommitUnknown(_) | Error::Indeterminate(_)) => {
                 (Is::INTERNAL_SERVER_ERROR, "CommitStateUnknownException")
             }
             Self::Lake(Error::NotFound(_)) => (Is::NOT_FOUND, "NoSuchTableException"),

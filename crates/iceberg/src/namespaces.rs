@@ -126,7 +126,7 @@ impl Catalog {
                 return Err(invalid(format!("properties may take {MOST_PROPERTY_BYTES} bytes")));
             }
             let action = Action::Namespace(NamespaceEdit { name, from: from.clone(), to });
-            match self.lake.logs().record(LogId::Lake, action).await? {
+            match self.lake.logs().commit_record(LogId::Lake, action).await? {
                 Ok(_) => return Ok(from.unwrap_or_default()),
                 Err(Refusal::Outrun) => {}
                 Err(refusal) => return Err(ledgerline_log::explain("the lake", refusal).into()),

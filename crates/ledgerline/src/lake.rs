@@ -131,21 +131,22 @@ impl Lake {
         Ok(self.table_by_id(saved.id.table, name))
     }
 
-    /// Creates a table with `rows` as its version 1. It gets its name only with them.
+    /// Creates a table with `rows` as its version 1. One request saves both, or neither.
     pub async fn create_table_as(
         &self,
         name: &str,
         schema: &Schema,
         options: &TableOptions,
         rows: impl Into<Rows>,
-    ) -> Result<Table> {
+    ) -> Result<Commit> {
         let definition = define(schema, options)?;
         self.require_free(name).await?;
         let table = self.table_by_id(self.logs().reserve_table().await?, name);
         let stager = Stager::new(&table, Some(Shape::new(Arc::new(definition.clone())))).await?;
         let staged = stager.stage(rows.into(), |_, _| Ok(())).await?;
-        self.logs().create_table_at(table.id, name, definition, staged.files).await?;
-        Ok(table)
+        let rows_added = staged.files.iter().map(|file| file.rows).sum();
+        let saved = self.logs().create_table_at(table.id, name, definition, staged.files).await?;
+        Ok(Commit { rows_added, ..Commit::at(saved.id, saved.marks[0]) })
     }
 
     /// Fails if a table has this name now, which spares the work of filling another.
@@ -184,6 +185,8 @@ impl Lake {
     }
 
     /// Settles an unknown outcome: the commit if it is saved, or None if it never will be.
+    ///
+    /// Once that history has expired it fails with [`Error::Indeterminate`].
     pub async fn resolve(&self, id: CommitId) -> Result<Option<Commit>> {
         Ok(self.logs().resolve(id).await?.map(|mark| Commit::at(id, mark)))
     }

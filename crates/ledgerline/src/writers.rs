@@ -37,9 +37,10 @@ impl Table {
         for _ in 0..CLAIM_ATTEMPTS {
             let epoch = self.writer(name).await?.epoch.saturating_add(1);
             let claim = Action::Claim { name: name.to_owned(), epoch };
-            match self.lake.logs().record(self.id.into(), claim).await? {
-                // The old instance may have saved more before the claim stopped it.
-                Ok(_) => return Ok(WriterState { epoch, ..self.writer(name).await? }),
+            // The old instance may have saved more before the claim stopped it.
+            let resume = self.writer(name);
+            match self.lake.logs().commit_record_then(self.id.into(), claim, resume).await? {
+                Ok(state) => return Ok(WriterState { epoch, ..state }),
                 Err(Refusal::Conflict(..)) => {}
                 Err(refusal) => return Err(explain(self.name(), refusal)),
             }

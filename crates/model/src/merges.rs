@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use ledgerline_format::{
     Action, Answer, Change, Checkpoint, FileName, Refusal, Request, STRETCH, Stretch, Time, Trace,
-    Version, Write, conflict,
+    Version, Write, check_write, conflict,
 };
 use serde::Serialize;
 
@@ -106,7 +106,8 @@ impl Merges {
     fn catch_up(&self, world: &World, mine: &Write, are_gone: bool, remarks: &mut Remarks) -> bool {
         let Some(basis) = &mine.basis else { return false };
         let (mine, read) = (change(mine), basis.read.as_ref());
-        let last = conflict::last_suspect(mine, basis, &world.table.state.table);
+        let Ok(suspects) = check_write(&world.table.state, mine, Some(basis)) else { return false };
+        let last = *suspects.end();
         let newest = world.roots.last().map(|root| root.checkpoint);
         let (mut first, mut missed) = (basis.version + 1, Vec::new());
         for root in &world.roots {

@@ -35,6 +35,13 @@ pub struct History {
     pub listed: Vec<(TableId, Mark, RequestId)>,
     /// Unknown outcomes that nobody has resolved yet, with their writes.
     pub unknown: Vec<(usize, CommitId)>,
+    /// Outcomes that are known. They are asked after again, and the answer must not change.
+    pub known: Vec<(usize, CommitId)>,
+    /// Calls that take no version and whose outcome was unknown, and what `resolve` said of them.
+    pub unknown_records: Vec<CommitId>,
+    pub resolved_records: Vec<(CommitId, bool)>,
+    /// The names of pins, and of writers that are claimed only once, whose callers were told no.
+    pub failed_records: Vec<String>,
     /// The batch from which each named writer resumes. It lags, as a stream's own checkpoint does.
     pub offsets: BTreeMap<String, u64>,
     /// The highest lake position that any client has been told of.

@@ -28,12 +28,13 @@ pub enum Work {
     Transaction,
     Name,
     Pin,
+    Claim,
     Resolve,
     Exit,
 }
 
 /// Each kind of work, how often a seed has any of it, and its greatest weight.
-const MENU: [(Work, f64, u64); 14] = [
+const MENU: [(Work, f64, u64); 15] = [
     (Work::Append, 0.8, 8),
     (Work::Stream, 0.4, 6),
     (Work::Upsert, 0.6, 6),
@@ -46,6 +47,7 @@ const MENU: [(Work, f64, u64); 14] = [
     (Work::Transaction, 0.6, 6),
     (Work::Name, 0.3, 4),
     (Work::Pin, 0.4, 4),
+    (Work::Claim, 0.5, 4),
     (Work::Resolve, 0.8, 2),
     (Work::Exit, 0.3, 1),
 ];
@@ -108,6 +110,9 @@ pub struct Hazards {
     pub rejections: f64,
     /// The rate at which calls to relays are lost, and at which they arrive twice.
     pub bad_calls: f64,
+    /// The rate at which writes to the bucket and calls arrive again, at any time until the storm ends,
+    /// and at which a writer sends a saved commit again.
+    pub repeats: f64,
     /// The mean time between blows that come from outside: kills, outages and the like.
     pub blows_every: Option<Duration>,
     /// No freeze, stall or outage is longer.
@@ -229,6 +234,7 @@ impl Hazards {
             stalls: rate(0.08),
             rejections: if dice.chance(0.15) { rate(0.05) } else { 0.0 },
             bad_calls: rate(0.15),
+            repeats: rate(0.3),
             blows_every: dice.chance(0.6).then(|| millis(dice.one_of([500, 2000]))),
             longest,
             skew: millis(dice.one_of([0, 300, 5_000, 600_000])),

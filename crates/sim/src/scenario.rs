@@ -148,6 +148,13 @@ async fn audit(world: &Arc<World>) -> Result<()> {
     while !world.history().unknown.is_empty() {
         insist(&resolver, || resolver.resolve_one()).await;
     }
+    let (known, records) = {
+        let history = world.history();
+        (history.known.clone(), history.unknown_records.clone())
+    };
+    join_all(known.iter().map(|write| insist(&resolver, || resolver.resolve_write(*write)))).await;
+    join_all(records.iter().map(|id| insist(&resolver, || resolver.resolve_record(*id)))).await;
+    resolver.meet_a_later_release().await?;
     resolver.process.stop();
 
     let auditor = Client::new(&Process::start(world, Role::Reader));

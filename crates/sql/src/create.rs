@@ -73,7 +73,9 @@ impl Create {
             ));
         }
         let created = match self.query.take() {
-            None => lake.create_table(&self.name, &self.schema(fields), &self.options).await,
+            None => {
+                lake.create_table(&self.name, &self.schema(fields), &self.options).await.map(drop)
+            }
             Some(query) => {
                 let mut plan = engine.plan(ast::Statement::Query(query)).await?;
                 if !fields.is_empty() {
@@ -84,12 +86,14 @@ impl Create {
                     fields.extend(rows.schema().fields().iter().map(|field| (**field).clone()));
                 }
                 let schema = self.schema(fields);
-                lake.create_table_as(&self.name, &schema, &self.options, rows.stream()).await
+                lake.create_table_as(&self.name, &schema, &self.options, rows.stream())
+                    .await
+                    .map(drop)
             }
         };
         match created {
             Err(Error::AlreadyExists(_)) if self.if_not_exists => Ok(()),
-            created => created.map(drop),
+            created => created,
         }
     }
 

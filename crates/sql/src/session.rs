@@ -62,10 +62,26 @@ impl Session {
     /// Runs a script up to its first error, and gives the answer to its last statement.
     pub async fn run_script(mut self, text: &str) -> Result<Answer> {
         let mut answer = Err(invalid("there is no statement to run"));
+        let mut has_written = false;
         for statement in Self::script(text)? {
-            answer = Ok(self.run(statement).await?);
+            answer = Ok(self.run_in_script(statement, &mut has_written).await?);
         }
         answer
+    }
+
+    /// Runs a script's next statement. Once one has written, no error may invite a retry of them all.
+    pub async fn run_in_script(
+        &mut self,
+        next: Statement,
+        has_written: &mut bool,
+    ) -> Result<Answer> {
+        let writes = !matches!(next.kind, Kind::Query(_) | Kind::ShowTables | Kind::Rollback);
+        match self.run(next).await {
+            Err(Error::Unavailable(why)) if *has_written => Err(Error::Indeterminate(format!(
+                "a statement failed after earlier ones had taken effect: {why}"
+            ))),
+            result => result.inspect(|_| *has_written |= writes && !self.has_begun()),
+        }
     }
 
     /// Runs one statement. A write is made, or in a transaction staged, before this returns.

@@ -44,9 +44,9 @@ impl Sql {
         session: &mut Session,
         statements: Vec<Statement>,
     ) -> Result<()> {
-        let mut statements = statements.into_iter();
+        let (mut statements, mut has_written) = (statements.into_iter(), false);
         while let Some(statement) = statements.next() {
-            let answer = session.run(statement).await?;
+            let answer = session.run_in_script(statement, &mut has_written).await?;
             if answer.schema().fields().is_empty() {
                 continue;
             }

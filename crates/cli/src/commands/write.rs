@@ -50,14 +50,12 @@ impl Create {
             ..defaults
         };
         let (name, schema) = (self.table, files::schema(&self.from)?);
-        if !self.empty {
-            files::check(&self.from, &schema, &options)?;
-        }
-        let table = context.lake()?.create_table(&name, &schema, &options).await?;
         if self.empty {
+            context.lake()?.create_table(&name, &schema, &options).await?;
             return context.print(json!({ "version": 0 }), format!("created {name}: version 0"));
         }
-        let commit = table.append(files::rows(vec![self.from], schema)).await?;
+        let rows = files::rows(vec![self.from], schema.clone());
+        let commit = context.lake()?.create_table_as(&name, &schema, &options, rows).await?;
         context.print_commit(format!("created {name} with {} rows", commit.rows_added), commit)
     }
 }

@@ -4,6 +4,7 @@ mod define;
 mod files;
 mod intent;
 pub mod protocol;
+mod repeat;
 mod rewrite;
 mod wish;
 
@@ -20,6 +21,7 @@ use serde_json::{Value, json};
 use self::files::{FileEdit, Folder};
 use self::intent::Intent;
 use self::protocol::{CommitTable, CreateTable, Requirement};
+use self::repeat::Identity;
 use self::wish::Wish;
 use crate::Catalog;
 use crate::failure::{Failure, Result, invalid, unsupported};
@@ -48,34 +50,41 @@ impl Catalog {
         if request.stage_create {
             return Ok(json!({"metadata": metadata.render(&[Schema::of(&definition)?], &[])}));
         }
-        lake.logs().create_table_at(table, name, definition, Vec::new()).await?;
+        lake.logs().create_table_at(table, name, definition, Change::default()).await?;
         self.after_commit(&lake.table_by_id(table, name)).await
     }
 
     /// Commits to one table, and gives its new metadata.
     pub async fn commit_table(&self, name: &str, request: CommitTable) -> Result<Value> {
-        if request.requirements.iter().any(|r| matches!(r, Requirement::AssertCreate)) {
-            let table = self.finish_creating(name, Wish::new(request.updates)?).await?;
-            return self.after_commit(&table).await;
-        }
-        let table = self.lake.table(name).await?;
-        let edit = self.edit(&table, request).await.map_err(Failure::of_commit)?;
-        self.save(Vec::from_iter(edit)).await?;
-        self.after_commit(&table).await
+        let identity = Identity::of(&self.lake, &request);
+        let commit = async {
+            if request.requirements.iter().any(|r| matches!(r, Requirement::AssertCreate)) {
+                return self.finish_creating(name, Wish::new(request.updates)?).await;
+            }
+            let table = self.lake.table(name).await?;
+            let edit = self.edit(&table, request).await.map_err(Failure::of_commit)?;
+            self.save(Vec::from_iter(edit)).await.map(|()| table.id())
+        };
+        let table = commit.or_else(|failure| self.saved_before(identity, failure)).await?;
+        self.after_commit(&self.lake.table_by_id(table, name)).await
     }
 
     /// Commits to all of several tables, or to none.
     pub async fn commit_tables(&self, requests: Vec<CommitTable>) -> Result<()> {
+        let identity = requests.iter().find_map(|request| Identity::of(&self.lake, request));
         let edits = requests.into_iter().map(|request| async move {
             let name = request.identifier.as_ref().ok_or_else(|| invalid("a table is unnamed"))?;
             self.edit(&self.lake.table(&name.writable()?).await?, request).await
         });
-        let edits = try_join_all(edits).await.map_err(Failure::of_commit)?;
-        self.save(edits.into_iter().flatten().collect()).await
+        let commit = async {
+            let edits = try_join_all(edits).await.map_err(Failure::of_commit)?;
+            self.save(edits.into_iter().flatten().collect()).await
+        };
+        commit.or_else(|failure| self.saved_before(identity, failure).map_ok(drop)).await
     }
 
     /// CREATE TABLE AS.
-    async fn finish_creating(&self, name: &str, wish: Wish) -> Result<Table> {
+    async fn finish_creating(&self, name: &str, wish: Wish) -> Result<TableId> {
         let id = wish.uuid.as_deref().and_then(metadata::table_of_uuid);
         let (id, schema) = id.zip(wish.schema.as_ref()).ok_or_else(|| invalid("stage it first"))?;
         let definition = define::create(schema, None, wish.order.as_ref(), &wish.set)?;
@@ -84,9 +93,10 @@ impl Catalog {
         let folder = Folder { lake: &self.lake, table: id };
         let shape = Shape::new(Arc::new(definition.clone()));
         let add = folder.describe(&shape, &folder.edit(&wish.snapshots).await?).await?;
-        match self.lake.logs().create_table_at(id, name, definition, add).await {
-            Ok(_) => Ok(self.lake.table_by_id(id, name)),
-            // A repeat, as the id has its table. Told that it failed, the engine would delete files.
+        let rows = Change { idempotency_key: wish.idempotency_key(), ..add.into() };
+        match self.lake.logs().create_table_at(id, name, definition, rows).await {
+            Ok(_) => Ok(id),
+            // The id has its table, so this is a repeat, though perhaps with no snapshot to show it.
             Err(error @ Error::Conflict { .. }) => Err(Failure::Unknown(error.to_string())),
             Err(error) => Err(error.into()),
         }
@@ -105,7 +115,8 @@ impl Catalog {
             let folder = Folder { lake: &self.lake, table: table.id() };
             let files = folder.edit(&wish.snapshots).await?;
             let add = folder.describe(&shape, &files).await?.into();
-            let change = Change { add, definition, token: wish.token(), ..Change::default() };
+            let (token, idempotency_key) = (wish.token(), wish.idempotency_key());
+            let change = Change { add, definition, token, idempotency_key, ..Change::default() };
             let intent = Intent::of(&wish, &files, &shape, self.lake.logs().objects().now())?;
             self.place(&now, &wish, &files, intent, change).await?
         } else if definition.is_some() {
@@ -154,7 +165,7 @@ impl Catalog {
             Ok(_) => Ok(()),
             // A stream repeats a batch from before its last, which Iceberg's own sink would skip.
             Err(Error::Conflict { reason: Reason::Sequence, .. }) if tables == 1 => Ok(()),
-            // A repeat of a saved commit. Told that it failed, the engine would delete live files.
+            // Its files are committed already. Told that it failed, the engine would delete them.
             Err(Error::AlreadyExists(problem)) => Err(Failure::Unknown(problem)),
             Err(error) => Err(Failure::from(error).of_commit()),
         }

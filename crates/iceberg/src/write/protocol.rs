@@ -2,6 +2,7 @@
 
 use ledgerline::Version;
 use ledgerline_format::ColumnId;
+use ledgerline_format::{FileName, Time};
 use serde::Deserialize;
 
 use crate::failure::Result;
@@ -144,7 +145,16 @@ pub struct NewSnapshot {
     pub snapshot_id: i64,
     pub parent_snapshot_id: Option<i64>,
     pub sequence_number: u64,
+    pub timestamp_ms: i64,
     pub manifest_list: String,
     #[serde(default)]
     pub summary: Properties,
+}
+
+impl NewSnapshot {
+    /// The same for every copy of its commit, and for no other commit to the table.
+    pub fn idempotency_key(&self) -> FileName {
+        let stamp = Time(self.timestamp_ms.saturating_mul(1000));
+        FileName { stamp, origin: self.snapshot_id.cast_unsigned(), number: 0 }
+    }
 }

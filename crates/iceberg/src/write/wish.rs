@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline::{Definition, Lake, TableId, Token, Version};
+use ledgerline_format::FileName;
 
 use super::protocol::{NewSnapshot, Requirement, Update};
 use crate::failure::{Failure, Result, invalid, unsupported};
@@ -100,6 +101,10 @@ impl Wish {
         let query = self.summaries("spark.sql.streaming.queryId").last()?;
         let sequence = self.summaries("spark.sql.streaming.epochId").last()?.parse().ok()?;
         (query.len() <= 128).then(|| Token { name: format!("spark/{query}"), epoch: 0, sequence })
+    }
+
+    pub fn idempotency_key(&self) -> Option<FileName> {
+        self.snapshots.last().map(NewSnapshot::idempotency_key)
     }
 
     pub fn check_fits(&self, lake: &Lake, table: TableId, definition: &Definition) -> Result<()> {

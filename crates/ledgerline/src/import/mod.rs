@@ -8,7 +8,7 @@ mod paths;
 use std::sync::Arc;
 
 use ledgerline_data::{Shape, define};
-use ledgerline_format::{Basis, Change};
+use ledgerline_format::{Basis, Change, DataFile};
 use ledgerline_manifest::attach_keys;
 use serde::Serialize;
 
@@ -16,7 +16,7 @@ use self::find::{Folder, Found};
 use self::inspect::inspect;
 pub(crate) use self::outside::Outside;
 use crate::{
-    Error, Lake, Operation, Reason, Result, Table, TableOptions, TableView, Target, Version,
+    Error, Lake, Operation, Reason, Result, TableId, TableOptions, TableView, Target, Version,
 };
 
 /// How to import.
@@ -47,6 +47,19 @@ pub struct ImportReport {
     pub left_out: Vec<String>,
 }
 
+impl ImportReport {
+    fn of(folder: &Folder, added: &[DataFile]) -> Self {
+        Self {
+            files: added.len() as u64,
+            rows: added.iter().map(|file| file.rows).fold(0, u64::saturating_add),
+            bytes: added.iter().map(|file| file.bytes).sum(),
+            skipped: (folder.files.len() - added.len()) as u64,
+            left_out: folder.left_out.clone(),
+            ..Self::default()
+        }
+    }
+}
+
 impl Lake {
     /// Adds the Parquet files under a folder or a prefix to a table, in place and as one commit.
     ///
@@ -60,35 +73,40 @@ impl Lake {
         progress: impl Fn(u64, u64) + Sync,
     ) -> Result<ImportReport> {
         let folder = find::find(self, place).await?;
-        let (table, created) = match self.table(name).await {
-            Err(Error::NotFound(_)) => self.create_for(name, &folder, options, &progress).await?,
-            found => (found?, false),
+        let table = match self.table(name).await {
+            Err(Error::NotFound(_)) => {
+                match self.create_from(name, &folder, options, &progress).await {
+                    Err(Error::AlreadyExists(_)) => self.table(name).await?,
+                    result => return result,
+                }
+            }
+            found => found?,
         };
         loop {
             let view = table.view(Target::Latest).await?;
             match add(&view, &folder, options.only_new, &progress).await {
                 // Another import had some of the same files. Looking again finds out which.
                 Err(Error::Conflict { reason: Reason::SameKey, .. }) => {}
-                result => return result.map(|report| ImportReport { created, ..report }),
+                result => return result,
             }
         }
     }
 
-    /// Says whether this call created it. No table is made for files that would then be refused.
-    async fn create_for(
+    /// Creates a table that has the folder's files from the start.
+    async fn create_from(
         &self,
         name: &str,
         folder: &Folder,
         options: &ImportOptions,
         progress: &(impl Fn(u64, u64) + Sync),
-    ) -> Result<(Table, bool)> {
+    ) -> Result<ImportReport> {
         let schema = folder.files[0].schema(self).await?;
-        let shape = Shape::new(Arc::new(define(&schema, &options.table)?));
-        inspect(self, &shape, folder, &Vec::from_iter(&folder.files), progress).await?;
-        match self.create_table(name, &schema, &options.table).await {
-            Err(Error::AlreadyExists(_)) => Ok((self.table(name).await?, false)),
-            created => Ok((created?, true)),
-        }
+        let definition = define(&schema, &options.table)?;
+        let shape = Shape::new(Arc::new(definition.clone()));
+        let add = inspect(self, &shape, folder, &Vec::from_iter(&folder.files), progress).await?;
+        let (report, id) = (ImportReport::of(folder, &add), self.logs().objects().env().random());
+        let saved = self.logs().create_table_at(TableId(id), name, definition, add).await?;
+        Ok(ImportReport { version: saved.marks[0].version, created: true, ..report })
     }
 }
 
@@ -111,15 +129,7 @@ async fn add(
         )));
     }
     let add = inspect(&table.lake, view.shape(), folder, &new, progress).await?;
-    let mut report = ImportReport {
-        version: view.version(),
-        created: false,
-        files: add.len() as u64,
-        rows: add.iter().map(|file| file.rows).fold(0, u64::saturating_add),
-        bytes: add.iter().map(|file| file.bytes).sum(),
-        skipped: (folder.files.len() - add.len()) as u64,
-        left_out: folder.left_out.clone(),
-    };
+    let mut report = ImportReport { version: view.version(), ..ImportReport::of(folder, &add) };
     if !add.is_empty() {
         // As keys, the files' names make two imports of one file conflict, and no others.
         let keys = add.iter().filter_map(|file| file.location.import_hash()).collect();

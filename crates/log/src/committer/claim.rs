@@ -46,6 +46,10 @@ pub(super) struct Claimed {
 
 impl Committer {
     pub(super) fn claim(&mut self) {
+        // Every record, sweep, gist and background checkpoint follows from a claim.
+        if let Some(Err(error)) = self.tip.as_ref().map(|tip| tip.state.check_writable()) {
+            return self.stumble(&error);
+        }
         let Some(mut draft) = self.draft() else { return self.tactics.had_nothing_to_write() };
         // Only the first: an earlier claim of its own may have landed, and been trimmed since.
         draft.is_held = self.hold.take() == Some(draft.segment.parent);

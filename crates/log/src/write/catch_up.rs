@@ -13,6 +13,7 @@ use ledgerline_format::conflict::{self, Unfetched};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Change, Checkpoint, Error, FileName, Filter, Refusal, Result, STRETCH, Trace, Version,
+    check_write,
 };
 use tokio::sync::Semaphore;
 
@@ -51,13 +52,8 @@ impl Logs {
     async fn catch_up_to(&self, head: &Head, edit: &mut Edit) -> Result<()> {
         let Some(basis) = &mut edit.basis else { return Ok(()) };
         let (log, mine) = (self.log(edit.table), edit.change.as_deref());
-        let table = &head.state.table;
-        // A replay conflicts with its own first copy, and the committer tells it so.
-        let token = mine.and_then(|change| change.token.as_ref());
-        let saved = token.and_then(|token| Some((table.streams.get(&token.name)?.saved?.0, token)));
-        if saved.is_some_and(|(last, token)| last >= token.sequence) {
-            return Ok(());
-        }
+        // Only the committer refuses by the state. It is sure to have noted every verdict ahead.
+        let Ok(suspects) = check_write(&head.state, mine, Some(basis)) else { return Ok(()) };
         let check = Check {
             logs: self,
             log: &log,
@@ -69,7 +65,7 @@ impl Logs {
             sets: Semaphore::new(SETS_AT_ONCE),
             replays: Semaphore::new(REPLAYS_AT_ONCE),
         };
-        match check.all(basis.version + 1, conflict::last_suspect(mine, basis, table)).await {
+        match check.all(*suspects.start(), *suspects.end()).await {
             // Cleanup raises the fence before it deletes, so that tells it from damage.
             Err(Error::Corrupt { .. })
                 if log.refresh().await?.state.fence.oldest > basis.version =>
@@ -78,7 +74,7 @@ impl Logs {
             }
             result => result?,
         }
-        basis.version = basis.version.max(table.mark.version);
+        basis.version = basis.version.max(head.state.table.mark.version);
         Ok(())
     }
 }

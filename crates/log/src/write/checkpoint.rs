@@ -35,6 +35,7 @@ impl Logs {
         if state.position <= parent.map_or(0, |parent| parent.position) {
             return Ok(None);
         }
+        state.check_writable()?;
         objects.prepare_to_write().await?;
         let checkpoint = Checkpoint {
             number: state.checkpoints.next_number(),

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
-    Action, Answer, Basis, Change, CommitId, DataFile, Definition, Ending, Error, Filter, LogId,
-    Mark, Naming, Operation, Refusal, Request, Result, TableId, Time, Transaction, Write,
+    Action, Answer, Basis, Change, CommitId, CommitKind, Definition, Ending, Error, LogId, Mark,
+    Naming, Operation, Refusal, Request, Result, TableId, Time, Transaction, Write, check_write,
     is_valid_name,
 };
 use ledgerline_manifest::{detach_large_sets, holds_large_sets};
@@ -62,13 +62,25 @@ pub struct Saved {
 impl Logs {
     /// Commits to one table, or to several as a transaction.
     pub async fn commit(&self, edits: Vec<Edit>) -> Result<Saved> {
-        self.commit_naming(edits, None).await
+        let result = self.commit_naming(edits.clone(), None).await;
+        if edits.len() > 1 && matches!(result, Err(Error::Conflict { .. })) {
+            // A repeat is known only in the tables where it adds files or has a token. In the
+            // others it conflicts with its own first copy.
+            let heads = edits.iter().map(async |edit| self.settled(&self.log(edit.table)).await);
+            for (index, (edit, head)) in edits.iter().zip(try_join_all(heads).await?).enumerate() {
+                match check_write(&head.state, edit.change.as_deref(), edit.basis.as_ref()) {
+                    Ok(_) | Err(Refusal::Conflict(..)) => {}
+                    Err(refusal) => return self.refused(&edits, index, refusal).await,
+                }
+            }
+        }
+        result
     }
 
     /// Creates a table, whose version 0 this is.
     pub async fn create_table(&self, name: &str, definition: Definition) -> Result<Saved> {
         let table = TableId(self.objects().env().random());
-        self.create_table_at(table, name, definition, Vec::new()).await
+        self.create_table_at(table, name, definition, Change::default()).await
     }
 
     /// An id under which to write the files of a table that is yet to be created.
@@ -80,42 +92,23 @@ impl Logs {
         outcome.map(|_| table).map_err(|refusal| explain("a new table", refusal))
     }
 
-    /// Creates a table with this id. Any `files` are its version 1, and nobody finds it without them.
+    /// Creates a table with this id. Any files that `rows` adds are its version 1, which the same request saves.
     pub async fn create_table_at(
         &self,
         table: TableId,
         name: &str,
         definition: Definition,
-        files: Vec<DataFile>,
+        rows: impl Into<Change>,
     ) -> Result<Saved> {
         check_name(name)?;
         self.objects().prepare_to_write().await?;
         if self.lake().recent(Duration::from_secs(60)).await?.state.position == 0 {
             self.objects().test_racing_writes().await?;
         }
-        let only = |change| vec![Edit::blind(table, name, Some(change))];
-        let naming = Some(Naming { table, from: None, to: Some(name.to_owned()) });
-        let definition = Some(Arc::new(definition));
-        let create = Change { operation: Operation::Create, definition, ..Change::default() };
-        if files.is_empty() {
-            return self.commit_naming(only(create), naming).await;
-        }
-        self.commit(only(create)).await?;
-        let append = Change { add: files.into(), ..Change::default() };
-        let saved = self.commit_naming(only(append), naming).await;
-        if let Err(Error::AlreadyExists(_)) = saved {
-            // If this fails too, cleanup does it later.
-            let _ = self.drop_unnamed(table).await;
-        }
-        saved
-    }
-
-    /// Drops a table that is waiting for its first rows and its name. It conflicts with their coming.
-    pub async fn drop_unnamed(&self, table: TableId) -> Result<()> {
-        let change = Change { operation: Operation::Drop, ..Change::default() };
-        let basis = Some(Basis { version: 0, read: Some(Filter::ALL) });
-        let edit = Edit { basis, ..Edit::blind(table, "a table with no name", Some(change)) };
-        self.commit_naming(vec![edit], Some(Naming { table, from: None, to: None })).await.map(drop)
+        let naming = Naming { table, from: None, to: Some(name.to_owned()) };
+        let (operation, definition) = (Operation::Create, Some(Arc::new(definition)));
+        let create = Change { operation, definition, ..rows.into() };
+        self.commit_naming(vec![Edit::blind(table, name, Some(create))], Some(naming)).await
     }
 
     /// Renames a table.
@@ -138,7 +131,7 @@ impl Logs {
 
     /// Appends a bookkeeping record. Saved means that every part ahead of it has a verdict (R6).
     ///
-    /// After an error the record may still land.
+    /// After an error the record may still land, so this is for upkeep, which no user waits to hear of.
     pub async fn record(&self, log: LogId, action: Action) -> Result<Result<Mark, Refusal>> {
         self.objects().prepare_to_write().await?;
         let id = self.0.clients.begin(self.objects());
@@ -152,6 +145,40 @@ impl Logs {
             _ => return Err(timed_out()),
         };
         self.0.clients.end(id);
+        Ok(outcome)
+    }
+
+    /// Appends a claim, a pin's name or an edit of a namespace, with the outcomes of a commit:
+    /// after any error but `CommitUnknown` it is not saved, and never will be.
+    pub async fn commit_record(&self, log: LogId, action: Action) -> Result<Result<(), Refusal>> {
+        self.commit_record_then(log, action, async { Ok(()) }).await
+    }
+
+    /// The same, for a call that must `read` something once it is saved. If that fails the outcome
+    /// is unknown to the caller, and can be resolved.
+    pub async fn commit_record_then<T>(
+        &self,
+        log: LogId,
+        action: Action,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<Result<T, Refusal>> {
+        self.objects().prepare_to_stamp().await?;
+        let id = CommitId::of_record(log, self.0.clients.begin(self.objects()));
+        let (write, delivery) = (
+            Write { id: id.request, action, basis: None, part: None, after: Time::default() },
+            Delivery::default(),
+        );
+        let deadline = Instant::now() + self.0.options.timeout;
+        let deliver = self.deliver_one(log, write, &delivery);
+        let unknown = |_| Error::CommitUnknown(id);
+        let outcome = match self.conclude(id, &[log], deadline, &delivery, deliver).await? {
+            Ending::Refused(_, refusal) => Err(refusal),
+            Ending::Forgotten if self.find_request(id).await.map_err(unknown)?.is_none() => {
+                return Err(timed_out());
+            }
+            _ => Ok(read.await.map_err(unknown)?),
+        };
+        self.0.clients.end(id.request);
         Ok(outcome)
     }
 
@@ -178,14 +205,19 @@ impl Logs {
                     return Ok(Saved { id, marks, replayed: false });
                 }
                 Ending::Refused(_, Refusal::Behind) => is_behind = true,
-                Ending::Refused(index, Refusal::Replayed(_, last)) => {
-                    return self.first_answer(&edits, index, last).await;
-                }
                 Ending::Refused(index, refusal) => {
-                    return Err(explain(edits.get(index).map_or("", |edit| &edit.name), refusal));
+                    return self.refused(&edits, index, refusal).await;
                 }
                 Ending::Forgotten => return self.search_for(&edits, id).await,
             }
+        }
+    }
+
+    /// What the caller is told when the table of `edits[index]` refuses.
+    async fn refused(&self, edits: &[Edit], index: usize, refusal: Refusal) -> Result<Saved> {
+        match refusal {
+            Refusal::Replayed(_, last) => self.first_answer(edits, index, last).await,
+            refusal => Err(explain(edits.get(index).map_or("", |edit| &edit.name), refusal)),
         }
     }
 
@@ -227,24 +259,43 @@ impl Logs {
         let after = self.0.observed.newest();
         let txn = Transaction { id: request, writes: writes.collect(), naming, after };
         let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);
-        let id = CommitId { table: changed.table, request, is_versioned: changed.change.is_some() };
+        let kind = match changed.change.as_ref().map(|change| change.operation) {
+            Some(Operation::Create) => CommitKind::Create,
+            Some(_) => CommitKind::Change,
+            None => CommitKind::Record,
+        };
+        let (id, delivery) =
+            (CommitId { table: changed.table, request, kind }, Delivery::default());
+        let logs = Vec::from_iter(edits.iter().map(|edit| edit.table.into()));
+        let deliver = self.deliver(&txn, &delivery);
+        let ending = self.conclude(id, &logs, deadline, &delivery, deliver).await?;
+        if ending != Ending::Forgotten {
+            self.0.clients.end(request);
+        }
+        Ok((id, ending))
+    }
 
-        let delivery = Delivery::default();
-        let error = match timeout_at(deadline, self.deliver(&txn, &delivery)).await {
-            Ok(Ok(Ending::Forgotten)) => return Ok((id, Ending::Forgotten)),
-            Ok(Ok(ending)) => {
-                self.0.clients.end(request);
-                return Ok((id, ending));
-            }
+    /// Waits for `deliver` to end a request to `logs`. If it fails, makes sure that no copy is saved.
+    async fn conclude(
+        &self,
+        id: CommitId,
+        logs: &[LogId],
+        deadline: Instant,
+        delivery: &Delivery,
+        deliver: impl Future<Output = Result<Ending>>,
+    ) -> Result<Ending> {
+        let error = match timeout_at(deadline, deliver).await {
+            Ok(Ok(ending)) => return Ok(ending),
             Ok(Err(error)) => error,
             Err(_) => timed_out(),
         };
         if !delivery.cancel() {
             return Err(error);
         }
-        match timeout(WITHDRAW_TIMEOUT.min(self.0.options.timeout), self.withdraw(&txn)).await {
+        let withdraw = self.withdraw(id.request, logs);
+        match timeout(WITHDRAW_TIMEOUT.min(self.0.options.timeout), withdraw).await {
             Ok(Some(Ending::Refused(_, Refusal::Withdrawn))) => Err(error),
-            Ok(Some(ending)) => Ok((id, ending)),
+            Ok(Some(ending)) => Ok(ending),
             Ok(None) | Err(_) => Err(Error::CommitUnknown(id)),
         }
     }
@@ -255,7 +306,11 @@ impl Logs {
         };
         let (action, basis) = (action.clone(), basis.clone());
         let write = Write { id: txn.id, action, basis, part: None, after: txn.after };
-        let answer = self.submit((*table).into(), Request::Write(write), delivery.clone()).await?;
+        self.deliver_one((*table).into(), write, delivery).await
+    }
+
+    async fn deliver_one(&self, log: LogId, write: Write, delivery: &Delivery) -> Result<Ending> {
+        let answer = self.submit(log, Request::Write(write), delivery.clone()).await?;
         Ok(Ending::of(&[answer]).unwrap_or(Ending::Forgotten))
     }
 }

@@ -8,8 +8,8 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesOrdered, StreamExt};
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
-    Answer, CLOCK_LEAD, Checkpoint, Commit, CommitId, Ending, Error, Mark, Request, RequestId,
-    Result, TableId, Token, Transaction, Version,
+    Answer, CLOCK_LEAD, Commit, CommitId, CommitKind, Ending, Error, LogId, Mark, OUTCOME_MEMORY,
+    Outcome, Refusal, Request, RequestId, Result, Root, Token, Version,
 };
 use tokio::time::timeout;
 
@@ -21,32 +21,55 @@ use crate::{Head, Log, Logs, Target};
 
 impl Logs {
     /// A commit's place, or None if it is not saved. Either way, the answer is then final.
+    ///
+    /// Fails with `Indeterminate` once cleanup has removed all that could tell.
     pub async fn resolve(&self, id: CommitId) -> Result<Option<Mark>> {
         self.objects().prepare_to_write().await?;
-        if self.log(id.table).refresh().await?.state.position == 0 {
-            return Err(Error::NotFound(format!("commit {id} belongs to no table of this lake")));
-        }
-        let withdraw =
-            self.submit(id.table.into(), Request::Withdraw(id.request), Delivery::default());
-        match timeout(self.0.options.timeout, withdraw).await.map_err(|_| timed_out())?? {
-            Answer::Saved(mark) => {
-                self.0.observed.note(mark.time);
-                Ok(Some(mark))
+        let settle = async {
+            let has_begun = self.log(id.log()).refresh().await?.state.position > 0;
+            if !has_begun && id.kind != CommitKind::Create && id.log() != LogId::Lake {
+                let problem = format!("commit {id} belongs to no table of this lake");
+                return Err(Error::InvalidInput(problem));
             }
-            Answer::Refused(_) => Ok(None),
-            _ => self.find_request(id).await,
-        }
+            let withdraw = self.withdraw_from(id.log(), id.request);
+            match timeout(self.0.options.timeout, withdraw).await.map_err(|_| timed_out())?? {
+                Answer::Saved(mark) => Ok(Some(mark)),
+                Answer::Refused(_) => Ok(None),
+                _ => self.find_request(id).await,
+            }
+        };
+        let mark = settle.await.map_err(|error| match error {
+            Error::NotFound(_) => too_late(id, "its table does not exist now"),
+            error => error,
+        })?;
+        Ok(mark.inspect(|mark| self.0.observed.note(mark.time)))
     }
 
-    /// Stops a request unless it is saved. A refusal by any one table is enough.
-    pub(super) async fn withdraw(&self, txn: &Transaction) -> Option<Ending> {
-        let ask = async |table: TableId| {
-            let answer = self.submit(table.into(), Request::Withdraw(txn.id), Delivery::default());
+    /// Stops a request unless it is saved. A refusal by any one log is enough.
+    pub(super) async fn withdraw(&self, request: RequestId, logs: &[LogId]) -> Option<Ending> {
+        let ask = async |log: &LogId| {
+            let answer = self.withdraw_from(*log, request);
             // A table that does not answer decides nothing, and neither does an aborted attempt.
             answer.await.unwrap_or(Answer::Aborted(0))
         };
-        let answers = FuturesOrdered::from_iter(txn.writes.iter().map(|(table, ..)| ask(*table)));
+        let answers = FuturesOrdered::from_iter(logs.iter().map(ask));
         Ending::of(&answers.collect::<Vec<_>>().await)
+    }
+
+    async fn withdraw_from(&self, log: LogId, id: RequestId) -> Result<Answer> {
+        let request = Request::Withdraw(id);
+        let error = match self.submit(log, request.clone(), Delivery::default()).await {
+            Err(error @ Error::Unsupported(_)) => error,
+            answer => return answer,
+        };
+        // This release may not write a refusal to a table with a feature that it lacks. Nor need it,
+        // since no committer accepts its requests there.
+        let state = &self.settled(&self.log(log)).await?.state;
+        let is_shut =
+            state.table.definition.as_ref().is_some_and(|it| it.check_writable().is_err())
+                && state.queue.iter().all(|entry| entry.id != id);
+        let refusal = is_shut.then_some(Answer::Refused(Refusal::Withdrawn));
+        state.answer(&request).or(refusal).ok_or(error)
     }
 
     /// The result of a commit that a log has forgotten, as far as its history tells.
@@ -62,24 +85,27 @@ impl Logs {
         Ok(Saved { id, marks, replayed: false })
     }
 
-    /// Searches history for a request that can no longer be accepted.
-    async fn find_request(&self, id: CommitId) -> Result<Option<Mark>> {
-        let log = self.log(id.table);
-        let head = self.settled(&log).await?;
-        if !id.is_versioned || head.state.queue.iter().any(|entry| entry.id == id.request) {
-            return Err(Error::CommitUnknown(id));
+    /// What became of a request that its log has forgotten, and so can no longer accept.
+    pub(super) async fn find_request(&self, id: CommitId) -> Result<Option<Mark>> {
+        let log = self.log(id.log());
+        let mut head = self.settled(&log).await?;
+        if id.kind == CommitKind::Record {
+            return match head.state.outcome(id.request) {
+                Some(Outcome::Recorded(mark)) => Ok(Some(*mark)),
+                _ if id.request.stamp >= head.state.fence.stamp - OUTCOME_MEMORY => Ok(None),
+                _ => Err(too_late(id, "its log has forgotten it")),
+            };
         }
-        let earliest = id.request.stamp - CLOCK_LEAD;
-        let is_early = |checkpoint: &Checkpoint| checkpoint.mark.time < earliest;
-        let floor = head.floors.checkpoint();
-        let is_whole = floor.as_ref().is_none_or(is_early);
-        let start = if is_whole { log.checkpoint_where(&head, is_early).await? } else { floor };
-        // A checkpoint from before the table's creation also says version 0, but does not cover it.
-        let start = start.filter(|start| start.mark != Mark::default());
-        let first = start.map_or(0, |start| start.mark.version + 1);
-        match first_commit(&log, &head, first, |commit| commit.request == id.request).await? {
-            None if !is_whole => Err(Error::CommitUnknown(id)),
-            found => Ok(found.map(|commit| commit.mark)),
+        loop {
+            let error = match search_history(&log, &head, id).await {
+                Err(error @ (Error::Corrupt { .. } | Error::Expired(_))) => error,
+                result => return result,
+            };
+            // Cleanup raises the floor before it deletes, so that tells it from damage.
+            let earlier = std::mem::replace(&mut head, self.settled(&log).await?);
+            if head.floors.count == earlier.floors.count {
+                return Err(error);
+            }
         }
     }
 
@@ -153,6 +179,45 @@ impl Logs {
         };
         try_join_all(edits.iter().map(mark_in)).await
     }
+}
+
+fn too_late(id: CommitId, why: &str) -> Error {
+    Error::Indeterminate(format!(
+        "it is too late to tell whether commit {id} was saved, as {why}. It may have been: \
+         look at the lake before making it again"
+    ))
+}
+
+/// Bisects the checkpoints for the last that had not forgotten a request. Either that one has its
+/// outcome, or the request was saved before the next checkpoint, or it never was.
+async fn search_history(log: &Arc<Log>, head: &Head, id: CommitId) -> Result<Option<Mark>> {
+    let floor = head.floors.checkpoint();
+    let mut numbers = floor.map_or(1, |floor| floor.number)..head.state.checkpoints.next_number();
+    let (mut first, mut last) = (0, Version::MAX);
+    while !numbers.is_empty() {
+        let middle = numbers.start.midpoint(numbers.end - 1);
+        let checkpoint = log.checkpoint_where(head, |c| c.number <= middle).await?;
+        let checkpoint = checkpoint.ok_or_else(trimmed)?;
+        let root = log.root(checkpoint).await?;
+        let Root { state, .. } = root.ok_or_else(|| Error::missing(&log.root_key(checkpoint)))?;
+        let Mark { version, time, .. } = checkpoint.mark;
+        match state.answer(&Request::Withdraw(id.request)) {
+            Some(Answer::Saved(mark)) => return Ok(Some(mark)),
+            Some(Answer::Refused(_)) => return Ok(None),
+            // No commit is dated so long before its request.
+            Some(_) if time < id.request.stamp - CLOCK_LEAD => return Ok(None),
+            Some(_) if Some(checkpoint) == floor => {
+                return Err(too_late(id, "that part of its table's history has expired"));
+            }
+            Some(_) => (numbers.end, last) = (middle, version),
+            // A checkpoint from before the table's creation also says version 0, but does not cover it.
+            None if state.table.definition.is_none() => numbers.start = middle + 1,
+            None => (numbers.start, first) = (middle + 1, version + 1),
+        }
+    }
+    // A create with rows makes two versions, and its place is the second.
+    let commits = log.commits(head, first..=last).try_concat().await?;
+    Ok(commits.iter().rfind(|commit| commit.request == id.request).map(|commit| commit.mark))
 }
 
 /// The commit that saved a writer's batch, or None if the writer skipped that number.

@@ -35,7 +35,12 @@ impl Client {
         self.process.trace(format_args!("sends {edit:?}"));
         let number = self.world.history().declarings.len();
         self.world.history().declarings.push(Declaring { edit: edit.clone(), answer: None });
-        let is_saved = match self.logs.record(LogId::Lake, Action::Namespace(edit)).await? {
+        let result = self.logs.commit_record(LogId::Lake, Action::Namespace(edit)).await;
+        if self.is_told_no(&result) {
+            self.world.history().declarings[number].answer =
+                Some((self.world.next_number(), false));
+        }
+        let is_saved = match result? {
             Ok(_) => true,
             Err(Refusal::Outrun) => false,
             Err(refusal) => return Err(explain(name, refusal)),
@@ -65,8 +70,10 @@ impl Client {
                 let marks = saved.marks.iter().map(|mark| (table, *mark)).collect();
                 Reply::Saved { at: self.world.next_number(), marks, replayed: false }
             }
-            // Its id may be that of the empty version 0, so to resolve it would say nothing of the rows.
-            Err(Error::CommitUnknown(_)) => Reply::Unknown,
+            Err(Error::CommitUnknown(id)) => {
+                self.world.history().unknown.push((write, *id));
+                Reply::Unknown
+            }
             Err(error) => Reply::NotSaved(Some(error.clone())),
         };
         self.heard(write, reply);

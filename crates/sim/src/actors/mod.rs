@@ -4,6 +4,7 @@ mod compactor;
 mod definer;
 mod draft;
 mod edits;
+mod laggard;
 mod merger;
 mod names;
 mod padder;

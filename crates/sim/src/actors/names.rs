@@ -99,7 +99,7 @@ impl Client {
         result
     }
 
-    async fn create(&self, name: &str) -> Result<TableId> {
+    pub(super) async fn create(&self, name: &str) -> Result<TableId> {
         Ok(self.logs.create_table(name, self.definition()).await?.id.table)
     }
 

@@ -47,6 +47,18 @@ impl Client {
         result
     }
 
+    /// Claims a name that nobody else uses, so that the log shows what came of this very call.
+    pub(super) async fn claim_new_name(&self) -> Result<()> {
+        let name = format!("job-{}", self.world.next_number());
+        let claim = Action::Claim { name: name.clone(), epoch: 1 };
+        let result = self.logs.commit_record(self.some_tables(1)[0].into(), claim).await;
+        if self.is_told_no(&result) {
+            self.world.count("claim: failed with no effect");
+            self.world.history().failed_records.push(name);
+        }
+        result.map(drop)
+    }
+
     async fn take_over(&self) -> Result<Instance> {
         let number = self.world.dice.within(0..3);
         let (name, mut tables) = (format!("stream-{number}"), self.banks());
@@ -54,7 +66,10 @@ impl Client {
         let head = self.logs.log(tables[0]).refresh().await?;
         let epoch = head.state.table.streams.get(&name).map_or(1, |stream| stream.epoch + 1);
         let claim = Action::Claim { name: name.clone(), epoch };
-        self.logs.record(tables[0].into(), claim).await?.map_err(|why| explain(&name, why))?;
+        self.logs
+            .commit_record(tables[0].into(), claim)
+            .await?
+            .map_err(|why| explain(&name, why))?;
         let sequence = self.world.history().offsets.get(&name).copied().unwrap_or(0);
         Ok(Instance { number, tables, next: Token { name, epoch, sequence } })
     }

@@ -95,7 +95,11 @@ impl Client {
         let until = self.world.now() + lifetime;
         let versions = Vec::from_iter(views.values().map(|view| (view.table, view.mark.version)));
         self.process.trace(format_args!("pins {versions:x?} as {name} for {lifetime:?}"));
-        cleanup::pin(&self.logs, &name, &views, lifetime).await?;
+        let result = cleanup::pin(&self.logs, &name, &views, lifetime).await;
+        if self.is_told_no(&result) {
+            self.world.history().failed_records.push(name.clone());
+        }
+        result?;
         self.world.count("pin: made");
         let made = self.world.next_number();
         self.world.history().pins.push(Pin { name, versions, made, until });

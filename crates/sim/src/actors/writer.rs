@@ -1,6 +1,7 @@
 //! A writer: it chooses some work, commits it, and writes down how that ended.
 
-use ledgerline_format::{Error, Result};
+use futures::future::OptionFuture;
+use ledgerline_format::{CommitId, CommitKind, Error, Floor, Mark, Result, codec, layout};
 use ledgerline_log::{Target, View};
 use tokio::time::sleep;
 
@@ -20,6 +21,7 @@ impl Client {
                 Work::Stream => self.stream(&mut stream).await,
                 Work::Name => self.change_names().await,
                 Work::Pin => self.pin_or_unpin().await,
+                Work::Claim => self.claim_new_name().await,
                 Work::Resolve => self.resolve_one().await,
                 Work::Exit if self.world.dice.chance(0.3) => {
                     self.logs.close().await;
@@ -54,12 +56,29 @@ impl Client {
         // Files are handed in twice by a caller who cannot tell, or who does not look.
         let is_retried = match &result {
             Err(Error::Unavailable(_) | Error::CommitUnknown(_)) => self.world.dice.chance(0.5),
-            _ => self.world.dice.chance(0.02),
+            _ => {
+                self.world.dice.chance(0.02) || self.world.strikes(self.world.plan.hazards.repeats)
+            }
         };
-        if is_retried && drafts.iter().any(|draft| !draft.change.add.is_empty()) {
-            return self.commit(&drafts).await;
+        if !is_retried || drafts.iter().all(|draft| draft.change.add.is_empty()) {
+            return result;
         }
-        result
+        if self.world.strikes(self.world.plan.dawdling) {
+            sleep(self.world.fault_span()).await;
+        }
+        let again = self.commit(&drafts).await;
+        if let (Ok(()), Err(error @ Error::Conflict { .. })) = (&result, &again) {
+            self.world
+                .violate(Checker::Refusals, format!("a saved write, sent again, met {error}"));
+        }
+        again
+    }
+
+    /// Whether a call that takes no version failed for certain. An unknown outcome is kept for later.
+    pub(super) fn is_told_no<T>(&self, result: &Result<T>) -> bool {
+        let Err(Error::CommitUnknown(id)) = result else { return result.is_err() };
+        self.world.history().unknown_records.push(*id);
+        false
     }
 
     async fn prepare(&self, work: Work) -> Result<Vec<Draft>> {
@@ -116,6 +135,9 @@ impl Client {
         let result = self.logs.commit(drafts.iter().map(|draft| draft.edit(write)).collect()).await;
         let reply = match &result {
             Ok(saved) => {
+                if !saved.replayed && self.world.dice.chance(0.03) {
+                    self.world.history().known.push((write, saved.id));
+                }
                 let tables = drafts.iter().map(|draft| draft.intent.table);
                 let marks = tables.zip(saved.marks.iter().copied()).collect();
                 Reply::Saved { at: self.world.next_number(), marks, replayed: saved.replayed }
@@ -157,23 +179,60 @@ impl Client {
         self.world.history().writes[write].replies.push(reply);
     }
 
-    /// Resolves any process's unknown outcome.
+    /// Resolves any process's unknown outcome, or else asks again after a known one.
     pub async fn resolve_one(&self) -> Result<()> {
         let unknown = self.world.dice.pick(&self.world.history().unknown);
-        let Some((write, id)) = unknown else { return Ok(()) };
-        let reply = match self.logs.resolve(id).await {
-            Ok(Some(mark)) => {
+        let Some((write, id)) = unknown else {
+            let known = self.world.dice.pick(&self.world.history().known);
+            return OptionFuture::from(known.map(|it| self.resolve_write(it)))
+                .await
+                .unwrap_or(Ok(()));
+        };
+        self.resolve_write((write, id)).await?;
+        self.world.history().unknown.retain(|(other, _)| *other != write);
+        self.world.history().known.push((write, id));
+        Ok(())
+    }
+
+    pub async fn resolve_write(&self, (write, id): (usize, CommitId)) -> Result<()> {
+        let reply = match self.resolve(id).await? {
+            Some(Some(mark)) => {
                 let (at, marks) = (self.world.next_number(), vec![(id.table, mark)]);
                 Reply::Saved { at, marks, replayed: false }
             }
-            Ok(None) => Reply::NotSaved(None),
-            // Its table is gone, or that part of its history is.
-            Err(Error::CommitUnknown(_) | Error::NotFound(_)) => Reply::Unknown,
-            Err(error) => return Err(error),
+            Some(None) => Reply::NotSaved(None),
+            None => Reply::Unknown,
         };
         self.heard(write, reply);
-        self.world.history().unknown.retain(|(other, _)| *other != write);
         Ok(())
+    }
+
+    pub async fn resolve_record(&self, id: CommitId) -> Result<()> {
+        let answer = self.resolve(id).await?;
+        self.world.add("record: unknown, then resolved", answer.is_some().into());
+        self.world.history().resolved_records.extend(answer.map(|mark| (id, mark.is_some())));
+        Ok(())
+    }
+
+    /// None if it is too late to tell, which it may be only once cleanup has trimmed the log.
+    async fn resolve(&self, id: CommitId) -> Result<Option<Option<Mark>>> {
+        let error = match self.logs.resolve(id).await {
+            Err(error @ (Error::Unavailable(_) | Error::InvalidInput(_))) => return Err(error),
+            Err(error) => error,
+            Ok(answer) => return Ok(Some(answer)),
+        };
+        let floors = Vec::from_iter((0..).map_while(|number| {
+            let past = self.world.store.past();
+            codec::decode(&past.lives.get(&layout::floor(id.log(), number))?.first).ok()
+        }));
+        let is_too_late = match id.kind {
+            CommitKind::Record => floors.contains(&Floor::Gone),
+            _ => !floors.is_empty(),
+        };
+        if !(is_too_late && matches!(error, Error::Indeterminate(_))) {
+            self.world.violate(Checker::Progress, format!("{id} cannot be resolved: {error:?}"));
+        }
+        Ok(None)
     }
 
     /// Appends to each lasting table, and then to all of them at once.

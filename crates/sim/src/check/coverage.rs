@@ -21,10 +21,6 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
         world.add("parcels: files added", u64::from(commit.change.add.is_long()));
         world.add("parcels: files revived", u64::from(commit.change.revive.is_long()));
     }
-    for &table in history.fillings.keys() {
-        let is_abandoned = truth.dropped(table).is_some() && truth.commits_of(table).len() == 2;
-        world.add("filled table: dropped with no name", u64::from(is_abandoned));
-    }
     let segments = truth.tables.values().flat_map(|table| &table.segments).chain(&truth.lake);
     for segment in segments {
         world.add("log: segment of several records", u64::from(segment.records.len() > 1));
@@ -134,7 +130,7 @@ fn outcome(replies: &[Reply]) -> &'static str {
     match replies {
         [] => "write: its process died",
         [Reply::Saved { replayed: true, .. }] => "write: replayed",
-        [Reply::Saved { .. }] => "write: saved",
+        [Reply::Saved { .. }, ..] => "write: saved",
         [Reply::NotSaved(Some(Error::Conflict { .. }))] => "write: conflict",
         [Reply::NotSaved(Some(Error::Expired(_)))] => "write: expired",
         [Reply::NotSaved(_)] => "write: not saved for another reason",

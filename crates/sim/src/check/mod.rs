@@ -46,7 +46,7 @@ pub enum Checker {
     Refusals,
     /// No file is reserved twice at once, and none is refused to a compactor without cause.
     Reservations,
-    /// Only cleanup lists, and readers only get.
+    /// Only cleanup lists, readers only get, and nobody adds to a table that is too new for it.
     Access,
     /// Once the faults stop, every process finishes its work.
     Progress,
@@ -135,6 +135,7 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::Repeatable, past::dropped_tables(&evidence)),
         (Checker::Once, writes::once(&evidence)),
         (Checker::NotSaved, writes::not_saved(&evidence)),
+        (Checker::NotSaved, writes::records(&evidence)),
         (Checker::Refusals, conflicts::refusals(&evidence)),
         (Checker::Reservations, reservations::kept_apart(world, &evidence, &past)),
     ];

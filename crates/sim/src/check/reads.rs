@@ -121,7 +121,9 @@ pub fn all_or_none(Evidence { truth, history, plan }: &Evidence) -> Finding {
     for read @ Read { began, .. } in &history.reads {
         let mut included = BTreeMap::new();
         for (table, seen) in read.seen() {
-            for commit in truth.commits_of(table) {
+            // A create with rows is two versions, and the empty one can be asked for by its number.
+            let empty = usize::from(read.target == Target::Version(0));
+            for commit in truth.commits_of(table).iter().skip(empty) {
                 let is_in = commit.mark.version <= seen.mark.version;
                 let agrees = *included.entry(commit.request).or_insert(is_in) == is_in;
                 require!(agrees, "read {began} has half of write {:?}", commit.write);

@@ -153,6 +153,14 @@ impl Table {
                 Action::Change(change) if is_held_up => {
                     table.queued.extend(write_of(id, change, history));
                 }
+                Action::Change(rows)
+                    if rows.operation == Operation::Create && !rows.add.is_empty() =>
+                {
+                    let empty = Change { add: Default::default(), ..Change::clone(rows) }.into();
+                    table.commit(id, *request, &empty, (Time(time.0 - 1), lake), history);
+                    let append = Change::from(Vec::from_iter(rows.add.iter().cloned())).into();
+                    table.commit(id, *request, &append, (time, lake), history);
+                }
                 Action::Change(change) => table.commit(id, *request, change, (time, lake), history),
                 Action::Nothing => drop(table.only_read.insert(*request, ahead)),
                 Action::Claim { name, epoch } => table.claims.push((name.clone(), *epoch, ahead)),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_format::conflict::Reason;
-use ledgerline_format::{Error, Mark, Operation, Record, Ruling};
+use ledgerline_format::{Action, Error, Mark, Operation, Record, Ruling};
 
 use super::truth::Commit;
 use super::{Evidence, Finding, require};
@@ -88,6 +88,25 @@ pub fn not_saved(evidence: &Evidence) -> Finding {
     Ok(())
 }
 
+/// Claims, names of pins and edits of namespaces have the outcomes of commits.
+pub fn records(Evidence { truth, history, .. }: &Evidence) -> Finding {
+    let logs = truth.tables.values().map(|table| &table.segments).chain([&truth.lake]);
+    let records = logs.flatten().flat_map(|segment| &segment.records);
+    let accepted = Vec::from_iter(records.filter_map(|record| match record {
+        Record::Accepted { id, action, .. } => Some((*id, action)),
+        _ => None,
+    }));
+    for (id, is_saved) in &history.resolved_records {
+        let is_there = accepted.iter().any(|(request, _)| *request == id.request);
+        require!(is_there == *is_saved, "{id} was resolved as {is_saved}, and is {is_there}");
+    }
+    for (_, action) in accepted {
+        let (Action::Claim { name, .. } | Action::NamePin(name, _)) = action else { continue };
+        require!(!history.failed_records.contains(name), "{action:?} is saved, though it failed");
+    }
+    Ok(())
+}
+
 pub fn once(evidence: &Evidence) -> Finding {
     let (mut writes, mut tags, mut batches) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
     for (table, commit) in evidence.truth.commits() {
@@ -120,7 +139,7 @@ pub fn all_or_none(Evidence { truth, .. }: &Evidence) -> Finding {
         for id in tables.iter() {
             let request = verdict.txn.request;
             let table = truth.tables.get(id).ok_or_else(|| format!("{id} has no log"))?;
-            let commit = table.commits.iter().find(|commit| commit.request == request);
+            let commit = table.commits.iter().rfind(|commit| commit.request == request);
             let is_there = commit.is_some() || table.only_read.contains_key(&request);
             require!(is_there, "{verdict:?} is not a commit in {id}");
             let is_in_time = commit.is_none_or(|commit| commit.mark.time == time);

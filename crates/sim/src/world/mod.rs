@@ -95,6 +95,25 @@ impl World {
         if self.dice.chance(0.3) { longest } else { self.dice.span(longest) }
     }
 
+    /// Now and then, does `request` again: soon, or at any time until the storm is over.
+    pub fn repeat<F>(self: &Arc<Self>, what: &'static str, request: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        if !self.strikes(self.plan.hazards.repeats) {
+            return;
+        }
+        let delay = self.dice.span(self.dice.one_of([seconds(1), self.plan.storm()]));
+        let (world, request) = (self.clone(), request(self.clone()));
+        tokio::spawn(async move {
+            sleep(delay).await;
+            if world.is_stormy() {
+                world.count(what);
+                request.await;
+            }
+        });
+    }
+
     /// Waits between two steps of an actor, and through any lull. False once the storm is over.
     pub async fn next_step(&self) -> bool {
         sleep(self.dice.span(self.plan.think)).await;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use ledgerline_log::relay::{Member, Network, Unreachable};
 use tokio::time::{Instant, sleep};
 
@@ -44,6 +45,14 @@ impl Network for Process {
                 return Err(broken(true));
             }
         }
+        world.repeat("fault: call repeated", |world| {
+            let call = call.clone();
+            async move {
+                let mut relays = world.living();
+                relays.retain(|process| matches!(process.role, Role::Relay(_)));
+                OptionFuture::from(world.dice.pick(&relays).map(|relay| serve(relay, call))).await;
+            }
+        });
         // A server may or may not notice that its caller has hung up.
         let serving = serve(relay.clone(), call);
         let reply = match world.dice.chance(0.5) && world.is_stormy() {

@@ -220,20 +220,48 @@ impl Bucket for Process {
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
-        self.pass(Verb::Create, key, self.world.bucket.create(key, bytes)).await
+        let create = async {
+            let (again, copy) = (key.to_owned(), bytes.clone());
+            self.world.repeat("fault: write repeated", |world| create_again(world, again, copy));
+            self.world.bucket.create(key, bytes).await
+        };
+        self.pass(Verb::Create, key, create).await
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
-        self.pass(Verb::Put, key, self.world.bucket.put(key, bytes)).await
+        let put = async {
+            let (again, copy) = (key.to_owned(), bytes.clone());
+            let repeat = async move |world: Arc<World>| drop(world.store.put(&again, copy).await);
+            self.world.repeat("fault: write repeated", repeat);
+            self.world.bucket.put(key, bytes).await
+        };
+        self.pass(Verb::Put, key, put).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
-        self.pass(Verb::Delete, &keys.join(" "), self.world.bucket.delete(keys)).await
+        let delete = async {
+            let again = keys.to_vec();
+            let repeat = async move |world: Arc<World>| drop(world.store.delete(&again).await);
+            self.world.repeat("fault: delete repeated", repeat);
+            self.world.bucket.delete(keys).await
+        };
+        self.pass(Verb::Delete, &keys.join(" "), delete).await
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
         self.pass(Verb::List, prefix, self.world.bucket.list(prefix, after)).await
     }
+}
+
+/// A post goes to the next free slot of its lane, where a sweeper takes its requests a second time.
+async fn create_again(world: Arc<World>, mut key: String, bytes: Bytes) {
+    let lane = key.rsplit_once('/').filter(|(lane, _)| lane.contains("/inbox/"));
+    if let Some((lane, _)) = lane {
+        let mut slots = (0..).map(|slot| format!("{lane}/{slot}"));
+        key = slots.find(|key| !world.store.past().lives.contains_key(key)).unwrap_or_default();
+        world.count("fault: post repeated");
+    }
+    drop(world.store.create(&key, bytes).await);
 }
 
 impl fmt::Debug for Process {

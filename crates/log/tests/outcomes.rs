@@ -1,0 +1,223 @@
+//! What a caller is told of a request that is repeated, cut off, or asked after long afterwards.
+#![allow(clippy::unwrap_used, clippy::panic)]
+
+mod world;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
+use ledgerline_bucket::{Bucket, Haste};
+use ledgerline_format::{
+    Action, Change, CommitId, Definition, Error, Fence, Filter, Floor, LogId, NamespaceEdit,
+    OUTCOME_MEMORY, Operation, Record, Segment, TableId, Token, codec, layout,
+};
+use ledgerline_log::{Target, Via};
+use tokio::time::sleep;
+use world::{Process, World, edit};
+
+const DAY: Duration = Duration::from_hours(24);
+
+fn claim(epoch: u64) -> Action {
+    Action::Claim { name: "job".to_owned(), epoch }
+}
+
+/// From now on it hears nothing from the bucket. Its claims of positions land, or do not.
+fn cut_off(process: &Process, lands: bool) {
+    let claims = if lands { Fault::LostReply } else { Fault::Error };
+    process.bucket.script(move |verb, key| {
+        Some(if verb == Verb::Create && key.contains("/log/") { claims } else { Fault::Error })
+    });
+}
+
+fn unknown<T: std::fmt::Debug>(result: Result<T, Error>) -> CommitId {
+    let Err(Error::CommitUnknown(id)) = result else { panic!("{result:?} is no unknown outcome") };
+    id.to_string().parse().unwrap()
+}
+
+/// Raises the fence to now, as cleanup does once the grace period is over.
+async fn fence(process: &Process, log: LogId) {
+    let revision = (log != LogId::Lake).then_some(0);
+    let fence = Fence { stamp: process.logs.objects().now(), revision, ..Fence::default() };
+    process.logs.record(log, Action::Fence(fence)).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_is_never_called_a_conflict() {
+    let me = World::new(Profile::S3, 1).process(Via::Direct);
+    for keys in [10, 3000] {
+        let (a, b) = (me.create(&format!("a{keys}")).await, me.create(&format!("b{keys}")).await);
+        let upsert = me.upsert(a, 0..keys, 0).await;
+        let mut delete = me.upsert(b, 0..keys, 0).await;
+        Arc::make_mut(delete.change.as_mut().unwrap()).add.clear();
+        let transaction = vec![delete, me.upsert(a, keys..keys * 2, 0).await];
+        for edits in [vec![upsert], transaction] {
+            me.logs.commit(edits.clone()).await.unwrap();
+            let again = me.logs.commit(edits).await;
+            assert!(matches!(again, Err(Error::AlreadyExists(_))), "{keys} keys: {again:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_repeated_after_a_takeover_gets_its_first_answer() {
+    let me = World::new(Profile::S3, 2).process(Via::Direct);
+    let table = me.create("t").await;
+    let token = Some(Token { name: "job".to_owned(), epoch: 0, sequence: 0 });
+    let batch = edit(table, Change { token: token.clone(), ..me.staged(table).await });
+    let first = me.logs.commit(vec![batch.clone()]).await.unwrap();
+    me.logs.commit_record(table.into(), claim(1)).await.unwrap().unwrap();
+    assert_eq!(me.logs.commit(vec![batch]).await.unwrap().marks, first.marks);
+
+    let other_rows = edit(table, Change { token, ..me.staged(table).await });
+    assert!(matches!(me.logs.commit(vec![other_rows]).await, Err(Error::Conflict { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_and_its_first_rows_are_one_request() {
+    let world = World::new(Profile::S3, 3);
+    let (me, table) = (world.process(Via::Direct), TableId(7));
+    let rows = me.staged(table).await;
+    let saved = me.logs.create_table_at(table, "t", world::definition(), rows).await.unwrap();
+    assert_eq!(saved.marks[0].version, 1);
+    fence(&me, table.into()).await;
+
+    let other = world.process(Via::Direct).logs;
+    assert_eq!(other.resolve(saved.id).await, Ok(Some(saved.marks[0])));
+    for version in [0, 1] {
+        let view = other.view(table, Target::Version(version)).await.unwrap();
+        assert_eq!(view.files(&Filter::ALL).await.unwrap().len() as u64, version);
+    }
+    let first = other.log(table).segment(1, Haste::Normal).await.unwrap().unwrap();
+    let [Record::Accepted { action: Action::Change(create), .. }] = &first.records[..] else {
+        panic!("{first:?}")
+    };
+    assert_eq!((create.operation, create.add.len()), (Operation::Create, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_create_that_never_reached_its_log_is_not_saved() {
+    let world = World::new(Profile::S3, 4);
+    let me = world.process(Via::Direct);
+    me.create("first").await;
+    me.bucket.script(|verb, _| (verb == Verb::Create).then_some(Fault::Error));
+    let id = unknown(me.logs.create_table("t", world::definition()).await);
+    assert_eq!(world.process(Via::Direct).logs.resolve(id).await, Ok(None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_takes_no_version_is_resolved_for_a_week_and_then_is_too_old() {
+    for (lands, in_lake) in [(true, true), (true, false), (false, true), (false, false)] {
+        let world = World::new(Profile::S3, 5);
+        let (me, other) = (world.process(Via::Direct), world.process(Via::Direct));
+        let table = me.create("t").await;
+        sleep(Duration::from_secs(2)).await;
+        let edit = NamespaceEdit { name: "n".to_owned(), from: None, to: Some([].into()) };
+        let (log, action) =
+            if in_lake { (LogId::Lake, Action::Namespace(edit)) } else { (table.into(), claim(1)) };
+        cut_off(&me, lands);
+        let id = unknown(me.logs.commit_record(log, action).await);
+
+        sleep(OUTCOME_MEMORY - DAY).await;
+        fence(&other, log).await;
+        assert_eq!(other.logs.resolve(id).await.map(|mark| mark.is_some()), Ok(lands));
+        sleep(DAY * 2).await;
+        fence(&other, log).await;
+        assert!(matches!(other.logs.resolve(id).await, Err(Error::Indeterminate(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_whose_caller_cannot_read_on_is_resolved_as_saved() {
+    let me = World::new(Profile::S3, 8).process(Via::Direct);
+    let table = me.create("t").await;
+    let read = async { Err::<(), _>(Error::Unavailable("no bucket".to_owned())) };
+    let id = unknown(me.logs.commit_record_then(table.into(), claim(1), read).await);
+    me.append(&[table]).await.unwrap();
+    assert!(me.logs.resolve(id).await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_is_resolved_in_few_requests_until_its_history_is_trimmed() {
+    for lands in [true, false] {
+        let world = World::new(Profile::Express, 6);
+        let (me, other) = (world.process(Via::Direct), world.process(Via::Direct));
+        let table = me.create("t").await;
+        me.append(&[table]).await.unwrap();
+        let append = edit(table, me.staged(table).await);
+        cut_off(&me, lands);
+        let id = unknown(me.logs.commit(vec![append]).await);
+        for count in 0..2000 {
+            other.append(&[table]).await.unwrap();
+            if count == 1000 {
+                fence(&other, table.into()).await;
+            }
+        }
+        let resolver = world.process(Via::Direct);
+        let version = resolver.logs.resolve(id).await.unwrap().map(|mark| mark.version);
+        assert_eq!(version, lands.then_some(2));
+        assert!(resolver.bucket.take_counts().gets < 300, "it read the whole history");
+
+        let head = other.logs.log(table).refresh().await.unwrap();
+        let floor = codec::encode(&Floor::At(head.state.checkpoints.newest().unwrap()));
+        world.memory.put(&layout::floor(table.into(), 0), floor).await.unwrap();
+        other.append(&[table]).await.unwrap();
+        let late = world.process(Via::Direct).logs.resolve(id).await;
+        assert!(matches!(late, Err(Error::Indeterminate(_))), "{late:?}");
+    }
+}
+
+/// Does what a later release would: gives the table a writer feature.
+async fn upgrade(world: &World, table: TableId) {
+    let logs = world.process(Via::Direct).logs;
+    let state = logs.log(table).refresh().await.unwrap().state.clone();
+    let last = logs.log(table).segment(state.position, Haste::Normal).await.unwrap().unwrap();
+    let writer_features = vec!["hovercraft".to_owned()];
+    let definition = Definition { revision: 1, writer_features, ..world::definition() };
+    let definition = Some(Arc::new(definition));
+    let alter = Change { operation: Operation::Alter, definition, ..Change::default() };
+    let own = logs.commit(vec![edit(table, alter.clone())]).await;
+    assert!(matches!(own, Err(Error::Unsupported(_))), "{own:?}");
+
+    let state = logs.log(table).refresh().await.unwrap().state.clone();
+    let id = "1-1-1-1".parse::<CommitId>().unwrap().request;
+    let records =
+        vec![Record::Accepted { id, action: Action::Change(alter.into()), part: None, time: None }];
+    let (position, parent) = (state.position + 1, state.segment);
+    let segment = Segment { position, parent, id: 1, records, ..last };
+    let key = layout::segment(table.into(), position);
+    world.memory.put(&key, codec::encode(&segment)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_that_lacks_a_writer_feature_adds_nothing_to_the_table() {
+    for via in [Via::Direct, Via::Inbox, Via::Auto] {
+        let world = World::new(Profile::S3, 7);
+        let table = world.process(Via::Direct).create("t").await;
+        sleep(Duration::from_secs(2)).await;
+        upgrade(&world, table).await;
+        world.start_relay("r").await;
+        let folder = format!("tables/{table}/");
+        let before = world.memory.list(&folder, None).await.unwrap().len();
+
+        let actions =
+            [claim(1), Action::Fence(Fence::default()), Action::Unpin(1), Action::Nothing];
+        for action in actions {
+            let refused = world.process(via).logs.record(table.into(), action).await;
+            assert!(matches!(refused, Err(Error::Unsupported(_))), "{via:?}: {refused:?}");
+        }
+        let me = world.process(via);
+        let log = me.logs.log(me.logs.table_id("t").await.unwrap());
+        let append = edit(table, me.staged(table).await);
+        for error in [
+            me.logs.commit(vec![append]).await.err(),
+            me.logs.commit_record(table.into(), claim(1)).await.err(),
+            me.logs.drop_table("t").await.err(),
+            me.logs.checkpoint(&log, &log.refresh().await.unwrap()).await.err(),
+        ] {
+            assert!(matches!(error, Some(Error::Unsupported(_))), "{via:?}: {error:?}");
+        }
+        me.logs.view(table, Target::Latest).await.unwrap();
+        assert_eq!(world.memory.list(&folder, None).await.unwrap().len(), before);
+    }
+}

@@ -1,0 +1,102 @@
+"""Any request to the catalog may arrive twice: at once, or after others.
+
+An engine deletes its files after any 4xx. So a second copy of a commit with a snapshot must get
+the first copy's answer, and no second copy of anything may change the lake.
+"""
+
+import pyarrow as pa
+import requests
+from conftest import SCHEMA, ids, rows
+from engines import TOKEN
+from pyiceberg.types import StringType
+from test_iceberg_write import prepare
+
+
+def contents(catalog):
+    lake, client = catalog.lake, catalog.pyiceberg()
+    tables = {
+        name: (lake.table(name).version(), ids(lake.table(name).scan())) for name in lake.tables()
+    }
+    return tables, {
+        name: client.load_namespace_properties(name) for name in client.list_namespaces()
+    }
+
+
+class Repeater:
+    """Sends each of a client's requests twice, and keeps them to send again."""
+
+    def __init__(self, catalog):
+        self.catalog, self.client, self.sent = catalog, catalog.pyiceberg(), []
+        self.once, self.client._session.send = self.client._session.send, self.twice
+
+    def twice(self, request, **options):
+        first = self.once(request, **options)
+        self.sent.append((request, first.status_code))
+        self.repeat(request, first.status_code)
+        return first
+
+    def repeat(self, request, first):
+        before = contents(self.catalog)
+        second = self.once(request).status_code
+        assert contents(self.catalog) == before, request.url
+        assert second == first or not has_snapshot(request), request.url
+
+
+def has_snapshot(request):
+    return "add-snapshot" in str(request.body)
+
+
+def test_every_kind_of_request_twice(catalog):
+    repeater = Repeater(catalog)
+    client, lake = repeater.client, catalog.lake
+    client.create_namespace("sales")
+    client.update_namespace_properties("sales", updates={"owner": "ada"})
+    assert client.namespace_exists("sales")
+    assert client.load_namespace_properties("sales") == {"owner": "ada"}
+    assert ("sales",) in client.list_namespaces()
+    with client.create_table_transaction("sales.filled", SCHEMA) as transaction:
+        transaction.append(rows(1, 2))
+    client.create_table("sales.empty", SCHEMA)
+    assert client.table_exists("sales.empty")
+    assert len(client.list_tables("sales")) == 2
+
+    lake.create_table("t", SCHEMA, key=["id"]).append(rows(*range(3000)))
+    table = client.load_table("default.t")
+    table.append(rows(-1))
+    table.delete("id = -1")
+    table.overwrite(
+        rows(*range(3000), depot="bern"), snapshot_properties={"ledgerline.replaces": "false"}
+    )
+    table.overwrite(rows(7))
+    with table.transaction() as transaction:
+        transaction.update_schema().add_column("note", StringType()).commit()
+        transaction.append(rows(8).append_column("note", pa.array(["x"])))
+    table.transaction().set_properties(team="north").commit_transaction()
+    changes = [prepare(catalog, "t", lambda transaction: transaction.delete("id = 7"))]
+    url = f"{catalog.url}/v1/transactions/commit"
+    assert client._session.post(url, json={"table-changes": changes}).status_code == 204
+    client.rename_table("default.t", "default.u")
+    client.rename_table("sales.filled", "default.filled")
+    client.drop_table("sales.empty")
+    client.drop_namespace("sales")
+
+    lake.table("u").compact()
+    catalog.restart()
+    for request, first in repeater.sent:
+        if has_snapshot(request):
+            repeater.repeat(request, first)
+    assert {name: ids(lake.table(name).scan()) for name in lake.tables()} == {
+        "filled": [1, 2],
+        "u": [8],
+    }
+    lake.verify()
+
+    offered = requests.get(f"{catalog.url}/v1/config", headers={"Authorization": f"Bearer {TOKEN}"})
+    assert {endpoint(request) for request, _ in repeater.sent} == set(offered.json()["endpoints"])
+
+
+def endpoint(request):
+    parts = request.path_url.split("?")[0].split("/")[2:]
+    if parts[0] == "namespaces":
+        parts[1::2] = ["{namespace}", "{table}"][: len(parts[1::2])]
+    return f"{request.method} /v1/{{prefix}}/{'/'.join(parts)}"
