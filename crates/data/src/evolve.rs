@@ -27,6 +27,7 @@ pub fn add(next: &mut Definition, within: Option<&str>, field: &ArrowField) -> R
     if !field.is_nullable() {
         return Err(invalid(format!("{:?} must be nullable, for existing rows", field.name())));
     }
+    let first = next.next_column;
     let new = Numbering(&mut next.next_column).fields(&[Arc::new(field.clone())], 0)?;
     let (parent, siblings) = match within {
         Some(path) => members(find(&mut next.fields, path)?)?,
@@ -34,6 +35,7 @@ pub fn add(next: &mut Definition, within: Option<&str>, field: &ArrowField) -> R
     };
     require_unused(siblings, field.name())?;
     siblings.extend(new);
+    next.added_at.extend((first..next.next_column).map(|id| (id, next.revision)));
     note_taken(next, parent, field.name());
     Ok(())
 }
@@ -84,7 +86,7 @@ pub fn revert(next: &mut Definition, earlier: &Definition) {
     list_names(&earlier.fields, 0, next.revision, &mut then);
     next.former_names.extend(now.into_iter().filter(|name| !then.contains(name)));
     next.fields.clone_from(&earlier.fields);
-    next.reads_from_revision = next.revision;
+    (next.reads_from_revision, next.reverted_at) = (next.revision, next.revision);
 }
 
 fn list_names(fields: &[Field], parent: ColumnId, until: u32, names: &mut Vec<FormerName>) {

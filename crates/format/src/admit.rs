@@ -201,7 +201,7 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     let follows =
         |next: &Arc<Definition>| next.revision.checked_sub(1) == Some(definition.revision);
     let fits = change.definition.as_ref().is_none_or(follows)
-        && change.add.iter().all(|file| file.revision >= definition.reads_from_revision);
+        && change.add.iter().all(|file| definition.accepts(file));
     require(fits, Refusal::Conflict(table.defined_at, Reason::Definition))
 }
 

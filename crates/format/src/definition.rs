@@ -1,11 +1,12 @@
 //! A table's schema and settings.
 
 use std::collections::BTreeMap;
+use std::slice::from_ref;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, Error, Result};
+use crate::{ColumnId, DataFile, Error, Result};
 
 /// The optional features that this release understands.
 const KNOWN_FEATURES: &[&str] = &[];
@@ -15,8 +16,11 @@ const KNOWN_FEATURES: &[&str] = &[];
 pub struct Definition {
     /// Rises by one with each change to the definition.
     pub revision: u32,
-    /// New files written under an earlier revision than this are refused: they would be misread.
+    /// No name has passed from one field to another since this revision.
     pub reads_from_revision: u32,
+    /// The last revision that brought back earlier fields.
+    #[serde(default)]
+    pub reverted_at: u32,
     /// The columns, in order.
     pub fields: Vec<Field>,
     /// The next unused id, for fields and partition fields alike. Ids start at 1.
@@ -24,6 +28,9 @@ pub struct Definition {
     /// The names that fields have given up, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_names: Vec<FormerName>,
+    /// The revision that added each field that the first revision lacked.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub added_at: Vec<(ColumnId, u32)>,
     /// How rows are split between files.
     pub partition_by: Vec<PartitionField>,
     /// The columns that identify a row to an upsert.
@@ -48,9 +55,11 @@ impl Default for Definition {
         Self {
             revision: 0,
             reads_from_revision: 0,
+            reverted_at: 0,
             fields: Vec::new(),
             next_column: 1,
             former_names: Vec::new(),
+            added_at: Vec::new(),
             partition_by: Vec::new(),
             key: Vec::new(),
             retention: Duration::from_hours(62 * 24),
@@ -74,9 +83,48 @@ impl Definition {
         self.unknown_writer_feature().map_or(Ok(()), |feature| too_new("write", feature))
     }
 
+    /// Whether a new file, perhaps from an earlier revision, would be read as its writer meant.
+    ///
+    /// It would not if it has values under a name that now means another field.
+    pub fn accepts(&self, file: &DataFile) -> bool {
+        if file.revision >= self.reads_from_revision {
+            return true;
+        }
+        let is_misread = |former: &FormerName| {
+            let now = named(&self.fields, 0, former);
+            now.is_some_and(|field| field.id != former.id)
+                && self.held_at(former, file.revision)
+                && file.bounds.get(former.id).is_none_or(|column| column.values)
+        };
+        file.revision >= self.reverted_at && !self.former_names.iter().any(is_misread)
+    }
+
+    /// Whether a field had this former name at a revision.
+    fn held_at(&self, former: &FormerName, revision: u32) -> bool {
+        let mut names = self.former_names.iter();
+        names.find(|name| name.id == former.id && name.until > revision) == Some(former)
+            && !self.added_at.iter().any(|(id, added)| *id == former.id && *added > revision)
+    }
+
     pub(crate) fn unknown_writer_feature(&self) -> Option<&str> {
         first_unknown(&self.reader_features).or_else(|| first_unknown(&self.writer_features))
     }
+}
+
+/// The field that has a former name now, among the members of `parent` and all within them.
+fn named<'a>(fields: &'a [Field], parent: ColumnId, former: &FormerName) -> Option<&'a Field> {
+    if parent == former.parent {
+        return fields.iter().find(|field| field.name == former.name);
+    }
+    fields.iter().find_map(|field| {
+        let within = |members| named(members, field.id, former);
+        match &field.kind {
+            Type::Struct(members) => within(members),
+            Type::List(item) | Type::FixedList(item, _) => within(from_ref(item)),
+            Type::Map { key, value } => within(from_ref(key)).or_else(|| within(from_ref(value))),
+            _ => None,
+        }
+    })
 }
 
 fn too_new(verb: &str, feature: &str) -> Result<()> {

@@ -5,6 +5,7 @@
 mod damage;
 mod expressions;
 mod inputs;
+mod names;
 mod pruning;
 mod round_trip;
 

@@ -84,7 +84,8 @@ fn a_set_in_a_file_is_fetched_before_any_decision() {
 #[test]
 fn a_new_definition_refuses_its_rivals_and_files_that_it_cannot_read() {
     let mut log = Log::table();
-    let strict = Definition { reads_from_revision: 1, ..Definition::clone(&definition(1)) };
+    let strict =
+        Definition { reads_from_revision: 1, reverted_at: 1, ..Definition::clone(&definition(1)) };
     let alter = Change {
         operation: Operation::Alter,
         definition: Some(strict.into()),

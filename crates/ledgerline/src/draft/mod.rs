@@ -97,8 +97,9 @@ impl Draft {
             (None, None) => lake.logs().view(*id, Target::Latest).await?,
         };
         let definition = &base.definition;
-        let readable = definition.reads_from_revision..=definition.revision;
-        if !self.overlay.added.iter().all(|live| readable.contains(&live.file.revision)) {
+        let fits =
+            |file: &DataFile| file.revision <= definition.revision && definition.accepts(file);
+        if !self.overlay.added.iter().all(|live| fits(&live.file)) {
             let (table, version) = (self.table.name().to_owned(), base.mark.version);
             return Err(Error::Conflict { table, version, reason: Reason::Definition });
         }
