@@ -21,18 +21,32 @@ pub const MOST_RANGES: usize = 128;
 
 /// The hash of each row's key. `batch` must hold the key's columns, in the table's types.
 pub fn key_hashes(shape: &Shape, batch: &RecordBatch) -> Result<Vec<u128>> {
-    let mut hashers = vec![SipHasher13::new(); batch.num_rows()];
+    let mut hashers = vec![KeyHasher::default(); batch.num_rows()];
     for field in shape.key() {
-        for_each(column(batch, field)?, |row, cell| match cell {
-            Cell::Whole(whole) => hashers[row].write(&whole.to_le_bytes()),
-            Cell::Float(float) => hashers[row].write(&float.to_le_bytes()),
-            Cell::Bytes(bytes) => {
-                hashers[row].write(&(bytes.len() as u64).to_le_bytes());
-                hashers[row].write(bytes);
-            }
-        });
+        for_each(column(batch, field)?, |row, cell| hashers[row].add(cell));
     }
-    Ok(hashers.iter().map(|hasher| hasher.finish128().as_u128()).collect())
+    Ok(hashers.into_iter().map(KeyHasher::finish).collect())
+}
+
+/// Hashes one key, given its columns' values in order.
+#[derive(Clone, Copy, Default)]
+pub struct KeyHasher(SipHasher13);
+
+impl KeyHasher {
+    pub fn add(&mut self, cell: Cell<'_>) {
+        match cell {
+            Cell::Whole(whole) => self.0.write(&whole.to_le_bytes()),
+            Cell::Float(float) => self.0.write(&float.to_le_bytes()),
+            Cell::Bytes(bytes) => {
+                self.0.write(&(bytes.len() as u64).to_le_bytes());
+                self.0.write(bytes);
+            }
+        }
+    }
+
+    pub fn finish(self) -> u128 {
+        self.0.finish128().as_u128()
+    }
 }
 
 fn column<'a>(batch: &'a RecordBatch, field: &Field) -> Result<&'a arrow::array::ArrayRef> {

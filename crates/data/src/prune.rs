@@ -14,7 +14,7 @@ use crate::{Shape, partition, widens};
 
 /// A filter may go into the log, and is tested against every file, so it must stay small.
 const MOST_TERMS: usize = 1024;
-const DEEPEST: usize = 24;
+pub const DEEPEST: usize = 24;
 
 /// A filter that every row for which `expr` is true meets. `expr`'s types must be settled.
 pub fn filter_for(shape: &Shape, expr: &Expr) -> Filter {
@@ -91,13 +91,14 @@ impl Pruner<'_> {
             Expr::Literal(ScalarValue::Boolean(value), _) if *value == Some(!truth) => Filter::NONE,
             Expr::Not(inner) => self.rows_where(inner, !truth),
             Expr::Column(_) => {
-                let field = self.column(expr).filter(|field| field.kind == Type::Boolean)?;
+                let field =
+                    column_of(self.shape, expr).filter(|field| field.kind == Type::Boolean)?;
                 Filter::equals(field.id, Value::Int(truth.into()))
             }
             Expr::IsTrue(inner) if truth => self.rows_where(inner, true),
             Expr::IsFalse(inner) if truth => self.rows_where(inner, false),
             Expr::IsNull(inner) | Expr::IsNotNull(inner) => {
-                let field = self.column(inner)?;
+                let field = column_of(self.shape, inner)?;
                 match matches!(expr, Expr::IsNull(_)) == truth {
                     true => Filter::Null(field.id),
                     false => between(field, Unbounded, Unbounded),
@@ -122,7 +123,7 @@ impl Pruner<'_> {
             Expr::InList(InList { expr, list, negated })
                 if *negated != truth && list.len() > MOST_RANGES =>
             {
-                let field = self.column(expr)?;
+                let field = column_of(self.shape, expr)?;
                 let values = list.iter().map(|item| constant_for(field, item));
                 let values = values.collect::<Option<Vec<_>>>()?;
                 let ranges =
@@ -142,7 +143,7 @@ impl Pruner<'_> {
     }
 
     fn compare(&self, column: &Expr, op: Operator, constant: &Expr) -> Option<Filter> {
-        let field = self.column(column)?;
+        let field = column_of(self.shape, column)?;
         let value = constant_for(field, constant)?;
         let below = |end: fn(Value) -> Bound<Value>| between(field, Unbounded, end(value.clone()));
         let above = |end: fn(Value) -> Bound<Value>| between(field, end(value.clone()), Unbounded);
@@ -159,7 +160,7 @@ impl Pruner<'_> {
 
     /// Text that matches a pattern starts with whatever comes before the pattern's first wildcard.
     fn prefix(&self, like: &Like) -> Option<Filter> {
-        let field = self.column(&like.expr).filter(|field| field.kind == Type::String)?;
+        let field = column_of(self.shape, &like.expr).filter(|field| field.kind == Type::String)?;
         let is_plain = !like.case_insensitive && like.escape_char.is_none();
         let Value::Bytes(pattern) = constant_for(field, &like.pattern).filter(|_| is_plain)? else {
             return None;
@@ -169,23 +170,23 @@ impl Pruner<'_> {
         let beyond = [prefix, &[u8::MAX]].concat();
         Some(between(field, Included(end(prefix.to_vec())), Excluded(end(beyond))))
     }
+}
 
-    /// The column that `expr` is, under any casts that leave its values as they are.
-    fn column(&self, expr: &Expr) -> Option<&Field> {
-        match expr {
-            Expr::Column(column) => self.shape.column(&column.name).ok(),
-            Expr::Cast(Cast { expr, field: to }) | Expr::TryCast(TryCast { expr, field: to }) => {
-                let field = self.column(expr).filter(|_| matches!(**expr, Expr::Column(_)))?;
-                let to = leaf_type(to.data_type()).filter(|to| *to != Type::Date)?;
-                counts_alike(&field.kind, &to).then_some(field)
-            }
-            _ => None,
+/// The column that `expr` is, under any casts that leave its values as they are.
+pub fn column_of<'a>(shape: &'a Shape, expr: &Expr) -> Option<&'a Field> {
+    match expr {
+        Expr::Column(column) => shape.column(&column.name).ok(),
+        Expr::Cast(Cast { expr, field: to }) | Expr::TryCast(TryCast { expr, field: to }) => {
+            let field = column_of(shape, expr).filter(|_| matches!(**expr, Expr::Column(_)))?;
+            let to = leaf_type(to.data_type()).filter(|to| *to != Type::Date)?;
+            counts_alike(&field.kind, &to).then_some(field)
         }
+        _ => None,
     }
 }
 
 /// A constant's value, if it counts in the column's own unit and has a place in the order.
-fn constant_for(field: &Field, expr: &Expr) -> Option<Value> {
+pub fn constant_for(field: &Field, expr: &Expr) -> Option<Value> {
     let Expr::Literal(scalar, _) = expr else { return None };
     let is_comparable = match (&field.kind, leaf_type(&scalar.data_type())?) {
         (Type::Date, _) => matches!(scalar, ScalarValue::Date32(_)),

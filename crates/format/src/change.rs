@@ -175,7 +175,7 @@ pub struct Change {
     /// How a restore makes [`crate::Manifest::imported`] what it was.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub imported: Option<Attached<SetEdit>>,
-    /// The keys that a keyed write wrote.
+    /// The keys that it claims: those that it wrote by key, and those that its condition named.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keys: Option<Attached<KeySet>>,
     /// Together these cover every row that it takes away, by `kill` or by `remove`.

@@ -11,7 +11,7 @@ use crate::{Attached, Basis, Bounds, Change, Filter, IdSet, KeySet, Operation, T
 pub enum Reason {
     #[error("both deleted or updated the same row")]
     SameRow,
-    #[error("both wrote the same key")]
+    #[error("both wrote or named the same key")]
     SameKey,
     #[error("both removed the same file")]
     SameFile,

@@ -17,12 +17,14 @@ pub struct Edit {
 }
 
 /// What a run of [`Edit`]s amounts to.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Editing {
     /// Its name in history. Only a delete may name a row twice.
     pub operation: Operation,
     /// Whether it conflicts with other keyed writes of the keys that it writes, as an upsert does.
     pub claims_keys: bool,
+    /// The hashes of the keys that it looked for. It conflicts with keyed writes of those too.
+    pub named_keys: Vec<u128>,
     /// Whether it conflicts with any change of the table's rows, whatever the isolation.
     pub reads_all: bool,
 }

@@ -24,7 +24,7 @@ use ledgerline_data::language::assigned;
 use crate::change::{Action, Branch, Change, IN_SOURCE, Side, TARGET};
 use crate::engine::{Engine, select};
 use crate::tables::quoted;
-use crate::{failed, invalid, unsupported};
+use crate::{claims, failed, invalid, unsupported};
 
 const BRANCH: &str = "_branch";
 
@@ -43,11 +43,17 @@ pub async fn apply(change: Change, table: &TransactionTable, engine: &Engine) ->
             new.iter().zip(&values).filter(|(name, _)| key.iter().any(|it| it.name == **name));
         reads_all |= !keys.all(|(name, value)| change.joins_on(name, value));
     }
-    let edits = engine.answer(plan)?.stream().map(move |batch| split(&batch?, &old, &new));
+    let answer = engine.answer(plan.clone())?;
+    let named_keys = match !key.is_empty() && change.may_pass_over_a_key() {
+        true => claims::named_keys(&plan, &change.alias, view.shape(), engine).await?,
+        false => Vec::new(),
+    };
+    let edits = answer.stream().map(move |batch| split(&batch?, &old, &new));
     let sets = |name: &str| change.branches.iter().any(|branch| branch.may_set(name));
     let is_merge = change.operation == Operation::Merge;
     let claims_keys = key.iter().any(|field| is_merge || sets(&field.name));
-    let how = ledgerline::Editing { operation: change.operation, claims_keys, reads_all };
+    let how =
+        ledgerline::Editing { operation: change.operation, claims_keys, named_keys, reads_all };
     table.edit(how, edits.boxed()).await
 }
 
@@ -141,6 +147,14 @@ fn split(batch: &RecordBatch, old: &[String], new: &[String]) -> Result<Edit> {
 }
 
 impl Change {
+    /// Whether it would change the row of a key, yet may leave no trace of a key that has none.
+    fn may_pass_over_a_key(&self) -> bool {
+        let on = |side| self.branches.iter().filter(move |branch| branch.side == side);
+        let inserts_all = on(Side::SourceOnly).all(Branch::writes)
+            && on(Side::SourceOnly).any(|branch| branch.condition.is_none());
+        !inserts_all && on(Side::Both).any(|branch| !matches!(branch.action, Action::Nothing))
+    }
+
     fn is_on(&self, side: Side) -> Expr {
         let Some((source, _)) = &self.source else { return lit(true) };
         let (target, source) = (column(&self.alias, ROW_ID_COLUMN), column(source, IN_SOURCE));

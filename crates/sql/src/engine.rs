@@ -9,6 +9,7 @@ use datafusion::catalog::{MemoryCatalogProviderList, TableProvider};
 use datafusion::common::TableReference;
 use datafusion::execution::{FunctionRegistry, SessionStateBuilder};
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, cast, ident};
+use datafusion::physical_plan::{SendableRecordBatchStream, execute_stream};
 use datafusion::prelude::{DataFrame, SQLOptions, SessionContext};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableWithJoins};
@@ -56,6 +57,19 @@ impl Engine {
         reading.with_allow_statements(false).verify_plan(&plan).map_err(failed)?;
         let plan = catch_unwind(AssertUnwindSafe(|| settle(plan))).map_err(unwound).flatten();
         Ok(Answer::query(DataFrame::new(self.0.state(), plan.map_err(failed)?)))
+    }
+
+    /// A plan as it will be run.
+    pub fn optimize(&self, plan: &LogicalPlan) -> Result<LogicalPlan> {
+        let optimize = || self.0.state().optimize(&settle(plan.clone())?);
+        catch_unwind(AssertUnwindSafe(optimize)).map_err(unwound).flatten().map_err(failed)
+    }
+
+    /// Runs a plan that was built from a part of an optimized one.
+    pub async fn run_optimized(&self, plan: &LogicalPlan) -> Result<SendableRecordBatchStream> {
+        let state = self.0.state();
+        let plan = state.query_planner().create_physical_plan(plan, &state).await;
+        plan.and_then(|plan| execute_stream(plan, state.task_ctx())).map_err(failed)
     }
 
     /// The value of a constant, as a time.

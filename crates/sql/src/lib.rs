@@ -8,6 +8,7 @@ mod alter;
 mod ambiguity;
 mod answer;
 mod change;
+mod claims;
 mod create;
 mod edits;
 mod engine;

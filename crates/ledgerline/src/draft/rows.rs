@@ -7,8 +7,8 @@ use arrow::array::RecordBatch;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use ledgerline_data::{
-    Assignments, KeyCollector, Predicate, ROW_ID_COLUMN, Reader, batch_bounds, gather_ids,
-    key_hashes, slices,
+    Assignments, KeyCollector, NamedKeys, Predicate, ROW_ID_COLUMN, Reader, batch_bounds,
+    gather_ids, key_hashes, slices,
 };
 use ledgerline_format::{Bounds, FileId, Filter, IdSet};
 
@@ -78,6 +78,12 @@ fn short_hash(hash: &u128) -> u64 {
     *hash as u64
 }
 
+/// The keys that a delete or an update claims because its condition names them.
+fn named_keys(view: &TableView, predicate: Option<&Predicate>) -> Vec<u64> {
+    let named = NamedKeys::new(view.shape(), predicate.map(Predicate::expr));
+    named.hashes().iter().map(short_hash).collect()
+}
+
 impl Draft {
     pub async fn delete(&mut self, filter: Expression) -> Result<()> {
         let view = self.view().await?;
@@ -87,6 +93,7 @@ impl Draft {
         let whole = removals.add_matching(predicate.as_ref(), plan).await?;
         removals.ids |= view.row_ids(&whole).await? - &*dead;
         self.kill(removals);
+        self.keys.extend(named_keys(&view, predicate.as_ref()));
         self.record(Operation::Delete, Vec::new());
         Ok(())
     }
@@ -105,7 +112,8 @@ impl Draft {
         let reader = Reader::new(shape, &with_ids(shape.names()), predicate.as_ref())?;
         let (plan, stager) = futures::try_join!(search(&view, predicate.as_ref()), self.stager())?;
 
-        let (mut removals, mut keys) = (Removals::among(&view, &plan), Vec::new());
+        let mut removals = Removals::among(&view, &plan);
+        let mut keys = named_keys(&view, predicate.as_ref());
         let (mut batches, mut writer) = (view.read_by_file(reader, plan), stager.writer()?);
         while let Some((file, batch)) = batches.try_next().await? {
             removals.add(file, &batch);
@@ -187,7 +195,8 @@ impl Draft {
         let view = self.view().await?;
         let (shape, mut writer) = (view.shape(), self.stager().await?.writer()?);
         let mut removals = Removals::among(&view, &Plan::default());
-        let (mut keys, mut named, mut inserted) = (Vec::new(), 0, 0);
+        let mut keys = Vec::from_iter(how.named_keys.iter().map(short_hash));
+        let (mut named, mut inserted) = (0, 0);
         while let Some(edit) = edits.try_next().await? {
             if edit.removed.num_rows() > 0 {
                 // Their files are unknown, so each batch stands for one.

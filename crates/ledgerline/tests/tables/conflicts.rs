@@ -60,6 +60,7 @@ fn run(table: Table, operation: &'static str, id: i64, kg: i64) -> BoxFuture<'st
         match operation {
             "append" => table.append(rows(&[(id, kg)])).await,
             "delete" => table.delete(row).await,
+            "delete of a new key" => table.delete(format!("id = {}", id + 100)).await,
             "update" => table.update(set("kg", &kg.to_string()), only(&row)).await,
             "upsert" => table.upsert(rows(&[(id, kg)])).await,
             "insert by upsert" => table.upsert(rows(&[(id + 100, kg)])).await,
@@ -138,7 +139,7 @@ async fn check_table(heading: &str, isolation: Isolation, second_row: i64) {
         section.skip_while(|line| !line.starts_with('|')).take_while(|l| l.starts_with('|'));
     let cells: Vec<Vec<_>> =
         lines.map(|line| line.trim_matches('|').split('|').map(str::trim).collect()).collect();
-    assert_eq!(cells.len(), 11);
+    assert_eq!(cells.len(), 12);
     let mut wrong = Vec::new();
     for line in &cells[2..] {
         for (first, expected) in cells[0].iter().zip(line).skip(1) {
@@ -264,4 +265,19 @@ async fn a_writer_that_missed_the_reuse_of_a_name_is_refused_once_and_an_append_
     transaction.join(&stale).unwrap().append(rows(&[(3, 30)])).await.unwrap();
     transaction.commit().await.unwrap();
     assert_eq!(pairs(&table.scan(ScanOptions::matching("kg > 0")).await.unwrap()).await, [(3, 30)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_reuse_of_a_name_refuses_no_write_that_has_no_values_under_it() {
+    let table = World::new(1).table("t", &[]).await;
+    let only_id = |id| rows(&[(id, 0)]).project(&[0]).unwrap();
+    let left_out = table.stage(only_id(1)).await.unwrap();
+    table.drop_column("kg").await.unwrap();
+    let lacking = table.stage(only_id(2)).await.unwrap();
+    table.add_column(&Field::new("kg", DataType::Int64, true)).await.unwrap();
+    let transaction = table.lake().transaction(Isolation::default());
+    let joined = transaction.join(&table).unwrap();
+    joined.commit([left_out, lacking]).await.unwrap();
+    assert_eq!(joined.scan(None, only("kg is null")).await.unwrap().count().await, Ok(2));
+    assert_eq!(transaction.commit().await.unwrap()["t"].rows_added, 2);
 }

@@ -52,11 +52,17 @@ impl Client {
         self.put_rows(draft, &scan, vec![self.new_row(key, balance + amount)]).await
     }
 
-    async fn put_rows(&self, mut draft: Draft, scan: &Scan, rows: Vec<Row>) -> Result<Draft> {
-        let keys: Vec<_> = rows.iter().map(|row| row.key).collect();
+    async fn put_rows(&self, draft: Draft, scan: &Scan, rows: Vec<Row>) -> Result<Draft> {
+        let keys = rows.iter().map(|row| row.key).collect();
+        let mut draft = self.change_keys(draft, scan, keys).await?;
+        self.insert(&mut draft, rows).await?;
+        Ok(draft)
+    }
+
+    /// Kills whatever rows have these keys, and claims them all.
+    async fn change_keys(&self, mut draft: Draft, scan: &Scan, keys: Vec<i64>) -> Result<Draft> {
         self.kill(&mut draft, scan.live().filter(|(_, old)| keys.contains(&old.key)).collect())
             .await?;
-        self.insert(&mut draft, rows).await?;
         let hashes = keys.iter().map(|key| key.cast_unsigned()).collect();
         draft.change.keys = Some(self.attach(draft.intent.table, hashes).await?);
         draft.intent.keys = keys;
@@ -65,8 +71,12 @@ impl Client {
 
     pub(super) async fn delete(&self, view: &View, keys: Range<i64>) -> Result<Draft> {
         let (mut draft, scan) = self.begin(view, Operation::Delete, keys).await?;
-        self.kill(&mut draft, self.world.dice.some(scan.live().collect(), 3)).await?;
-        Ok(draft)
+        if self.world.dice.chance(0.5) {
+            self.kill(&mut draft, self.world.dice.some(scan.live().collect(), 3)).await?;
+            return Ok(draft);
+        }
+        let named = self.world.dice.some(scan.keys.clone().collect(), 2);
+        self.change_keys(draft, &scan, named).await
     }
 
     /// A serializable transaction's part in a table that it only read.

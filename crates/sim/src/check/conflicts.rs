@@ -43,7 +43,7 @@ fn conflict(mine: &Intent, theirs: &Intent) -> Option<&'static str> {
     let both = |operation| mine.operation == Some(operation) && theirs.operation == Some(operation);
     let clashes = [
         (share(&mine.removed, &theirs.removed), "both took the same row"),
-        (share(&mine.keys, &theirs.keys), "both wrote the same key"),
+        (share(&mine.keys, &theirs.keys), "both wrote or named the same key"),
         (share(&mine.removed_files, &theirs.removed_files), "both removed the same file"),
         (replaces(mine, theirs) || replaces(theirs, mine), "one replaced what the other changed"),
         (mine.read.as_ref().is_some_and(|keys| touches(theirs, keys)), "it changed what was read"),

@@ -1,0 +1,90 @@
+"""A delete or an update that names a key is not saved after an upsert of it that it missed."""
+
+import ledgerline as ll
+import pytest
+
+MANY = ", ".join(map(str, range(100, 3000)))
+CDC = (
+    "WHEN MATCHED AND s.gone THEN DELETE WHEN MATCHED THEN UPDATE SET kg = 0 "
+    "WHEN NOT MATCHED AND NOT s.gone THEN INSERT (id, depot) VALUES (s.id, s.depot)"
+)
+
+
+def lake_with(key):
+    lake = ll.open("memory://")
+    lake.sql(f"CREATE TABLE t (id INT, depot TEXT, kg BIGINT, PRIMARY KEY ({key}))")
+    lake.sql("INSERT INTO t VALUES (1, 'oslo', 10)")
+    lake.sql("CREATE TABLE s (id BIGINT, depot TEXT, gone BOOLEAN)")
+    lake.sql("INSERT INTO s VALUES (7, 'oslo', true), (1, 'oslo', true), (NULL, NULL, true)")
+    return lake
+
+
+def is_refused(key, write, id):
+    """Whether `write` is refused after an upsert of a row that it did not see."""
+    lake = lake_with(key)
+    late = lake.transaction()
+    write(late)
+    lake.table("t").upsert({"id": [id], "depot": ["oslo"], "kg": [70]})
+    try:
+        late.commit()
+    except ll.ConflictError as error:
+        assert "same key" in str(error)
+        return True
+    return False
+
+
+def forms(condition):
+    return [
+        lambda tx: tx.table("t").delete(condition),
+        lambda tx: tx.table("t").update({"kg": "kg + 1"}, where=condition),
+        lambda tx: tx.sql(f"DELETE FROM t WHERE {condition}"),
+        lambda tx: tx.sql(f"UPDATE t AS u SET kg = kg + 1 WHERE {condition}"),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("key", "condition"),
+    [
+        ("id", "id = 7"),
+        ("id", "7 = id"),
+        ("id", "id = 3 + 4"),
+        ("id", "id IN (1, 7)"),
+        pytest.param("id", f"id IN (7, {MANY})", id="many"),
+        ("id", "id = 7 AND kg > 5"),
+        ("id", "id = 7 OR kg < 0"),
+        ("id", "id IN (7, 8, 20, 21) AND id IN (7, 9, 22, 23)"),
+        ("id, depot", "depot = 'oslo' AND id = 7"),
+        ("id, depot", "id IN (1, 5, 6, 7) AND depot IN ('oslo', 'rome')"),
+        ("id, depot", "(id = 7 AND depot = 'oslo') OR (id = 8 AND depot = 'rome')"),
+        ("id, depot", "(id, depot) = (7, 'oslo')"),
+        ("id, depot", "(id, depot) IN ((7, 'oslo'), (8, 'rome'), (9, 'rome'), (10, 'rome'))"),
+    ],
+)
+def test_a_condition_claims_the_keys_that_it_names_and_no_others(key, condition):
+    for write in forms(condition):
+        assert [is_refused(key, write, id) for id in (7, 8)] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("key", "sql"),
+    [
+        ("id", "DELETE FROM t WHERE id IN (SELECT id FROM s)"),
+        ("id", "DELETE FROM t WHERE EXISTS (SELECT 1 FROM s WHERE s.id = t.id)"),
+        ("id", "DELETE FROM t USING s WHERE t.id = s.id"),
+        ("id", "UPDATE t SET kg = 0 FROM s WHERE s.id = t.id"),
+        ("id", "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN DELETE"),
+        ("id", "MERGE INTO t USING (SELECT 7 AS id) s ON t.id = s.id WHEN MATCHED THEN DELETE"),
+        ("id", f"MERGE INTO t USING s ON t.id = s.id {CDC}"),
+        ("id, depot", "DELETE FROM t WHERE depot = 'oslo' AND id IN (SELECT id FROM s)"),
+        ("id, depot", f"MERGE INTO t USING s ON t.id = s.id AND t.depot = s.depot {CDC}"),
+    ],
+)
+def test_a_join_claims_the_keys_that_it_looks_for_and_no_others(key, sql):
+    assert [is_refused(key, lambda tx: tx.sql(sql), id) for id in (7, 8)] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("key", "condition"), [("id", "id > 5"), ("id", "id <> 1"), ("id, depot", "id = 7")]
+)
+def test_any_other_condition_counts_as_having_come_first(key, condition):
+    assert not any(is_refused(key, write, 7) for write in forms(condition))
