@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::{Haste, Listed};
 use ledgerline_format::{
     Action, CLOCK_LEAD, Error, Fence, Floor, IdSet, LogId, Pin, Result, State, TableId, codec,
     layout,
@@ -10,8 +10,8 @@ use ledgerline_format::{
 use ledgerline_log::{Floors, Head};
 
 use crate::listing::Listing;
-use crate::sweep::{Kind, Sweep};
-use crate::trim::segment_at;
+use crate::sweep::{Fate, Kind, Sweep};
+use crate::trim::{segment_at, trimmed};
 
 /// A table that has no definition is left alone until its log has been still for this long.
 const CREATION_GRACE: Duration = Duration::from_secs(3600);
@@ -96,11 +96,14 @@ impl Sweep<'_> {
             self.delete_listed(Kind::Data, Listing::all(log, folder), |_, _| true).await?;
         }
         let home = format!("{}/", layout::home(log));
-        let is_metadata = |key: &str, _| {
+        let fate = |Listed { key, .. }: &Listed| {
             let folder = key.strip_prefix(&home).and_then(|rest| rest.split('/').next());
-            !matches!(folder, None | Some("floor" | "data" | "foreign"))
-                && segment_at(log, key).is_none_or(|position| !kept.contains(position))
+            match (folder, segment_at(log, key)) {
+                (None | Some("floor" | "data" | "foreign"), _) => Fate::Stays,
+                (_, Some(position)) => trimmed(position, kept.contains(position)),
+                (_, None) => Fate::Goes,
+            }
         };
-        self.delete_listed(Kind::Metadata, Listing::all(log, ""), is_metadata).await
+        self.sweep_listed(Kind::Metadata, Listing::all(log, ""), fate).await
     }
 }

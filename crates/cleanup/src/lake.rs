@@ -101,14 +101,24 @@ impl Sweep<'_> {
         let is_early =
             |c: &Checkpoint| c.root.stamp < stamp || floor.is_some_and(|f| c.number <= f.number);
         let retained = self.log.checkpoint_where(head, is_early).await?;
-        let Some(retained) = self.retained(retained).await? else { return Ok(()) };
+        let is_idle = retained == head.state.checkpoints.newest();
+        let retained = self.retained(retained).await?;
+        if is_full {
+            self.sweep_inbox(head, retained.as_ref()).await?;
+        }
+        // Posts hold whole transactions, and go only once a checkpoint covers their taking.
+        let covered = retained.as_ref().map(|retained| retained.root.state.lanes.clone());
+        if is_idle && head.state.lanes != covered.unwrap_or_default() && !self.options.dry_run {
+            self.logs.checkpoint(&self.log, head).await?;
+        }
+        let Some(retained) = retained else { return Ok(()) };
         if floor != Some(retained.checkpoint) {
             self.have_verdicts_noted(head, &retained).await?;
             let fence = Fence { stamp, checkpoint: retained.checkpoint.number, ..Fence::default() };
             self.record(Action::Fence(fence)).await?;
             self.delete_taken_slots(head, &retained).await?;
         }
-        self.trim(head, &retained, &[], is_full).await
+        self.trim(head, &retained, &[]).await
     }
 
     /// A part whose verdict is trimmed counts as aborted, unless its table has noted otherwise (R7).

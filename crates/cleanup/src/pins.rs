@@ -126,7 +126,7 @@ async fn materialise(logs: &Logs, view: &View, id: u64, expires: Time) -> Result
     let (objects, View { table, mark, base, .. }) = (logs.objects(), view);
     let snapshot =
         objects.unique_name_after(base.checkpoint.map(|c| c.root.stamp).unwrap_or_default());
-    let manifest = Arc::new(logs.manifests().extend(*table, &base.manifest, &view.tail).await?);
+    let manifest = Arc::new(logs.manifests().scrub(*table, &base.manifest, &view.tail).await?);
     let pinned =
         Pinned { table: *table, mark: *mark, definition: view.definition.clone(), manifest };
     let key = layout::file((*table).into(), Area::Checkpoints, snapshot);

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Haste, Listed, Objects};
 use ledgerline_format::{
     Action, Error, Fence, Floor, LogId, Refusal, Result, State, Time, codec, layout,
 };
@@ -23,6 +24,14 @@ pub enum Kind {
     Data,
     Orphan,
     Metadata,
+}
+
+/// What becomes of a listed object.
+pub enum Fate {
+    Stays,
+    Goes,
+    /// Its key must stay occupied, so these bytes take the place of anything longer.
+    Blanked(Bytes),
 }
 
 /// One run over one log.
@@ -123,13 +132,36 @@ impl<'a> Sweep<'a> {
     pub async fn delete_listed(
         &mut self,
         kind: Kind,
-        mut listing: Listing,
+        listing: Listing,
         is_garbage: impl Fn(&str, Time) -> bool,
+    ) -> Result<()> {
+        let fate = |found: &Listed| match is_garbage(&found.key, found.modified) {
+            true => Fate::Goes,
+            false => Fate::Stays,
+        };
+        self.sweep_listed(kind, listing, fate).await
+    }
+
+    /// Gives each listed object its fate.
+    pub async fn sweep_listed(
+        &mut self,
+        kind: Kind,
+        mut listing: Listing,
+        fate: impl Fn(&Listed) -> Fate,
     ) -> Result<()> {
         let mut doomed = Vec::new();
         while let Some(page) = listing.next(self.objects).await? {
-            let garbage = page.into_iter().filter(|found| is_garbage(&found.key, found.modified));
-            doomed.extend(garbage.map(|found| (found.key, found.bytes)));
+            for found in page {
+                match fate(&found) {
+                    Fate::Goes => doomed.push((found.key, found.bytes)),
+                    Fate::Blanked(blank)
+                        if found.bytes > blank.len() as u64 && !self.options.dry_run =>
+                    {
+                        self.objects.put(&found.key, blank, Haste::Idle).await?;
+                    }
+                    Fate::Blanked(_) | Fate::Stays => {}
+                }
+            }
             if doomed.len() >= KEYS_PER_DELETE * DELETES {
                 self.delete(kind, std::mem::take(&mut doomed)).await?;
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_format::{
-    Action, Checkpoint, Definition, Error, Fence, Mark, Pin, Result, Swept, TableId, Version,
+    Action, Checkpoint, Definition, Error, Fence, Mark, Pin, Result, Run, Swept, TableId, Version,
 };
 use ledgerline_log::{Head, Logs, Target, View};
 
@@ -34,8 +34,8 @@ pub async fn vacuum_table(logs: &Logs, table: TableId, options: Options) -> Resu
     }
     sweep.delete_old_cache(table).await?;
     let due = sweep.oldest_due(table, &definition).await?;
-    if due >= head.state.table.mark.version {
-        sweep.checkpoint_quiet_table(&head, &definition).await?;
+    if let Err(error) = sweep.scrub_if_due(&head, due, &definition).await {
+        sweep.excuse(error, &head).await?;
     }
     while sweep.round(table, due, &definition).await? {}
     Ok(sweep.report)
@@ -86,12 +86,26 @@ impl Sweep<'_> {
         }
     }
 
-    /// A log is trimmed only up to a checkpoint, and a table that has gone quiet gets no more.
-    async fn checkpoint_quiet_table(&mut self, head: &Head, definition: &Definition) -> Result<()> {
-        let state = &head.state;
-        let is_covered = state.checkpoints.newest().is_some_and(|c| c.mark == state.table.mark);
-        if self.options.dry_run || is_covered && !self.is_full(state) {
+    /// A log is trimmed only up to a checkpoint, and a table that is slow or idle gets few or none.
+    /// The checkpoint that then stays must not hold the values of rows that have gone.
+    async fn scrub_if_due(
+        &mut self,
+        head: &Head,
+        due: Version,
+        definition: &Definition,
+    ) -> Result<()> {
+        let (state, newest) = (&head.state, head.state.checkpoints.newest());
+        let is_idle = due >= state.table.mark.version;
+        if self.options.dry_run || !head.is_due_to_scrub(self.now()) {
             return Ok(());
+        }
+        let is_covered = newest.is_some_and(|newest| newest.mark == state.table.mark);
+        if is_covered && !(is_idle && self.is_full(state)) {
+            let base = self.log.base(newest).await?;
+            let has_stretch = base.stretch.as_ref().is_some_and(|stretch| stretch.began.is_some());
+            if !has_stretch && !base.manifest.runs.iter().any(Run::has_removals) {
+                return Ok(());
+            }
         }
         // The fence in a checkpoint dates the files that no later commit can name.
         if !self.raise_fence(self.fence_by(definition)).await? {
@@ -100,7 +114,7 @@ impl Sweep<'_> {
         match self.logs.checkpoint(&self.log, &*self.log.refresh().await?).await {
             // Another cleaner's fence may have shut it out. The next run tries again.
             Ok(_) | Err(Error::Unavailable(_)) => Ok(()),
-            Err(error) => self.excuse(error, head).await,
+            Err(error) => Err(error),
         }
     }
 
@@ -138,7 +152,10 @@ impl Sweep<'_> {
         self.report.versions_expired += oldest.saturating_sub(round.head.state.swept.oldest);
         self.record(Action::Swept(swept)).await?;
         if let Some(retained) = &round.retained {
-            self.trim(&round.head, retained, &round.pins, self.is_full(state)).await?;
+            self.trim(&round.head, retained, &round.pins).await?;
+        }
+        if self.is_full(state) {
+            self.sweep_inbox(&round.head, round.retained.as_ref()).await?;
         }
         Ok(oldest < due)
     }

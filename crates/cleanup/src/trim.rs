@@ -4,20 +4,23 @@
 //! else is so old, and it finishes the work of any cleaner that died.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::{Haste, Listed};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Change, Checkpoint, Error, FileName, Floor, Hint, LogId, Position, Result, Root, State, Time,
-    codec,
+    Change, Checkpoint, Error, FileName, Floor, Hint, LogId, Position, Post, Result, Root, Segment,
+    State, Time, codec,
 };
 use ledgerline_log::{Head, View};
 
 use crate::expired::queued;
 use crate::listing::Listing;
-use crate::sweep::{Kind, Sweep};
+use crate::sweep::{Fate, Kind, Sweep};
 
 const SLOTS_AT_ONCE: usize = 8000;
+/// No writer waits this long for its post to be taken.
+const ABANDONED: Duration = Duration::from_secs(600);
 
 /// The checkpoint that a log is trimmed up to.
 pub struct Retained {
@@ -54,13 +57,7 @@ impl Sweep<'_> {
     }
 
     /// Raises the floor to a checkpoint that this cleaner's fence named, and deletes what is under it.
-    pub async fn trim(
-        &mut self,
-        head: &Head,
-        retained: &Retained,
-        pins: &[View],
-        is_full: bool,
-    ) -> Result<()> {
+    pub async fn trim(&mut self, head: &Head, retained: &Retained, pins: &[View]) -> Result<()> {
         let (log, Retained { checkpoint, root }) = (self.log.id(), retained);
         if let Some(floors) = self.raise_floor(head.floors, Floor::At(*checkpoint)).await? {
             let newest = self.log.cached().and_then(|head| head.state.checkpoints.newest());
@@ -71,10 +68,13 @@ impl Sweep<'_> {
             ));
             self.objects.put(&layout::hint(log), hint, Haste::Idle).await?;
         }
-        let is_trimmed =
-            |key: &str, _| segment_at(log, key).is_some_and(|at| !head.state.keeps(at));
-        let segments = Listing::segments(log, checkpoint.position);
-        self.delete_listed(Kind::Metadata, segments, is_trimmed).await?;
+        let fate = |found: &Listed| match segment_at(log, &found.key) {
+            Some(position) => trimmed(position, head.state.keeps(position)),
+            None => Fate::Stays,
+        };
+        self.sweep_listed(Kind::Metadata, Listing::segments(log, checkpoint.position), fate)
+            .await?;
+        self.delete_stale_gist(head.state.fence.stamp.max(checkpoint.root.stamp)).await?;
 
         // Whatever later checkpoints and pins use, they either made later or got from this one.
         let mut used = BTreeSet::from_iter(root.manifest.pieces());
@@ -87,18 +87,34 @@ impl Sweep<'_> {
 
         // No later segment can name a set from before this checkpoint's fence.
         let used = queued(&root.state).flat_map(Change::set_files).collect();
-        self.delete_older(Area::Sets, root.state.fence.stamp, &used).await?;
+        self.delete_older(Area::Sets, root.state.fence.stamp, &used).await
+    }
 
-        if is_full {
-            // A writer with an old cursor may have filled a slot again.
-            let is_taken = |key: &str, _| {
-                let lane = number(key, 1).and_then(|lane| lane.try_into().ok());
-                lane.zip(number(key, 0))
-                    .is_some_and(|(lane, slot)| slot < root.state.next_slot(lane))
-            };
-            self.delete_listed(Kind::Metadata, Listing::all(log, "inbox/"), is_taken).await?;
-        }
-        Ok(())
+    /// Only a busy log gets new gists, so the last would keep its commits for ever.
+    async fn delete_stale_gist(&mut self, before: Time) -> Result<()> {
+        let key = layout::gist(self.log.id());
+        let gist = self.objects.get(&key, Some(0..1), Haste::Idle).await?;
+        let stale = gist.filter(|gist| gist.modified < before);
+        self.delete(Kind::Metadata, Vec::from_iter(stale.map(|_| (key, 0)))).await
+    }
+
+    /// Finds the posts that the log does not lead to.
+    pub async fn sweep_inbox(&mut self, head: &Head, retained: Option<&Retained>) -> Result<()> {
+        let abandoned = self.now() - ABANDONED;
+        let fate = |found: &Listed| {
+            let lane = number(&found.key, 1).and_then(|lane| lane.try_into().ok());
+            let Some((lane, slot)) = lane.zip(number(&found.key, 0)) else { return Fate::Stays };
+            if retained.is_some_and(|retained| slot < retained.root.state.next_slot(lane)) {
+                // A writer with an old cursor filled it again.
+                Fate::Goes
+            } else if slot >= head.state.next_slot(lane) && found.modified < abandoned {
+                // Nobody took it. A gap in its lane would hide later posts from a sweeper.
+                Fate::Blanked(codec::encode(&Post::default()))
+            } else {
+                Fate::Stays
+            }
+        };
+        self.sweep_listed(Kind::Metadata, Listing::all(self.log.id(), "inbox/"), fate).await
     }
 
     async fn delete_older(
@@ -112,6 +128,15 @@ impl Sweep<'_> {
             |key: &str, _| layout::file_name(log, area, key).is_some_and(|n| !used.contains(&n));
         let listing = Listing::stamped(log, area, Time::default()..than);
         self.delete_listed(Kind::Metadata, listing, is_unused).await
+    }
+}
+
+/// The fate of a segment under the floor. A kept position only has to be occupied, so it gets a
+/// segment with no records and no parent, which readers treat like any paused writer's stray.
+pub fn trimmed(position: Position, is_kept: bool) -> Fate {
+    match is_kept {
+        true => Fate::Blanked(codec::encode(&Segment { position, ..Segment::default() })),
+        false => Fate::Goes,
     }
 }
 

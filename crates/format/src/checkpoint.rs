@@ -1,6 +1,7 @@
 //! Checkpoints, and the three ways to find one: the index, the hint and the floor.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +9,10 @@ use crate::{FileName, LogId, Manifest, Mark, Position, State, Stretch, Time};
 
 /// Each level of the index holds this many checkpoints, spaced this much wider than the last.
 pub(crate) const FAN_OUT: u64 = 64;
+
+/// A new checkpoint holds no values from commits, or from removed files, that are older than this.
+/// Otherwise each checkpoint could hand an erased value on to the next, for ever.
+pub const SCRUB_AGE: Duration = Duration::from_hours(12);
 
 /// Names a checkpoint's root, and says what it covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -42,7 +42,7 @@ pub use catalog::{
     Catalog, GENERATION, NamedPin, NamespaceEdit, Naming, Proposal, Ruling, Verdict,
 };
 pub use change::{Change, Commit, DataFile, LiveFile, Location, Mark, Operation, RowIds, Token};
-pub use checkpoint::{Checkpoint, Checkpoints, Floor, Hint, Root, Step};
+pub use checkpoint::{Checkpoint, Checkpoints, Floor, Hint, Root, SCRUB_AGE, Step};
 pub use collect::{Collect, Reading};
 pub use definition::{
     Definition, Field, FormerName, Isolation, PartitionField, TimeUnit, Transform, Type,

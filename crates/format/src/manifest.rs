@@ -60,6 +60,13 @@ pub struct Run {
     pub live: Totals,
 }
 
+impl Run {
+    /// Whether it lists a file that is no longer live, and so still holds that file's bounds.
+    pub fn has_removals(&self) -> bool {
+        self.live.files < self.listed
+    }
+}
+
 /// Enough about some files to pass over them unread.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {

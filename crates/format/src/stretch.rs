@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::FAN_OUT;
-use crate::{Bounds, Change, Checkpoint, Commit, FileName, Filter, Version, conflict};
+use crate::{Bounds, Change, Checkpoint, Commit, FileName, Filter, Time, Version, conflict};
 
 /// How many checkpoints make a stretch.
 pub const STRETCH: u64 = FAN_OUT;
@@ -38,6 +38,9 @@ pub struct TraceName {
 pub struct Stretch {
     /// That version.
     pub after: Version,
+    /// The time of its first commit, if it has one.
+    #[serde(default)]
+    pub began: Option<Time>,
     /// Oldest first.
     pub traces: Vec<TraceName>,
     /// Covers the rows of the commits that are in no trace, if they have any.
@@ -56,6 +59,7 @@ impl Stretch {
     pub fn extend(&mut self, commits: &[Commit], name: FileName) -> Option<Trace> {
         let mut trace = Vec::new();
         for Commit { mark, change, .. } in commits {
+            self.began.get_or_insert(mark.time);
             match conflict::footprint(change) {
                 Some(footprint) => trace.push((mark.version, Arc::new(footprint))),
                 None => conflict::rows_touched(change).for_each(|bounds| self.cover(bounds)),

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_format::{
     ColumnId, Commit, Digest, FileId, Filter, IdSet, LiveFile, Manifest, Result, Run, SetEdit,
-    Totals,
+    Time, Totals,
 };
 
 use crate::block::Block;
@@ -27,7 +27,12 @@ struct Files {
 }
 
 impl Pieces<'_> {
-    pub async fn extend(self, base: &Manifest, commits: &[Commit]) -> Result<Manifest> {
+    pub async fn extend(
+        self,
+        base: &Manifest,
+        commits: &[Commit],
+        scrub_before: Time,
+    ) -> Result<Manifest> {
         let definition = commits.iter().rev().find_map(|c| c.change.definition.as_ref());
         let partition_by = match definition {
             Some(definition) => definition.partition_by.iter().map(|field| field.id).collect(),
@@ -35,7 +40,7 @@ impl Pieces<'_> {
         };
         let files = async {
             let mut files = self.apply(base, commits).await?;
-            self.rewrite(base, &mut files, &partition_by).await?;
+            self.rewrite(base, &mut files, &partition_by, scrub_before).await?;
             Ok((self.edit_set(&base.removed, &files.removed).await?, files))
         };
         let dead = async { self.edit_set(&base.dead, &self.row_edit(commits).await?).await };
@@ -103,7 +108,13 @@ impl Pieces<'_> {
     }
 
     /// Moves loose files into runs if they are many, and rewrites the runs that have gone stale.
-    async fn rewrite(self, base: &Manifest, files: &mut Files, key: &[ColumnId]) -> Result<()> {
+    async fn rewrite(
+        self,
+        base: &Manifest,
+        files: &mut Files,
+        key: &[ColumnId],
+        scrub_before: Time,
+    ) -> Result<()> {
         let shape = &self.shared.shape;
         let cells = files.loose.values().map(|live| live.file.bounds.0.len() + 4).sum::<usize>();
         let fresh = match cells > shape.loose_cells {
@@ -111,7 +122,7 @@ impl Pieces<'_> {
             false => Vec::new(),
         };
         let (empty, runs): (Vec<_>, _) = files.runs.drain(..).partition(|run| run.live.files == 0);
-        let groups = plan(runs, fresh, shape);
+        let groups = plan(runs, fresh, shape, scrub_before);
 
         let rewritten = groups.iter().filter(|group| group.unchanged().is_none());
         let leaving = with_removals(rewritten.flat_map(|group| &group.runs).chain(&empty));
@@ -159,5 +170,5 @@ impl Pieces<'_> {
 
 /// The ids of those runs that list a removed file.
 fn with_removals<'a>(runs: impl Iterator<Item = &'a Run>) -> Ranges {
-    runs.filter(|run| run.live.files < run.listed).map(|run| run.summary.ids.clone()).collect()
+    runs.filter(|run| run.has_removals()).map(|run| run.summary.ids.clone()).collect()
 }

@@ -30,7 +30,7 @@ use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
-    Commit, Filter, IdSet, LiveFile, Manifest, Result, RowId, SetEdit, TableId,
+    Commit, Filter, IdSet, LiveFile, Manifest, Result, RowId, SCRUB_AGE, SetEdit, TableId, Time,
 };
 
 use crate::block::Block;
@@ -95,7 +95,17 @@ impl Manifests {
         base: &Manifest,
         commits: &[Commit],
     ) -> Result<Manifest> {
-        self.pieces(table).extend(base, commits).await
+        self.pieces(table).extend(base, commits, self.0.objects.now() - SCRUB_AGE).await
+    }
+
+    /// As [`Self::extend`], but the result holds nothing of any file that is not live.
+    pub async fn scrub(
+        &self,
+        table: TableId,
+        base: &Manifest,
+        commits: &[Commit],
+    ) -> Result<Manifest> {
+        self.pieces(table).extend(base, commits, Time(i64::MAX)).await
     }
 
     /// The live files that may hold a row that meets `filter`, by ascending id.

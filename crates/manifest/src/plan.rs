@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ledgerline_format::{LiveFile, Run};
+use ledgerline_format::{LiveFile, Run, Time};
 
 use crate::Shape;
 
@@ -24,6 +24,8 @@ pub struct Group {
     pub runs: Vec<Run>,
     /// Its files that no run lists yet, ascending.
     pub fresh: Vec<LiveFile>,
+    /// Whether its run has kept the bounds of removed files for long enough.
+    needs_scrub: bool,
 }
 
 impl Group {
@@ -35,7 +37,7 @@ impl Group {
     pub fn unchanged(&self) -> Option<&Run> {
         let [run] = self.runs.as_slice() else { return None };
         let is_stale = run.live.files.saturating_mul(3) < run.listed.saturating_mul(2);
-        (self.fresh.is_empty() && !is_stale).then_some(run)
+        (self.fresh.is_empty() && !is_stale && !self.needs_scrub).then_some(run)
     }
 
     fn joins(&self, next: &Self, shape: &Shape) -> bool {
@@ -49,7 +51,9 @@ impl Group {
 }
 
 /// Groups the runs that still have live files with the `fresh` files. Both ascend.
-pub fn plan(runs: Vec<Run>, fresh: Vec<LiveFile>, shape: &Shape) -> Vec<Group> {
+///
+/// A run from before `scrub_before` is rewritten if it lists any removed file.
+pub fn plan(runs: Vec<Run>, fresh: Vec<LiveFile>, shape: &Shape, scrub_before: Time) -> Vec<Group> {
     let mut fresh = VecDeque::from(fresh);
     let mut groups = Vec::new();
     for run in runs.into_iter().map(Some).chain([None]) {
@@ -58,12 +62,15 @@ pub fn plan(runs: Vec<Run>, fresh: Vec<LiveFile>, shape: &Shape) -> Vec<Group> {
         let parts = before.div_ceil(shape.run_files);
         for part in 0..parts {
             let count = (before + part) / parts;
-            groups.push(Group { runs: Vec::new(), fresh: fresh.drain(..count).collect() });
+            groups.push(Group { fresh: fresh.drain(..count).collect(), ..Group::default() });
         }
         // Only a restore brings files into the middle of a run.
         let within = fresh.partition_point(|live| ids.is_some_and(|ids| live.id <= *ids.end()));
         let fresh = fresh.drain(..within).collect();
-        groups.extend(run.map(|run| Group { runs: vec![run], fresh }));
+        groups.extend(run.map(|run| {
+            let needs_scrub = run.has_removals() && run.piece.name.stamp < scrub_before;
+            Group { runs: vec![run], fresh, needs_scrub }
+        }));
     }
     let mut joined: Vec<Group> = Vec::new();
     for mut group in groups {

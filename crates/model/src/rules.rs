@@ -47,6 +47,8 @@ rules! {
         KeepLastFloor,
         /// Cleanup leaves a position that was taken from its holder, until the holder writes again.
         KeepTakenPosition,
+        /// A kept position is blanked only once a floor covers it.
+        BlankUnderFloor,
         /// A writer that finds its segment under the floor deletes it only if it is not kept.
         StrayIsNotKept,
         /// A hold spares the floor read only on top of a confirmed segment.

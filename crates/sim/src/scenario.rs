@@ -10,7 +10,7 @@ use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
 
 use crate::actors::{Client, collect_stats};
-use crate::check::Checker;
+use crate::check::{Checker, erased};
 use crate::plan::{millis, seconds};
 use crate::rows::EVERY_KEY;
 use crate::world::{Process, Role, World, nemesis};
@@ -20,6 +20,8 @@ use crate::world::{Process, Role, World, nemesis};
 const PROGRESS: Duration = seconds(120);
 /// How many of a table's last versions the audit reads, beside one in each four before them.
 const AUDITED: u64 = 4;
+/// Longer than any table's retention, and than the lake log's.
+const ERASURE_PAUSE: Duration = seconds(900);
 
 /// What a client does all its life.
 #[derive(Clone, Copy)]
@@ -74,6 +76,22 @@ pub async fn play(world: &Arc<World>) {
         Ok(Err(error)) => world.violate(Checker::Progress, format!("the audit failed: {error}")),
         Err(_) => world.violate(Checker::Progress, "the audit never ended".to_owned()),
     }
+    if timeout(ERASURE_PAUSE * 4, erase(world)).await.is_err() {
+        world.violate(Checker::Progress, "the last cleanup never ended".to_owned());
+    }
+}
+
+/// Lets every old version expire, cleans up, and looks at what is left.
+async fn erase(world: &Arc<World>) {
+    let cleaner = Client::new(&Process::start(world, Role::Cleaner));
+    let options = ledgerline_cleanup::Options { dry_run: false, full: true };
+    // The lake log is checkpointed by one run, and trimmed by a later one.
+    for _ in 0..2 {
+        sleep(ERASURE_PAUSE).await;
+        insist(&cleaner, || cleaner.clean_lake(options)).await;
+    }
+    cleaner.process.stop();
+    erased(world, &cleaner.banks()).await;
 }
 
 /// Collects a process's counts however it ends.

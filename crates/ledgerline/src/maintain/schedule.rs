@@ -21,6 +21,9 @@ const QUIET: Duration = Duration::from_secs(60);
 const QUIET_POSITIONS: u64 = 12;
 const MOST_BETWEEN_BUSY_VACUUMS: Duration = Duration::from_hours(6);
 const MOST_BETWEEN_VACUUMS: Duration = Duration::from_hours(7 * 24);
+/// Erased values leave the bucket within this time after their retention, given a vacuum a day.
+const ERASURE: Duration = Duration::from_hours(4 * 24);
+const MOST_BETWEEN_ERASING_VACUUMS: Duration = Duration::from_hours(24);
 
 /// How long to leave a table alone: half as long as it has been without a commit, up to five
 /// minutes. After some days without one that grows again, slowly.
@@ -74,5 +77,7 @@ pub fn vacuum_at(head: &Head, definition: &Definition) -> Time {
     let expiries = marks.filter(|mark| mark.version > fence.oldest).map(|m| m.time + *retention);
     let lapses = table.pins.values().map(|pin| pin.expires);
     let reasons = expiries.chain(lapses).chain(has_garbage.then_some(last));
-    reasons.fold(last + MOST_BETWEEN_VACUUMS, Time::min).max(last + rest)
+    let is_erasing = last < table.mark.time + *retention + ERASURE;
+    let longest = if is_erasing { MOST_BETWEEN_ERASING_VACUUMS } else { MOST_BETWEEN_VACUUMS };
+    reasons.fold(last + longest, Time::min).max(last + rest)
 }

@@ -6,6 +6,7 @@ mod bad_input;
 mod basics;
 mod compaction;
 mod conflicts;
+mod erasure;
 mod import;
 mod maintain;
 mod model;

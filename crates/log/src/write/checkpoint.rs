@@ -3,14 +3,28 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
+use futures::TryFutureExt;
 use ledgerline_bucket::Haste;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Checkpoint, Commit, Error, FileName, Hint, LogId, Manifest, Result, Root, Stretch,
-    TableId, codec,
+    Action, Checkpoint, Commit, Error, FileName, Hint, LogId, Manifest, Result, Root, SCRUB_AGE,
+    Stretch, TableId, Time, codec,
 };
 
 use crate::{Base, Head, Log, Logs};
+
+impl Head {
+    /// Whether a checkpoint made now would keep nothing of earlier versions: no stretch, and no
+    /// removed file. Those save work only for a table that is written and checkpointed often.
+    pub fn is_due_to_scrub(&self, now: Time) -> bool {
+        let (table, newest) = (&self.state.table, self.state.checkpoints.newest());
+        let Some(definition) = &table.definition else { return false };
+        let first_commit = self.tail.commits().front().map(|commit| commit.mark.time);
+        let last_checkpoint = newest.map(|newest| newest.root.stamp).or(first_commit);
+        let long_ago = now - SCRUB_AGE.min(definition.retention);
+        table.mark.time <= long_ago || last_checkpoint.is_some_and(|time| time <= long_ago)
+    }
+}
 
 impl Logs {
     /// Checkpoints a log at `head`, which must come from [`Log::refresh`].
@@ -53,6 +67,10 @@ impl Logs {
         }
         let (manifest, stretch) = match log.id {
             LogId::Lake => (base.manifest.clone(), None),
+            LogId::Table(table) if head.is_due_to_scrub(checkpoint.root.stamp) => {
+                let commits = Vec::from_iter(commits);
+                (self.manifests().scrub(table, &base.manifest, &commits).await?.into(), None)
+            }
             LogId::Table(table) => {
                 self.write_pieces(table, &base, &Vec::from_iter(commits), checkpoint.root).await?
             }
@@ -84,17 +102,16 @@ impl Logs {
         commits: &[Commit],
         root: FileName,
     ) -> Result<(Arc<Manifest>, Option<Arc<Stretch>>)> {
-        let manifest = async {
-            match commits {
-                [] => Ok(base.manifest.clone()),
-                _ => self.manifests().extend(table, &base.manifest, commits).await.map(Arc::new),
-            }
-        };
+        let manifest = self.manifests().extend(table, &base.manifest, commits).map_ok(Arc::new);
         let stretch = async {
             let mut stretch = Stretch::following(base.checkpoint, base.stretch.as_deref());
             // With its root's stamp, cleanup takes it when it takes the root.
             let name = FileName { number: root.number + 1, ..root };
-            if let Some(trace) = stretch.extend(commits, name) {
+            let trace = stretch.extend(commits, name);
+            if stretch.began.is_some_and(|began| began < root.stamp - SCRUB_AGE) {
+                return Ok(None);
+            }
+            if let Some(trace) = trace {
                 let key = layout::file(table.into(), Area::Checkpoints, name);
                 self.objects().put(&key, codec::encode(&trace), Haste::Idle).await?;
             }

@@ -28,7 +28,11 @@ pub const CASES: &[Case] = &[
         name: "log/holders",
         is_short: true,
         setup: Setup::Log(HOLDERS),
-        branches: &["a holder answers with no floor read", "a kept position stops a paused holder"],
+        branches: &[
+            "a holder answers with no floor read",
+            "a kept position stops a paused holder",
+            "a kept position is blanked",
+        ],
     },
     Case {
         name: "log/long",

@@ -18,6 +18,7 @@ impl Rule {
             | Self::StrayIsNotKept
             | Self::HoldOnConfirmedTip
             | Self::HoldOneClaim => ("log/holders", Saved),
+            Self::BlankUnderFloor => ("log/holders", Kept),
             Self::FloorAfterEnd => ("log/zombies", Fresh),
             Self::FloorBeforeDelete
             | Self::FloorsRise

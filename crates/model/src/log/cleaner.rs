@@ -42,6 +42,9 @@ impl Log {
         if self.rules.lacks(Rule::FloorBeforeDelete) {
             world.doomed |= self.under(&floor);
         }
+        if self.rules.lacks(Rule::BlankUnderFloor) {
+            world.blanked |= self.kept_under(&floor);
+        }
         world.cleaners[cleaner] = Some((world.floors.len(), floor));
     }
 
@@ -51,8 +54,16 @@ impl Log {
             return remarks.reach("a cleaner loses the race for a floor");
         }
         world.doomed |= self.under(&floor);
+        world.blanked |= self.kept_under(&floor);
         world.floors.truncate(number);
         world.floors.push(floor);
+    }
+
+    /// The positions that may be blanked once a floor is published.
+    fn kept_under(&self, floor: &Floor) -> u32 {
+        let Floor::At(chain) = floor else { return 0 };
+        let kept = (1..=chain.len()).filter(|at| self.keeps(chain, *at));
+        kept.fold(0, |positions, at| positions | 1 << at)
     }
 
     /// The positions that may be deleted once a floor is published.

@@ -54,6 +54,8 @@ pub struct World {
     cleaners: Vec<Option<(usize, Floor)>>,
     /// One bit for each position that a delete may be on its way to.
     doomed: u32,
+    /// The same for the blanks that overwrite kept positions. A blank is an empty chain.
+    blanked: u32,
     /// The first segment ever written at each position.
     truth: Chain,
     /// The highest position that any writer was told of.
@@ -72,6 +74,7 @@ pub enum Step {
     PlanPurge(usize),
     PublishFloor(usize),
     DeleteLands(usize),
+    BlankLands(usize),
     DeleteFloors,
 }
 
@@ -130,6 +133,8 @@ impl Protocol for Log {
         steps.extend((0..world.late_puts.len()).map(Step::LatePutLands));
         let doomed = (1..=world.segments.len()).filter(|at| world.doomed & 1 << at != 0);
         steps.extend(doomed.map(Step::DeleteLands));
+        let blanked = (1..=world.segments.len()).filter(|at| world.blanked & 1 << at != 0);
+        steps.extend(blanked.map(Step::BlankLands));
         steps
     }
 
@@ -151,9 +156,14 @@ impl Protocol for Log {
             Step::PlanPurge(cleaner) => self.plan(world, cleaner, Floor::Gone),
             Step::PublishFloor(cleaner) => self.publish(world, cleaner, remarks),
             Step::DeleteLands(position) => world.segments[position - 1] = None,
+            Step::BlankLands(position) => {
+                remarks.reach("a kept position is blanked");
+                world.segments[position - 1] = Some(Chain::new());
+            }
             Step::DeleteFloors => world.floors.clear(),
         }
         let mut untrimmed = world.segments.iter().skip(world.floor());
-        remarks.require(Promise::Kept, untrimmed.all(Option::is_some));
+        let is_intact = |segment: &Option<Chain>| segment.as_ref().is_some_and(|it| !it.is_empty());
+        remarks.require(Promise::Kept, untrimmed.all(is_intact));
     }
 }

@@ -2,6 +2,7 @@
 
 mod conflicts;
 mod coverage;
+mod erased;
 mod kept;
 mod namespaces;
 mod order;
@@ -14,6 +15,7 @@ mod writes;
 
 use std::fmt;
 
+pub use self::erased::erased;
 use self::truth::Truth;
 use crate::history::History;
 use crate::plan::Plan;
@@ -38,6 +40,8 @@ pub enum Checker {
     Ordered,
     /// P8: a read of the past is the same whatever has since been renamed or dropped.
     Repeatable,
+    /// What only expired versions held leaves the bucket, metadata included.
+    Erased,
     /// No write, file or batch of a named writer is committed twice.
     Once,
     /// A write that was said not to be saved never is.
@@ -67,6 +71,7 @@ impl fmt::Display for Checker {
             Self::Kept => "P6 kept",
             Self::Ordered => "P7 ordered",
             Self::Repeatable => "P8 repeatable",
+            Self::Erased => "erased",
             Self::Once => "once",
             Self::NotSaved => "not saved",
             Self::Refusals => "fair refusals",

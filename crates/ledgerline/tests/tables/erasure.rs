@@ -1,0 +1,192 @@
+//! The promise of `SECURITY.md`: a value that has left the table leaves the bucket in time.
+
+use std::collections::BTreeSet;
+use std::io::Read;
+use std::time::Duration;
+
+use ledgerline::arrow::array::StringArray;
+use ledgerline::{CompactOptions, Effort, VacuumOptions, Via};
+use ledgerline_bucket::Bucket;
+use ledgerline_bucket::testing::Profile;
+use ledgerline_format::{Action, ClientId, LogId, Post, Request, RequestId, Write, codec, layout};
+use tokio::time::sleep;
+
+use super::*;
+
+/// It sorts after every other key, so it is the upper bound of whatever covers it.
+const SECRET: &str = "zz.forget.me";
+const HOUR: Duration = Duration::from_hours(1);
+const DAY: Duration = Duration::from_hours(24);
+const RETENTION_DAYS: u32 = 3;
+const ERASURE_DAYS: u32 = 4;
+
+fn emails(emails: &[&str]) -> RecordBatch {
+    RecordBatch::try_from_iter([("email", Arc::new(StringArray::from(emails.to_vec())) as _)])
+        .unwrap()
+}
+
+/// Looks in the bytes, and in every Zstandard frame among them, at any depth.
+fn holds_secret(bytes: &[u8]) -> bool {
+    let unpacks_to_it = |from: usize| {
+        let mut unpacked = Vec::new();
+        let frame = zstd::Decoder::with_buffer(&bytes[from..]).unwrap();
+        frame.single_frame().read_to_end(&mut unpacked).is_ok() && holds_secret(&unpacked)
+    };
+    let mut frames = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(b"\x28\xb5\x2f\xfd"));
+    bytes.windows(SECRET.len()).any(|part| part == SECRET.as_bytes()) || frames.any(unpacks_to_it)
+}
+
+/// Each folder of the bucket that holds the secret, with the kind of frame that it is in.
+async fn places(world: &World) -> BTreeSet<String> {
+    let (mut places, mut after) = (BTreeSet::new(), None);
+    loop {
+        let page = world.bucket.list("", after.as_deref()).await.unwrap();
+        let Some(last) = page.last() else { return places };
+        after = Some(last.key.clone());
+        for key in page.iter().map(|listed| &listed.key) {
+            let bytes = world.bucket.get(key, None).await.unwrap().unwrap().bytes;
+            if holds_secret(&bytes) {
+                let folder = key.split('/').nth(if key.starts_with("lake") { 1 } else { 2 });
+                let kind = if bytes.starts_with(b"LDGL") { bytes[9] as char } else { '-' };
+                places.insert(format!("{} {kind}", folder.unwrap()));
+            }
+        }
+    }
+}
+
+fn process(world: &World) -> Lake {
+    let options = Options { via: Via::Direct, hedge: false, ..Options::default() };
+    Lake::new(world.bucket.clone(), world.env.clone(), options)
+}
+
+async fn people(world: &World) -> Table {
+    let options = TableOptions {
+        key: vec!["email".to_owned()],
+        retention: RETENTION_DAYS * DAY,
+        properties: [("compression", "none"), ("auto-compact", "false")]
+            .map(|(name, value)| (name.to_owned(), value.to_owned()))
+            .into(),
+        ..TableOptions::default()
+    };
+    process(world).create_table("people", &emails(&[]).schema(), &options).await.unwrap()
+}
+
+async fn append_quickly(table: &Table, commits: usize) {
+    for number in 0..commits {
+        table.append(emails(&[&format!("a{number}")])).await.unwrap();
+        sleep(Duration::from_millis(30)).await;
+    }
+}
+
+/// Gets the secret into every kind of object, and then out of the table.
+async fn erased(world: &World) -> Table {
+    world.bucket.set(|faults| faults.profile = Profile::S3);
+    append_quickly(&people(world).await, 40).await;
+    // This takes the position that the first process held.
+    let table = process(world).table("people").await.unwrap();
+    table.append(emails(&[SECRET])).await.unwrap();
+    append_quickly(&table, 120).await;
+    let is_secret = only(&format!("email = '{SECRET}'"));
+    table.overwrite(emails(&[]), is_secret).await.unwrap();
+    append_quickly(&table, 40).await;
+    world.bucket.set(|faults| faults.profile = Profile::default());
+
+    let log = table.lake().logs().log(table.id()).refresh().await.unwrap();
+    assert!(!log.state.kept.is_empty());
+    let everywhere =
+        ["checkpoints B", "checkpoints G", "checkpoints R", "data -", "gist J", "log S"];
+    assert_eq!(Vec::from_iter(places(world).await), everywhere);
+    table
+}
+
+/// Vacuums once a day, and commits after every so many hours.
+async fn wait_out(table: &Table, days: u32, hours_between_commits: u32) {
+    for hour in 1..=24 * days {
+        sleep(HOUR).await;
+        if hour % hours_between_commits == 0 {
+            table.append(emails(&["b"])).await.unwrap();
+        }
+        if hour % 24 == 0 {
+            table.lake().vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erased_value_leaves_the_bucket_however_often_its_table_is_written() {
+    for hours_between_commits in [u32::MAX, 50, 13, 5, 1] {
+        let world = World::new(1);
+        let table = erased(&world).await;
+        wait_out(&table, RETENTION_DAYS + ERASURE_DAYS, hours_between_commits).await;
+        assert_eq!(places(&world).await, [].into(), "a commit in {hours_between_commits} hours");
+        table.verify().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_that_is_too_busy_for_cleanup_to_checkpoint_scrubs_itself() {
+    let world = World::new(2);
+    let id = erased(&world).await.id();
+    let table = world.lake().table_by_id(id, "people");
+    wait_out(&table, RETENTION_DAYS + ERASURE_DAYS, 2).await;
+    assert_eq!(places(&world).await, [].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_maintainer_vacuums_an_idle_table_often_enough() {
+    let world = World::new(3);
+    let table = people(&world).await;
+    table.append(emails(&["a", SECRET])).await.unwrap();
+    table.delete(format!("email = '{SECRET}'")).await.unwrap();
+    table.compact(CompactOptions { effort: Effort::Full, ..Default::default() }).await.unwrap();
+    let maintainer = process(&world).maintainer();
+    // An engine reads the old version on its last day, and the catalog caches its bounds.
+    let engine = async {
+        sleep(RETENTION_DAYS * DAY - HOUR).await;
+        let today = layout::cache(table.id(), layout::cache_day(world.env.now()));
+        world.bucket.put(&(today + "manifest.avro"), SECRET.into()).await.unwrap();
+        sleep(ERASURE_DAYS * DAY).await;
+    };
+    maintainer.run(engine).await.unwrap();
+    assert_eq!(places(&world).await, [].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_pin_does_not_hold_it() {
+    let world = World::new(4);
+    let table = erased(&world).await;
+    table.lake().snapshot(None, None).await.unwrap().pin("audit", 100 * DAY).await.unwrap();
+    wait_out(&table, RETENTION_DAYS + ERASURE_DAYS, 5).await;
+    assert_eq!(places(&world).await, [].into());
+    assert_eq!(table.verify().await.unwrap().pins, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_dropped_table() {
+    let world = World::new(5);
+    let table = erased(&world).await;
+    table.lake().drop_table("people").await.unwrap();
+    wait_out(&table, RETENTION_DAYS + 1, u32::MAX).await;
+    assert_eq!(places(&world).await, [].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_post_that_nobody_took_is_emptied_by_the_weekly_sweep() {
+    let world = World::new(6);
+    let table = people(&world).await;
+    let add = table.stage(emails(&[SECRET])).await.unwrap().files.into();
+    let action = Action::Change(Arc::new(Change { add, ..Change::default() }));
+    let id = RequestId { stamp: world.env.now(), client: ClientId(1), sequence: 1 };
+    let requests =
+        vec![Request::Write(Write { id, action, basis: None, part: None, after: id.stamp })];
+    let post = codec::encode(&Post { requests, ..Post::default() });
+    let slots = [LogId::Lake, table.id().into()].map(|log| layout::inbox_slot(log, 3, 0));
+    for slot in &slots {
+        world.bucket.put(slot, post.clone()).await.unwrap();
+    }
+    wait_out(&table, 9, u32::MAX).await;
+    assert_eq!(places(&world).await, [].into());
+    for slot in &slots {
+        assert!(world.bucket.get(slot, None).await.unwrap().is_some(), "{slot} is now a gap");
+    }
+}
