@@ -28,11 +28,13 @@ made before any code. Its rules, as corrected since, are R1 to R11 of [the forma
 - [manifest.md](manifest.md): listing ten million files, with checkpoints that write only what changed.
 - [data-path.md](data-path.md): rows to Parquet and back, and the damage that Parquet's decoder does not notice.
 - [row-changes.md](row-changes.md): deletes, upserts and overwrites by row id.
+- [named-keys.md](named-keys.md): a delete that missed an upsert of its key, and which stale files a reused name refuses.
 - [compaction.md](compaction.md): forty compactors share a table with no coordinator.
 - [soak.md](soak.md): why half an hour of merges and compaction filled sixteen cores, and now takes one.
 - [import.md](import.md): remembering every imported file, and what a folder's name does not tell.
 - [cleanup.md](cleanup.md): cleanup that costs what expired, and not what the table holds.
 - [clocks.md](clocks.md): telling the time when one clock is wrong, and a fence that names the definition it obeys.
+- [erasure.md](erasure.md): seven places where an erased value outlived its retention.
 
 ## Ways in
 

@@ -84,6 +84,8 @@ pub async fn play(world: &Arc<World>) {
 /// Lets every old version expire, cleans up, and looks at what is left.
 async fn erase(world: &Arc<World>) {
     let cleaner = Client::new(&Process::start(world, Role::Cleaner));
+    // A cleaner whose clock is slow is late by as much, on purpose.
+    cleaner.process.correct_clock();
     let options = ledgerline_cleanup::Options { dry_run: false, full: true };
     // The lake log is checkpointed by one run, and trimmed by a later one.
     for _ in 0..2 {
