@@ -62,7 +62,7 @@ impl Collect {
     /// Begins with a first round, which read every log after the snapshot was asked for. So the cut
     /// is behind nothing that had been acknowledged (P5), unless `as_of` is.
     pub fn new(first: &[Reading], as_of: Time) -> Self {
-        let cut = as_of;
+        let cut = first.iter().map(|it| it.newest).max().map_or(as_of, |time| time.min(as_of));
         let mut collect = Self { cut, complete_to: BTreeMap::new(), with_news: Vec::new() };
         collect.add_round(first);
         collect
