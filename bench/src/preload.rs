@@ -237,7 +237,7 @@ pub struct Phantoms {
 
 impl Phantoms {
     pub async fn of(table: &Table) -> Result<Self> {
-        let definition = table.lake().logs().definition(table.id()).await?;
+        let definition = table.lake().writer().definition(table.id()).await?;
         Ok(Self { definition, names: table.lake().folder(table.id()).await?.names })
     }
 

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::{Haste, Listed};
 use ledgerline_format::{
-    Action, CLOCK_LEAD, Error, Fence, Floor, IdSet, LogId, Pin, Result, State, Table, TableId,
-    codec, layout,
+    Action, CLOCK_LEAD, Error, Fence, Floor, IdSet, LogId, Pin, Result, State, TableId, codec,
+    layout,
 };
 use ledgerline_log::{Floors, Head};
 
 use crate::listing::Listing;
-use crate::sweep::{Kind, Sweep};
-use crate::trim::segment_at;
+use crate::sweep::{Fate, Kind, Sweep};
+use crate::trim::{segment_at, trimmed};
 
 /// A table that has no definition is left alone until its log has been still for this long.
 const CREATION_GRACE: Duration = Duration::from_secs(3600);
@@ -60,20 +60,9 @@ impl Sweep<'_> {
         let state = &head.state;
         let grace = if state.has_only_saved() { FILLING_GRACE } else { CREATION_GRACE };
         let stamp = self.now() - grace;
-        if state.position == 0 || state.time + CLOCK_LEAD >= stamp {
+        let is_young = state.time + CLOCK_LEAD >= stamp;
+        if state.position == 0 || is_young || state.table.definition.is_some() {
             return Ok(());
-        }
-        if state.table.definition.is_some() {
-            // Its creator died before the commit that was to bring its first rows and its name.
-            let Table { name, mark, dropped, .. } = &state.table;
-            return match self.log.id() {
-                LogId::Table(table)
-                    if name.is_none() && mark.version == 0 && !dropped && !self.options.dry_run =>
-                {
-                    self.writer.drop_unnamed(table).await
-                }
-                _ => Ok(()),
-            };
         }
         // This settles any attempt at creating it, and refuses all later ones.
         if !self.raise_fence(Fence { stamp, ..Fence::default() }).await? {
@@ -107,11 +96,14 @@ impl Sweep<'_> {
             self.delete_listed(Kind::Data, Listing::all(log, folder), |_, _| true).await?;
         }
         let home = format!("{}/", layout::home(log));
-        let is_metadata = |key: &str, _| {
+        let fate = |Listed { key, .. }: &Listed| {
             let folder = key.strip_prefix(&home).and_then(|rest| rest.split('/').next());
-            !matches!(folder, None | Some("floor" | "data" | "foreign"))
-                && segment_at(log, key).is_none_or(|position| !kept.contains(position))
+            match (folder, segment_at(log, key)) {
+                (None | Some("floor" | "data" | "foreign"), _) => Fate::Stays,
+                (_, Some(position)) => trimmed(position, kept.contains(position)),
+                (_, None) => Fate::Goes,
+            }
         };
-        self.delete_listed(Kind::Metadata, Listing::all(log, ""), is_metadata).await
+        self.sweep_listed(Kind::Metadata, Listing::all(log, ""), fate).await
     }
 }

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
     Action, Checkpoint, Error, Fence, LogId, NamedPin, Record, Result, Ruling, Swept, TableId,
-    Undecided,
+    Undecided, layout,
 };
 use ledgerline_log::{Head, Log};
 
@@ -103,14 +103,24 @@ impl Sweep<'_> {
         let is_early =
             |c: &Checkpoint| c.root.stamp < stamp || floor.is_some_and(|f| c.number <= f.number);
         let retained = self.log.checkpoint_where(head, is_early).await?;
-        let Some(retained) = self.retained(retained).await? else { return Ok(()) };
+        let is_idle = retained == head.state.checkpoints.newest();
+        let retained = self.retained(retained).await?;
+        if is_full {
+            self.sweep_inbox(head, retained.as_ref()).await?;
+        }
+        // Posts hold whole transactions, and go only once a checkpoint covers their taking.
+        let covered = retained.as_ref().map(|retained| retained.root.state.lanes.clone());
+        if is_idle && head.state.lanes != covered.unwrap_or_default() && !self.options.dry_run {
+            self.writer.checkpoint(&self.log, head).await?;
+        }
+        let Some(retained) = retained else { return Ok(()) };
         if floor != Some(retained.checkpoint) {
             self.have_verdicts_noted(head, &retained).await?;
             let fence = Fence { stamp, checkpoint: retained.checkpoint.number, ..Fence::default() };
             self.record(Action::Fence(fence)).await?;
             self.delete_taken_slots(head, &retained).await?;
         }
-        self.trim(head, &retained, &[], is_full).await
+        self.trim(head, &retained, &[]).await
     }
 
     /// A part whose verdict is trimmed counts as aborted, unless its table has noted otherwise (R7).
@@ -165,20 +175,16 @@ impl Sweep<'_> {
         loop {
             let page = self.objects.list("tables/", after.as_deref()).await?;
             let Some(last) = page.last() else { return Ok(()) };
-            let tables = BTreeSet::from_iter(page.iter().filter_map(|found| table_of(&found.key)));
+            let tables =
+                BTreeSet::from_iter(page.iter().filter_map(|found| layout::table_of(&found.key)));
             for table in tables.iter().filter(|table| !known.contains(table)) {
                 let mut stray = Sweep::begin(self.writer, (*table).into(), self.options).await?;
                 stray.finish_stray().await?;
                 self.report += stray.report;
             }
             // '0' is the character after the slash, so this leaps the rest of the folder.
-            let leap = table_of(&last.key).map(|table| format!("tables/{table}0"));
+            let leap = layout::table_of(&last.key).map(|table| format!("tables/{table}0"));
             after = Some(leap.unwrap_or_else(|| last.key.clone()));
         }
     }
-}
-
-fn table_of(key: &str) -> Option<TableId> {
-    let (folder, _) = key.strip_prefix("tables/")?.split_once('/')?;
-    u64::from_str_radix(folder, 16).ok().map(TableId).filter(|table| table.to_string() == folder)
 }

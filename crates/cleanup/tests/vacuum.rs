@@ -269,7 +269,7 @@ async fn a_table_has_a_day_to_write_its_first_rows() {
         let created =
             process.writer.create_table_at(table, "t", definition(HOUR, HOUR), files).await;
         assert_eq!(created.is_ok(), is_in_time, "{created:?}");
-        assert_eq!(cleaner.logs.table_id("t").await.is_ok(), is_in_time);
+        assert_eq!(cleaner.writer.table_id("t").await.is_ok(), is_in_time);
         let data = world.keys_under(&format!("tables/{table}/data/")).await;
         assert_eq!(data.len(), usize::from(is_in_time));
     }
@@ -279,19 +279,13 @@ async fn a_table_has_a_day_to_write_its_first_rows() {
 async fn a_table_that_never_got_its_name_is_cleaned_away_and_one_that_did_is_not() {
     let world = World::new(1);
     let process = world.process();
-    let (logs, defined) = (&process.logs, definition(HOUR, HOUR));
+    let logs = &process.logs;
     let (named, unnamed) =
         (logs.reserve_table().await.unwrap(), logs.reserve_table().await.unwrap());
     let files = vec![process.upload(named).await.unwrap()];
-    logs.create_table_at(named, "t", defined.clone(), files).await.unwrap();
-    assert!(matches!(logs.drop_unnamed(named).await, Err(Error::Conflict { .. })));
+    logs.create_table_at(named, "t", definition(HOUR, HOUR), files).await.unwrap();
 
     process.upload(unnamed).await.unwrap();
-    let create = Change { operation: Operation::Create, ..Change::default() };
-    process
-        .commit(unnamed, Change { definition: Some(defined.into()), ..create }, None)
-        .await
-        .unwrap();
     for _ in 0..2 {
         sleep(HOUR * 25).await;
         vacuum_lake_log(logs, FULL).await.unwrap();
@@ -313,7 +307,7 @@ async fn first_rows_that_lose_their_name_are_cleaned_away() {
     sleep(HOUR * 3).await;
     vacuum_lake_log(&process.writer, FULL).await.unwrap();
     assert_eq!(world.keys_under(&format!("tables/{table}/data/")).await, [""; 0]);
-    assert_eq!(process.logs.table_id("t").await, Ok(winner));
+    assert_eq!(process.writer.table_id("t").await, Ok(winner));
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::TryFutureExt;
 use ledgerline_bucket::Haste;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Checkpoint, Commit, Error, FileName, Hint, LogId, Manifest, Result, Root, Stretch,
-    TableId, codec,
+    Action, Checkpoint, Commit, Error, FileName, Hint, LogId, Manifest, Result, Root, SCRUB_AGE,
+    Stretch, TableId, codec,
 };
 use ledgerline_log::{Base, Head, Log};
 
@@ -36,6 +37,7 @@ impl Writer {
         if state.position <= parent.map_or(0, |parent| parent.position) {
             return Ok(None);
         }
+        state.check_writable()?;
         objects.prepare_to_write().await?;
         let checkpoint = Checkpoint {
             number: state.checkpoints.next_number(),
@@ -53,6 +55,10 @@ impl Writer {
         }
         let (manifest, stretch) = match log.id() {
             LogId::Lake => (base.manifest.clone(), None),
+            LogId::Table(table) if head.is_due_to_scrub(checkpoint.root.stamp) => {
+                let commits = Vec::from_iter(commits);
+                (self.logs().manifests().scrub(table, &base.manifest, &commits).await?.into(), None)
+            }
             LogId::Table(table) => {
                 self.write_pieces(table, &base, &Vec::from_iter(commits), checkpoint.root).await?
             }
@@ -84,22 +90,17 @@ impl Writer {
         commits: &[Commit],
         root: FileName,
     ) -> Result<(Arc<Manifest>, Option<Arc<Stretch>>)> {
-        let manifest = async {
-            match commits {
-                [] => Ok(base.manifest.clone()),
-                _ => self
-                    .logs()
-                    .manifests()
-                    .extend(table, &base.manifest, commits)
-                    .await
-                    .map(Arc::new),
-            }
-        };
+        let manifest =
+            self.logs().manifests().extend(table, &base.manifest, commits).map_ok(Arc::new);
         let stretch = async {
             let mut stretch = Stretch::following(base.checkpoint, base.stretch.as_deref());
             // With its root's stamp, cleanup takes it when it takes the root.
             let name = FileName { number: root.number + 1, ..root };
-            if let Some(trace) = stretch.extend(commits, name) {
+            let trace = stretch.extend(commits, name);
+            if stretch.began.is_some_and(|began| began < root.stamp - SCRUB_AGE) {
+                return Ok(None);
+            }
+            if let Some(trace) = trace {
                 let key = layout::file(table.into(), Area::Checkpoints, name);
                 self.objects().put(&key, codec::encode(&trace), Haste::Idle).await?;
             }

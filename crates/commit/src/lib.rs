@@ -23,6 +23,7 @@ mod checkpoint;
 mod clients;
 mod commit;
 mod committer;
+mod describe;
 pub mod machine;
 mod resolve;
 mod route;

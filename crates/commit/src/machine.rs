@@ -53,8 +53,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_format::{
-    Admission, Answer, Catalog, Change, Commit, Lane, Position, Record, Request, Segment, State,
-    Time, TxnId, Undecided, Verdict, admit,
+    Admission, Answer, Catalog, Change, Commit, Error, Lane, Position, Record, Request, Segment,
+    State, Time, TxnId, Undecided, Verdict, admit,
 };
 use ledgerline_log::{Floors, Head};
 
@@ -117,6 +117,8 @@ pub enum Action {
     /// The tip turned out to be under the floor. If it is this committer's own, and may be deleted,
     /// this is its position.
     Trimmed(Option<Position>),
+    /// This process must not write to the log, since the table needs a later release.
+    Fail(Error),
 }
 
 /// Where a read of the log begins.
@@ -309,20 +311,23 @@ impl Machine {
 
     fn claim(&mut self, plan: Plan) {
         let Some(tip) = self.tip.as_ref().filter(|_| !self.is_moving()) else { return };
-        let mut draft = NextSegment::on(tip, &plan, self.process);
+        if let Err(error) = tip.state.check_writable() {
+            return self.actions.push_back(Action::Fail(error));
+        }
+        let mut next = NextSegment::on(tip, &plan, self.process);
         // The lake log answers some requests by forgetting old verdicts as time passes. That takes
         // no record, but counts only once a segment with the new time is in the log.
-        let has_forgotten = draft.head.state.catalog.horizon() > tip.state.catalog.horizon();
+        let has_forgotten = next.head.state.catalog.horizon() > tip.state.catalog.horizon();
         for verdict in self.notes_for(&tip.state) {
-            draft.push(Record::Note(verdict.clone()));
+            next.push(Record::Note(verdict.clone()));
         }
-        let notes = draft.segment.records.len();
-        draft.push_verdicts(Catalog::in_turn);
-        let admitted = self.admit_into(&mut draft, &plan.requests);
+        let notes = next.segment.records.len();
+        next.push_verdicts(Catalog::in_turn);
+        let admitted = self.admit_into(&mut next, &plan.requests);
         // This also searches for transactions that wait in a cycle, which is worth doing only once.
-        draft.push_verdicts(Catalog::due);
+        next.push_verdicts(Catalog::due);
 
-        let NextSegment { segment, head } = draft;
+        let NextSegment { segment, head } = next;
         if plan.even_if_empty || has_forgotten || segment.records.len() > notes {
             // A hold is good for one claim. If that claim's reply is lost, it may have landed and
             // been trimmed: only a position that another process took is left filled.
@@ -333,15 +338,15 @@ impl Machine {
     }
 
     /// Gives a record to each of these requests that can have one, and returns those.
-    fn admit_into(&mut self, draft: &mut NextSegment, numbers: &[Number]) -> Vec<Number> {
+    fn admit_into(&mut self, next: &mut NextSegment, numbers: &[Number]) -> Vec<Number> {
         let (mut admitted, mut batch) = (Vec::new(), Batch::default());
         for &number in numbers {
             let Some(request) = self.requests.get(&number) else { continue };
-            match admit(&draft.head.state, &draft.head.tail, request) {
+            match admit(&next.head.state, &next.head.tail, request) {
                 Admission::Append(record) if batch.take(&record) => {
                     admitted.push(number);
-                    draft.push(record);
-                    draft.push_verdicts(Catalog::in_turn);
+                    next.push(record);
+                    next.push_verdicts(Catalog::in_turn);
                 }
                 Admission::Append(_) | Admission::Logged | Admission::Blocked(None) => {}
                 Admission::Blocked(Some(part)) => {

@@ -4,7 +4,8 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use ledgerline_format::{Answer, LogId, Request, Result};
+use ledgerline_format::{Answer, LogId, Request, Result, TableId};
+use ledgerline_log::Description;
 use parking_lot::Mutex;
 
 use crate::{Committer, Workers, Writer};
@@ -25,8 +26,15 @@ pub trait Route: Debug + Send + Sync + 'static {
     ) -> Result<Answer>;
 
     /// Says that a request for this log is coming, so that the route can get ready meanwhile.
-    async fn prepare(&self, from: &Writer, _log: LogId) -> Result<()> {
-        from.objects().prepare_to_write().await
+    fn expect(&self, from: &Writer, _log: LogId) {
+        // This process's committer will need the result, and will report a failure.
+        let objects = from.objects().clone();
+        tokio::spawn(async move { objects.check_put_if_absent().await });
+    }
+
+    /// A table's name and definition as they are now, if the far end has the table's log open.
+    async fn describe(&self, _table: TableId) -> Option<Description> {
+        None
     }
 }
 

@@ -62,9 +62,9 @@ pub struct Writer(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub clients: Clients,
     pub turns: Turns,
-    pub route: Arc<dyn Route>,
     process: u64,
     logs: Logs,
+    route: Arc<dyn Route>,
     options: Options,
     stats: Stats,
     last_names: Mutex<BTreeMap<TableId, FileName>>,
@@ -118,7 +118,7 @@ impl Writer {
         &self,
         table: TableId,
     ) -> Result<impl Fn() -> FileName + Clone + Send + Sync + 'static> {
-        self.0.route.prepare(self, table.into()).await?;
+        self.route().expect(self, table.into());
         self.objects().prepare_to_stamp().await?;
         let writer = self.clone();
         Ok(move || writer.next_data_name(table))
@@ -144,7 +144,7 @@ impl Writer {
         request: Request,
         delivery: &Delivery,
     ) -> Result<Answer> {
-        self.0.route.submit(self, log, request, delivery).await
+        self.route().submit(self, log, request, delivery).await
     }
 
     /// The same, for a request whose sender need not know whether any copy of it has left.
@@ -177,6 +177,10 @@ impl Writer {
     /// Waits until it has.
     pub async fn closing(&self) {
         self.0.closing.cancelled().await;
+    }
+
+    pub(crate) fn route(&self) -> &dyn Route {
+        &*self.0.route
     }
 
     /// The random id by which its segments name this process.

@@ -56,7 +56,7 @@ impl Stager {
         let shape = async {
             match fixed {
                 Some(shape) => Ok(shape),
-                None => table.lake.logs().definition(table.id).await.map(Shape::new),
+                None => table.lake.writer().definition(table.id).await.map(Shape::new),
             }
         };
         let (shape, folder) = futures::try_join!(shape, table.lake.folder(table.id))?;

@@ -16,4 +16,6 @@ mod read;
 
 pub use log::{Base, Log};
 pub use logs::Logs;
-pub use read::{Cut, Floors, Head, Observed, Replay, Run, Target, View, check_name, trimmed};
+pub use read::{
+    Cut, Description, Floors, Head, Observed, Replay, Run, Target, View, check_name, trimmed,
+};

@@ -58,7 +58,7 @@ pub struct Log {
     refreshed_for: AtomicU64,
     rechecking: tokio::sync::Mutex<()>,
     bases: Mutex<Bases>,
-    pub(crate) told_definition: Mutex<Option<Arc<Definition>>>,
+    told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
 }
 
@@ -182,8 +182,13 @@ impl Log {
         }
     }
 
-    /// The newest definition that this process has read, or been told by a relay.
-    pub(crate) fn last_definition(&self) -> Option<Arc<Definition>> {
+    /// Keeps a definition that was learned without a head.
+    pub fn note_definition(&self, definition: Arc<Definition>) {
+        *self.told_definition.lock() = Some(definition);
+    }
+
+    /// The newest definition that this process has read or been told. Makes no request.
+    pub fn last_definition(&self) -> Option<Arc<Definition>> {
         let read = self.last_seen().and_then(|head| head.state.table.definition.clone());
         read.into_iter().chain(self.told_definition.lock().clone()).max_by_key(|it| it.revision)
     }

@@ -24,7 +24,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{Answer, LogId, Request};
+use ledgerline_format::{Answer, LogId, Request, TableId};
+use ledgerline_log::Description;
 use serde::{Deserialize, Serialize};
 
 use self::known::Relays;
@@ -81,6 +82,8 @@ enum Call {
     Ping,
     /// A commit to this log is coming.
     Announce(LogId),
+    /// What are this table's name and definition?
+    Describe(TableId),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
     Submit { log: LogId, request: Request, forwarded: bool },
 }
@@ -90,6 +93,7 @@ enum Call {
 enum Reply {
     Ready,
     Answer(Answer),
+    Description(Description),
     /// Come back soon.
     Busy,
     /// The table is gone, files and all.

@@ -7,8 +7,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use ledgerline_bucket::Objects;
 use ledgerline_commit::{Delivery, Route, Writer};
-use ledgerline_format::{Answer, Error, LogId, Request, Result};
+use ledgerline_format::{Answer, Error, LogId, Request, Result, TableId};
 use ledgerline_inbox::{Inbox, Use};
+use ledgerline_log::Description;
 use tokio::time::Instant;
 
 use crate::known::{CALL_TIMEOUT, PING_AFTER};
@@ -95,12 +96,20 @@ impl Route for Router {
         }
     }
 
-    async fn prepare(&self, from: &Writer, log: LogId) -> Result<()> {
+    fn expect(&self, from: &Writer, log: LogId) {
         match &self.relays {
             Some(relays) => relays.announce(log),
-            None => self.inbox.prepare(from, log).await?,
+            None => self.inbox.expect(from, log),
         }
-        Ok(())
+    }
+
+    /// Only a process that writes asks, since a call needs a pass.
+    async fn describe(&self, table: TableId) -> Option<Description> {
+        self.relays.as_ref().filter(|relays| relays.is_in_use())?;
+        match self.ask(table.into(), &Call::Describe(table), &Delivery::default()).await {
+            Asked::Replied(Reply::Description(description)) => Some(description),
+            _ => None,
+        }
     }
 }
 

@@ -169,6 +169,10 @@ impl Relay {
                 tokio::spawn(async move { log.recent(Duration::from_secs(3600)).await });
                 return Ok(Reply::Ready);
             }
+            Call::Describe(table) => {
+                let (logs, log) = (self.writer.logs(), self.writer.logs().log(table));
+                return logs.describe(&log, log.recheck().await?).await.map(Reply::Description);
+            }
             Call::Submit { log, request, forwarded } => (log, request, forwarded),
         };
         let writer = &self.writer;

@@ -114,7 +114,7 @@ async fn someone_who_can_only_read_the_lake_may_look_up_names_and_no_more() {
     let table = writer(&relay.memory).create("t").await;
     let reader = writer(&relay.memory);
     reader.bucket.script(|_, key| (key != layout::ROSTER).then_some(Fault::Rejected));
-    assert_eq!(reader.logs.table_id("t").await, Ok(table));
+    assert_eq!(reader.writer.table_id("t").await, Ok(table));
 
     #[derive(serde::Serialize, serde::Deserialize)]
     struct Roster {

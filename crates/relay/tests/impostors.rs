@@ -119,7 +119,7 @@ async fn a_relay_that_starts_again_on_its_port_gets_its_writers_back() {
     let (memory, listen) = (first.memory.clone(), listen_at(&first.member.address));
     let table = writer(&memory).create("t").await;
     let me = writer(&memory);
-    me.logs.table_id("t").await.unwrap();
+    me.writer.table_id("t").await.unwrap();
     let http = Http::new(objects(memory.clone()));
     let old = first.member.clone();
     drop(kill(first).await);

@@ -108,7 +108,7 @@ async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) ->
         let is_cold = waits.is_empty() && setting("cold", 0.0) > 0.0;
         if is_cold {
             sleep_until(due_at).await;
-            me.logs.table_id("t0").await.unwrap();
+            me.writer.table_id("t0").await.unwrap();
         }
         let edits =
             join_all(chosen.iter().map(async |&table| edit(table, me.staged(table).await))).await;

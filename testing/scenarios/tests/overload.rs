@@ -110,7 +110,7 @@ async fn a_lookup_of_a_quiet_table_costs_its_relay_two_gets() {
     let (world, me, [table]) = in_use(5).await;
     sleep(Duration::from_secs(3)).await;
     let requests = world.count_requests(Verb::Get, table);
-    assert_eq!(me.logs.table_id("t").await, Ok(table));
+    assert_eq!(me.writer.table_id("t").await, Ok(table));
     assert_eq!(requests.load(Relaxed), 2);
 }
 

@@ -56,14 +56,14 @@ async fn a_new_writer_reads_no_log_and_its_names_are_fresh() {
 
     let me = world.process(Via::Auto);
     me.bucket.script(|_, key| key.contains("/log/").then_some(Fault::Rejected));
-    assert_eq!(me.logs.table_id("a").await, Ok(tables[0]));
-    me.logs.definition(tables[0]).await.unwrap();
+    assert_eq!(me.writer.table_id("a").await, Ok(tables[0]));
+    me.writer.definition(tables[0]).await.unwrap();
     me.append(&tables[..1]).await.unwrap();
 
     owner.writer.rename_table("a", "c").await.unwrap();
     owner.writer.rename_table("b", "a").await.unwrap();
-    assert_eq!(me.logs.table_id("a").await, Ok(tables[1]));
-    assert_eq!(me.logs.table_id("c").await, Ok(tables[0]));
+    assert_eq!(me.writer.table_id("a").await, Ok(tables[1]));
+    assert_eq!(me.writer.table_id("c").await, Ok(tables[0]));
     owner.writer.drop_table("a").await.unwrap();
     for name in ["a", "b"] {
         let new = world.process(Via::Auto).logs;

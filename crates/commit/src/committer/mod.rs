@@ -225,6 +225,7 @@ impl Committer {
                     self.watchdog.blocks(by, part.id);
                 }
             }
+            Action::Fail(error) => self.fail(&error),
             Action::Trimmed(stray) => {
                 writer.stats().trimmed.fetch_add(1, Relaxed);
                 if let Some(key) = stray.map(|position| layout::segment(log.id(), position)) {

@@ -97,8 +97,9 @@ impl Draft {
             (None, None) => lake.logs().view(*id, Target::Latest).await?,
         };
         let definition = &base.definition;
-        let readable = definition.reads_from_revision..=definition.revision;
-        if !self.overlay.added.iter().all(|live| readable.contains(&live.file.revision)) {
+        let fits =
+            |file: &DataFile| file.revision <= definition.revision && definition.accepts(file);
+        if !self.overlay.added.iter().all(|live| fits(&live.file)) {
             let (table, version) = (self.table.name().to_owned(), base.mark.version);
             return Err(Error::Conflict { table, version, reason: Reason::Definition });
         }
@@ -113,7 +114,7 @@ impl Draft {
     async fn stager(&self) -> Result<Stager> {
         // A lone write is made again if its columns were out of date. A transaction cannot be.
         if self.cut.is_some() && self.base.is_none() && self.operation.is_none() {
-            self.table.lake.logs().latest_definition(self.table.id).await?;
+            self.table.lake.writer().latest_definition(self.table.id).await?;
         }
         let seen = self.base.as_ref().map(|base| base.definition.clone());
         Stager::new(&self.table, seen.map(ledgerline_data::Shape::new)).await

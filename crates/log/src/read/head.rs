@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesOrdered, StreamExt};
 use ledgerline_bucket::Haste;
 use ledgerline_format::{
-    Checkpoint, Error, Floor, Hint, Position, Result, Segment, State, Tail, Time, layout,
+    Checkpoint, Error, Floor, Hint, Position, Result, SCRUB_AGE, Segment, State, Tail, Time, layout,
 };
 
 use super::floors::{Floors, Restarts};
@@ -78,6 +78,17 @@ impl Head {
         let commits = self.tail.commits().iter().rev();
         let uncovered = commits.take_while(|commit| Some(commit.mark.version) > covered);
         uncovered.map(|commit| commit.change.listed()).sum::<usize>() >= HEAVY_FILES
+    }
+
+    /// Whether a checkpoint made now would keep nothing of earlier versions: no stretch, and no
+    /// removed file. Those save work only for a table that is written and checkpointed often.
+    pub fn is_due_to_scrub(&self, now: Time) -> bool {
+        let (table, newest) = (&self.state.table, self.state.checkpoints.newest());
+        let Some(definition) = &table.definition else { return false };
+        let first_commit = self.tail.commits().front().map(|commit| commit.mark.time);
+        let last_checkpoint = newest.map(|newest| newest.root.stamp).or(first_commit);
+        let long_ago = now - SCRUB_AGE.min(definition.retention);
+        table.mark.time <= long_ago || last_checkpoint.is_some_and(|time| time <= long_ago)
     }
 
     /// A guess at how many positions were written in the last `span`.

@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use floors::Floors;
 pub use head::Head;
 pub(crate) use head::Need;
-pub use names::check_name;
+pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};
 pub use view::{Cut, Target, View};

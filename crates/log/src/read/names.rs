@@ -12,34 +12,21 @@ use ledgerline_format::{
 
 use super::short_cut;
 use super::snapshot::purged;
-use crate::{Log, Logs, Target, View};
+use crate::{Head, Log, Logs, Target, View};
 
 /// With no more positions than this to read, following the lake log is the cheaper way.
 const FEW: u64 = 4;
 
 /// What a writer needs to know of a table.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Description {
+pub struct Description {
+    /// None while it waits for its first.
     pub name: Option<Arc<str>>,
+    /// Its columns and settings.
     pub definition: Arc<Definition>,
 }
 
 impl Logs {
-    /// The table that has this name now.
-    pub async fn table_id(&self, name: &str) -> Result<TableId> {
-        check_name(name)?;
-        self.table_id_in_bucket(name).await
-    }
-
-    async fn table_id_in_bucket(&self, name: &str) -> Result<TableId> {
-        if let Ok(Some(table)) = self.guess_table(name).await
-            && self.describe(table, false).await.is_ok_and(|it| it.name.as_deref() == Some(name))
-        {
-            return Ok(table);
-        }
-        self.table_id_in_lake(name).await
-    }
-
     /// The table that has this name now, or had it at the target's time. Reads its log only once.
     pub async fn view_named(&self, name: &str, target: Target) -> Result<View> {
         check_name(name)?;
@@ -96,25 +83,8 @@ impl Logs {
         Ok(table)
     }
 
-    async fn table_id_in_lake(&self, name: &str) -> Result<TableId> {
-        self.lake().refresh().await?.state.catalog.table(name)
-    }
-
-    /// A table's definition as last seen, read afresh only if it has never been seen.
-    pub async fn definition(&self, table: TableId) -> Result<Arc<Definition>> {
-        match self.log(table).last_definition() {
-            Some(definition) => Ok(definition),
-            None => self.latest_definition(table).await,
-        }
-    }
-
-    /// A table's definition as it is now, for a process that is about to write.
-    pub async fn latest_definition(&self, table: TableId) -> Result<Arc<Definition>> {
-        Ok(self.describe(table, true).await?.definition)
-    }
-
     /// The table that had this name a while ago, unless the lake log is quiet enough to just read.
-    async fn guess_table(&self, name: &str) -> Result<Option<TableId>> {
+    pub async fn guess_table(&self, name: &str) -> Result<Option<TableId>> {
         let (lake, now) = (self.lake(), self.objects().now());
         if lake.cached().is_some_and(|head| head.positions_in(lake.staleness(), now) <= FEW) {
             return Ok(None);
@@ -122,17 +92,8 @@ impl Logs {
         self.last_table_named(name).await
     }
 
-    /// A writer asks the table's relay, which has the log open and saves it dozens of requests.
-    async fn describe(&self, table: TableId, will_write: bool) -> Result<Description> {
-        let log = self.log(table);
-        let _ = will_write;
-        let description = self.describe_here(&log).await?;
-        *log.told_definition.lock() = Some(description.definition.clone());
-        Ok(description)
-    }
-
-    pub(crate) async fn describe_here(&self, log: &Log) -> Result<Description> {
-        let mut head = log.refresh().await?;
+    /// A table's name and definition, by a head of its log and any verdicts that bear on them.
+    pub async fn describe(&self, log: &Log, mut head: Arc<Head>) -> Result<Description> {
         if may_be_redescribed(&head.state) {
             head = self.with_latest_verdicts(log, head).await?;
         }

@@ -113,7 +113,7 @@ impl Client {
     }
 
     pub(super) async fn upload(&self, table: TableId, rows: &[(RowId, Row)]) -> Result<DataFile> {
-        let revision = self.logs.definition(table).await?.revision;
+        let revision = self.writer.definition(table).await?.revision;
         self.upload_at(table, revision, rows).await
     }
 

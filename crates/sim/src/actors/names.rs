@@ -66,7 +66,7 @@ impl Client {
 
     pub(super) async fn look_up(&self, name: &'static str) -> Result<Option<TableId>> {
         let known = self.world.history().lake_known;
-        let table = match self.logs.table_id(name).await {
+        let table = match self.writer.table_id(name).await {
             Ok(table) => Some(table),
             Err(Error::NotFound(_)) => None,
             Err(error) => return Err(error),
@@ -99,7 +99,7 @@ impl Client {
         result
     }
 
-    async fn create(&self, name: &str) -> Result<TableId> {
+    pub(super) async fn create(&self, name: &str) -> Result<TableId> {
         Ok(self.writer.create_table(name, self.definition()).await?.id.table)
     }
 

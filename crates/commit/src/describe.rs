@@ -1,0 +1,47 @@
+//! What a writer must know of a table before it writes files: its id and its definition.
+//!
+//! A route may know both without this process reading the table's log.
+
+use std::sync::Arc;
+
+use ledgerline_format::{Definition, Result, TableId};
+use ledgerline_log::{Description, check_name};
+
+use crate::Writer;
+
+impl Writer {
+    /// The table that has this name now.
+    pub async fn table_id(&self, name: &str) -> Result<TableId> {
+        check_name(name)?;
+        if let Ok(Some(table)) = self.logs().guess_table(name).await
+            && self.describe(table).await.is_ok_and(|it| it.name.as_deref() == Some(name))
+        {
+            return Ok(table);
+        }
+        self.logs().lake().refresh().await?.state.catalog.table(name)
+    }
+
+    /// A table's definition as last seen, read afresh only if it has never been seen.
+    pub async fn definition(&self, table: TableId) -> Result<Arc<Definition>> {
+        match self.logs().log(table).last_definition() {
+            Some(definition) => Ok(definition),
+            None => self.latest_definition(table).await,
+        }
+    }
+
+    /// A table's definition as it is now, for a process that is about to write to it.
+    pub async fn latest_definition(&self, table: TableId) -> Result<Arc<Definition>> {
+        self.route().expect(self, table.into());
+        Ok(self.describe(table).await?.definition)
+    }
+
+    async fn describe(&self, table: TableId) -> Result<Description> {
+        let log = self.logs().log(table);
+        let description = match self.route().describe(table).await {
+            Some(description) => description,
+            None => self.logs().describe(&log, log.glance().await?).await?,
+        };
+        log.note_definition(description.definition.clone());
+        Ok(description)
+    }
+}
