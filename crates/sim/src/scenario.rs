@@ -79,6 +79,12 @@ pub async fn play(world: &Arc<World>) {
     if timeout(ERASURE_PAUSE * 4, erase(world)).await.is_err() {
         world.violate(Checker::Progress, "the last cleanup never ended".to_owned());
     }
+    // This comes last, because it leaves a table that no cleaner of this release may clean.
+    let laggard = Client::new(&Process::start(world, Role::Writer(Via::Direct)));
+    match timeout(PROGRESS, laggard.meet_a_later_release()).await {
+        Ok(Ok(())) => laggard.process.stop(),
+        failure => world.violate(Checker::Progress, format!("a later release gave {failure:?}")),
+    }
 }
 
 /// Lets every old version expire, cleans up, and looks at what is left.
@@ -174,7 +180,6 @@ async fn audit(world: &Arc<World>) -> Result<()> {
     };
     join_all(known.iter().map(|write| insist(&resolver, || resolver.resolve_write(*write)))).await;
     join_all(records.iter().map(|id| insist(&resolver, || resolver.resolve_record(*id)))).await;
-    resolver.meet_a_later_release().await?;
     resolver.process.stop();
 
     let auditor = Client::new(&Process::start(world, Role::Reader));
