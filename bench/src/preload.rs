@@ -213,12 +213,12 @@ impl Scribe {
 
     /// In memory, commits can outrun checkpoints as they never would on a store.
     async fn let_checkpoints_keep_up(&self) -> Result<()> {
-        let logs = self.table.lake().logs();
-        let log = logs.log(self.table.id());
+        let writer = self.table.lake().writer();
+        let log = writer.logs().log(self.table.id());
         let state = &log.cached().context("a log that was written to has a head")?.state;
         let lag = state.position - state.checkpoints.newest().map_or(0, |newest| newest.position);
         if lag > 2 * Options::default().checkpoint_every {
-            logs.checkpoint(&log, &*log.refresh().await?).await?;
+            writer.checkpoint(&log, &*log.refresh().await?).await?;
         }
         Ok(())
     }

@@ -180,14 +180,14 @@ impl Keeper {
     }
 
     async fn checkpoint(&self) -> Result<()> {
-        let logs = self.table.lake().logs();
-        let log = logs.log(self.table.id());
+        let writer = self.table.lake().writer();
+        let log = writer.logs().log(self.table.id());
         loop {
             let head = log.refresh().await?;
             let covered = head.state.checkpoints.newest().map(|newest| newest.mark);
             // One that the committer began by itself may come first, and cover less.
             if covered == Some(head.state.table.mark)
-                || logs.checkpoint(&log, &head).await?.is_some()
+                || writer.checkpoint(&log, &head).await?.is_some()
             {
                 return Ok(());
             }

@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline_bucket::Haste;
-use ledgerline_commit::Writer;
-use ledgerline_commit::explain;
+use ledgerline_commit::{Writer, explain};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Error, LogId, NamedPin, Pin, Pinned, Refusal, Result, TableId, Time, codec,
@@ -137,7 +136,7 @@ async fn materialise(logs: &Logs, view: &View, id: u64, expires: Time) -> Result
 }
 
 async fn release(writer: &Writer, named: &NamedPin) -> Result<()> {
-    let unpin = async |table: TableId| match logs
+    let unpin = async |table: TableId| match writer
         .record(table.into(), Action::Unpin(named.id))
         .await
     {

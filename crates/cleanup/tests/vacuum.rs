@@ -279,16 +279,16 @@ async fn a_table_has_a_day_to_write_its_first_rows() {
 async fn a_table_that_never_got_its_name_is_cleaned_away_and_one_that_did_is_not() {
     let world = World::new(1);
     let process = world.process();
-    let logs = &process.logs;
+    let writer = &process.writer;
     let (named, unnamed) =
-        (logs.reserve_table().await.unwrap(), logs.reserve_table().await.unwrap());
+        (writer.reserve_table().await.unwrap(), writer.reserve_table().await.unwrap());
     let files = vec![process.upload(named).await.unwrap()];
-    logs.create_table_at(named, "t", definition(HOUR, HOUR), files).await.unwrap();
+    writer.create_table_at(named, "t", definition(HOUR, HOUR), files).await.unwrap();
 
     process.upload(unnamed).await.unwrap();
     for _ in 0..2 {
         sleep(HOUR * 25).await;
-        vacuum_lake_log(logs, FULL).await.unwrap();
+        vacuum_lake_log(writer, FULL).await.unwrap();
     }
     for (table, files) in [(named, 1), (unnamed, 0)] {
         assert_eq!(world.keys_under(&format!("tables/{table}/data/")).await.len(), files);

@@ -39,7 +39,7 @@ impl Table {
             let claim = Action::Claim { name: name.to_owned(), epoch };
             // The old instance may have saved more before the claim stopped it.
             let resume = self.writer(name);
-            match self.lake.logs().commit_record_then(self.id.into(), claim, resume).await? {
+            match self.lake.writer().commit_record_then(self.id.into(), claim, resume).await? {
                 Ok(state) => return Ok(WriterState { epoch, ..state }),
                 Err(Refusal::Conflict(..)) => {}
                 Err(refusal) => return Err(explain(self.name(), refusal)),

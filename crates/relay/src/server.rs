@@ -110,8 +110,7 @@ impl Relay {
             listed.relays.iter().filter(is_kept).chain([&self.me]).cloned().collect();
         members.sort();
         members.dedup();
-        let mut roster = Roster { relays: members.clone(), ..listed.clone() };
-        roster.renew_key(objects.now(), objects.env());
+        let roster = Roster { relays: members.clone() };
         if roster != listed {
             roster.write(objects).await?;
             self.relays.read_roster().await?;

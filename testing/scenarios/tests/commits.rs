@@ -197,18 +197,21 @@ async fn a_name_is_fresh_even_when_the_lake_log_is_not_followed() {
         me.append(&tables).await.unwrap();
     }
     sleep(Duration::from_secs(2)).await;
-    let reader = world.process(Via::Direct).logs;
+    let reader = world.process(Via::Direct).writer;
     assert_eq!(reader.table_id("a").await, Ok(tables[0]));
-    assert!(reader.lake().cached().is_none(), "it followed the lake log");
+    assert!(reader.logs().lake().cached().is_none(), "it followed the lake log");
 
-    let readers = [reader, world.process(Via::Direct).logs];
+    let readers = [reader, world.process(Via::Direct).writer];
     me.writer.rename_table("a", "c").await.unwrap();
     me.writer.rename_table("b", "a").await.unwrap();
     assert_eq!(readers[0].table_id("a").await, Ok(tables[1]));
-    assert_eq!(readers[1].view_named("a", Target::Version(3)).await.unwrap().table, tables[1]);
+    assert_eq!(
+        readers[1].logs().view_named("a", Target::Version(3)).await.unwrap().table,
+        tables[1]
+    );
     me.writer.drop_table("a").await.unwrap();
     for name in ["a", "b"] {
-        let new = world.process(Via::Direct).logs;
+        let new = world.process(Via::Direct).writer;
         assert!(matches!(new.table_id(name).await, Err(Error::NotFound(_))));
     }
 }

@@ -85,13 +85,13 @@ async fn a_table_and_its_first_rows_are_one_request() {
     assert_eq!(saved.marks[0].version, 1);
     fence(&me, table.into()).await;
 
-    let other = world.process(Via::Direct).logs;
+    let other = world.process(Via::Direct).writer;
     assert_eq!(other.resolve(saved.id).await, Ok(Some(saved.marks[0])));
     for version in [0, 1] {
-        let view = other.view(table, Target::Version(version)).await.unwrap();
+        let view = other.logs().view(table, Target::Version(version)).await.unwrap();
         assert_eq!(view.files(&Filter::ALL).await.unwrap().len() as u64, version);
     }
-    let first = other.log(table).segment(1, Haste::Normal).await.unwrap().unwrap();
+    let first = other.logs().log(table).segment(1, Haste::Normal).await.unwrap().unwrap();
     let [Record::Accepted { action: Action::Change(create), .. }] = &first.records[..] else {
         panic!("{first:?}")
     };
@@ -135,7 +135,7 @@ async fn a_claim_whose_caller_cannot_read_on_is_resolved_as_saved() {
     let me = World::new(Profile::S3, 8).process(Via::Direct);
     let table = me.create("t").await;
     let read = async { Err::<(), _>(Error::Unavailable("no bucket".to_owned())) };
-    let id = unknown(me.logs.commit_record_then(table.into(), claim(1), read).await);
+    let id = unknown(me.writer.commit_record_then(table.into(), claim(1), read).await);
     me.append(&[table]).await.unwrap();
     assert!(me.writer.resolve(id).await.unwrap().is_some());
 }
@@ -172,7 +172,7 @@ async fn a_commit_is_resolved_in_few_requests_until_its_history_is_trimmed() {
 
 /// Does what a later release would: gives the table a writer feature.
 async fn upgrade(world: &World, table: TableId) {
-    let logs = world.process(Via::Direct).logs;
+    let Process { logs, writer, .. } = world.process(Via::Direct);
     let state = logs.log(table).refresh().await.unwrap().state.clone();
     let last = logs.log(table).segment(state.position, Haste::Normal).await.unwrap().unwrap();
     let writer_features = vec!["hovercraft".to_owned()];
@@ -180,7 +180,7 @@ async fn upgrade(world: &World, table: TableId) {
         Definition { revision: 1, writer_features, ..ledgerline_scenarios::definition() };
     let definition = Some(Arc::new(definition));
     let alter = Change { operation: Operation::Alter, definition, ..Change::default() };
-    let own = logs.commit(vec![edit(table, alter.clone())]).await;
+    let own = writer.commit(vec![edit(table, alter.clone())]).await;
     assert!(matches!(own, Err(Error::Unsupported(_))), "{own:?}");
 
     let state = logs.log(table).refresh().await.unwrap().state.clone();

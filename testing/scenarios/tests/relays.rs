@@ -46,7 +46,7 @@ async fn a_commit_that_gets_nowhere_in_the_bucket_goes_back_to_its_relay() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_writer_reads_no_log_and_its_names_are_fresh() {
+async fn a_writer_reads_no_log_once_it_has_written_and_its_names_are_fresh() {
     let world = World::new(Profile::S3, 3);
     let owner = world.process(Via::Direct);
     let tables = [owner.create("a").await, owner.create("b").await];
@@ -55,10 +55,13 @@ async fn a_new_writer_reads_no_log_and_its_names_are_fresh() {
     sleep(Duration::from_secs(2)).await;
 
     let me = world.process(Via::Auto);
-    me.bucket.script(|_, key| key.contains("/log/").then_some(Fault::Rejected));
+    me.bucket.script(|_, key| key.starts_with("lake/log/").then_some(Fault::Rejected));
     assert_eq!(me.writer.table_id("a").await, Ok(tables[0]));
+    me.bucket.script(|_, key| key.contains("/log/").then_some(Fault::Rejected));
     me.writer.definition(tables[0]).await.unwrap();
     me.append(&tables[..1]).await.unwrap();
+    assert_eq!(me.writer.table_id("b").await, Ok(tables[1]));
+    me.bucket.script(|_, _| None);
 
     owner.writer.rename_table("a", "c").await.unwrap();
     owner.writer.rename_table("b", "a").await.unwrap();
@@ -66,7 +69,7 @@ async fn a_new_writer_reads_no_log_and_its_names_are_fresh() {
     assert_eq!(me.writer.table_id("c").await, Ok(tables[0]));
     owner.writer.drop_table("a").await.unwrap();
     for name in ["a", "b"] {
-        let new = world.process(Via::Auto).logs;
+        let new = world.process(Via::Auto).writer;
         assert!(matches!(new.table_id(name).await, Err(Error::NotFound(_))));
     }
 }
@@ -78,7 +81,7 @@ async fn a_reader_with_no_way_to_the_relays_finds_its_table_in_the_bucket() {
     world.start_relay("a").await;
     world.start_relay("b").await;
     world.wires.delay(Duration::from_secs(3600));
-    let reader = world.process(Via::Auto).logs;
+    let reader = world.process(Via::Auto).writer;
     assert_eq!(timeout(Duration::from_millis(400), reader.table_id("t")).await, Ok(Ok(table)));
 }
 

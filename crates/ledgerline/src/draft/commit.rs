@@ -31,11 +31,11 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
         }
         return Ok(Vec::new());
     };
-    let logs = written.table.lake.logs().clone();
+    let writer = written.table.lake.writer().clone();
     try_join_all(drafts.iter_mut().map(Draft::drop_own_dead_rows)).await?;
     let saved = loop {
         let edits = drafts.iter().map(Draft::edit).try_collect()?;
-        match logs.commit(edits).await {
+        match writer.commit(edits).await {
             Err(Error::Conflict { reason: Reason::SameFile, .. })
                 if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
             {

@@ -230,10 +230,10 @@ impl Maintainer {
     }
 
     async fn maintain_lake(&self) -> Result<()> {
-        let (logs, mut done) = (self.0.lake.logs(), MaintainReport::default());
-        let log = logs.lake();
-        maintain_log(logs, &log, &*log.refresh().await?, &mut done).await?;
-        done.vacuum = vacuum_lake_log(logs, VacuumOptions::default()).await?;
+        let (writer, mut done) = (self.0.lake.writer(), MaintainReport::default());
+        let log = writer.logs().lake();
+        maintain_log(writer, &log, &*log.refresh().await?, &mut done).await?;
+        done.vacuum = vacuum_lake_log(writer, VacuumOptions::default()).await?;
         *self.0.report.lock() += done;
         Ok(())
     }

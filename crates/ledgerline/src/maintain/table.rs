@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledgerline_bucket::Haste;
 use ledgerline_commit::Writer;
 use ledgerline_format::{Action, LogId, Position};
-use ledgerline_log::{Floors, Head, Log, Logs};
+use ledgerline_log::{Floors, Head, Log};
 use tokio::sync::Semaphore;
 
 use super::{MaintainReport, schedule};
@@ -77,7 +77,7 @@ impl TableState {
         }
         report.visits += 1;
         let head = log.refresh().await?;
-        maintain_log(&logs, &log, &head, report).await?;
+        maintain_log(self.table.lake.writer(), &log, &head, report).await?;
         let Some(definition) = head.state.table.definition.clone() else { return Ok(()) };
         if head.state.table.dropped {
             return Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name)));

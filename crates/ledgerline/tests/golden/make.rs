@@ -131,15 +131,15 @@ async fn copy_as_foreign(lake: &Lake, of: &Table, file: DataFile, to: TableId) -
 
 /// As an engine's `CREATE TABLE AS` does, in a namespace. Then keeps it busy enough for a gist.
 async fn create_filled(lake: &Lake, like: &Table) -> Result<()> {
-    let (logs, to) = (lake.logs(), Some([("owner".to_owned(), "Ada".to_owned())].into()));
+    let (writer, to) = (lake.writer(), Some([("owner".to_owned(), "Ada".to_owned())].into()));
     let edit = NamespaceEdit { name: "sales".to_owned(), from: None, to };
-    logs.record(LogId::Lake, Action::Namespace(edit)).await?.unwrap();
+    writer.record(LogId::Lake, Action::Namespace(edit)).await?.unwrap();
 
-    let id = logs.reserve_table().await?;
+    let id = writer.reserve_table().await?;
     let file = like.view(Target::Latest).await?.files(&Filter::ALL).await?.remove(0).file;
     let file = copy_as_foreign(lake, like, file, id).await?;
     let definition = like.definition().await?.as_ref().clone();
-    logs.create_table_at(id, "sales.filled", definition, vec![file]).await?;
+    writer.create_table_at(id, "sales.filled", definition, vec![file]).await?;
     checkpoint(lake, id.into()).await?;
     let table = lake.table("sales.filled").await?;
     for row in 0..5 {

@@ -8,9 +8,8 @@ use std::time::Duration;
 use ledgerline_bucket::testing::{Faults, Faulty};
 use ledgerline_bucket::{Bucket, Env, Memory, Objects, Policy};
 use ledgerline_commit::{Options, Writer};
-use ledgerline_relay::Via;
 use ledgerline_relay::http::{Args, Http, serve};
-use ledgerline_relay::{Member, Network, roster};
+use ledgerline_relay::{Member, Network, Via, roster};
 use ledgerline_serve::Listen;
 use tokio::sync::oneshot;
 
