@@ -327,11 +327,11 @@ impl Committer {
             return;
         }
         self.watchdog.watch(self.machine.undecided());
-        if let Some(parts) = self.watchdog.to_look_up(is_hub) {
+        if let Some(parts) = self.watchdog.begin_lookup(is_hub) {
             let (logs, log) = (self.writer.logs().clone(), self.log.clone());
             self.start(async move { Done::Lookup(logs.verdicts_on(&log, &parts, is_hub).await) });
         }
-        for part in self.watchdog.to_abort() {
+        for part in self.watchdog.begin_aborts() {
             self.writer.stats().aborts.fetch_add(1, Relaxed);
             let writer = self.writer.clone();
             self.start(async move {

@@ -55,7 +55,9 @@ impl Upkeep {
 
     fn is_gist_due(&mut self, position: Position, checkpoint_every: u64) -> bool {
         let (now, every) = (Instant::now(), checkpoint_every.div_ceil(GISTS_PER_CHECKPOINT).max(1));
-        if position % every != 0 || self.last_gist.is_some_and(|(_, at)| now - at < SOONEST) {
+        if !position.is_multiple_of(every)
+            || self.last_gist.is_some_and(|(_, at)| now - at < SOONEST)
+        {
             return false;
         }
         self.last_gist.replace((position, now)).is_some_and(|(earlier, at)| {

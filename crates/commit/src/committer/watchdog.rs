@@ -75,7 +75,7 @@ impl Watchdog {
     }
 
     /// The parts to look up now, if any. Call [`Self::looked_up`] afterwards.
-    pub fn to_look_up(&mut self, is_hub: bool) -> Option<Vec<Undecided>> {
+    pub fn begin_lookup(&mut self, is_hub: bool) -> Option<Vec<Undecided>> {
         let now = Instant::now();
         let longest = self.watched.values().map(|watch| now - watch.since).max()?;
         let every = (longest / 4).clamp(LOOK_EVERY, PATIENCE);
@@ -94,7 +94,7 @@ impl Watchdog {
     }
 
     /// The parts whose abort to ask for now.
-    pub fn to_abort(&mut self) -> Vec<Undecided> {
+    pub fn begin_aborts(&mut self) -> Vec<Undecided> {
         let (now, mut overdue) = (Instant::now(), Vec::new());
         for (part, watch) in &mut self.watched {
             if now >= watch.due && watch.aborted.is_none_or(|at| now - at >= ABORT_TIMEOUT) {
