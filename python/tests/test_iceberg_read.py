@@ -203,7 +203,7 @@ def test_a_name_at_a_past_time_is_the_table_that_had_it(catalog):
     lake.drop_table("rates")
     lake.rename_table("next", "rates")
     catalog.check(f"rates@{then}", old.scan(version=1))
-    assert [name for _, name in catalog.pyiceberg().list_tables(f"default@{then}")] == [
+    assert [name for _, name in catalog.pyiceberg().list_tables((f"default@{then}",))] == [
         "next",
         "rates",
     ]
