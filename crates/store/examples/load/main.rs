@@ -1,6 +1,9 @@
 //! Puts a load on any S3 server and prints one line of JSON. `scripts/bench-store` drives it.
 //!
-//! The server is named by the `AWS_*` variables; `AWS_ENDPOINT_URL` may list several nodes.
+//! The server is named by the `AWS_*` variables; `AWS_ENDPOINT_URL` may list several nodes, each as
+//! `http://host:port`.
+
+mod connection;
 
 use std::error::Error;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,9 +13,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use rand::RngCore;
 use tokio::time::{Instant, sleep, sleep_until};
+
+use self::connection::Connection;
 
 static FIRST_FAILURE: Once = Once::new();
 
@@ -110,29 +115,23 @@ impl Run {
 async fn main() -> Result<(), Box<dyn Error>> {
     let load = Load::parse();
     // Otherwise Linux stalls us each time that our connections double its table of descriptors.
-    rustix::io::fcntl_dupfd_cloexec(std::io::stdout(), 2 * load.connections as i32).ok();
+    rustix::io::fcntl_dupfd_cloexec(std::io::stdout(), load.connections as i32 + 64).ok();
+    let builder = AmazonS3Builder::from_env()
+        .with_bucket_name(&load.bucket)
+        .with_http_connector(Connection::default())
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     let connect = |endpoint: &str| {
-        let builder =
-            AmazonS3Builder::from_env().with_bucket_name(&load.bucket).with_client_options(
-                ClientOptions::new().with_allow_http(true).with_timeout_disabled(),
-            );
-        let builder =
-            builder.with_config("aws_endpoint_url_s3".parse()?, endpoint).with_endpoint(endpoint);
-        builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }).build()
+        let builder = builder.clone().with_config("aws_endpoint_url_s3".parse()?, endpoint);
+        builder.with_endpoint(endpoint).build()
     };
-    let stores = std::env::var("AWS_ENDPOINT_URL")?
-        .split(',')
-        .map(connect)
-        .collect::<Result<Vec<_>, _>>()?;
+    let endpoints = std::env::var("AWS_ENDPOINT_URL")?;
+    let stores = endpoints.split(',').cycle().take(load.connections).map(connect);
+    let stores = stores.collect::<Result<Vec<_>, _>>()?;
     let mut body = vec![0; load.bytes];
     rand::rng().fill_bytes(&mut body);
     let (next, shed) = Default::default();
     let run = Arc::new(Run { load, body: body.into(), start: Instant::now(), next, shed });
-    let workers = stores
-        .iter()
-        .cycle()
-        .take(run.load.connections)
-        .map(|store| tokio::spawn(run.clone().work(store.clone())));
+    let workers = stores.into_iter().map(|store| tokio::spawn(run.clone().work(store)));
     let mut waits = futures::future::try_join_all(workers).await?.concat();
     let seconds = run.start.elapsed().as_secs_f64();
     waits.sort_unstable();
