@@ -98,3 +98,9 @@ and made each slower. So they have processes of their own, in the seeds from 2^3
 
 Reading the checkers for this found four things that could not fail: a history with a gap, a refusal for an alter or an epoch that never was, a refusal as malformed, and a commit's date.
 Each is now checked in every seed.
+
+## Refusals
+
+The simulated bucket did refuse requests, and yet missed that one refusal ended a relay: the scenario took that for a crash, and started another. And its refusals came
+only before the effect, which is just what the code assumed. Now in two seeds of five a request may be refused after its effect, and its process is then refused everything for a while;
+and a relay that has served may not end. Each has a mutant. The first 400 seeds also found [a sweeper that never stopped](buckets.md#refusals-that-pass).

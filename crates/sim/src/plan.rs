@@ -108,6 +108,9 @@ pub struct Hazards {
     pub freezes: f64,
     pub stalls: f64,
     pub rejections: f64,
+    /// The rate at which a request is refused after it has had its effect, as if it had been sent twice
+    /// and a token had expired in between. All of that process's requests are then refused for a while.
+    pub expiries: f64,
     /// The rate at which calls to relays are lost, and at which they arrive twice.
     pub bad_calls: f64,
     /// The rate at which writes to the bucket and calls arrive again, at any time until the storm ends,
@@ -174,6 +177,7 @@ impl Plan {
             plan.definers = ways(dice.one_of([1, 2, 3]));
             plan.padder = ways(dice.one_of([0, 0, 0, 1])).pop();
         }
+        plan.hazards.expiries = dice.one_of([0.0, 0.0, 0.0, 0.01, 0.05]);
         plan
     }
 
@@ -233,6 +237,7 @@ impl Hazards {
             freezes: rate(0.04),
             stalls: rate(0.08),
             rejections: if dice.chance(0.15) { rate(0.05) } else { 0.0 },
+            expiries: 0.0,
             bad_calls: rate(0.15),
             repeats: rate(0.3),
             blows_every: dice.chance(0.6).then(|| millis(dice.one_of([500, 2000]))),

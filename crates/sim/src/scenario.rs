@@ -1,6 +1,7 @@
 //! One run: found the tables, work through a storm, show progress in the calm, read everything.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -162,7 +163,12 @@ async fn keep_relay(world: Arc<World>, address: u64) {
         tokio::select! {
             biased;
             () = process.crashed.cancelled() => {}
-            _ = relay.run() => process.stop(),
+            error = relay.run() => {
+                if process.has_served.load(Relaxed) {
+                    world.violate(Checker::Progress, format!("a relay was ended by {error}"));
+                }
+                process.stop();
+            }
         }
         sleep(millis(50) + world.dice.span(seconds(3))).await;
     }

@@ -2,6 +2,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -74,6 +75,7 @@ fn is_severed(from: &Process, to: &Process) -> bool {
 
 async fn serve(process: Arc<Process>, call: Bytes) -> Option<Bytes> {
     let relay = process.relay.get()?.upgrade()?;
+    process.has_served.fetch_or(relay.is_ready(), Relaxed);
     let serving = async {
         process.stall(EXPOSURE).await;
         process.runs(EXPOSURE).await.then_some(())?;

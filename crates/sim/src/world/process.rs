@@ -5,7 +5,7 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub enum Role {
 pub struct Troubles {
     pub frozen: Instant,
     pub no_bucket: Instant,
+    /// The bucket answers all its requests with a 4xx.
+    pub refused: Instant,
     /// Nothing that it sends to another process arrives.
     pub mute: Instant,
     /// Nothing that another process sends to it arrives.
@@ -53,6 +55,8 @@ pub struct Process {
     pub troubles: Mutex<Troubles>,
     pub crashed: CancellationToken,
     pub(super) relay: OnceLock<Weak<Relay>>,
+    /// Whether its relay has been ready when it was called.
+    pub has_served: AtomicBool,
     number: u64,
     /// Microseconds by which its wall clock is ahead.
     skew: AtomicI64,
@@ -64,9 +68,16 @@ impl Process {
         let process = Arc::new(Self {
             world: world.clone(),
             role,
-            troubles: Mutex::new(Troubles { frozen: now, no_bucket: now, mute: now, deaf: now }),
+            troubles: Mutex::new(Troubles {
+                frozen: now,
+                no_bucket: now,
+                refused: now,
+                mute: now,
+                deaf: now,
+            }),
             crashed: CancellationToken::new(),
             relay: OnceLock::new(),
+            has_served: AtomicBool::default(),
             number: world.next_number(),
             skew: AtomicI64::default(),
         });
@@ -180,9 +191,18 @@ impl Process {
             sleep(millis(300)).await;
             return Err(Failure::Transient("cut off".to_owned()));
         }
+        if self.troubles.lock().refused > Instant::now() {
+            sleep(millis(20)).await;
+            return Err(Failure::Rejected("expired".to_owned()));
+        }
         let sent = Instant::now();
         self.stall(exposure).await;
-        let reply = request.await;
+        let mut reply = request.await;
+        if world.strikes(hazards.expiries * exposure) {
+            world.count("fault: refused after its effect");
+            self.troubles.lock().refused = Instant::now() + world.fault_span();
+            reply = Err(Failure::Rejected("expired".to_owned()));
+        }
         self.stall(exposure).await;
         let brief = reply.as_ref().map_or("failed", Brief::brief);
         self.trace(format_args!("  {verb:?} {key}: {brief} after {:?}", sent.elapsed()));
