@@ -10,7 +10,7 @@ impl Client {
     pub async fn found_banks(&self) -> Result<()> {
         for number in 0..self.world.plan.tables {
             let name = format!("bank-{number}");
-            let table = self.naming(None, Some(&name), self.create(&name)).await?;
+            let table = Box::pin(self.naming(None, Some(&name), self.create(&name))).await?;
             self.world.history().banks.push(table);
             self.commit(&[self.open_accounts(table).await?]).await?;
         }
@@ -21,8 +21,10 @@ impl Client {
         let (dice, logs) = (&self.world.dice, &self.logs);
         let (name, other) = dice.one_of([("a", "b"), ("b", "a")]);
         match dice.within(0..4) {
-            0 => self.naming(Some(name), Some(other), logs.rename_table(name, other)).await,
-            1 => self.naming(Some(name), None, logs.drop_table(name)).await,
+            0 => {
+                Box::pin(self.naming(Some(name), Some(other), logs.rename_table(name, other))).await
+            }
+            1 => Box::pin(self.naming(Some(name), None, logs.drop_table(name))).await,
             _ => self.create_scratch(name).await.map(drop),
         }
     }
@@ -30,7 +32,7 @@ impl Client {
     /// Keeps both names in use, and moves them about, until the storm is over.
     pub async fn keep_renaming(&self) {
         while self.world.next_step().await {
-            self.excuse(self.fill_and_rename().await);
+            self.excuse(Box::pin(self.fill_and_rename()).await);
         }
     }
 
@@ -44,12 +46,12 @@ impl Client {
         if self.world.dice.chance(0.5) {
             self.swap("a", "b").await
         } else {
-            self.change_names().await
+            Box::pin(self.change_names()).await
         }
     }
 
     async fn create_scratch(&self, name: &str) -> Result<TableId> {
-        let table = self.naming(None, Some(name), self.create(name)).await?;
+        let table = Box::pin(self.naming(None, Some(name), self.create(name))).await?;
         self.world.history().scratch.push(table);
         Ok(table)
     }
@@ -58,7 +60,7 @@ impl Client {
     async fn swap(&self, one: &str, other: &str) -> Result<()> {
         let spare = format!("spare-{}", self.world.next_number());
         for (from, to) in [(one, &*spare), (other, one), (&spare, other)] {
-            self.naming(Some(from), Some(to), self.logs.rename_table(from, to)).await?;
+            Box::pin(self.naming(Some(from), Some(to), self.logs.rename_table(from, to))).await?;
         }
         self.world.count("names: swapped");
         Ok(())
