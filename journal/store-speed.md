@@ -110,6 +110,22 @@ before it checks a signature. Injected latency does not count, or a slow spell w
 For small requests it does less. With 9,000 connections the p99 of a 404 is 0.3 s with shedding or without:
 a node that is short of CPU leaves most of its queue in the sockets, where nothing counts it.
 
+## Sixteen thousand connections
+
+The overload test had 16,000 connections until `66fce34` cut it to 9,000, and gave no reason. Put back, it passed on one run and then failed, with "too many open files" **in the load generator**.
+Its workers shared a pool, which opens a new connection whenever a request comes before the last one's connection is back. So 9,000 workers held 16,302 descriptors,
+and 16,000 reached the machine's limit of 20,000. No failure that was printed came from the store. Each worker now has exactly one connection, and 16,000 of them hold 16,009 descriptors.
+
+These are **debug builds**, with the machine's load average near 70, so only the failures mean much. Six nodes, not pinned to cores:
+
+| 16,000 workers | Shared pool: served, failed | One connection each: served, refused, failed |
+|---|---|---|
+| Absent keys, 4 s | 19,992, 5,731 | 31,890, 3,833, 0 |
+| Absent keys, 15 s | 19,993, 402,206 | 156,740, 5,149, 0 |
+| 1 KB puts, 15 s | 19,991, 205,323 | 116,791, 376, 0 |
+
+The test itself, with one core for each node, then had no failure either.
+
 ## A node that did not start
 
 `cluster up` failed twice on a busy machine, and the logs were gone. Starting 24 clusters of nine at
