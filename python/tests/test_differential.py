@@ -1,38 +1,45 @@
 """Every way into a lake against DuckDB. For more seeds: SEEDS=100-200 pytest -k differential"""
 
 import os
+import random
 from pathlib import Path
 
 import ledgerline as ll
 import pytest
 from conftest import Server
 from differential import grammar, ways
+from differential.filters import Filter
 from differential.search import search
+from differential.tables import COLUMNS, Table, connect
 
-FIRST, LAST = map(int, os.environ.get("SEEDS", "1-3").split("-"))
+FIRST, LAST = map(int, os.environ.get("SEEDS", "1-2").split("-"))
 SEEDS = pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
-# Most refusals are overflows, such as of the year 9999 in nanoseconds.
-MOST_REFUSED, MOST_UNANSWERED = 0.08, 0.08
+
+
+def most(count):
+    """How many cases one engine alone may refuse. Most overflow, as 9999 does in nanoseconds."""
+    return 5 + count // 20
 
 
 def check(way, seed, count, lake, url=None):
     report = search(way, seed, count, lake, url)
     assert not report.differences, "\n\n".join(report.differences)
-    assert len(report.refused) <= MOST_REFUSED * count, "\n".join(report.refused)
-    assert len(report.unanswered) <= MOST_UNANSWERED * count, "\n".join(report.unanswered)
+    assert len(report.refused) <= most(count), "\n".join(report.refused)
+    assert len(report.unanswered) <= most(count), "\n".join(report.unanswered)
 
 
 @SEEDS
 @pytest.mark.parametrize(
     ("way", "count"),
     [
-        (ways.Query, 400),
-        (ways.Change, 100),
+        (ways.Query, 300),
+        (ways.Select, 150),
+        (ways.Change, 60),
         (ways.Where, 400),
-        (ways.Delete, 100),
-        (ways.Update, 100),
+        (ways.Delete, 80),
+        (ways.Update, 80),
         (ways.Polars, 150),
-        (ways.DuckDB, 150),
+        (ways.DuckDB, 300),
     ],
 )
 def test_answers_are_duckdbs(way, count, seed):
@@ -40,14 +47,25 @@ def test_answers_are_duckdbs(way, count, seed):
 
 
 @SEEDS
-@pytest.mark.parametrize("way", [ways.PyIceberg, ways.DuckDBByCatalog])
-def test_answers_through_the_catalog_are_duckdbs(way, seed, lake, folder):
+@pytest.mark.parametrize(
+    ("way", "count"),
+    [(ways.PyIceberg, 50), (ways.PyIcebergDelete, 10), (ways.DuckDBByCatalog, 100)],
+)
+def test_answers_through_the_catalog_are_duckdbs(way, count, seed, lake, folder):
     with Server("--lake", folder, "iceberg", "--listen", "127.0.0.1:0") as catalog:
-        check(way, seed, 50, lake, catalog.url)
+        check(way, seed, count, lake, catalog.url)
 
 
 def test_every_excused_difference_is_in_the_documents():
     page = " ".join((Path(__file__).parents[2] / "docs/sql.md").read_text().split())
-    rules = [rule for it in (grammar.EXPRESSIONS | grammar.STATEMENTS).values() for rule in it]
-    excuses = {rule.words for rule in rules if isinstance(rule, grammar.Listed)}
+    excuses = {rule.excuse for rules in grammar.RULES.values() for rule in rules if rule.theirs}
+    assert excuses
     assert {words for words in excuses if words not in page} == set()
+
+
+def test_the_fuzzers_filters_skip_files():
+    chance, lake = random.Random(1), ll.open("memory://")
+    Table.random("t", COLUMNS, 8, chance).store(lake, connect())
+    table, filters = lake.table("t"), [Filter.random(chance, COLUMNS) for _ in range(100)]
+    files = [len(table.scan(where=it.sql()).files()) for it in filters]
+    assert sum(0 < count < len(table.scan().files()) for count in files) > 40

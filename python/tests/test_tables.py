@@ -192,6 +192,7 @@ def test_an_update_takes_a_decimal_or_a_fraction_for_what_it_is(lake):
 def test_an_update_stores_a_value_as_it_is_or_refuses_it(lake):
     fields = {"day": pa.date32(), "zip": pa.string(), "seen": pa.timestamp("us", "Asia/Kolkata")}
     fields |= {"n": pa.uint64(), "kg": pa.float32(), "tags": pa.list_(pa.string())}
+    fields |= {"to": pa.struct({"city": pa.string()}), "scans": pa.list_(fields["seen"])}
     table = lake.create_table("t", pa.schema(fields))
     table.append({"zip": ["0"]})
     row = {
@@ -199,10 +200,11 @@ def test_an_update_stores_a_value_as_it_is_or_refuses_it(lake):
         "zip": "00456",
         "seen": datetime(2027, 1, 5, tzinfo=timezone.utc),
     }
-    row |= {"n": 2**64 - 1, "kg": 0.5, "tags": ["it's"]}
+    row |= {"n": 2**64 - 1, "kg": 0.5, "tags": ["it's"], "to": {"city": "Oslo"}, "scans": None}
     table.update(row | {"zip": ll.lit("00456")})
     unquoted = [("day", "2027-01-05"), ("zip", "00456"), ("zip", "555-1234")]
     misfits = [("zip", 456), ("n", 1.5), ("day", datetime(2027, 1, 5, 9)), ("seen", datetime.now())]
+    misfits += [("to", "{'city': 'Rome', 'land': 'it'}"), ("scans", "[TIMESTAMP '2027-01-05']")]
     for column, value in unquoted + misfits:
         with pytest.raises(ll.InvalidInputError):
             table.update({column: value})

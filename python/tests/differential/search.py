@@ -14,6 +14,8 @@ import pyarrow as pa
 from .tables import Table, connect
 
 NANOSECONDS = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
+# Other errors, such as an overflow, depend on the rows that an engine happens to look at.
+MISTYPED = re.compile("Binder Error|Parser Error|Conversion Error: Unimplemented type for cast")
 DAY = 86_400 * 10**9
 
 
@@ -23,7 +25,7 @@ class Report:
     refused: list = dataclasses.field(default_factory=list)
     """What DuckDB answers and Ledgerline does not."""
     unanswered: list = dataclasses.field(default_factory=list)
-    """What DuckDB does not answer."""
+    """What Ledgerline answers and DuckDB does not."""
     differences: list = dataclasses.field(default_factory=list)
 
 
@@ -62,16 +64,16 @@ def search(way, seed, count, lake, url=None):
 
 def compare(way, case):
     """How a case came out, and why."""
-    try:
-        expected = rows_of(way.expected(case))
-    except duckdb.Error as error:
-        return "unanswered", str(error).splitlines()[0]
-    try:
-        found = rows_of(way.found(case))
-    except ll.InvalidInputError as error:
-        return "refused", str(error)
-    except Exception as error:
-        return "differed", f"raised {error!r}"
+    expected, found = attempt(way.expected, case), attempt(way.found, case)
+    match expected, found:
+        case duckdb.Error(), ll.InvalidInputError() | duckdb.Error():
+            return "agreed", None
+        case duckdb.Error(), collections.Counter() if not MISTYPED.match(str(expected)):
+            return "unanswered", str(expected).splitlines()[0]
+        case collections.Counter(), ll.InvalidInputError():
+            return "refused", str(found)
+        case (Exception(), _) | (_, Exception()):
+            return "differed", f"here:      {found!r:.300}\nin DuckDB: {expected!r:.300}"
     extra, missing = list((found - expected).elements()), list((expected - found).elements())
     for row in list(extra):
         if close := next((other for other in missing if are_close(row, other)), None):
@@ -82,8 +84,12 @@ def compare(way, case):
     return "agreed", None
 
 
-def rows_of(table):
-    return collections.Counter(zip(*map(values_of, table.columns), strict=True))
+def attempt(run, case):
+    """The bag of rows that a case gives, or its error."""
+    try:
+        return collections.Counter(zip(*map(values_of, run(case).columns), strict=True))
+    except Exception as error:
+        return error
 
 
 def values_of(column):
@@ -101,7 +107,7 @@ def values_of(column):
     elif pa.types.is_date32(kind):
         label, tick = "day {}", 1
     else:
-        return column.to_pylist()
+        return [it if it == it else "nan" for it in column.to_pylist()]
     return [label.format(it.value * tick) if it.is_valid else None for it in column]
 
 

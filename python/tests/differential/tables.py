@@ -1,7 +1,8 @@
 """Random tables, each kept both in a lake and in DuckDB."""
 
 import dataclasses
-from datetime import UTC, date, datetime, timedelta
+import math
+from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 
 import duckdb
@@ -13,7 +14,7 @@ DAYS = ["2027-01-01", "2027-01-02", "2027-01-11", "2027-01-31", "2027-03-14", "2
 DAYS = [date.fromisoformat(day) for day in [*DAYS, "1969-12-31", "2026-12-31"]]
 HOURS = [timedelta(hours=hours) for hours in (0, 0, 2, 7, 23)]
 TIMES = [datetime(day.year, day.month, day.day) + hours for day in DAYS for hours in HOURS]
-FINE = [*TIMES, *(time + timedelta(microseconds=500_001) for time in TIMES[::4])]
+FINE = [*TIMES, *(it + timedelta(microseconds=500_001) for it in TIMES[::4])]
 FOR_EVER = datetime(9999, 12, 31)
 SPANS = [timedelta(hours=hours) for hours in (0, 1, 23, 24, 36, 240, 24 * 31, -24, -1)]
 
@@ -23,7 +24,7 @@ def decimals(*texts):
 
 
 def instants(times):
-    return [time.replace(tzinfo=UTC) for time in times]
+    return [it.replace(tzinfo=UTC) for it in times]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -37,7 +38,7 @@ class Column:
 COLUMNS = [
     Column("n", "int", pa.int32(), [-7, -1, 0, 1, 2, 3, 7, 100]),
     Column("big", "int", pa.int64(), [-3, 0, 1, 2, 7, 2**31, 2**53 + 1]),
-    Column("price", "decimal", pa.decimal128(9, 2), decimals("-2.5", "0", "0.1", "1", "19.99")),
+    Column("price", "decimal", pa.decimal128(9, 2), decimals("-2.5", "0.0", "0.1", "1.0", "19.99")),
     Column("rate", "decimal", pa.decimal128(20, 6), decimals("-0.000001", "0.1", "1.005", "2.5")),
     Column("kg", "float", pa.float64(), [-2.5, 0.0, 1e-20, 0.1, 0.5, 1.0, 7.0, 1e6]),
     Column("name", "text", pa.string(), TEXTS),
@@ -50,7 +51,22 @@ COLUMNS = [
     Column("ticked", "time", pa.timestamp("ns"), FINE),
     Column("took", "span", pa.duration("us"), SPANS),
 ]
-ICEBERG_COLUMNS = [column for column in COLUMNS if column.name not in ("ticked", "took")]
+# These are only compared with constants, which is what decides the files that are skipped.
+COLUMNS += [
+    Column("tiny", "other", pa.int8(), [-128, -1, 0, 127]),
+    Column("huge", "other", pa.uint64(), [0, 1, 2**63, 2**64 - 1]),
+    Column("wide", "other", pa.decimal128(38, 1), decimals("-1.5", "0.0", "9" * 30 + ".5")),
+    Column("single", "other", pa.float32(), [-0.5, 0.0, 0.25, 1024.0]),
+    Column("odd", "other", pa.float64(), [-math.inf, -0.0, 0.0, 1.0, math.inf, math.nan]),
+    Column("url", "other", pa.string(), [f"{LONG}{n}" for n in range(4)]),
+    Column("opens", "other", pa.time64("us"), [time(0), time(9, 30), time(23, 59, 59, 500)]),
+]
+
+
+def columns_without(*names):
+    return [column for column in COLUMNS if column.name not in names]
+
+
 PARTITIONINGS = [
     [],
     ["ok"],
@@ -76,7 +92,10 @@ class Table:
         """Each append draws on a few values of each column, so that bounds can rule files out."""
         ids, appends = list(range(4 * size)), []
         for first in ids[::size]:
-            pools = {it.name: chance.choices([*it.values, None], k=3) for it in columns}
+            pools = {
+                it.name: chance.choices([*it.values, None], k=chance.randint(1, 3))
+                for it in columns
+            }
             rows = [
                 {name: chance.choice(pool) for name, pool in pools.items()} for _ in range(size)
             ]
@@ -96,6 +115,8 @@ class Table:
         table = lake.create_table(self.name, schema, partition_by=self.partition_by)
         for rows in self.appends:
             table.append(pa.Table.from_pylist(rows, schema))
+        # An update leaves dead rows behind, and a file that spans the others.
+        table.update({"id": "id"}, where="id % 16 = 5")
         if self.dead:
             table.delete(f"id IN ({', '.join(map(str, self.dead))})")
         live = pa.Table.from_pylist([r for r in self.rows() if r["id"] not in self.dead], schema)

@@ -1,16 +1,29 @@
 """The ways into a lake. Each makes random cases, and gives a case's rows and DuckDB's."""
 
-import dataclasses
-import operator
-from functools import reduce
+import warnings
 
 import duckdb_extensions
 import polars as pl
+import pyarrow as pa
 from pyiceberg import expressions as iceberg
 from pyiceberg.catalog.rest import RestCatalog
 
-from .grammar import Grammar, literal
-from .tables import COLUMNS, ICEBERG_COLUMNS, connect
+from .filters import COMPARISONS, Filter
+from .grammar import Grammar
+from .tables import COLUMNS, columns_without, connect
+
+# The catalog refuses the first three. Engines that read Arrow or Parquet do not hold NaN greatest.
+NOT_FOR_ICEBERG = ("ticked", "took", "huge", "odd")
+ICEBERG_OPERATORS = {
+    "=": iceberg.EqualTo,
+    "<>": iceberg.NotEqualTo,
+    "<": iceberg.LessThan,
+    "<=": iceberg.LessThanOrEqual,
+    ">": iceberg.GreaterThan,
+    ">=": iceberg.GreaterThanOrEqual,
+    "IN": iceberg.In,
+    "IS NULL": iceberg.IsNull,
+}
 
 
 class Way:
@@ -75,6 +88,8 @@ class Where(Way):
 
     @classmethod
     def case(cls, chance):
+        if chance.random() < 0.4:
+            return Filter.random(chance, cls.columns)
         return Grammar(chance, cls.columns, bare=True).grow("bool")
 
     def found(self, case):
@@ -82,6 +97,13 @@ class Where(Way):
         rows = scan.to_arrow()
         assert scan.count() == rows.num_rows, "count() is not the number of rows"
         return rows
+
+
+class Select(Where):
+    """lake.sql("SELECT id FROM t WHERE " + {sql!r})"""
+
+    def found(self, case):
+        return self.lake.sql(f"SELECT id FROM t WHERE {case.sql()}").to_arrow()
 
 
 class Delete(Where):
@@ -110,59 +132,6 @@ class Update(Way):
         return self.in_transaction(lambda transaction: transaction.table("t").update(values, where))
 
 
-@dataclasses.dataclass(frozen=True)
-class Filter:
-    """A condition of the simple sort that engines push down. `operands` are a column's name and
-    values, or else filters."""
-
-    op: str
-    operands: tuple
-
-    @classmethod
-    def random(cls, chance, columns, connectives=("AND", "OR", "NOT"), depth=2):
-        if depth and chance.random() < 0.4:
-            op = chance.choice(connectives)
-            sides = range(1 if op == "NOT" else 2)
-            return cls(
-                op, tuple(cls.random(chance, columns, connectives, depth - 1) for _ in sides)
-            )
-        op = chance.choice([*COMPARISONS, "IN", "IN", "BETWEEN", "IS NULL"])
-        column = chance.choice([it for it in columns if op != "IN" or it.kind != "bool"])
-        count = {"IN": chance.choice([2, 3, 30]), "BETWEEN": 2, "IS NULL": 0}.get(op, 1)
-        return cls(op, (column, *chance.choices(column.values, k=count)))
-
-    def sql(self, theirs=False):
-        if self.op in ("AND", "OR", "NOT"):
-            sides = f" {self.op} ".join(f"({side.sql()})" for side in self.operands)
-            return f"NOT {sides}" if self.op == "NOT" else sides
-        values = (" AND " if self.op == "BETWEEN" else ", ").join(map(literal, self.operands[1:]))
-        return f"{self.operands[0].name} {self.op} {f'({values})' if self.op == 'IN' else values}"
-
-    def smaller(self):
-        return [side for side in self.operands if isinstance(side, Filter)]
-
-    def build(self, comparison):
-        """The same filter in an API whose conditions combine with `&`, `|` and `~`."""
-        if self.op not in ("AND", "OR", "NOT"):
-            return comparison(self.op, *self.operands)
-        sides = [side.build(comparison) for side in self.operands]
-        return (
-            ~sides[0]
-            if self.op == "NOT"
-            else reduce(operator.and_ if self.op == "AND" else operator.or_, sides)
-        )
-
-
-COMPARISONS = {
-    "=": (operator.eq, iceberg.EqualTo),
-    "<": (operator.lt, iceberg.LessThan),
-    "<=": (operator.le, iceberg.LessThanOrEqual),
-    ">": (operator.gt, iceberg.GreaterThan),
-    ">=": (operator.ge, iceberg.GreaterThanOrEqual),
-    "<>": (operator.ne, iceberg.NotEqualTo),
-}
-
-
 class Polars(Way):
     """t.scan().to_lazy_polars().filter(...) of {sql}"""
 
@@ -180,7 +149,7 @@ class Polars(Way):
             name, values = pl.col(column.name), pl.Series(values).cast(schema[column.name])
             constants = [pl.lit(value, values.dtype) for value in values]
             if op in COMPARISONS:
-                return COMPARISONS[op][0](name, *constants)
+                return COMPARISONS[op](name, *constants)
             if op == "BETWEEN":
                 return name.is_between(*constants)
             return name.is_in(values.implode()) if op == "IN" else name.is_null()
@@ -190,6 +159,9 @@ class Polars(Way):
 
 class DuckDB(Way):
     """t.scan().to_duckdb().filter({sql!r})"""
+
+    # For any Arrow source, DuckDB has pyarrow test NaN, and fails on 2^63 in a list.
+    columns = columns_without("odd", "huge")
 
     def __init__(self, lake, oracle, url):
         super().__init__(lake, oracle, url)
@@ -214,7 +186,7 @@ class DuckDB(Way):
 class DuckDBByCatalog(DuckDB):
     """DuckDB, attached to the catalog: SELECT id FROM t WHERE {sql}"""
 
-    columns = ICEBERG_COLUMNS
+    columns = columns_without(*NOT_FOR_ICEBERG)
 
     def __init__(self, lake, oracle, url):
         self.oracle, self.engine = oracle, connect()
@@ -229,11 +201,12 @@ class DuckDBByCatalog(DuckDB):
 class PyIceberg(Way):
     """PyIceberg's scan(row_filter=...) of {sql}"""
 
-    columns = ICEBERG_COLUMNS
+    columns = columns_without(*NOT_FOR_ICEBERG)
     expected = Way.matching
 
     def __init__(self, lake, oracle, url):
-        self.oracle, self.table = oracle, RestCatalog("lake", uri=url).load_table("default.t")
+        super().__init__(lake, oracle, url)
+        self.table = RestCatalog("lake", uri=url).load_table("default.t")
 
     @classmethod
     def case(cls, chance):
@@ -241,14 +214,37 @@ class PyIceberg(Way):
         return Filter.random(chance, cls.columns, ("AND", "OR"))
 
     def found(self, case):
-        def comparison(op, column, *values):
-            name = column.name
-            if column.kind == "decimal":
-                values = [round(value, column.type.scale) for value in values]
-            if op in COMPARISONS:
-                return COMPARISONS[op][1](name, *values)
-            if op == "BETWEEN":
-                return comparison(">=", column, values[0]) & comparison("<=", column, values[1])
-            return iceberg.In(name, values) if op == "IN" else iceberg.IsNull(name)
+        return self.table.scan(case.build(self.comparison), selected_fields=("id",)).to_arrow()
 
-        return self.table.scan(case.build(comparison), selected_fields=("id",)).to_arrow()
+    def comparison(self, op, column, *values):
+        if op == "BETWEEN":
+            return self.comparison(">=", column, values[0]) & self.comparison(
+                "<=", column, values[1]
+            )
+        if pa.types.is_decimal(column.type):
+            values = pa.array(values, column.type).to_pylist()
+        return ICEBERG_OPERATORS[op](column.name, *([values] if op == "IN" else values))
+
+
+class PyIcebergDelete(PyIceberg):
+    """PyIceberg's delete(...) of {sql}"""
+
+    # The catalog refuses writes to the two that are narrower than Iceberg's types.
+    columns = columns_without(*NOT_FOR_ICEBERG, "logged", "tiny")
+    expected = Delete.expected
+
+    @classmethod
+    def case(cls, chance):
+        # PyIceberg's own test of what stays is wrong for a null under `<>`, `AND` or `OR`.
+        case = Filter.random(chance, cls.columns, depth=0)
+        return cls.case(chance) if case.op == "<>" else case
+
+    def found(self, case):
+        table = self.lake.table("t")
+        version = table.version()
+        try:
+            with warnings.catch_warnings(action="ignore"):  # It warns if nothing matches.
+                self.table.refresh().delete(case.build(self.comparison))
+            return table.scan().to_arrow()
+        finally:
+            table.restore(version)

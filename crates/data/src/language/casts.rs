@@ -55,12 +55,17 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             "{from} cannot become {to}: quote a date, or use to_timestamp or extract(epoch ...)"
         );
     }
+    if within(&from, to, &drops_field) {
+        return plan_err!("{from} has a field that {to} lacks");
+    }
+    if to.is_nested() && within(&from, to, &reads_in_zone) {
+        return plan_err!("{from} cannot become {to}: cast its times to TIMESTAMPTZ");
+    }
     match (&from, to) {
         (Interval(_), Duration(unit)) => **value = to_duration(value, *unit, Months::Refused),
-        (Timestamp(_, Some(_)), _) => {}
         _ if from.is_decimal() && to.is_floating() => convert(value, &from, to)?,
         _ => {
-            if let Some(utc) = in_utc(to) {
+            if let Some(utc) = in_utc(to).filter(|_| reads_in_zone(&from, to)) {
                 **value = recast(std::mem::take(value), utc);
             }
         }
@@ -108,18 +113,30 @@ pub fn check_unasked(from: &DataType, to: &DataType) -> Result<()> {
     }
 }
 
+/// Arrow would take a date, text or a timestamp without a zone for the clock in the other's zone.
+fn reads_in_zone(from: &DataType, to: &DataType) -> bool {
+    in_utc(to).is_some() && !matches!(from, Timestamp(_, Some(_)) | DataType::Null)
+}
+
+/// Structs are cast by name, so a misspelt field would be lost.
+fn drops_field(from: &DataType, to: &DataType) -> bool {
+    let (Struct(from), Struct(to)) = (from, to) else { return false };
+    from.iter().any(|field| to.find(field.name()).is_none())
+}
+
 fn is_number_and_time(number: &DataType, time: &DataType) -> bool {
     number.is_numeric() && time.is_temporal()
 }
 
 /// Whether a cast does something to a value, or to any part of a list or a struct.
 fn within(from: &DataType, to: &DataType, does: &dyn Fn(&DataType, &DataType) -> bool) -> bool {
-    match (from, to, item_of(from).zip(item_of(to))) {
+    let in_a_part = match (from, to, item_of(from).zip(item_of(to))) {
         (.., Some((from, to))) => within(from.data_type(), to.data_type(), does),
         (Struct(from), Struct(to), _) => from.iter().zip(to).any(|(by_place, to)| {
             let from = from.find(to.name()).map_or(by_place, |(_, by_name)| by_name);
             within(from.data_type(), to.data_type(), does)
         }),
-        _ => does(from, to),
-    }
+        _ => false,
+    };
+    in_a_part || does(from, to)
 }

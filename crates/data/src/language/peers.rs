@@ -1,6 +1,6 @@
 //! The type that values come to when they meet, as in `a < b`, `coalesce(a, b)` or a union.
 
-use arrow::datatypes::DataType::{Date32, Duration, Interval, Timestamp};
+use arrow::datatypes::DataType::{Date32, Duration, Interval, Time32, Time64, Timestamp};
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, ExprSchemable};
@@ -33,11 +33,16 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
     let (float, time, span) = (widest_float(&kinds), finest_time(&kinds), finest_span(&kinds));
     let gives_number = purpose == Purpose::Compute && kinds.iter().any(DataType::is_numeric);
     let has_duration = kinds.iter().any(|kind| matches!(kind, Duration(_)));
+    let mut clocks = kinds.iter().filter(|kind| matches!(kind, Time32(_) | Time64(_)));
+    let mixes_clocks = clocks.next().is_some_and(|first| clocks.any(|other| other != first));
     for ((peer, _), kind) in peers.iter_mut().zip(&kinds) {
         match (kind, float, &time) {
             (_, Some(float), _) if kind.is_decimal() => convert(peer, kind, float)?,
             (Timestamp(..) | Date32, _, Some(time)) => convert(peer, kind, time)?,
             (_, _, Some(time)) if kind.is_string() => convert(peer, kind, time)?,
+            (Time32(_) | Time64(_), ..) if mixes_clocks => {
+                convert(peer, kind, &Time64(TimeUnit::Nanosecond))?
+            }
             (Duration(_), ..) => convert(peer, kind, &Duration(span))?,
             (Interval(_), ..) if purpose == Purpose::Compare => {
                 **peer = to_duration(peer, span, Months::ThirtyDays);

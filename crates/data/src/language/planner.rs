@@ -50,9 +50,17 @@ pub fn unwound(panic: Box<dyn Any + Send>) -> DataFusionError {
 struct Hooks;
 
 impl TypePlanner for Hooks {
-    /// Nanoseconds, which are DataFusion's default, reach only from 1677 to 2262.
+    /// Nanoseconds, which are DataFusion's default, reach only from 1677 to 2262, and few engines
+    /// read them.
     fn plan_type_field(&self, kind: &ast::DataType) -> Result<Option<FieldRef>> {
-        let ast::DataType::Timestamp(digits, zone) = kind else { return Ok(None) };
+        let planned = |kind| Ok(Some(Field::new("", kind, true).into()));
+        let (digits, zone) = match kind {
+            ast::DataType::Timestamp(digits, zone) => (digits, zone),
+            ast::DataType::Time(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+                return planned(DataType::Time64(TimeUnit::Microsecond));
+            }
+            _ => return Ok(None),
+        };
         let unit = match digits {
             Some(0) => TimeUnit::Second,
             Some(3) => TimeUnit::Millisecond,
@@ -61,7 +69,7 @@ impl TypePlanner for Hooks {
             Some(_) => return Ok(None),
         };
         let is_zoned = matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone);
-        Ok(Some(Field::new("", timestamp(unit, is_zoned), true).into()))
+        planned(timestamp(unit, is_zoned))
     }
 }
 
