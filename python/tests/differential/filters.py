@@ -28,9 +28,10 @@ class Filter:
             op = chance.choice(connectives)
             sides = [cls.random(chance, columns, connectives, depth - 1) for _ in range(2)]
             return cls(op, tuple(sides[:1] if op == "NOT" else sides))
-        op = chance.choice([*COMPARISONS, "IN", "IN", "BETWEEN", "IS NULL"])
-        count = {"IN": chance.choice([2, 3, 30]), "BETWEEN": 2, "IS NULL": 0}.get(op, 1)
-        column = chance.choice(columns)
+        op = chance.choice([*COMPARISONS, "IN", "IN", "IN", "BETWEEN", "IS NULL"])
+        count = {"IN": chance.choice([2, 3, 5, 30]), "BETWEEN": 2, "IS NULL": 0}.get(op, 1)
+        # Text has the most ways to go wrong: in quoting, in printing and in bounds that are cut.
+        (column,) = chance.choices(columns, [4 if it.type == "string" else 1 for it in columns])
         return cls(op, (column, *chance.choices(column.values, k=count)))
 
     def sql(self, theirs=False):
