@@ -75,7 +75,10 @@ class Change(Way):
         return Grammar(chance, cls.columns).grow("change")
 
     def expected(self, case):
-        return self.changed(case.sql(theirs=True))
+        sql = case.sql(theirs=True)
+        # DuckDB cannot run this clause without its optimiser.
+        self.oracle.execute(f"PRAGMA {'enable' if 'BY SOURCE' in sql else 'disable'}_optimizer")
+        return self.changed(sql)
 
     def found(self, case):
         return self.in_transaction(lambda transaction: transaction.sql(case.sql()))
