@@ -39,6 +39,8 @@ plan first. Going back to float literals would have mended this too, and broken 
 Mending one form at a time left subqueries, `VALUES`, tuples and every function of lists. The first two are now mended as well. For the rest, and for whatever we have not thought of, the casts from a float to a decimal
 are counted before and after DataFusion's coercion, and a statement that has gained one is refused.
 
+These rewrites have since become one pass, which [one-planner.md](one-planner.md) describes.
+
 ## What the checks found
 
 - 1,186 random statements (nulls, correlated subqueries, merges of up to four clauses) were run beside DuckDB 1.5.5. One differed:

@@ -72,6 +72,8 @@ def compare(way, case):
             return "unanswered", str(expected).splitlines()[0]
         case collections.Counter(), ll.InvalidInputError():
             return "refused", str(found)
+        case collections.Counter(), duckdb.ConversionException() if MISTYPED.match(str(found)):
+            return "refused", str(found)
         case (Exception(), _) | (_, Exception()):
             return "differed", f"here:      {found!r:.300}\nin DuckDB: {expected!r:.300}"
     extra, missing = list((found - expected).elements()), list((expected - found).elements())
