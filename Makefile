@@ -1,4 +1,4 @@
-# Needs Rust 1.95, a C compiler and Python 3.11 or later; for the tests also Go, Java 17 and Maven.
+# Needs Rust 1.95, a C compiler and Python 3.11 or later; for the tests also Go 1.24, Java 17 and Maven.
 # Every target sets up the rest.
 PYTHON ?= python3
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
@@ -10,7 +10,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
 .PHONY: build demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines browser develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
-.PHONY: check-faces check-trim check-corvid check-newcomers check-crowds
+.PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling
 .NOTPARALLEL:
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -108,6 +108,11 @@ check-faces: build
 check-newcomers: build
 	.venv/bin/python -m checks lake --newcomers 3 --merge-keys 20000 --multi-table 0.2 $(ARGS)
 
+check-meddling: build
+	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
+	.venv/bin/python -m checks lake --keepers 2 --cold 2 --couriers 2 --historians 2 --doubters 4 --order-by-process \
+		--sql 1 --movers 1 --engines 1 --bulk 3000 --maintainers 1 --retention 45 --seconds 240 --faults meddling $(ARGS)
+
 check-crowds: build
 	.venv/bin/python -m checks lake --nodes 3 --crowd 375 --stragglers 2 --streams 100 --rate 200 --sustain \
 		--thorough 0.03 --via auto --seconds 0 --calm 50 --freeze 35 --faults freeze_store,long_outage $(ARGS)
@@ -127,6 +132,7 @@ check-unsafe: build
 check-bundle:
 	rm -rf dist/checks
 	$(PYTHON) -m pip install --constraint python/requirements-dev.txt --target dist/checks . numpy pyiceberg
+	-cp /usr/lib/*/faketime/libfaketimeMT.so.1 dist/checks
 
 ## A debug build in .tools, apart from .venv. Building the tests too gives every crate the features
 ## that `cargo test` asks for, so that DataFusion is compiled once.

@@ -3,6 +3,7 @@ import signal
 import sys
 
 from .lake import commands as lake
+from .rig import commands as rig
 from .store import commands as store
 
 
@@ -21,6 +22,7 @@ def main():
 
     store.add_commands(command)
     lake.add_commands(command)
+    rig.add_commands(command)
     options = parser.parse_args()
     # Unwinding stops the children and unmounts their disks.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))

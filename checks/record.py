@@ -57,12 +57,16 @@ class Recorder:
 
 
 def load(folders):
-    """Every event under the folders, oldest first. A kill may have torn a file's last line."""
+    """Every event under the folders, oldest first. A kill may have torn a file's last line.
+
+    Each gets a `by`: the file of the process that noted it, as FOLDER/NAME-RANDOM.
+    """
     events = []
     for folder in folders:
         for path in Path(folder).rglob("*.jsonl"):
             with path.open() as lines:
-                events += (json.loads(line) for line in lines if line.endswith("\n"))
+                by = {"by": str(path.with_suffix(""))}
+                events += (json.loads(line) | by for line in lines if line.endswith("\n"))
     return sorted(events, key=lambda event: event["at"])
 
 

@@ -62,4 +62,5 @@ made before any code. Its rules, as corrected since, are R1 to R11 of [the forma
 - [fuzzing.md](fuzzing.md): damaging objects behind their checksums.
 - [bad-input.md](bad-input.md): a newcomer's mistakes, which no check of the log would make, and what they found.
 - [black-box-check.md](black-box-check.md): checking the promises from outside, while cleanup destroys the evidence.
+- [meddling.md](meddling.md): wrong clocks, repeated requests, passing refusals and impostors, from a proxy that knows no protocol.
 - [benchmark.md](benchmark.md): a runner that neither measures itself nor flatters the system.

@@ -2,7 +2,7 @@
 
 import secrets
 from contextlib import contextmanager
-from functools import reduce
+from functools import partial, reduce
 from time import monotonic
 
 import ledgerline as ll
@@ -22,6 +22,17 @@ def new_tag():
 
 def failure(error):
     return {"error": type(error).__name__, "message": str(error)[:400]}
+
+
+def patiently(work):
+    """Tries again, for up to five minutes, while the store is unavailable."""
+    deadline = now() + 300
+    while True:
+        try:
+            return work()
+        except ll.UnavailableError:
+            if now() > deadline:
+                raise
 
 
 def send(target, tag, step, **token):
@@ -73,7 +84,8 @@ class Client:
         options = {key: place.keys[prefix + key] for key in ("access_key_id", "secret_access_key")}
         options |= {"endpoint": place.endpoints, "region": "us-east-1"}
         self.lake = ll.open(place.uri, options, via=via, timeout=timeout)
-        self.note, self.via, self.role, self._tables = recorder.note, via, role, {}
+        self.note = partial(recorder.note, handle=secrets.token_hex(4))
+        self.via, self.role, self._tables = via, role, {}
 
     def table(self, name):
         if name not in self._tables:
@@ -164,9 +176,12 @@ class Client:
         while monotonic() < deadline:
             try:
                 commit = self.lake.resolve(commit_id)
-            except (ll.UnavailableError, ll.CommitUnknownError):
+            except ll.UnavailableError:
                 sleep(1)
                 continue
+            except ll.LedgerlineError as error:
+                self.note("unresolved", attempt=attempt, **failure(error))
+                break
             if commit is None:
                 self.note("reply", attempt=attempt, outcome="refused", resolved=True)
                 return "refused"

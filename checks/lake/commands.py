@@ -25,6 +25,7 @@ def add_commands(command):
     whole, part = command("lake", run_whole), command("lake-load", run_load)
     set_up, finish = command("lake-setup", run_set_up), command("lake-finish", run_finish)
     shared.add_rig(whole, faults.STORE + faults.LAKE + faults.SERVERS, store_skew=2)
+    whole.epilog = f"More faults, for all of which `meddling` stands: {', '.join(faults.MEDDLING)}"
     whole.add_argument("--relays", type=int, default=2)
     whole.add_argument("--maintainers", type=int, default=0)
     whole.add_argument("--stragglers", type=int, default=0, help="readers' processes on slow links")
@@ -36,6 +37,7 @@ def add_commands(command):
     for parser in (whole, part, set_up):
         load.add_flags(parser)
     part.add_argument("--freeze", type=float, default=60, help="seconds that a zombie is frozen")
+    part.add_argument("--clocks", action="store_true", help="let `deal` set each client's clock")
     part.add_argument("--catalogs", help="URLs of `ledgerline iceberg`, for --engines")
     command("lake-client", run_client).add_argument("orders", type=json.loads)
     judge = command("lake-verify", run_verify)
@@ -70,7 +72,8 @@ def _starter(options, keys, folder, endpoints, stack):
 
     def start_all(kind, count):
         skewed = kind == "client" and "skew_client" in getattr(options, "faults", "")
-        return [start(kind, n, count, skewed and n % 3 == 1) for n in range(count)]
+        settable = kind == "client" and options.clocks
+        return [start(kind, n, count, settable or (skewed and n % 3 == 1)) for n in range(count)]
 
     return start_all
 
@@ -78,7 +81,9 @@ def _starter(options, keys, folder, endpoints, stack):
 def _clients(options, start, recorder):
     """The clients; the zombies; and the auditors, whom the rig never kills or freezes."""
     demands = {"rate": load.offered(options), "sustain": options.sustain}
-    recorder.note("load", site=options.site, faces=load.faces(options), **demands)
+    demands |= {"faces": load.faces(options), "notes": load.notes(options)}
+    demands |= {"order by process": options.order_by_process}
+    recorder.note("load", site=options.site, **demands)
     clients = start("client", options.processes) + start("engine", options.engines)
     clients += start("crowd", bool(options.crowd))
     auditors = start("auditor", 2 if load.keeps_notes(options) else 0)
@@ -88,14 +93,13 @@ def _clients(options, start, recorder):
 def _server(options, cluster, name, verb, skewable=False):
     """Starts a relay, a catalog or a maintainer, and gives the URL by which others reach it."""
     keys, address = cluster.keys, next(cluster.addresses)
-    url = f"http://{cluster.network.link('anyone', name, address)}"
-    env = {f"AWS_{key.upper()}": keys[key] for key in ("access_key_id", "secret_access_key")}
-    env |= {"AWS_ENDPOINT_URL": cluster.endpoints(name), "AWS_REGION": "us-east-1"}
+    url = f"http://{cluster.network.link('anyone', name, cluster.front(name, address))}"
+    env = tables.Place(options.lake, cluster.endpoints(name), keys).variables()
     tokens = ["--token", keys["secret_access_key"]]
     tokens += ["--read-token", keys["read_only_secret_access_key"]]
     command = [options.binary, "--lake", options.lake, verb, "--listen", address]
     command += {"relay": ["--advertise", url], "iceberg": tokens}.get(verb, [])
-    server = Process(name, command, cluster.folder, env, address, skewable)
+    server = Process(name, command, cluster.folder, env, address, skewable or cluster.meddled)
     cluster.callback(server.kill)
     return server.start(), url
 
@@ -125,6 +129,11 @@ def _await_zombies(undead, options, recorder):
             recorder.note("trouble", checker=checker, evidence=zombie.last_words())
 
 
+def _fault_names(options):
+    names = options.faults.replace("meddling", ",".join(faults.MEDDLING))
+    return names.replace(",", " ").split()
+
+
 def _under_faults(options, cluster, recorder):
     with ExitStack() as stack:
         (relays, servers), sites = _servers(options, cluster), ["east", "west"]
@@ -145,7 +154,7 @@ def _under_faults(options, cluster, recorder):
         if options.leap:
             dealer.run([], options.leap)
             dealer.leap()
-        dealer.run(options.faults.replace(",", " ").split(), options.seconds)
+        dealer.run(_fault_names(options), options.seconds)
         dealer.thaw_all()
         _await_zombies(undead, options, recorder)
         time.sleep(2 * options.calm)
@@ -156,6 +165,8 @@ def _under_faults(options, cluster, recorder):
 def run_whole(options):
     """Starts a store, servers and clients, deals them faults, and checks the record."""
     load.settle(options)
+    meddled = any(name in faults.MEDDLING for name in _fault_names(options))
+    options.clocks = "wrong_client_clock" in _fault_names(options)
     if options.leap and not FAKETIME:
         raise SystemExit("--leap needs libfaketime")
 
@@ -163,7 +174,7 @@ def run_whole(options):
         recorder, behind = record.Recorder(folder, "rig"), faults.LEAP_SECONDS * bool(options.leap)
         record.share_clock(folder / "clock")
         record.set_behind(behind)
-        with Cluster(options.binary, folder, options.nodes, "none", behind) as cluster:
+        with Cluster(options.binary, folder, options.nodes, "none", behind, meddled) as cluster:
             cluster.start()
             place = tables.Place(options.lake, cluster.endpoints("rig"), cluster.keys)
             tables.set_up(place, recorder, options)

@@ -65,6 +65,7 @@ class History:
         self._pair_attempts()
         self._place_writes()
         self._time_acknowledgements()
+        self._time_sendings()
 
     def _pair_attempts(self):
         # A reply from `resolve` comes later, and replaces the unknown.
@@ -92,6 +93,33 @@ class History:
                 for table, versions in self.writes[attempt["tag"]].versions.items():
                     times[table].append((attempt["reply"]["at"] + self.clock_error, min(versions)))
         self.acknowledged = {table: Highest(times[table]) for table in self.tables}
+
+    def _time_sendings(self):
+        sent = defaultdict(list)
+        for write in self.writes.values():
+            for table, versions in write.versions.items():
+                sent[table].append((min(versions), write.attempts[0]["at"]))
+        self._sent = {table: Highest(sent[table]) for table in self.tables}
+
+    def not_before(self, table, version):
+        """A true time before which the version cannot have been saved."""
+        return self._sent[table].before(version + 1)
+
+    def clocks_were_wrong(self):
+        names = {fault["name"] for fault in self.events["fault"]}
+        return any(name.startswith(("skew", "wrong", "leap")) for name in names)
+
+    def shut_out(self, event, began):
+        """Whether a fault made the whole bucket refuse the event's process during its call."""
+        folder, _, file = event.get("by", "").rpartition("/")
+        for spell in self.events["shut out"]:
+            own = (
+                spell["by"].rpartition("/")[0] == folder and file.rpartition("-")[0] == spell["who"]
+            )
+            during = began < spell["at"] + self.slack and spell["began"] < event["at"] + self.slack
+            if during and (own or spell["who"] is None):
+                return True
+        return False
 
     def _place_writes(self):
         """Finds the writes at each version: by what writers were told, and by the rows' tags."""

@@ -20,6 +20,7 @@ from .tables import BANKS, BUSY, COUNTERS, YARDS
 
 TIMEOUT = 30
 CALM = ["stream4", "stream5"]  # PyIceberg is slow, and elsewhere its rewrites nearly always lose
+BULKY = "stream2"
 
 
 @contextmanager
@@ -112,6 +113,17 @@ class EngineClient(Client):
         steps = {name: [["add", key, 1, amount]] for name, (key, amount) in amounts.items()}
         self._commit(drafts, began, {"tag": tag, "steps": steps, "token": {}, "saw": saw})
 
+    def add_to_many(self, name, low, count):
+        """Adds 1 to a range of rows. The property says that it replaces no other rows."""
+        tag, began, table = new_tag(), now(), self.load(name)
+        where, draft = rows.in_range(low, count), table.transaction()
+        old = Scan(table, where).to_arrow().sort_by("id")["n"].to_numpy()
+        with translated():
+            new = _frame(table, rows.keyed(tag, low, count, old + 1))
+            draft.overwrite(new, where, snapshot_properties={"ledgerline.replaces": "false"})
+        facts = {"tag": tag, "steps": {name: [["add", low, count, 1]]}, "token": {}}
+        self._commit({name: draft}, began, facts | {"saw": {name: version_of(table)}})
+
     def _commit(self, drafts, began, facts):
         """PyIceberg has no call for several tables, so its drafts are posted by hand."""
         changes = [
@@ -174,6 +186,23 @@ class EngineWriter(Actor):
         else:
             one, other = random.sample(BANKS, 2)
             self.client.add({one: (key, -amount), other: (0, amount)})
+
+
+class BulkWriter(Actor):
+    """Rewrites so many keys that they are stored apart from the commit's record."""
+
+    speaks = EngineClient
+
+    def __init__(self, place, recorder, options, number):
+        super().__init__(place, recorder, options, number)
+        self._native, self._filled = Client(place, recorder), False
+
+    def turn(self):
+        keys = [COUNTERS, self.options.bulk]
+        self._filled = self._filled or self._native.write(BULKY, ["put", *keys, 0]) == "saved"
+        if self._filled:
+            self.client.connect()
+            self.client.add_to_many(BULKY, *keys)
 
 
 class EngineAnalyst(Analyst):

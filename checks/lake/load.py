@@ -1,6 +1,20 @@
 """How much load there is, who makes it, and in which process."""
 
-from . import actors, crowds, keyed, lifecycle, newcomers, readers, sql, upkeep, zombies
+from . import (
+    actors,
+    crowds,
+    doubters,
+    historians,
+    keepers,
+    keyed,
+    lifecycle,
+    newcomers,
+    ordering,
+    readers,
+    sql,
+    upkeep,
+    zombies,
+)
 
 # Each has a small value, one for --corvid, and a meaning.
 SIZES = {
@@ -29,9 +43,15 @@ SIZES = {
         "clients that rename and drop tables; others reuse pins' names, stage, replay",
     ),
     "newcomers": (0, 0, "shufflers of names, and of keys; four times as many readers start cold"),
+    "keepers": (0, 0, "clients that change retention and grace behind frozen cleaners"),
+    "cold": (0, 0, "streams, and as many cleaners, that take a new handle for each call"),
+    "couriers": (0, 0, "writers to one table after another; twice as many take snapshots"),
+    "historians": (0, 0, "readers of the past of tables that they rename, swap and drop"),
+    "doubters": (0, 0, "callers who lose the store at each step of each kind of call"),
     "crowd": (0, 0, "readers in one process of one thread, each with its own handle"),
     "crowd_reads": (20, 20, "their reads a second"),
     "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
+    "bulk": (0, 0, "keys that one more such writer rewrites in each commit"),
     "retention": (15, 40, "seconds, for half of the tables; the others have an hour"),
     "grace": (10, 30, "seconds, likewise"),
     "via": ("auto:3,inbox:1,direct:1", "auto:48,inbox:1,direct:1", "how clients commit, by weight"),
@@ -51,6 +71,7 @@ def add_flags(parser):
     flag("--corvid", action="store_true", help="the full load, except for the sizes given")
     flag("--overload", action="store_true", help="far more than --corvid, with no --sustain")
     flag("--sustain", action="store_true", help="demand that the rate is saved, as --corvid does")
+    flag("--order-by-process", action="store_true", help="demand order across its handles too")
     for name, (small, full, meaning) in SIZES.items():
         explained = f"{meaning}: {small}, or {full} in full"
         flag(f"--{name.replace('_', '-')}", type=type(small), help=explained)
@@ -90,6 +111,12 @@ def faces(options):
     return ["python"] + ["sql"] * bool(options.sql) + ["iceberg"] * bool(options.engines)
 
 
+def notes(options):
+    """The kinds of event without which this site's part of a run shows nothing."""
+    counts = {"sought": options.keepers, "reread": options.historians, "outcome": options.doubters}
+    return [kind for kind, count in counts.items() if _mine(options, count)]
+
+
 def keeps_notes(options):
     """Notes cost a read of every commit, so only two sites take them, and only those clean."""
     return int(options.share.split("/")[0]) <= 2
@@ -108,6 +135,7 @@ def cast(options, kind):
         from . import iceberg  # only these need PyIceberg
 
         counts = dict.fromkeys([iceberg.EngineWriter, iceberg.EngineAnalyst], options.engines)
+        counts |= {iceberg.BulkWriter: int(options.bulk > 0)}
         return [(who, number) for who, count in counts.items() for number in range(count)]
     counts = _streams(options) | {
         actors.Merger: options.mergers,
@@ -123,6 +151,11 @@ def cast(options, kind):
     counts |= {lifecycle.Repinner: options.movers, actors.Sleeper: 4 * options.movers}
     counts |= dict.fromkeys([newcomers.Shuffler, newcomers.Archivist], options.newcomers)
     counts |= {newcomers.Newcomer: 4 * options.newcomers, keyed.Rekeyer: options.newcomers}
+    counts |= {keepers.Keeper: options.keepers, keepers.ColdStream: options.cold}
+    counts |= {ordering.Courier: options.couriers, ordering.Surveyor: 2 * options.couriers}
+    counts |= {historians.Historian: options.historians, doubters.Doubter: options.doubters}
     everyone = [(who, number) for who, count in counts.items() for number in _mine(options, count)]
     cleaners = options.cleaners // min(2, int(options.share.split("/")[1])) * keeps_notes(options)
+    cold = options.cold * keeps_notes(options)
+    everyone += [(keepers.ColdCleaner, number) for number in range(cold)]
     return everyone + [(upkeep.Cleaner, number) for number in range(cleaners)]

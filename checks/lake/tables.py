@@ -7,13 +7,12 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-import ledgerline as ll
 import pyarrow as pa
 
 from ..record import now
 from ..store.s3 import S3
 from . import rows
-from .client import Client
+from .client import Client, patiently
 
 SCHEMA = pa.schema([(column, pa.int64()) for column in rows.COLUMNS])
 HOT = ["stream0", "stream1"]  # merges and compactors race with the streams here
@@ -35,6 +34,15 @@ class Place:
     endpoints: str
     keys: dict
     catalogs: str = ""
+
+    def variables(self):
+        """The environment in which the `ledgerline` command reaches the store."""
+        keys = {f"AWS_{k.upper()}": self.keys[k] for k in ("access_key_id", "secret_access_key")}
+        return keys | {"AWS_ENDPOINT_URL": self.endpoints, "AWS_REGION": "us-east-1"}
+
+    def s3(self):
+        credentials = self.keys["access_key_id"], self.keys["secret_access_key"]
+        return S3(self.endpoints.split(",")[0], *credentials, timeout=30)
 
 
 def streams(count):
@@ -66,16 +74,6 @@ def set_up(place, recorder, options):
     _each(streams(options.tables) + BANKS + YARDS, create)
 
 
-def _patiently(work):
-    deadline = now() + 300
-    while True:
-        try:
-            return work()
-        except ll.UnavailableError:
-            if now() > deadline:
-                raise
-
-
 def finish(place, recorder):
     """From a new handle, once the load and the faults have stopped: can all be read and written?"""
     client = Client(place, recorder, via="direct", timeout=120)
@@ -100,15 +98,15 @@ def finish(place, recorder):
     def recorded(work):
         def run(name):
             with client.doing("finish", table=name):
-                _patiently(lambda: work(name))
+                patiently(lambda: work(name))
 
         return run
 
     _each(BUSY, recorded(last_write))
     with client.doing("finish"):
-        names = [name for name in _patiently(client.lake.tables) if not name.startswith("race")]
+        names = [name for name in patiently(client.lake.tables) if not name.startswith("race")]
         began = now()
-        snapshot = _patiently(lambda: client.lake.snapshot(names))
+        snapshot = patiently(lambda: client.lake.snapshot(names))
         client.note("snapshot", versions=snapshot.versions, began=began, how="last")
         _each(names, recorded(read_everything))
     _note_trimming(place, recorder)
@@ -116,9 +114,7 @@ def finish(place, recorder):
 
 def _note_trimming(place, recorder):
     """Looks in the bucket, at keys that docs/format.md names, for signs of a trimmed log."""
-    credentials = place.keys["access_key_id"], place.keys["secret_access_key"]
-    s3 = S3(place.endpoints.split(",")[0], *credentials, timeout=30)
-    home, floors = f"{place.uri.removeprefix('s3:/')}/lake", 0
+    s3, home, floors = place.s3(), f"{place.uri.removeprefix('s3:/')}/lake", 0
     while s3.request("GET", f"{home}/floor/{floors}")[0] == 200:
         floors += 1
     gone = s3.request("GET", f"{home}/log/1/{1:020}")[0] == 404

@@ -9,9 +9,11 @@ from . import rows
 from .history import Highest, History
 from .model import Model
 from .rate import WINDOW, Rate
+from .verify_time import dated, ordered, repeatable, unexpired, writable
 from .waits import Waits
 
 PASSING_ERRORS = {"UnavailableError", "CommitUnknownError"}
+UNPINNERS = {"unpin", "repinner", "shuffler", "keeper"}  # `unpin` takes several steps
 
 
 def saved(history):
@@ -327,6 +329,8 @@ def sound(history):
         allowed = PASSING_ERRORS | {"ExpiredError"}
         allowed |= {"NotFoundError"} if event["what"] in ("read", "unpin") else set()
         allowed |= {"ConflictError"} if event["what"] in ("namedstream", "zombie") else set()
+        allowed |= {"IndeterminateError"} if event["what"] in UNPINNERS else set()
+        allowed |= {"InvalidInputError"} if history.shut_out(event, event["began"]) else set()
         if event["what"] == "finish" or event["error"] not in allowed:
             yield str(event)
     for attempt in history.attempts:
@@ -335,8 +339,38 @@ def sound(history):
             continue
         if error == "AlreadyExistsError" and _replay_came_too_late(history, attempt):
             continue
+        if error == "InvalidInputError" and history.shut_out(attempt["reply"], attempt["began"]):
+            continue
         if error and error not in PASSING_ERRORS | {"ConflictError", "ExpiredError"}:
             yield str(history.writes[attempt["tag"]])
+
+
+def truthful(history):
+    """A call that is said to be saved is whole, and one that is said not to be has no effect."""
+    for event in history.events["outcome"]:
+        allowed = {"saved": [event["after"]], "not saved": [event["before"]]}
+        if event["forgettable"]:
+            allowed["IndeterminateError"] = [event["before"], event["after"]]
+        if event["found"] not in allowed.get(event["told"], []):
+            yield str(event)
+    attempts = {attempt["attempt"]: attempt for attempt in history.attempts}
+    for event in history.events["unresolved"]:
+        attempt = attempts[event["attempt"]]
+        spans = [history.tables[table] for table in attempt["steps"]]
+        horizon = min(max(span["retention"] - 60, span["grace"]) for span in spans)
+        excuses = {
+            "IndeterminateError": event["at"] - attempt["began"] + history.slack >= horizon,
+            "InvalidInputError": history.shut_out(event, attempt["began"]),
+        }
+        if not excuses.get(event["error"]):
+            yield f"`resolve` gave no answer: {event}, of {history.writes[attempt['tag']]}"
+
+
+def unrobbed(history):
+    """What a caller gives to an impostor is of no use at a real relay. Anyone may ping one."""
+    for event in history.events["meddled"]:
+        thefts = (what for what in event["counts"] if what.startswith("stolen"))
+        yield from (what for what in thefts if not what.endswith("/ping"))
 
 
 def sustained(history):
@@ -351,7 +385,8 @@ def timely(history):
 
 CHECKERS = [
     saved, receipts, once, named_writers, exact, conflicts, serializable, statements, lifecycles,
-    all_or_none, bank, fresh, times, kept, sound, sustained, timely,
+    all_or_none, bank, fresh, times, kept, sound, sustained, timely, ordered, repeatable, unexpired,
+    dated, writable, truthful, unrobbed,
 ]  # fmt: skip
 
 
@@ -370,6 +405,12 @@ def _doubts(history, trimmed):
     wanted = {face for load in history.events["load"] for face in load.get("faces", [])}
     for face in wanted - faces_that_saved(history.events["send"] + history.events["reply"]):
         yield f"nothing was saved through {face}"
+    for kind in {kind for load in history.events["load"] for kind in load.get("notes", [])}:
+        if not history.events[kind]:
+            yield f"the load was to note a `{kind}`, and never got that far"
+    meddled = history.events["meddled"]
+    for mode in {e["mode"] for e in meddled} - {e["mode"] for e in meddled if e["counts"]}:
+        yield f"the meddlers' `{mode}` met no request"
     if not history.last or not history.acks:
         yield "the record has no commits, or lacks `lake-setup` or `lake-finish`"
     for table, last in history.last.items():
@@ -406,6 +447,12 @@ def _figures(history):
     figures.update(history.rate.figures() | history.waits.figures())
     figures["steps in tables' lives"] = len(history.events["lifecycle"])
     figures["own writes read back"] = len(history.events["own write"])
+    for event in history.events["meddled"]:
+        figures.update({f"meddled: {what}": count for what, count in event["counts"].items()})
+    for event in history.events["outcome"]:
+        figures[f"doubts: {event.get('error', 'no error')}, {event['told']}"] += 1
+    figures["past states read again"] = len(history.events["reread"])
+    figures["things sought after frozen cleaners"] = len(history.events["sought"])
     figures["verified"] = len(history.events["verified"])
     return figures
 

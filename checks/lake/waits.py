@@ -20,7 +20,7 @@ class Waits:
             for call in history.events["asked"]
         ]
 
-    def _calm(self, start, end):
+    def calm(self, start, end):
         seconds = 0
         for began, ended in [*self._spells, (end, end)]:
             seconds += max(0, min(began, end) - start)
@@ -34,7 +34,7 @@ class Waits:
         for call, answer in self._calls:
             # `kept` judges an ExpiredError.
             refused = answer["error"] not in (None, "no answer", "ExpiredError")
-            if (took := self._calm(call["at"], answer["at"])) > call["within"]:
+            if (took := self.calm(call["at"], answer["at"])) > call["within"]:
                 yield f"{took:.0f} s of calm passed between {call} and {answer}"
             elif refused and self._undisturbed(call, answer):
                 yield f"no fault explains {answer}, to {call}"

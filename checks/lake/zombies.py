@@ -4,7 +4,6 @@ A zombie reaches the store through a proxy in its own process. At the chosen mom
 the whole process, with a request not yet delivered or a reply not yet read.
 """
 
-import http.client
 import itertools
 import os
 import random
@@ -15,10 +14,9 @@ import threading
 import time
 from dataclasses import replace
 from functools import partial
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from urllib.parse import urlsplit
 
 from . import actors, marks, readers, sql, upkeep
+from .gate import Gate
 
 # A call that retries a lot, or deletes many files, has more. It is frozen at its first ones only.
 MOMENTS = 32
@@ -29,17 +27,12 @@ CALLS = [
 MORE_CALLS = ["sql", "trim"]
 
 
-class Gate(ThreadingHTTPServer):
+class Freezer:
     """The moments are before and after each write, and after the first read that follows one."""
 
-    request_queue_size = 256
-
-    def __init__(self, endpoints, recorder, options):
-        super().__init__(("127.0.0.1", 0), _Forward)
-        self.upstream = [urlsplit(endpoint).netloc for endpoint in endpoints.split(",")]
+    def __init__(self, recorder, options):
         self._recorder, self._options, self._lock = recorder, options, threading.Lock()
         self.disarm()
-        threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def arm(self, moment, case, cleaning=(), only=""):
         """Counts the requests whose paths contain `only`. A cleaner names its tables."""
@@ -67,37 +60,6 @@ class Gate(ThreadingHTTPServer):
         alarm = subprocess.Popen([sys.executable, "-I", marks.__file__, *map(str, orders)])
         signal.pthread_kill(threading.get_ident(), signal.SIGSTOP)
         alarm.wait()
-
-    def handle_error(self, *_):
-        """The store, or a client that had given up, closed the connection."""
-
-
-class _Forward(BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-    disable_nagle_algorithm = True
-
-    def forward(self):
-        body = self.rfile.read(int(self.headers.get("content-length", 0)))
-        self.server.passing("before", self.command, self.path)
-        store = http.client.HTTPConnection(random.choice(self.server.upstream))
-        store.request(self.command, self.path, body, dict(self.headers))
-        reply = store.getresponse()
-        body = reply.read()
-        store.close()
-        self.server.passing("after", self.command, self.path)
-        self.send_response_only(reply.status)
-        for name, value in reply.getheaders():
-            if name.lower() not in ("transfer-encoding", "content-length", "connection"):
-                self.send_header(name, value)
-        length = reply.getheader("content-length", 0) if self.command == "HEAD" else len(body)
-        self.send_header("content-length", length)
-        self.end_headers()
-        self.wfile.write(body)
-
-    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
-
-    def log_message(self, *_):
-        pass
 
 
 def cases(options):
@@ -146,8 +108,8 @@ def _call(call, long, make, arm):
 
 
 def run(place, recorder, options, share):
-    gate = Gate(place.endpoints, recorder, options)
-    gated = replace(place, endpoints=f"http://127.0.0.1:{gate.server_port}")
+    freezer = Freezer(recorder, options)
+    gated = replace(place, endpoints=Gate(place.endpoints, freezer.passing).url)
     witness = actors.Actor(place, recorder, options).client
 
     def make(kind, via="direct"):
@@ -156,5 +118,5 @@ def run(place, recorder, options, share):
     time.sleep(random.uniform(0, options.freeze / 4))
     for moment, call, long in share:
         with witness.doing("zombie"):
-            _call(call, long, make, partial(gate.arm, moment, call))
-        gate.disarm()
+            _call(call, long, make, partial(freezer.arm, moment, call))
+        freezer.disarm()

@@ -8,6 +8,7 @@ import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
 
+from .meddling import start_meddler
 from .process import Process, free_addresses, go_tool, wait_until
 
 DISK_BYTES = 16 << 30
@@ -78,8 +79,10 @@ class Disk:
 
 
 class Cluster(ExitStack):
-    def __init__(self, binary, folder, size, profile, behind=0):
+    def __init__(self, binary, folder, size, profile, behind=0, meddled=False):
+        """With `meddled`, each server has a meddler before it, and a clock that can be set."""
         super().__init__()
+        self.meddled, self.meddlers = meddled, {}
         self.binary, self.folder, self._behind = binary, Path(folder), behind
         self.addresses = free_addresses()
         self._size, self._profile = size, profile
@@ -109,14 +112,23 @@ class Cluster(ExitStack):
         self.callback(disk.close)
         command = [self.binary, "store", "serve", "--dir", disk.data, "--listen", address, *flags]
         command += ["--peers", ",".join(peers), "--id", len(self.nodes) + 1, "--scrub-every", "3s"]
-        skewable = len(self.nodes) % 3 == 1 or self._behind
+        skewable = len(self.nodes) % 3 == 1 or self._behind or self.meddled
         node = Process(name, command, self.folder, self._env, address, skewable, self._behind)
         self.callback(node.kill)
         self.nodes.append(node.start())
+        self.front(name, address)
+
+    def front(self, name, address):
+        """Gives the address at which callers reach a server."""
+        if self.meddled:
+            self.meddlers[name] = next(self.addresses)
+            self.callback(start_meddler(name, self.meddlers[name], address, self.folder).kill)
+        return self.meddlers.get(name, address)
 
     def endpoints(self, party, delay=0):
         """The URLs by which a party reaches the store, which partitions can cut."""
-        links = (self.network.link(party, node.name, node.address, delay) for node in self.nodes)
+        fronts = {node.name: self.meddlers.get(node.name, node.address) for node in self.nodes}
+        links = (self.network.link(party, name, front, delay) for name, front in fronts.items())
         return ",".join(f"http://{link}" for link in links)
 
     def recovered(self):

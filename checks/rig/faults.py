@@ -1,13 +1,16 @@
 """The faults. Each is a method that does its harm, waits, and undoes it."""
 
+import itertools
 import random
 import signal
 import time
+from collections import defaultdict
 from time import monotonic
 
 from .. import record
+from . import meddling
 from .cluster import DISK_BYTES
-from .process import FAKETIME
+from .process import FAKETIME, wait_until
 
 STORE = [
     "kill_node", "freeze_node", "kill_all_nodes", "partition", "one_way_partition", "cut_one_link",
@@ -20,6 +23,11 @@ LAKE = [
     "cut_off_relay", "cut_off_clients", "skew_client", "lagging_listing", "frozen_listing",
 ]  # fmt: skip
 SERVERS = ["kill_server", "freeze_server", "stop_server"]
+CLOCKS = ["wrong_node_clock", "wrong_client_clock", "wrong_server_clock"]
+MEDDLING = [
+    *CLOCKS, "wrong_reply", "store_requests_twice", "calls_twice", "denials", "denials_everywhere",
+    "impostor",
+]  # fmt: skip
 LEAP_SECONDS = 570
 DRAIN_SECONDS = 60  # three times what docs/operations.md asks for
 
@@ -31,6 +39,7 @@ class Faults:
         self.recorder, self.options = recorder, options
         self.random = random.Random(options.seed)
         self.servers, self._frozen = list(servers), {}
+        self._errors = defaultdict(lambda: itertools.cycle(meddling.WRONG_BY))
 
     def run(self, names, seconds):
         """Deals the faults in shuffled rounds: the first round whole, and more until the time."""
@@ -55,7 +64,7 @@ class Faults:
     def _possible(self, name):
         if name in SERVERS and name != "stop_server" and not self.servers:
             return False
-        lacking = {"skew_node": not FAKETIME, "skew_client": not FAKETIME}
+        lacking = dict.fromkeys(["skew_node", "skew_client", *CLOCKS], not FAKETIME)
         lacking["full_disk"] = not all(disk.can_fill for disk in self.cluster.disks.values())
         if lacking.get(name):
             print(f"left out, for want of libfaketime or the right to mount: {name}")
@@ -318,3 +327,51 @@ class Faults:
             if process.clock:
                 process.skew(self.random.choice([-600, -90, -20, 20, 90, 600]))
         self._wait()
+
+    def _wrong_clock(self, kind, processes):
+        clock = self.random.choice(processes).clock
+        with meddling.wrong_clock(self.recorder, clock, next(self._errors[kind])):
+            self._wait(3 * self.options.spell)
+
+    def wrong_node_clock(self):
+        self._wrong_clock("node", self.nodes)
+
+    def wrong_client_clock(self):
+        self._wrong_clock("client", [client for client in self.clients if client.clock])
+
+    def wrong_server_clock(self):
+        self._wrong_clock("server", self.relays + self.servers)
+
+    def _meddlers(self, servers):
+        return [self.cluster.meddlers[server.name] for server in servers]
+
+    def wrong_reply(self):
+        """One reply at a time: four about the store's clock, and then one about any object."""
+        for key in ["/probes/"] * 4 + [""]:
+            [meddler] = self._meddlers([self.random.choice(self.nodes)])
+            seconds = self.random.choice([365 * 24 * meddling.HOUR, *meddling.WRONG_BY])
+            with meddling.wrong_reply(self.recorder, meddler, seconds, key):
+                self._wait()
+
+    def store_requests_twice(self):
+        with meddling.twice(self.recorder, self._meddlers(self.nodes), share=0.5):
+            self._wait(2 * self.options.spell)
+
+    def calls_twice(self):
+        """To relays and catalogs. It lasts longer, as an engine's large commits are few."""
+        with meddling.twice(self.recorder, self._meddlers(self.relays + self.servers)):
+            self._wait(5 * self.options.spell)
+
+    def denials(self):
+        with meddling.denials(self.recorder, self._meddlers([self.random.choice(self.nodes)])):
+            self._wait()
+
+    def denials_everywhere(self):
+        with meddling.denials_everywhere(self.recorder, self._meddlers(self.nodes)):
+            self._wait()
+
+    def impostor(self):
+        relay = self.random.choice(self.relays)
+        with meddling.impostor(self.recorder, *self._meddlers([relay])):
+            self._restart([relay], self._wait)
+            wait_until(relay.healthy, DRAIN_SECONDS)

@@ -12,7 +12,9 @@ from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
-FAKETIME = next(iter(glob.glob("/usr/lib*/**/faketime/libfaketimeMT.so.1")), None)
+# `make check-bundle` copies libfaketime, for machines that lack it.
+_PLACES = ["/usr/lib*/**/faketime", f"{ROOT}/dist/checks"]
+FAKETIME = next((path for at in _PLACES for path in glob.glob(f"{at}/libfaketimeMT.so.1")), None)
 _PR_SET_PDEATHSIG = 1
 _prctl = ctypes.CDLL(None).prctl
 
@@ -27,14 +29,7 @@ class Process:
         self._child = None
         if self.clock:
             self.skew(0)
-            self.env |= {
-                "LD_PRELOAD": FAKETIME,
-                "FAKETIME_TIMESTAMP_FILE": str(self.clock),
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-                "NO_FAKE_STAT": "1",
-            }
+            self.env |= clock_variables(self.clock)
 
     def start(self):
         with self.log.open("ab") as log:
@@ -69,9 +64,7 @@ class Process:
         self._child.send_signal(signal.SIGCONT)
 
     def skew(self, seconds):
-        draft = self.clock.with_suffix(".draft")
-        draft.write_text(f"{seconds - self.behind:+d}\n")
-        draft.replace(self.clock)
+        set_clock(self.clock, seconds - self.behind)
 
     def exit_code(self):
         """None while it runs, and also after `kill`."""
@@ -87,6 +80,24 @@ class Process:
                 return True
         except OSError:
             return False
+
+
+def clock_variables(clock):
+    """The environment of a process whose wall clock is off by what a file says."""
+    return {
+        "LD_PRELOAD": FAKETIME,
+        "FAKETIME_TIMESTAMP_FILE": str(clock),
+        "FAKETIME_CACHE_DURATION": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+        "NO_FAKE_STAT": "1",
+    }
+
+
+def set_clock(clock, seconds):
+    draft = clock.with_suffix(".draft")
+    draft.write_text(f"{seconds:+d}\n")
+    draft.replace(clock)
 
 
 def wait_until(condition, seconds):

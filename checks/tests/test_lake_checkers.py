@@ -5,6 +5,7 @@ import pytest
 
 from checks.lake import rows
 from checks.lake.verify import CHECKERS, verify
+from checks.lake.verify_time import APART, CLOSE
 
 SEED_A, SEED_B, TRANSFER, APPEND, NAMED, UNHEARD, LOSER = range(1, 8)
 
@@ -194,6 +195,111 @@ def unversioned_reply(record):
     record.find("read", how="latest").update(began=32, at=33)
 
 
+def follow(gap, cut, writer="one", learnt_by="writing", how="latest"):
+    """A handle appends to "b", some time after "one" wrote or read version 3 of "a"."""
+
+    def doctor(record):
+        record.find("reply", attempt=APPEND)["handle"] = "one" if learnt_by == "writing" else "two"
+        if learnt_by == "reading":
+            record.note("snapshot", 31, began=30, how="latest", versions={"a": 3}, handle="one")
+        record.commit(31 + gap, 9, b=(3, ["append", 1, 2], record.batch(9)))
+        record.find("send", tag=9)["handle"] = writer
+        record.find("snapshot", how="last")["versions"]["b"] = 3
+        record.note("snapshot", 39, began=29, how=how, versions=cut)
+
+    return doctor
+
+
+def under_a_wrong_clock(doctor):
+    return lambda record: (doctor(record), record.note("fault", 1, name="wrong_client_clock"))
+
+
+def two_handles(order_by_process):
+    def doctor(record):
+        follow(0.01, TORN, writer="two")(record)
+        record.find("reply", attempt=APPEND)["by"] = record.find("send", tag=9)["by"] = "here/one"
+        demands = {"sustain": False, "order by process": order_by_process}
+        record.note("load", 5, site="here", rate=1, **demands)
+
+    return doctor
+
+
+def race_of_writes(*cuts):
+    """Two appends overlap, and serializable readers see these cuts."""
+
+    def doctor(record):
+        follow(-0.5, {"a": 2, "b": 2}, writer="two")(record)
+        for a, b in cuts:
+            record.note("snapshot", 39, began=29, how="serializable", versions={"a": a, "b": b})
+
+    return doctor
+
+
+def reread(found):
+    return lambda record: record.note("reread", 5, question="t", expected=[1], found=found)
+
+
+def seek(found, *changes, since=20):
+    """A table begins with 2 s of retention. At 40 s, a version that was replaced is looked for."""
+
+    def doctor(record):
+        for at, spans in [(1, {"retention": 2, "grace": 2}), *changes]:
+            record.note("spans", at, began=at - 1, table="t", spans=spans)
+        facts = {"span": "retention", "since": since, "expected": [1], "found": found}
+        record.note("sought", 40, table="t", **facts)
+
+    return doctor
+
+
+def backdate(record):
+    """A slow clock dates a commit early, and the version before it then expires on that time."""
+    record.commit(700, 9, b=(3, ["append", 1, 2], record.batch(9)))
+    record.events.remove(record.find("reply", attempt=9))
+    record.find("version", table="b", version=3)["time"] = 30
+    record.find("snapshot", how="last")["versions"]["b"] = 3
+    record.fail(720, "ExpiredError", table="b", asked=2)
+
+
+def refuse_appends(seconds, fault=None):
+    def doctor(record):
+        for second in seconds:
+            record.send(second, second, {"a": [["append", 1, 1]]})
+            record.note(
+                "reply", second, attempt=second, outcome="refused", error="UnavailableError"
+            )
+        if fault:
+            record.note("fault", fault[0], name="outage")
+            record.note("healed", fault[1], thaw=0)
+
+    return doctor
+
+
+def tell(told, found, forgettable=False):
+    facts = {"before": {"new": None}, "after": {"new": [1]}, "found": {"new": found}}
+    facts |= {"forgettable": forgettable}
+    return lambda record: record.note("outcome", 5, told=told, **facts)
+
+
+def fail_to_resolve(at, error):
+    return lambda record: record.note("unresolved", at, attempt=UNHEARD, error=error)
+
+
+def deny(who, until):
+    """The bucket refuses a process from 60 s on, and client1's append fails at 71 s."""
+
+    def doctor(record):
+        refuse_append("InvalidInputError")(record)
+        record.find("reply", attempt=9)["by"] = "here/client1-ab"
+        record.note("shut out", until, began=60, who=who, by="here/rig-cd")
+
+    return doctor
+
+
+def meddle(counts):
+    return lambda record: record.note("meddled", 5, mode="impostor", counts=counts)
+
+
+RAISED, TORN = (19, {"retention": 3600}), {"a": 2, "b": 3}
 OPENING = {"a": digest((0, SEED_A, 10)), "b": digest((0, SEED_B, 10))}
 LAST, LATEST = {"how": "last"}, {"how": "latest"}
 DOCTORED = {
@@ -309,7 +415,47 @@ DOCTORED = {
         "the next batch came without the name": replay_after_a_transaction(unnamed=["a"]),
         "an unnamed append exists": refuse_append("AlreadyExistsError"),
         "a panic": refuse_append("PanicException"),
+        "denied for another's clock": deny("client2", until=80),
+        "denied after the denials": deny(None, until=65),
     },
+    "ordered": {
+        "without its handle's write": follow(0.01, TORN),
+        "without what its handle read": follow(0.01, TORN, learnt_by="reading"),
+        "without another handle's write": follow(CLOSE + 0.01, TORN, writer="two"),
+        "even with a wrong clock": under_a_wrong_clock(follow(APART + 0.01, TORN, writer="two")),
+        "its own, with a wrong clock": under_a_wrong_clock(follow(0.01, TORN)),
+        "in a serializable transaction": follow(0.01, TORN, how="serializable"),
+        "across a process's handles": two_handles(order_by_process=True),
+        "two orders": race_of_writes((3, 2), (2, 3)),
+    },
+    "repeatable": {"other rows": reread([99]), "an error": reread("NotFoundError()")},
+    "unexpired": {
+        "by the old retention": seek(None, RAISED),
+        "by the grace": seek(None, RAISED, (25, {"grace": 2})),
+        "by a retention that came later": seek(None, RAISED, (50, {"retention": 2})),
+        "other rows": seek([2]),
+        "by a commit's false time": backdate,
+        "missing from the history": lambda r: r.note("history", 60, table="a", oldest=2, wanted=0),
+    },
+    "dated": {
+        "an unanswered write is early": change("version", {"version": 5}, time=45),
+        "an unanswered write is late": change("version", {"version": 5}, time=7250),
+    },
+    "writable": {
+        "shut": refuse_appends(range(100, 140)),
+        "shut after a fault": refuse_appends(range(100, 190), fault=(100, 130)),
+    },
+    "truthful": {
+        "saved, and absent": tell("saved", None),
+        "saved, and half there": tell("saved", []),
+        "not saved, and there": tell("not saved", [1]),
+        "resolve cannot say": tell("CommitUnknownError", [1], forgettable=True),
+        "resolve is unknown again": fail_to_resolve(700, "CommitUnknownError"),
+        "forgotten within its grace": fail_to_resolve(90, "IndeterminateError"),
+        "resolve forgets too soon": tell("IndeterminateError", [1]),
+        "forgotten, and half there": tell("IndeterminateError", [], forgettable=True),
+    },
+    "unrobbed": {"a pass serves a thief": meddle({"stolen credentials accepted at /commit": 1})},
 }
 
 
@@ -320,6 +466,25 @@ HONEST = {
     "the next batch came with the name": replay_after_a_transaction(unnamed=["b"]),
     "one saw the other": watch_each_other(saw=1),
     "an engine's rewrite": rewrite("iceberg"),
+    "a snapshot with both writes": follow(0.01, {"a": 3, "b": 3}),
+    "a snapshot with the first write": follow(0.01, {"a": 3, "b": 2}),
+    "within the bound on clocks": under_a_wrong_clock(follow(1, TORN, writer="two")),
+    "two handles are two parties": two_handles(order_by_process=False),
+    "either of two overlapping writes": race_of_writes((2, 3), (2, 2), (3, 3)),
+    "the same rows again": reread([1]),
+    "kept by the new retention": seek([1], RAISED),
+    "expired by the only retention": seek(None),
+    "expired before the change": seek(None, RAISED, since=10),
+    "expired by a lowered retention": seek(None, RAISED, (30, {"retention": 2})),
+    "shut by a fault": refuse_appends(range(100, 140), fault=(100, 130)),
+    "saved, and whole": tell("saved", [1]),
+    "forgotten after its grace": fail_to_resolve(110, "IndeterminateError"),
+    "forgotten in due time": tell("IndeterminateError", [1], forgettable=True),
+    "not saved, and absent": tell("not saved", None),
+    "denied for its own clock": deny("client1", until=80),
+    "denied with everyone": deny(None, until=80),
+    "a short page of history": lambda r: r.note("history", 60, table="a", oldest=2, wanted=3),
+    "a thief in vain": meddle({"thefts tried": 1}),
     "a wait through a fault": call(98, 152),
     "a refusal in a fault": call(98, 128, "UnavailableError"),
     "a call that the end cut off": call(197, None),
@@ -342,6 +507,12 @@ def test_a_run_that_missed_its_aim_does_not_pass():
     assert verify(record.events).show() == 2
     record = Record()
     stream([], faults=[(0, 80)])(record)
+    assert verify(record.events).show() == 2
+    record = Record()
+    record.note("load", 5, site="here", rate=1, sustain=False, notes=["sought"])
+    assert verify(record.events).show() == 2
+    record = Record()
+    meddle({})(record)
     assert verify(record.events).show() == 2
 
 
