@@ -120,10 +120,24 @@ pub struct Hazards {
     pub blows_every: Option<Duration>,
     /// No freeze, stall or outage is longer.
     pub longest: Duration,
-    /// No clock is further off.
+    /// No process's clock is further off, unless it is the `wrong_clock`.
     pub skew: Duration,
+    /// What now and then tells a time that is so many seconds ahead.
+    pub wrong_clock: Option<(WrongClock, i64)>,
     /// Whether the store rounds its times down to a second.
     pub rounds_times: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WrongClock {
+    /// One of the store's three nodes, which dates the objects that it takes.
+    Node,
+    /// One reply of the store in five.
+    Reply,
+    /// Every reply of the store to one process.
+    Replies,
+    /// One process's machine.
+    Machine,
 }
 
 impl Plan {
@@ -173,12 +187,35 @@ impl Plan {
             plan.mergers = ways(4);
             plan.lengthen(dice);
         }
+        if dice.chance(0.15) {
+            plan.work.extend([Work::Alter; 3]);
+        }
+        if dice.chance(0.2) {
+            plan.add_wrong_clock(dice);
+        }
         if is_wide {
             plan.definers = ways(dice.one_of([1, 2, 3]));
             plan.padder = ways(dice.one_of([0, 0, 0, 1])).pop();
         }
         plan.hazards.expiries = dice.one_of([0.0, 0.0, 0.0, 0.01, 0.05]);
         plan
+    }
+
+    /// Stays within the faults that `docs/clocks.md` says are survived.
+    fn add_wrong_clock(&mut self, dice: &Dice) {
+        use WrongClock::{Machine, Node, Replies, Reply};
+        const YEAR: i64 = 365 * 86_400;
+        let clock = dice.one_of([Node, Reply, Replies, Machine]);
+        let error = match clock {
+            Node | Reply => dice.one_of([20, 600, 7200, YEAR]),
+            Replies | Machine => dice.one_of([7200, YEAR]),
+        } * dice.one_of([1, -1]);
+        self.hazards.wrong_clock = Some((clock, error));
+        if clock != Machine {
+            self.hazards.skew = self.hazards.skew.min(millis(300));
+            // Another engine's file has no date but the store's.
+            self.foreign_files *= f64::from(error > 0);
+        }
     }
 
     /// Adds a burst that takes one table past its 64th checkpoint, where a stretch of traces ends.
@@ -243,6 +280,7 @@ impl Hazards {
             blows_every: dice.chance(0.6).then(|| millis(dice.one_of([500, 2000]))),
             longest,
             skew: millis(dice.one_of([0, 300, 5_000, 600_000])),
+            wrong_clock: None,
             rounds_times: dice.chance(0.5),
         }
     }

@@ -9,6 +9,7 @@ use ledgerline_log::{Target, View};
 
 use super::Client;
 use super::draft::Draft;
+use crate::plan::seconds;
 use crate::rows::{self, ACCOUNTS, EVERY_KEY, GOODS, Row, Scan};
 
 impl Client {
@@ -159,7 +160,10 @@ impl Client {
     pub(super) fn alter(&self, view: &View) -> Draft {
         let mut draft = Draft::after(view, Operation::Alter, None);
         let revision = view.definition.revision + 1;
-        let definition = Definition { revision, ..Definition::clone(&view.definition) };
+        let mut definition = Definition { revision, ..Definition::clone(&view.definition) };
+        let (dice, settings) = (&self.world.dice, &self.world.plan.settings);
+        definition.retention = dice.one_of([settings.retention, seconds(0), seconds(3600)]);
+        definition.grace = dice.one_of([settings.grace, seconds(2), seconds(3600)]);
         draft.change.definition = Some(Arc::new(definition));
         draft
     }

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Action, Error, Record, TableId, Time, Version};
+use ledgerline_format::{Definition, Error, LogId, Position, Segment, TableId, Time, Version};
 use ledgerline_log::Target;
 
+use super::truth::Commit;
 use super::{Evidence, Finding, require};
 use crate::history::Pin;
 use crate::world::Past;
@@ -18,7 +19,9 @@ impl Evidence<'_> {
     /// The earliest time at which a version may expire. Never, while it is a table's newest.
     pub(super) fn may_expire(&self, table: TableId, version: Version) -> Option<Time> {
         let next = self.truth.commit(table, version + 1).map(|next| next.mark.time);
-        Some(next.or(self.truth.dropped(table))? + self.plan.settings.retention - CLOCK_ERROR)
+        let definitions = self.truth.definitions(table, version + 1);
+        let retention = definitions.iter().map(|definition| definition.retention).min()?;
+        Some(next.or(self.truth.dropped(table))? + retention - CLOCK_ERROR)
     }
 
     /// Whether a table was dropped, and its retention was over, by `time`.
@@ -36,17 +39,47 @@ impl Evidence<'_> {
 
     /// When each fence of a table reached the store, and the oldest version that it retains.
     fn fences(&self, table: TableId, past: &Past) -> Vec<(Time, Version)> {
-        let mut fences = Vec::new();
-        for segment in &self.truth.tables[&table].segments {
-            for record in &segment.records {
-                if let Record::Accepted { action: Action::Fence(fence), .. } = record {
-                    let life = &past.lives[&layout::segment(table.into(), segment.position)];
-                    fences.push((life.written, fence.oldest));
-                }
-            }
-        }
-        fences
+        let fences = self.truth.tables[&table].fences.iter();
+        fences.map(|(fence, at, _)| (written(past, table.into(), *at), fence.oldest)).collect()
     }
+}
+
+/// The true time at which a segment reached the store.
+fn written(past: &Past, log: LogId, position: Position) -> Time {
+    past.lives[&layout::segment(log, position)].written
+}
+
+/// A log that is dated ahead misdates every commit until that time comes.
+pub fn log_times(Evidence { truth, .. }: &Evidence, past: &Past) -> Finding {
+    let tables = truth.tables.iter().map(|(id, table)| (LogId::from(*id), &table.segments));
+    for (log, segments) in tables.chain([(LogId::Lake, &truth.lake)]) {
+        for Segment { position, time, .. } in segments {
+            let ahead = time.since(written(past, log, *position));
+            require!(ahead <= CLOCK_ERROR, "{log:?} dates position {position} {ahead:?} ahead");
+        }
+    }
+    Ok(())
+}
+
+/// By the true time, a fence obeys the definition ahead of it in the log. So it shuts no writer out.
+pub fn fences(Evidence { truth, .. }: &Evidence, past: &Past) -> Finding {
+    for (&id, table) in &truth.tables {
+        let (mut stamp, mut oldest) = (Time::default(), 0);
+        for &(fence, position, ahead) in &table.fences {
+            let Some(version) = (ahead as Version).checked_sub(1) else { continue };
+            let Definition { retention, grace, .. } = truth.definitions(id, version)[0];
+            let at = written(past, id.into(), position);
+            let is_over = |commit: &Commit| commit.mark.time + *retention <= at + CLOCK_ERROR;
+            require!(
+                (fence.stamp <= stamp || fence.stamp + *grace <= at)
+                    && (fence.oldest <= oldest
+                        || truth.commit(id, fence.oldest).is_some_and(is_over)),
+                "{id} took {fence:?} at {at:?}, with a retention of {retention:?} and a grace of {grace:?}"
+            );
+            (stamp, oldest) = (stamp.max(fence.stamp), oldest.max(fence.oldest));
+        }
+    }
+    Ok(())
 }
 
 /// Retention runs from a commit's date, so an early date would cut it short unseen.
@@ -91,11 +124,12 @@ pub fn files(evidence: &Evidence, past: &Past) -> Finding {
     }
     for (table, key, began) in &history.uploads {
         let Some(deleted) = past.lives.get(key).and_then(|life| life.deleted) else { continue };
+        let grace = truth.definitions(*table, 0).iter().map(|definition| definition.grace).min();
         require!(
             committed.contains(key.as_str())
                 || sets.contains(key)
                 || truth.dropped(*table).is_some()
-                || *began + plan.settings.grace <= deleted,
+                || *began + grace.unwrap_or(plan.settings.grace) <= deleted,
             "{key} was deleted {:?} after it began, within its grace period",
             deleted.since(*began)
         );

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_format::{
-    Action, Change, FileId, Floor, LogId, Mark, Naming, Operation, Position, Record, RequestId,
-    Ruling, Segment, TableId, Time, TxnId, Version, codec, layout,
+    Action, Change, Definition, Fence, FileId, Floor, LogId, Mark, Naming, Operation, Position,
+    Record, RequestId, Ruling, Segment, TableId, Time, TxnId, Version, codec, layout,
 };
 
 use super::verdicts::{Verdicts, verdicts_in};
@@ -43,6 +43,8 @@ pub struct Table {
     pub parts: Vec<(TxnId, Option<Ruling>)>,
     /// The claims of named writers, each with the number of commits ahead of it.
     pub claims: Vec<(String, u64, usize)>,
+    /// The fences, each with its position and the number of commits ahead of it.
+    pub fences: Vec<(Fence, Position, usize)>,
     next_file: FileId,
 }
 
@@ -85,6 +87,15 @@ impl Truth {
 
     pub fn commits(&self) -> impl Iterator<Item = (TableId, &Commit)> {
         self.tables.iter().flat_map(|(&id, table)| table.commits.iter().map(move |c| (id, c)))
+    }
+
+    /// The definition in force at a version, and then those that followed it.
+    pub fn definitions(&self, table: TableId, version: Version) -> Vec<&Definition> {
+        let commits = self.commits_of(table);
+        let is_in_force =
+            |it: &Commit| it.mark.version <= version && it.change.definition.is_some();
+        let first = commits.iter().rposition(is_in_force).unwrap_or(0);
+        commits[first..].iter().filter_map(|commit| commit.change.definition.as_deref()).collect()
     }
 
     /// When a table was dropped, by the time of that commit.
@@ -133,8 +144,8 @@ impl Table {
     fn new(id: TableId, segments: Vec<Segment>, lake_log: &Verdicts, history: &History) -> Self {
         let mut table = Self::default();
         let mut is_held_up = false;
-        let records = segments.iter().flat_map(|s| s.records.iter().map(|record| (s.time, record)));
-        for (mut time, record) in records {
+        let records = segments.iter().flat_map(|s| s.records.iter().map(move |record| (s, record)));
+        for (&Segment { mut time, position, .. }, record) in records {
             let Record::Accepted { id: request, action, part, time: own } = record else {
                 continue;
             };
@@ -162,6 +173,7 @@ impl Table {
                     table.commit(id, *request, &append, (time, lake), history);
                 }
                 Action::Change(change) => table.commit(id, *request, change, (time, lake), history),
+                Action::Fence(fence) => table.fences.push((*fence, position, ahead)),
                 Action::Nothing => drop(table.only_read.insert(*request, ahead)),
                 Action::Claim { name, epoch } => table.claims.push((name.clone(), *epoch, ahead)),
                 _ => {}

@@ -31,6 +31,21 @@ use crate::plan::{FIRST_WIDE_SEED, Plan, seconds};
 /// When every run begins, by the store's clock.
 const DAWN: Time = Time(1_800_000_000_000_000);
 
+/// How far ahead a clock is for a while, in seconds, and until when.
+#[derive(Debug, Default)]
+pub struct ClockError(Mutex<Option<(i64, Instant)>>);
+
+impl ClockError {
+    fn set(&self, seconds: i64, span: Duration) {
+        *self.0.lock() = Some((seconds, Instant::now() + span));
+    }
+
+    fn micros(&self) -> i64 {
+        let error = self.0.lock().filter(|(_, until)| Instant::now() < *until);
+        error.map_or(0, |(seconds, _)| seconds * 1_000_000)
+    }
+}
+
 pub struct World {
     pub plan: Plan,
     pub dice: Dice,

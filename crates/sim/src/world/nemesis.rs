@@ -7,6 +7,7 @@ use ledgerline_bucket::testing::{Faults, Listing};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::World;
+use crate::plan::WrongClock;
 
 /// Lets faults strike from now on.
 pub fn unleash(world: &World) {
@@ -18,6 +19,7 @@ pub fn unleash(world: &World) {
 pub async fn rage(world: &World) {
     for &(burst, lull) in &world.plan.rounds {
         let end = Instant::now() + burst;
+        upset_clocks(world);
         while let Some(every) = world.plan.hazards.blows_every {
             let next = Instant::now() + every.mul_f64(world.dice.one_of([0.2, 1.0, 1.8]));
             if next >= end {
@@ -42,6 +44,16 @@ pub async fn rage(world: &World) {
 /// How long after the storm a fault may still be felt.
 pub fn aftermath(world: &World) -> Duration {
     world.plan.hazards.longest.max(world.plan.hazards.bucket.late_by)
+}
+
+fn upset_clocks(world: &World) {
+    if let Some((WrongClock::Node, seconds)) = world.plan.hazards.wrong_clock {
+        let span = world.fault_span();
+        world.trace(format_args!("a node of the store is {seconds} s ahead, for {span:?}"));
+        world.count("fault: a node's clock wrong");
+        world.store.node_error.set(seconds, span);
+    }
+    world.living().iter().for_each(|process| process.risk_wrong_clock());
 }
 
 fn strike(world: &World) {

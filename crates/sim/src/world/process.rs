@@ -21,9 +21,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use super::World;
+use super::{ClockError, World};
 use crate::check::Checker;
-use crate::plan::millis;
+use crate::plan::{WrongClock, millis};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -60,6 +60,9 @@ pub struct Process {
     number: u64,
     /// Microseconds by which its wall clock is ahead.
     skew: AtomicI64,
+    /// A far greater error of that clock, and one in the dates that the store tells it.
+    machine_error: ClockError,
+    replies_error: ClockError,
 }
 
 impl Process {
@@ -80,8 +83,11 @@ impl Process {
             has_served: AtomicBool::default(),
             number: world.next_number(),
             skew: AtomicI64::default(),
+            machine_error: ClockError::default(),
+            replies_error: ClockError::default(),
         });
         process.set_clock();
+        process.risk_wrong_clock();
         process.trace(format_args!("starts as {role:?}"));
         world.processes.lock().push(process.clone());
         process
@@ -107,7 +113,8 @@ impl Process {
 
     fn objects(self: &Arc<Self>) -> Objects {
         let (me, settings) = (self.clone(), &self.world.plan.settings);
-        let clock = move || Time(me.world.now().0 + me.skew.load(Relaxed));
+        let clock =
+            move || Time(me.world.now().0 + me.skew.load(Relaxed) + me.machine_error.micros());
         let policy = Policy { patience: settings.patience, hedge: settings.hedge };
         Objects::new(self.clone(), Env::seeded(self.world.dice.bits(), clock), policy)
     }
@@ -131,6 +138,32 @@ impl Process {
     pub fn set_clock(&self) {
         let most = self.world.plan.hazards.skew.as_micros() as u64;
         self.skew.store(self.world.dice.within(0..2 * most) as i64 - most as i64, Relaxed);
+    }
+
+    /// May make it the victim of the plan's wrong clock, for a while.
+    pub fn risk_wrong_clock(&self) {
+        let (error, seconds, what) = match self.world.plan.hazards.wrong_clock {
+            Some((WrongClock::Machine, by)) => (&self.machine_error, by, "fault: clock far off"),
+            Some((WrongClock::Replies, by)) => (&self.replies_error, by, "fault: every date wrong"),
+            _ => return,
+        };
+        if self.world.strikes(0.4) {
+            let span = self.world.fault_span();
+            self.trace(format_args!("{what}, by {seconds} s for {span:?}"));
+            self.world.count(what);
+            error.set(seconds, span);
+        }
+    }
+
+    /// Microseconds by which the date in a reply to it is ahead.
+    fn reply_error(&self) -> i64 {
+        match self.world.plan.hazards.wrong_clock {
+            Some((WrongClock::Reply, seconds)) if self.world.strikes(0.2) => {
+                self.world.count("fault: one date wrong");
+                seconds * 1_000_000
+            }
+            _ => self.replies_error.micros(),
+        }
     }
 
     /// Ends it. Requests that have left it may still arrive.
@@ -232,7 +265,8 @@ impl Process {
 #[async_trait]
 impl Bucket for Process {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
-        let found = self.pass(Verb::Get, key, self.world.bucket.get(key, range)).await?;
+        let mut found = self.pass(Verb::Get, key, self.world.bucket.get(key, range)).await?;
+        found.iter_mut().for_each(|object| object.modified.0 += self.reply_error());
         // Of all that lies beside the roots, only a trace has the number 1.
         if matches!(self.role, Role::Writer(_))
             && key.contains("/checkpoints/")

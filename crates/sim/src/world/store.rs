@@ -8,7 +8,9 @@ use bytes::Bytes;
 use ledgerline_bucket::{Bucket, Creation, Env, Failure, Listed, Memory, Object};
 use ledgerline_format::Time;
 use parking_lot::{Mutex, MutexGuard};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::ClockError;
 
 /// The life of one key.
 #[derive(Debug)]
@@ -33,13 +35,18 @@ pub struct Store {
     env: Env,
     objects: Memory,
     past: Mutex<Past>,
+    /// That of the one node in three that may have a wrong clock.
+    pub node_error: ClockError,
+    /// Microseconds by which each object that it took is dated ahead.
+    misdated: Mutex<BTreeMap<String, i64>>,
 }
 
 impl Store {
     pub fn new(env: Env, rounds_times: bool) -> Self {
         let (exact, unit) = (env.clone(), if rounds_times { 1_000_000 } else { 1 });
         let objects = Memory::new(Env::seeded(0, move || Time(exact.now().0 / unit * unit)));
-        Self { env, objects, past: Mutex::default() }
+        let (past, node_error, misdated) = Default::default();
+        Self { env, objects, past, node_error, misdated }
     }
 
     pub fn past(&self) -> MutexGuard<'_, Past> {
@@ -52,7 +59,14 @@ impl Store {
         *digest = xxh3_64_with_seed(bytes, *digest);
     }
 
+    fn misdate(&self, key: &str, modified: &mut Time) {
+        modified.0 += self.misdated.lock().get(key).unwrap_or(&0);
+    }
+
     fn wrote(&self, key: &str, first: Bytes) {
+        if xxh3_64(key.as_bytes()).is_multiple_of(3) {
+            self.misdated.lock().insert(key.to_owned(), self.node_error.micros());
+        }
         let life = Life { first, written: self.env.now(), deleted: None, reborn: false };
         let mut past = self.past();
         let life = past.lives.entry(key.to_owned()).or_insert(life);
@@ -64,7 +78,9 @@ impl Store {
 impl Bucket for Store {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
         self.witness(key, &[]);
-        self.objects.get(key, range).await
+        let mut found = self.objects.get(key, range).await?;
+        found.iter_mut().for_each(|object| self.misdate(key, &mut object.modified));
+        Ok(found)
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
@@ -94,6 +110,8 @@ impl Bucket for Store {
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
         self.witness(prefix, &[]);
-        self.objects.list(prefix, after).await
+        let mut page = self.objects.list(prefix, after).await?;
+        page.iter_mut().for_each(|found| self.misdate(&found.key, &mut found.modified));
+        Ok(page)
     }
 }
