@@ -33,6 +33,10 @@ Option 1 trades this for misdating the commits of every slow client. A client wh
 **Wrong guess.** Reading again every 5 s while unsure seemed to make the old rule for disputes needless. It made it worse: a relay that had just read the clock ignored
 a writer's later date for those 5 s, and refused the writer as being ahead. An existing test caught it. The first dispute is now heard at once, and only repeated ones wait.
 
+**What the simulation found.** Once it gave wrong clocks to nodes, replies and machines, and checked segments' dates against the true time, 3 of 5,000 seeds failed, by two
+bugs in the new code. A process that had been unsure for an hour read the clock only every few minutes, and so refused commits long after the fault had ended: now a commit that
+cannot be dated asks again after 5 s. And an old reading that outlived a slower one was carried forward to the wrong instant, which dated a segment 2.008 s ahead.
+
 ## The fence
 
 **Options.**

@@ -79,8 +79,8 @@ impl Reading {
             && other.now().since(self.now()) <= self.doubt + ERROR
     }
 
-    fn has_jumped(&self, wall: Time) -> bool {
-        let expected = self.wall + self.at.elapsed();
+    fn has_jumped(&self, wall: Time, at: Instant) -> bool {
+        let expected = self.wall + (at - self.at);
         wall.since(expected).max(expected.since(wall)) > JUMP
     }
 }
@@ -111,7 +111,7 @@ impl Clock {
             was_disputed: earlier.is_some_and(|it| it.is_disputed),
         };
         let Some(Self { reading: old, rift, is_disputed, .. }) = earlier else { return clock };
-        let (fits, has_jumped) = (new.overlaps(&old), old.has_jumped(new.wall));
+        let (fits, has_jumped) = (new.overlaps(&old), old.has_jumped(new.wall, new.at));
         if fits && rift.is_none() && !old.is_slow() {
             // The steady clock sides with the store, however far the wall clock has gone.
             clock.rift = None;
@@ -120,7 +120,8 @@ impl Clock {
         let stands =
             if fits { old.doubt < new.doubt && !is_disputed } else { clock.rift.is_some() };
         if stands && !has_jumped {
-            clock.reading = Reading { store: old.now(), doubt: old.doubt, ..new };
+            clock.reading =
+                Reading { store: old.store + (new.at - old.at), doubt: old.doubt, ..new };
         }
         clock
     }
@@ -145,6 +146,11 @@ impl Clock {
         self.rift.zip(self.unsure_since)
     }
 
+    /// Whether a commit that it cannot date is worth another reading.
+    pub fn is_old(&self) -> bool {
+        self.reading.at.elapsed() > SHORTEST_LIFETIME
+    }
+
     /// Takes note of a time that has passed by someone else's clock. Nothing else shows that both
     /// of this machine's clocks stood still, as they may while it is suspended.
     pub fn hear_of(&mut self, time: Time) {
@@ -160,7 +166,7 @@ impl Clock {
             Some(since) => (since.elapsed() / 8).clamp(SHORTEST_LIFETIME, LONGEST_LIFETIME),
             None => LONGEST_LIFETIME,
         };
-        self.reading.has_jumped(wall) || self.reading.at.elapsed() > lifetime
+        self.reading.has_jumped(wall, Instant::now()) || self.reading.at.elapsed() > lifetime
     }
 }
 
@@ -175,5 +181,16 @@ mod tests {
         let clock = Clock::new(Reading::new(sent, modified + freeze, modified), None);
         assert!(clock.now() <= modified + freeze);
         assert!(clock.now_or_later() >= modified + freeze);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_for_other_readings_does_not_move_the_time() {
+        let (began, second) = (Instant::now(), Duration::from_secs(1));
+        let truth = || Time(0) + began.elapsed();
+        let first = Clock::new(Reading::new(began, truth(), truth()), None);
+        tokio::time::advance(second * 2).await;
+        let slow = Reading::new(began, truth(), truth());
+        tokio::time::advance(second / 4).await;
+        assert_eq!(Clock::new(slow, Some(first)).now(), truth());
     }
 }

@@ -105,6 +105,19 @@ async fn a_store_that_is_far_ahead_for_a_while_only_delays_commits() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn commits_go_on_within_seconds_of_the_end_of_a_long_fault() {
+    let (objects, bucket, ..) = process();
+    bucket.script(|_, _| Some(Fault::Misdated(YEAR)));
+    for _ in 0..2 {
+        sleep(DAY).await;
+        objects.prepare_to_stamp().await.unwrap();
+    }
+    bucket.script(|_, _| None);
+    sleep(CLOSE * 3).await;
+    objects.prepare_to_date().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_clock_that_is_far_off_dates_commits_only_if_it_was_right_before() {
     let (objects, _, store, skew) = process();
     skew.store(YEAR, Relaxed);

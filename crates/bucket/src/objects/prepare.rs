@@ -32,11 +32,11 @@ impl Objects {
         loop {
             let Some(clock) = *self.clock.lock() else { return Ok(()) };
             match clock.rift() {
-                Some((apart, since)) if since.elapsed() > patience => return Err(rift(apart)),
-                Some(_) => {
-                    self.pause(Duration::from_secs(1)).await;
-                    self.prepare_to_stamp().await?;
+                Some(_) if clock.is_old() && began.elapsed() <= patience => {
+                    self.set_clock_if(Clock::is_old).await?;
                 }
+                Some((apart, since)) if since.elapsed() > patience => return Err(rift(apart)),
+                Some(_) => self.pause(Duration::from_secs(1)).await,
                 None if !clock.is_vague() => return Ok(()),
                 None if began.elapsed() > patience => return Err(too_slow()),
                 None => self.set_clock_if(Clock::is_vague).await?,

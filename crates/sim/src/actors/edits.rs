@@ -162,8 +162,8 @@ impl Client {
         let revision = view.definition.revision + 1;
         let mut definition = Definition { revision, ..Definition::clone(&view.definition) };
         let (dice, settings) = (&self.world.dice, &self.world.plan.settings);
-        definition.retention = dice.one_of([settings.retention, seconds(0), seconds(3600)]);
-        definition.grace = dice.one_of([settings.grace, seconds(2), seconds(3600)]);
+        definition.retention = dice.one_of([settings.retention, seconds(0), seconds(300)]);
+        definition.grace = dice.one_of([settings.grace, seconds(2), seconds(300)]);
         draft.change.definition = Some(Arc::new(definition));
         draft
     }
