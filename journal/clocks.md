@@ -36,6 +36,7 @@ a writer's later date for those 5 s, and refused the writer as being ahead. An e
 **What the simulation found.** Once it gave wrong clocks to nodes, replies and machines, and checked segments' dates against the true time, 3 of 5,000 seeds failed, by two
 bugs in the new code. A process that had been unsure for an hour read the clock only every few minutes, and so refused commits long after the fault had ended: now a commit that
 cannot be dated asks again after 5 s. And an old reading that outlived a slower one was carried forward to the wrong instant, which dated a segment 2.008 s ahead.
+Later, a post that a node had dated a year ahead was never taken for abandoned, and so never erased. Cleanup now treats a date in the future as old, for posts and gists alone.
 
 ## The fence
 

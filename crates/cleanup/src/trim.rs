@@ -4,6 +4,7 @@
 //! else is so old, and it finishes the work of any cleaner that died.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_bucket::{Haste, Listed};
@@ -94,20 +95,26 @@ impl Sweep<'_> {
     async fn delete_stale_gist(&mut self, before: Time) -> Result<()> {
         let key = layout::gist(self.log.id());
         let gist = self.objects.get(&key, Some(0..1), Haste::Idle).await?;
-        let stale = gist.filter(|gist| gist.modified < before);
+        let stale = gist.filter(|gist| !self.dates_since(before).contains(&gist.modified));
         self.delete(Kind::Metadata, Vec::from_iter(stale.map(|_| (key, 0)))).await
+    }
+
+    /// The dates that spare a gist or a post. One in the future came from a wrong node, and would
+    /// keep erased values until that time. Nothing is lost if either object goes too soon.
+    fn dates_since(&self, start: Time) -> Range<Time> {
+        start..self.objects.now_or_later() + ABANDONED
     }
 
     /// Finds the posts that the log does not lead to.
     pub async fn sweep_inbox(&mut self, head: &Head, retained: Option<&Retained>) -> Result<()> {
-        let abandoned = self.now() - ABANDONED;
+        let recent = self.dates_since(self.now() - ABANDONED);
         let fate = |found: &Listed| {
             let lane = number(&found.key, 1).and_then(|lane| lane.try_into().ok());
             let Some((lane, slot)) = lane.zip(number(&found.key, 0)) else { return Fate::Stays };
             if retained.is_some_and(|retained| slot < retained.root.state.next_slot(lane)) {
                 // A writer with an old cursor filled it again.
                 Fate::Goes
-            } else if slot >= head.state.next_slot(lane) && found.modified < abandoned {
+            } else if slot >= head.state.next_slot(lane) && !recent.contains(&found.modified) {
                 // Nobody took it. A gap in its lane would hide later posts from a sweeper.
                 Fate::Blanked(codec::encode(&Post::default()))
             } else {
