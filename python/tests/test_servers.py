@@ -107,7 +107,7 @@ def frame(kind, body):
     return b"LDGL" + (crc ^ 0xFFFFFFFF).to_bytes(4, "little") + checked
 
 
-def sealed_post(url, relay_key, path, credential, call):
+def sealed_post(url, relay_key, path, call):
     """A relay's status and answer, by docs/commits.md and none of the project's code."""
     private = X25519PrivateKey.generate()
     my_key = private.public_key().public_bytes_raw()
@@ -120,34 +120,22 @@ def sealed_post(url, relay_key, path, credential, call):
     def seal(message, associated):
         return (nonce := os.urandom(12)) + sending.encrypt(nonce, message, associated)
 
-    ticket = my_key + seal(credential, path.encode())
+    ticket = my_key + seal(b"", path.encode())
     headers = {"authorization": f"Bearer {ticket.hex()}"}
     reply = requests.post(url + path, seal(call, ticket), headers=headers)
     return reply.status_code, receiving.decrypt(reply.content[:12], reply.content[12:], ticket)
 
 
-def test_the_key_in_the_list_of_relays_opens_lookups_and_nothing_else(words, folder):
-    find, announce = (
-        frame(b"c", b"\x81\xa4find\xa9shipments"),
-        frame(b"c", b"\x81\xa8announce\xa4lake"),
-    )
-
-    def post(path, key, call):
-        status, answer = sealed_post(server.url, relay, f"/v1/{path}", key.encode(), call)
-        return status, b"depot" in answer
-
+def test_whoever_can_only_read_the_list_of_relays_may_ping_them_and_no_more(words, folder):
+    announce = frame(b"c", b"\x81\xa8announce\xa4lake")
     with Server(*words("relay")) as server:
         server.wait_until_healthy()
-        roster = (folder / "lake/relays").read_bytes()
-        key = re.search(rb"[0-9a-f]{32}", roster)[0].decode()
-        relay = roster.partition(b"public_key\xc4\x20")[2][:32]
-        assert post("read", key, find) == (200, True)
-        assert post("read", "", find) == post("read", key[::-1], find) == (403, False)
-        assert post("call", key, find) == post("read", key, announce) == (403, False)
-        for headers in {}, {"authorization": f"Bearer {key}"}:
-            assert requests.post(f"{server.url}/v1/read", find, headers=headers).status_code == 401
-        assert key not in requests.get(f"{server.url}/metrics").text
-    assert key not in "".join(server.log)
+        relay = (folder / "lake/relays").read_bytes().partition(b"public_key\xc4\x20")[2][:32]
+        assert sealed_post(server.url, relay, "/v1/ping", b"")[0] == 200
+        assert sealed_post(server.url, relay, "/v1/call", announce) == (403, b"")
+        for headers in {}, {"authorization": f"Bearer {relay.hex()}"}:
+            refused = requests.post(f"{server.url}/v1/call", announce, headers=headers)
+            assert refused.status_code == 401
 
 
 @pytest.fixture

@@ -134,6 +134,17 @@ impl Log {
         self.read_head(Need::Gist).await
     }
 
+    /// As [`Self::skim`], to learn a table's name and definition. A read usually follows at once,
+    /// which is no sign that the process will keep coming back.
+    pub(crate) async fn glance(&self) -> Result<Arc<Head>> {
+        let is_first = self.last_seen().is_none();
+        let head = self.skim().await?;
+        if let Some((_, at)) = self.skimmed.lock().as_mut().filter(|_| is_first) {
+            *at = at.checked_sub(RETURNING).unwrap_or(*at);
+        }
+        Ok(head)
+    }
+
     /// The newest head seen so far, whole or abridged. Enough to find an older version by.
     pub(crate) fn last_seen(&self) -> Option<Arc<Head>> {
         let skimmed = self.skimmed.lock().as_ref().map(|(head, _)| head.clone());

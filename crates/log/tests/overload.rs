@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
-use ledgerline_format::{Error, TableId};
+use ledgerline_format::TableId;
 use ledgerline_log::Via;
 use ledgerline_log::relay::roster;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use world::{Process, World, edit};
 
 /// A lake with one table and one relay, and a writer that has used them.
@@ -68,31 +68,6 @@ async fn a_writer_waits_out_a_long_queue() {
     me.bucket.take_counts();
     me.append(&tables).await.unwrap();
     assert_eq!(me.bucket.take_counts().creates, 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_backlog_of_lookups_waits_in_the_writer_until_it_is_refused_or_the_queue_ends() {
-    let (world, me, [table]) = in_use(3).await;
-    *world.wires.queue.lock() = Duration::from_secs(2);
-    let look_up = || {
-        let logs = me.logs.clone();
-        tokio::spawn(async move { logs.table_id("t").await })
-    };
-    look_up().await.unwrap().unwrap();
-
-    world.wires.calls.store(0, Relaxed);
-    let early = try_join_all((0..100).map(|_| look_up())).await.unwrap();
-    assert!(world.wires.calls.load(Relaxed) <= 31);
-    let (found, refused) = early.split_at(early.partition_point(Result::is_ok));
-    assert!(found.len() >= 29 && found.iter().all(|found| *found == Ok(table)));
-    assert!(refused.iter().all(|error| matches!(error, Err(Error::Unavailable(_)))));
-
-    let late = try_join_all(Vec::from_iter((0..1000).map(|_| look_up())));
-    sleep(Duration::from_secs(5)).await;
-    *world.wires.queue.lock() = Duration::ZERO;
-    let ended = Instant::now();
-    assert!(late.await.unwrap().iter().all(|found| *found == Ok(table)));
-    assert!(ended.elapsed() < Duration::from_secs(3));
 }
 
 #[tokio::test(start_paused = true)]

@@ -48,7 +48,7 @@ async fn a_commit_that_gets_nowhere_in_the_bucket_goes_back_to_its_relay() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_writer_reads_no_log_and_its_names_are_fresh() {
+async fn a_writer_reads_no_log_once_it_has_written_and_its_names_are_fresh() {
     let world = World::new(Profile::S3, 3);
     let owner = world.process(Via::Direct);
     let tables = [owner.create("a").await, owner.create("b").await];
@@ -57,10 +57,13 @@ async fn a_new_writer_reads_no_log_and_its_names_are_fresh() {
     sleep(Duration::from_secs(2)).await;
 
     let me = world.process(Via::Auto);
-    me.bucket.script(|_, key| key.contains("/log/").then_some(Fault::Rejected));
+    me.bucket.script(|_, key| key.starts_with("lake/log/").then_some(Fault::Rejected));
     assert_eq!(me.logs.table_id("a").await, Ok(tables[0]));
+    me.bucket.script(|_, key| key.contains("/log/").then_some(Fault::Rejected));
     me.logs.definition(tables[0]).await.unwrap();
     me.append(&tables[..1]).await.unwrap();
+    assert_eq!(me.logs.table_id("b").await, Ok(tables[1]));
+    me.bucket.script(|_, _| None);
 
     owner.logs.rename_table("a", "c").await.unwrap();
     owner.logs.rename_table("b", "a").await.unwrap();

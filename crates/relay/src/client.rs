@@ -15,14 +15,18 @@ use parking_lot::Mutex;
 use reqwest::{Client, Response, redirect, retry};
 use tokio::time::Instant;
 
-use crate::seal::Identity;
-use crate::{CALL, LARGEST_MESSAGE, ORDINARY_CALL, PING, READ, pass};
+use crate::seal::{Identity, PublicKey};
+use crate::{CALL, LARGEST_MESSAGE, ORDINARY_CALL, PING, pass};
 
 /// A pass's key pair, once its object is written.
 type Pass = Shared<BoxFuture<'static, Option<Arc<Identity>>>>;
 
 /// A connection with a call under way is checked this often, and dropped if it stays silent.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
+
+/// A relay that refuses a new pass is not called for this long. It serves another lake, whose list of
+/// relays was copied along with its tables.
+const SHUN: Duration = Duration::from_secs(300);
 
 /// What a call needs of its connection.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -40,7 +44,9 @@ pub struct Http {
     clients: Mutex<HashMap<Wire, Client>>,
     /// Oldest first. The older serves while the newer is being written.
     passes: Mutex<Vec<(Instant, Pass)>>,
-    /// The key pair for pings and lookups, which has no pass.
+    /// When each relay last refused a new pass.
+    strangers: Mutex<HashMap<PublicKey, Instant>>,
+    /// The key pair for pings, which has no pass.
     anonymous: LazyLock<Identity>,
 }
 
@@ -48,7 +54,13 @@ impl Http {
     /// A client that proves itself by writing to `objects`.
     pub fn new(objects: Objects) -> Arc<Self> {
         let anonymous = LazyLock::new(Identity::generate as fn() -> _);
-        Arc::new(Self { objects, clients: Mutex::default(), passes: Mutex::default(), anonymous })
+        Arc::new(Self {
+            objects,
+            clients: Mutex::default(),
+            passes: Mutex::default(),
+            strangers: Mutex::default(),
+            anonymous,
+        })
     }
 
     fn client(&self, address: &str, bytes: usize) -> Result<Client, Unreachable> {
@@ -86,15 +98,18 @@ impl Http {
         passes[0].1.clone()
     }
 
-    /// The answer of the relay itself, or None if it refuses the credential.
+    /// The answer of the relay itself, or None if it refuses the caller.
     async fn exchange(
         &self,
         relay: &Member,
         path: &str,
-        (caller, credential): (&Identity, &str),
+        caller: &Identity,
         call: &[u8],
     ) -> Result<Option<Bytes>, Unreachable> {
-        let exchange = caller.request(relay.public_key, path, credential.as_bytes());
+        if self.strangers.lock().get(&relay.public_key).is_some_and(|at| at.elapsed() < SHUN) {
+            return Err(unsent("the relay serves another lake"));
+        }
+        let exchange = caller.request(relay.public_key, path);
         let exchange = exchange.ok_or_else(|| unsent("the relay is listed with no valid key"))?;
         let call = exchange.seal(call).ok_or_else(|| unsent("the call is too large"))?;
         let post =
@@ -112,24 +127,19 @@ impl Http {
 #[async_trait]
 impl Network for Http {
     async fn health(&self, relay: &Member) -> Option<Health> {
-        codec::decode(&self.exchange(relay, PING, (&self.anonymous, ""), &[]).await.ok()??).ok()
-    }
-
-    async fn call_as_reader(
-        &self,
-        relay: &Member,
-        key: &str,
-        call: Bytes,
-    ) -> Result<Option<Bytes>, Unreachable> {
-        self.exchange(relay, READ, (&self.anonymous, key), &call).await
+        codec::decode(&self.exchange(relay, PING, &self.anonymous, &[]).await.ok()??).ok()
     }
 
     async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         let holder = self.pass().await.ok_or_else(|| unsent("a pass could not be written"))?;
-        self.exchange(relay, CALL, (&holder, ""), &call).await?.ok_or_else(|| {
+        self.exchange(relay, CALL, &holder, &call).await?.ok_or_else(|| {
             let is_refused =
                 |held: &Option<_>| held.as_ref().is_some_and(|it| Arc::ptr_eq(it, &holder));
-            self.passes.lock().retain(|(_, pass)| !pass.peek().is_some_and(is_refused));
+            let mut passes = self.passes.lock();
+            let refused = passes.extract_if(.., |(_, pass)| pass.peek().is_some_and(is_refused));
+            if refused.filter(|(issued, _)| issued.elapsed() < SHUN).count() > 0 {
+                self.strangers.lock().insert(relay.public_key, Instant::now());
+            }
             unanswered("the relay does not know this pass; it may serve another lake".to_owned())
         })
     }

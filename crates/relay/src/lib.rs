@@ -13,9 +13,7 @@ pub use server::{Args, serve};
 
 /// The path that calls are posted to.
 const CALL: &str = "/v1/call";
-/// The path for calls that need no pass, and only read.
-const READ: &str = "/v1/read";
-/// The path for pings, which need no pass either, so that they wait for no bucket.
+/// The path for pings, which need no pass, so that they wait for no bucket.
 const PING: &str = "/v1/ping";
 /// The header in which `/health` says how many milliseconds calls are waiting for their turn.
 const QUEUE: &str = "ledgerline-queue-ms";

@@ -5,7 +5,7 @@
 //! caller's in the name of its [pass](crate::pass). Two pairs agree on one AES-256-GCM key for each
 //! direction, once.
 //!
-//! A request begins with a *ticket*: the caller's public key, and a credential sealed for one path.
+//! A request begins with a *ticket*: the caller's public key, and an empty message sealed for one path.
 //! A relay can judge that before it takes in the body. The body and the answer are both sealed with
 //! the ticket as associated data, and no two tickets are alike, so neither fits any other request.
 //!
@@ -52,20 +52,20 @@ impl Identity {
     }
 
     /// Begins a request to `path` of the relay with this key, unless that is no valid key.
-    pub fn request(&self, relay: PublicKey, path: &str, credential: &[u8]) -> Option<Exchange> {
+    pub fn request(&self, relay: PublicKey, path: &str) -> Option<Exchange> {
         let channel = self.channel(relay)?;
-        let ticket = [&self.public[..], &channel.seal(path.as_bytes(), credential)?].concat();
+        let ticket = [&self.public[..], &channel.seal(path.as_bytes(), &[])?].concat();
         Some(Exchange { peer: relay, channel, ticket })
     }
 
-    /// A request and its credential, if its ticket was made for this relay and this path, by the
+    /// A request, if its ticket was made for this relay and this path, by the
     /// holder of the public key in it. Whether that key may do anything is for the caller to check.
-    pub fn accept(&self, ticket: &str, path: &str) -> Option<(Exchange, Bytes)> {
+    pub fn accept(&self, ticket: &str, path: &str) -> Option<Exchange> {
         let ticket = hex::decode(ticket).ok()?;
         let (&peer, sealed) = ticket.split_first_chunk()?;
         let channel = self.channel(peer)?;
-        let credential = channel.open(path.as_bytes(), sealed.to_vec())?;
-        Some((Exchange { peer, channel, ticket }, credential))
+        channel.open(path.as_bytes(), sealed.to_vec())?;
+        Some(Exchange { peer, channel, ticket })
     }
 
     fn channel(&self, peer: PublicKey) -> Option<Arc<Channel>> {
@@ -159,12 +159,12 @@ mod tests {
     #[test]
     fn a_message_opens_only_at_the_other_end_of_its_own_exchange() {
         let [caller, relay, stranger] = [(); 3].map(|()| Identity::generate());
-        let begin = || caller.request(relay.public_key(), "/call", b"credential").unwrap();
+        let begin = || caller.request(relay.public_key(), "/call").unwrap();
         let (sent, other) = (begin(), begin());
         assert!(stranger.accept(&sent.ticket(), "/call").is_none());
-        assert!(relay.accept(&sent.ticket(), "/read").is_none());
-        let (heard, credential) = relay.accept(&sent.ticket(), "/call").unwrap();
-        assert_eq!((heard.peer(), &credential[..]), (caller.public_key(), &b"credential"[..]));
+        assert!(relay.accept(&sent.ticket(), "/ping").is_none());
+        let heard = relay.accept(&sent.ticket(), "/call").unwrap();
+        assert_eq!(heard.peer(), caller.public_key());
 
         let (call, answer) = (sent.seal(b"commit").unwrap(), heard.seal(b"saved").unwrap());
         assert_eq!(heard.open(call.to_vec()).unwrap(), "commit");
@@ -182,9 +182,9 @@ mod tests {
     #[test]
     fn a_public_key_is_no_credential() {
         let [caller, relay, reader] = [(); 3].map(|()| Identity::generate());
-        let mut forged = reader.request(relay.public_key(), "/call", b"").unwrap();
+        let mut forged = reader.request(relay.public_key(), "/call").unwrap();
         forged.ticket[..32].copy_from_slice(&caller.public_key());
         assert!(relay.accept(&forged.ticket(), "/call").is_none());
-        assert!(caller.request([0; 32], "/call", b"").is_none(), "anyone knows its secrets");
+        assert!(caller.request([0; 32], "/call").is_none(), "anyone knows its secrets");
     }
 }

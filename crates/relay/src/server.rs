@@ -15,7 +15,6 @@ use ledgerline_format::{Result, codec};
 use ledgerline_log::Options;
 use ledgerline_log::relay::{Health, Member, Relay, Room};
 use ledgerline_serve::{Listen, bearer};
-use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
@@ -23,16 +22,14 @@ use crate::metrics::Metrics;
 use crate::pass::{self, Gate};
 use crate::seal::{Exchange, Identity};
 use crate::turnstile::Turnstile;
-use crate::{CALL, Http, LARGEST_MESSAGE, ORDINARY_CALL, PING, QUEUE, READ};
+use crate::{CALL, Http, LARGEST_MESSAGE, ORDINARY_CALL, PING, QUEUE};
 
-const LARGEST_READ: usize = 1024;
 /// The bytes of all calls under way, as they were sent. The relay also bounds what they unpack to.
 const ALL_ORDINARY_CALLS: usize = 256 << 20;
 const ALL_LARGE_CALLS: usize = 512 << 20;
 const CALLS_AT_ONCE: usize = 32_768;
-/// For each thread. A lookup usually comes before a commit, so commits get the larger share.
+/// For each thread.
 const CALLS_A_ROUND: usize = 16;
-const READS_A_ROUND: usize = 6;
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a stopping relay spends on leaving the roster, and later on its last checkpoints.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,10 +56,7 @@ struct Service {
     metrics: Metrics,
     calls: Semaphore,
     room: Room,
-    /// Apart, so that readers cannot crowd out commits.
-    reads: Semaphore,
-    call_turnstile: Turnstile,
-    read_turnstile: Turnstile,
+    turnstile: Turnstile,
 }
 
 /// Runs a relay until `stop` is done, then leaves the roster and finishes what it has begun.
@@ -81,13 +75,10 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         metrics,
         calls: Semaphore::new(CALLS_AT_ONCE),
         room: Room::new(ORDINARY_CALL, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
-        reads: Semaphore::new(CALLS_AT_ONCE / 4),
-        call_turnstile: Turnstile::new(objects.clone(), CALLS_A_ROUND),
-        read_turnstile: Turnstile::new(objects.clone(), READS_A_ROUND),
+        turnstile: Turnstile::new(objects.clone(), CALLS_A_ROUND),
     });
     let routes = Router::new()
         .route(CALL, post(call))
-        .route(READ, post(read))
         .route(PING, post(ping))
         .route("/health", get(health))
         .route("/metrics", ledgerline_serve::metrics(registry))
@@ -123,13 +114,13 @@ async fn health(State(service): State<Arc<Service>>) -> impl IntoResponse {
 }
 
 async fn ping(State(service): State<Arc<Service>>, headers: HeaderMap) -> Answer {
-    let (exchange, _) = service.accept(&headers, PING)?;
+    let exchange = service.accept(&headers, PING)?;
     answer(&exchange, &codec::encode(&service.health().await))
 }
 
 async fn call(State(service): State<Arc<Service>>, headers: HeaderMap, body: Body) -> Answer {
     let began = Instant::now();
-    let (exchange, _) = service.accept(&headers, CALL)?;
+    let exchange = service.accept(&headers, CALL)?;
     let Ok(_place) = service.calls.try_acquire() else { return service.turn_away(&exchange) };
     match service.gate.admits(exchange.peer()).await {
         Ok(true) => {}
@@ -142,31 +133,15 @@ async fn call(State(service): State<Arc<Service>>, headers: HeaderMap, body: Bod
         let _ = timeout(UPLOAD_TIMEOUT, body.into_data_stream().count()).await;
         return service.turn_away(&exchange);
     };
-    let call = receive(&exchange, body, LARGEST_MESSAGE).await?;
-    service.call_turnstile.pass().await;
+    let call = receive(&exchange, body).await?;
+    service.turnstile.pass().await;
     let reply = service.relay.serve(&call).await;
     service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());
     answer(&exchange, &reply)
 }
 
-async fn read(State(service): State<Arc<Service>>, headers: HeaderMap, body: Body) -> Answer {
-    let (exchange, shown) = service.accept(&headers, READ)?;
-    // Comparing hashes takes no longer for a nearer guess.
-    let shown = Sha256::digest(shown);
-    if !service.relay.reader_keys().any(|key| Sha256::digest(key) == shown) {
-        return service.refuse(&exchange);
-    }
-    let Ok(_place) = service.reads.try_acquire() else { return service.turn_away(&exchange) };
-    let call = receive(&exchange, body, LARGEST_READ).await?;
-    service.read_turnstile.pass().await;
-    match service.relay.serve_reader(&call).await {
-        Some(reply) => answer(&exchange, &reply),
-        None => service.refuse(&exchange),
-    }
-}
-
-async fn receive(exchange: &Exchange, body: Body, largest: usize) -> Result<Bytes, StatusCode> {
-    let sealed = timeout(UPLOAD_TIMEOUT, to_bytes(body, largest)).await;
+async fn receive(exchange: &Exchange, body: Body) -> Result<Bytes, StatusCode> {
+    let sealed = timeout(UPLOAD_TIMEOUT, to_bytes(body, LARGEST_MESSAGE)).await;
     let sealed = sealed.map_err(|_| StatusCode::REQUEST_TIMEOUT)?;
     let sealed = sealed.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?;
     exchange.open(sealed.into()).ok_or(StatusCode::BAD_REQUEST)
@@ -178,10 +153,10 @@ fn answer(exchange: &Exchange, reply: &[u8]) -> Answer {
 
 impl Service {
     async fn health(&self) -> Health {
-        self.relay.health(self.call_turnstile.queue().max(self.read_turnstile.queue())).await
+        self.relay.health(self.turnstile.queue()).await
     }
 
-    fn accept(&self, headers: &HeaderMap, path: &str) -> Result<(Exchange, Bytes), StatusCode> {
+    fn accept(&self, headers: &HeaderMap, path: &str) -> Result<Exchange, StatusCode> {
         bearer(headers).and_then(|ticket| self.identity.accept(ticket, path)).ok_or_else(|| {
             self.metrics.unauthorized.inc();
             StatusCode::UNAUTHORIZED

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Bucket, Env, Memory};
-use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{DataFile, Location, LogId, TableId, layout};
+use ledgerline_format::{DataFile, Location, TableId};
 use ledgerline_log::relay::{Network, roster};
+use ledgerline_log::{Logs, Options};
 use ledgerline_relay::Http;
 use reqwest::StatusCode;
 use running::{objects, start, writer};
@@ -111,40 +111,26 @@ async fn large_calls_that_are_stuck_hold_up_no_others() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn someone_who_can_only_read_the_lake_may_look_up_names_and_no_more() {
+async fn a_copy_of_a_lake_neither_asks_nor_commits_through_the_relays_of_the_original() {
     let relay = start().await;
-    let table = writer(&relay.memory).create("t").await;
-    let reader = writer(&relay.memory);
-    reader.bucket.script(|_, key| (key != layout::ROSTER).then_some(Fault::Rejected));
-    assert_eq!(reader.logs.table_id("t").await, Ok(table));
+    let original = writer(&relay.memory);
+    let (live, next) = (original.create("live").await, original.create("next").await);
+    let memory = Arc::new(Memory::new(Env::system()));
+    for listed in relay.memory.list("", None).await.unwrap() {
+        if let Some(object) = relay.memory.get(&listed.key, None).await.unwrap() {
+            memory.put(&listed.key, object.bytes).await.unwrap();
+        }
+    }
+    let bucket = Faulty::new(memory, Env::system(), Faults::default());
+    let http = Http::new(objects(bucket.clone()));
+    let options = Options { network: Some(http.clone()), ..Options::default() };
+    let copy = Process { logs: Logs::new(objects(bucket.clone()), options), bucket };
 
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct Roster {
-        key: String,
-    }
-    impl Framed for Roster {
-        const KIND: u8 = b'L';
-    }
-    #[derive(serde::Serialize, serde::Deserialize)]
-    #[serde(rename_all = "snake_case")]
-    enum Call {
-        Find(String),
-        Announce(LogId),
-    }
-    impl Framed for Call {
-        const KIND: u8 = b'c';
-    }
-    let Roster { key } = objects(relay.memory.clone()).read_named(layout::ROSTER).await.unwrap();
-    let http = Http::new(objects(relay.memory.clone()));
-    for (key, call, is_answered) in [
-        (key.as_str(), Call::Find("t".into()), true),
-        ("guess", Call::Find("t".into()), false),
-        (&key, Call::Announce(LogId::Lake), false),
-    ] {
-        let answer = http.call_as_reader(&relay.member, key, codec::encode(&call)).await;
-        assert_eq!(answer.unwrap().is_some(), is_answered);
-    }
-    let post = reqwest::Client::new().post(format!("{}/v1/call", relay.member.address));
-    let response = post.bearer_auth(key).body(codec::encode(&Call::Announce(LogId::Lake))).send();
-    assert_eq!(response.await.unwrap().status(), StatusCode::UNAUTHORIZED);
+    copy.logs.rename_table("live", "old").await.unwrap();
+    copy.logs.rename_table("next", "live").await.unwrap();
+    assert_eq!(copy.logs.table_id("live").await, Ok(next));
+    assert_eq!(copy.append(&[live]).await.unwrap().marks[0].version, 1);
+    assert!(http.health(&relay.member).await.is_none(), "it would go back to that relay");
+    assert_eq!(original.logs.table_id("live").await, Ok(live));
+    assert_eq!(original.append(&[live]).await.unwrap().marks[0].version, 1);
 }

@@ -5,7 +5,6 @@
 //! that the caller was about to read anyway.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ledgerline_format::{Action, Definition, NamedPin, Operation, Result, State, TableId, Time};
 
@@ -28,29 +27,12 @@ impl Logs {
     /// The table that has this name now.
     pub async fn table_id(&self, name: &str) -> Result<TableId> {
         check_name(name)?;
-        self.find(name, Box::pin(self.table_id_in_bucket(name))).await
-    }
-
-    async fn table_id_in_bucket(&self, name: &str) -> Result<TableId> {
         if let Ok(Some(table)) = self.guess_table(name).await
             && self.describe(table, false).await.is_ok_and(|it| it.name.as_deref() == Some(name))
         {
             return Ok(table);
         }
         self.table_id_in_lake(name).await
-    }
-
-    /// In a relay: the table that has this name now. The table's own relay confirms the guess.
-    pub(crate) async fn find_for_others(&self, name: &str) -> Result<(TableId, Description)> {
-        let lake = self.lake().recent(Duration::MAX / 2).await?;
-        if let Some(&table) = lake.state.catalog.names.get(name)
-            && let Ok(description) = self.describe(table, true).await
-            && description.name.as_deref() == Some(name)
-        {
-            return Ok((table, description));
-        }
-        let table = self.table_id_in_lake(name).await?;
-        Ok((table, self.describe(table, true).await?))
     }
 
     /// The table that has this name now, or had it at the target's time. Reads its log only once.
@@ -149,7 +131,7 @@ impl Logs {
     }
 
     pub(crate) async fn describe_here(&self, log: &Log) -> Result<Description> {
-        let mut head = if self.is_relay() { log.recheck().await } else { log.refresh().await }?;
+        let mut head = if self.is_relay() { log.recheck().await } else { log.glance().await }?;
         if may_be_redescribed(&head.state) {
             head = self.with_latest_verdicts(log, head).await?;
         }

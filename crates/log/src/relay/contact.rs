@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::MutexGuard;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::pacer::LONGEST_PEACE;
 use super::{Health, LONG_QUEUE};
@@ -20,8 +19,6 @@ pub(super) struct Contact {
     pinged: Mutex<Option<(Instant, Health)>>,
     /// Held during a ping.
     pub pinging: tokio::sync::Mutex<()>,
-    /// Held during a lookup, while it has a queue.
-    looking_up: tokio::sync::Mutex<()>,
 }
 
 impl Contact {
@@ -48,20 +45,5 @@ impl Contact {
         self.last_ping().is_some_and(|(ended, health)| {
             health.is_up && health.queue > LONG_QUEUE && ended.elapsed() < health.peace + NEWS_LIFE
         })
-    }
-
-    /// Waits until this process may look up a name. While the relay has a queue they go one at a
-    /// time, so that a backlog waits here, where it costs the relay nothing and keeps its order.
-    pub async fn turn_to_look_up(&self) -> Option<MutexGuard<'_, ()>> {
-        let queue_ends = async {
-            while self.has_queue() {
-                sleep(NEWS_LIFE).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = queue_ends => None,
-            turn = self.looking_up.lock() => self.has_queue().then_some(turn),
-        }
     }
 }

@@ -60,10 +60,15 @@ fn full() -> Error {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_format::{Action, ClientId, RequestId, TableId, Time, Transaction};
+
     use super::*;
 
     fn call(mib: usize) -> Bytes {
-        codec::encode(&Call::Find("a".repeat(mib << 20)))
+        let action = Action::Claim { name: "a".repeat(mib << 20), epoch: 0 };
+        let id = RequestId { stamp: Time(0), client: ClientId(0), sequence: 0 };
+        let writes = vec![(TableId(1), action, None)];
+        codec::encode(&Call::Drive(Transaction { id, writes, naming: None, after: Time(0) }))
     }
 
     #[tokio::test]

@@ -5,7 +5,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::{LogId, Result, codec, layout};
@@ -13,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::contact::Contact;
-use super::roster::{Key, Roster};
-use super::{Call, Health, Member, Network, Reply, Unreachable};
+use super::roster::Roster;
+use super::{Call, Health, Member, Network, Reply};
 use crate::committer::Delivery;
 
 /// How often a process that is committing reads the roster. Relays pass on what is not theirs, so
@@ -77,11 +76,6 @@ impl Relays {
     /// Whether this process is a relay.
     pub fn is_one(&self) -> bool {
         self.me.is_some()
-    }
-
-    /// Whether it has read the roster.
-    pub fn is_known(&self) -> bool {
-        self.known.lock().read_at.is_some()
     }
 
     /// Whether this process has begun to write.
@@ -180,12 +174,6 @@ impl Relays {
         Ok(roster)
     }
 
-    /// The keys of the last roster read, the newer first.
-    pub(super) fn keys(&self) -> impl Iterator<Item = Key> + use<> {
-        let roster = &self.known.lock().roster;
-        roster.key.clone().into_iter().chain(roster.old_key.clone())
-    }
-
     pub(super) fn suspects(&self) -> BTreeSet<Member> {
         self.known.lock().suspects.clone()
     }
@@ -243,21 +231,6 @@ impl Relays {
         Health { is_up, ..answer.unwrap_or_default() }
     }
 
-    /// A quicker judgement than [`Self::ping`], which is not remembered.
-    pub(super) async fn seems_out_of_reach(&self, relay: &Member) -> bool {
-        sleep(PING_AFTER / 2).await;
-        let outwait = async {
-            let began = Instant::now();
-            self.reaches_bucket(BUCKET_TIMEOUT).await;
-            sleep((began.elapsed() * 4).max(PING_AFTER / 2)).await;
-        };
-        tokio::select! {
-            biased;
-            health = self.network.health(relay) => health.is_none(),
-            () = outwait => true,
-        }
-    }
-
     /// Whether a relay can reach the bucket, unless it is silent.
     async fn ask_health(&self, relay: &Member) -> Option<bool> {
         Some(timeout(BUCKET_TIMEOUT, self.network.health(relay)).await.ok()??.is_up)
@@ -302,7 +275,7 @@ impl Relays {
         }
         let reply = tokio::select! {
             biased;
-            reply = self.send(relay, call) => reply,
+            reply = self.network.call(relay, codec::encode(call)) => reply,
             () = self.watch(relay) => {
                 self.set_suspect(relay, true);
                 return None;
@@ -338,13 +311,5 @@ impl Relays {
                 deadline = (Instant::now() + CALL_TIMEOUT).min(began + QUEUED_CALL_TIMEOUT);
             }
         }
-    }
-
-    async fn send(&self, relay: &Member, call: &Call) -> Result<Bytes, Unreachable> {
-        let bytes = codec::encode(call);
-        let Call::Find(_) = call else { return self.network.call(relay, bytes).await };
-        let key = self.keys().next().unwrap_or_default();
-        let refused = || codec::encode(&Reply::Failed("the roster's key has changed".to_owned()));
-        Ok(self.network.call_as_reader(relay, &key.0, bytes).await?.unwrap_or_else(refused))
     }
 }

@@ -38,17 +38,6 @@ pub trait Network: Debug + Send + Sync + 'static {
     /// Hands `call` to [`Relay::serve`] at `relay`, and returns its reply. May hang for ever.
     async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable>;
 
-    /// The same, to [`Relay::serve_reader`], for a caller who may be unable to write to the lake and
-    /// shows the roster's key. None if the key is refused.
-    async fn call_as_reader(
-        &self,
-        relay: &Member,
-        _key: &str,
-        call: Bytes,
-    ) -> Result<Option<Bytes>, Unreachable> {
-        self.call(relay, call).await.map(Some)
-    }
-
     /// What [`Relay::health`] says at `relay`, unless it cannot be asked. May hang for ever.
     ///
     /// This must not wait on the bucket, or a slow store would pass for the death of every relay.
@@ -90,8 +79,6 @@ enum Call {
     Announce(LogId),
     /// What are this table's name and definition?
     Describe(TableId),
-    /// Which table has this name? The only call that a reader may make.
-    Find(String),
     /// `forwarded` is set by a relay, so that two which disagree do not pass a request to and fro.
     Submit {
         log: LogId,
@@ -108,7 +95,6 @@ enum Reply {
     Answer(Answer),
     Ending(Ending),
     Description(Description),
-    Found(TableId, Description),
     /// Come back soon.
     Busy,
     /// The table is gone, files and all.

@@ -1,13 +1,9 @@
 //! The list of running relays, and which of them a log belongs to.
 
-use std::time::Duration;
-
-use ledgerline_bucket::{Env, Haste, Objects};
+use ledgerline_bucket::{Haste, Objects};
 use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{LogId, Result, Time, layout};
+use ledgerline_format::{LogId, Result, layout};
 use serde::{Deserialize, Serialize};
-
-const KEY_LIFE: Duration = Duration::from_secs(1800);
 
 /// A relay.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,26 +27,9 @@ impl Member {
     }
 }
 
-/// Known to whoever can read the roster, and so the lake.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Key(pub String);
-
-impl std::fmt::Debug for Key {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("Key(..)")
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Roster {
     pub relays: Vec<Member>,
-    #[serde(default)]
-    pub key: Option<Key>,
-    /// When the key was made, and the key before it, which is still good.
-    #[serde(default)]
-    pub keyed: Time,
-    #[serde(default)]
-    pub old_key: Option<Key>,
 }
 
 impl Framed for Roster {
@@ -58,15 +37,6 @@ impl Framed for Roster {
 }
 
 impl Roster {
-    /// Replaces an old key, so that a reader whose credentials are revoked is soon shut out.
-    pub fn renew_key(&mut self, now: Time, env: &Env) {
-        if self.key.is_none() || now.since(self.keyed) > KEY_LIFE {
-            let key = Key(format!("{:016x}{:016x}", env.random(), env.random()));
-            let old_key = self.key.replace(key).filter(|_| now.since(self.keyed) < KEY_LIFE * 2);
-            (self.old_key, self.keyed) = (old_key, now);
-        }
-    }
-
     pub async fn read(objects: &Objects) -> Result<Self> {
         Ok(objects.read_advice(layout::ROSTER, Haste::Normal).await?.unwrap_or_default())
     }
@@ -80,23 +50,4 @@ impl Roster {
 /// The relays that were running a moment ago.
 pub async fn roster(objects: &Objects) -> Result<Vec<Member>> {
     Ok(Roster::read(objects).await?.relays)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_key_outlives_one_renewal_and_not_two() {
-        let (env, mut roster) = (Env::seeded(1, Time::default), Roster::default());
-        let mut keys_at = |minutes: u64| {
-            roster.renew_key(Time(0) + Duration::from_secs(minutes * 60), &env);
-            [roster.key.clone(), roster.old_key.clone()]
-        };
-        let [first, _] = keys_at(1000);
-        assert_eq!(keys_at(1029)[0], first);
-        assert_eq!(keys_at(1031)[1], first);
-        assert!(!keys_at(1062).contains(&first));
-        assert_eq!(keys_at(2000)[1], None, "no relay ran in between");
-    }
 }

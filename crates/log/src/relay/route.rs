@@ -1,11 +1,10 @@
 //! Getting a request to a committer: the log's relay, the next relay, or this process's own.
 
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, FutureExt, OptionFuture};
+use futures::future::BoxFuture;
 use ledgerline_format::{Answer, Ending, Error, LogId, Request, Result, TableId, Transaction};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::known::{CALL_TIMEOUT, PING_AFTER};
 use super::{Call, Reply};
@@ -73,51 +72,6 @@ impl Logs {
         }
     }
 
-    /// The table with this name. A relay can say without this process reading two logs.
-    pub(crate) async fn find(
-        &self,
-        name: &str,
-        in_bucket: impl Future<Output = Result<TableId>>,
-    ) -> Result<TableId> {
-        // Any relay can answer, and this spreads the names over them.
-        let log = TableId(xxhash_rust::xxh3::xxh3_64(name.as_bytes())).into();
-        let Some(relays) = &self.0.relays else { return in_bucket.await };
-        // A new process does not know yet whether there are any, and reads the label in case.
-        let label = OptionFuture::from((!relays.is_known()).then(|| self.last_table_named(name)));
-        let owner = relays.owner(log).shared();
-        let owner = tokio::select! {
-            biased;
-            Some(relay) = owner.clone() => Some(relay),
-            _ = label => owner.await,
-        };
-        let Some(relay) = owner else { return in_bucket.await };
-        let mut in_bucket = pin!(in_bucket);
-        // A reader may have no way to the relays, and should not spend long finding that out.
-        let meanwhile = async {
-            if relays.is_in_use() || !relays.seems_out_of_reach(&relay).await {
-                return std::future::pending().await;
-            }
-            in_bucket.as_mut().await
-        };
-        let (call, delivery) = (Call::Find(name.to_owned()), Delivery::default());
-        let ask = async {
-            let contact = relays.contact(&relay);
-            let turn = timeout(self.0.options.timeout, contact.turn_to_look_up()).await;
-            let _turn = turn.map_err(|_| overloaded())?;
-            Ok::<_, Error>(self.ask(log, &call, &delivery).await)
-        };
-        let asked = tokio::select! {
-            biased;
-            asked = ask => asked?,
-            table = meanwhile => return table,
-        };
-        let Asked::Replied(Reply::Found(table, description)) = asked else {
-            return in_bucket.await;
-        };
-        *self.log(table).told_definition.lock() = Some(description.definition);
-        Ok(table)
-    }
-
     async fn await_relay(&self, log: LogId, stay: Duration) {
         match &self.0.relays {
             Some(relays) => relays.await_owner(log, stay).await,
@@ -168,8 +122,4 @@ impl Logs {
         }
         Asked::Nobody
     }
-}
-
-fn overloaded() -> Error {
-    Error::Unavailable("the relays are overloaded; try again, or start more".to_owned())
 }

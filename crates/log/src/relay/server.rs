@@ -26,7 +26,6 @@ const STRIKE_AFTER: Duration = Duration::from_secs(2);
 const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
 /// Well within the time that writers give a ping.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
-const LARGEST_LOOKUP: u64 = 4096;
 /// How long it goes without hedging once it has told of a long queue.
 const THRIFT: Duration = Duration::from_secs(1);
 
@@ -105,8 +104,7 @@ impl Relay {
             listed.relays.iter().filter(is_kept).chain([&self.me]).cloned().collect();
         members.sort();
         members.dedup();
-        let mut roster = Roster { relays: members.clone(), ..listed.clone() };
-        roster.renew_key(objects.now(), objects.env());
+        let roster = Roster { relays: members.clone() };
         if roster != listed {
             roster.write(objects).await?;
             self.relays.read_roster().await?;
@@ -148,19 +146,6 @@ impl Relay {
         }))
     }
 
-    /// The roster's keys. Whoever knows one could read the lake within the last hour.
-    pub fn reader_keys(&self) -> impl Iterator<Item = String> {
-        self.relays.keys().map(|key| key.0)
-    }
-
-    /// Answers a call from someone who has shown such a key, unless it needs the right to write.
-    pub async fn serve_reader(&self, call: &[u8]) -> Option<Bytes> {
-        let Ok((Call::Find(_), _)) = codec::decode_within(call, LARGEST_LOOKUP) else {
-            return None;
-        };
-        Some(self.serve(call).await)
-    }
-
     /// The reply that has a writer wait and call again.
     pub fn busy() -> Bytes {
         codec::encode(&Reply::Busy)
@@ -183,10 +168,6 @@ impl Relay {
             }
             Call::Describe(table) => {
                 logs.describe_here(&logs.log(table)).await.map(Reply::Description)
-            }
-            Call::Find(name) => {
-                let (table, description) = logs.find_for_others(&name).await?;
-                Ok(Reply::Found(table, description))
             }
             Call::Submit { log, request, forwarded } => {
                 logs.objects().prepare_to_write().await?;

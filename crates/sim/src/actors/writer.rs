@@ -56,6 +56,8 @@ impl Client {
         // Files are handed in twice by a caller who cannot tell, or who does not look.
         let is_retried = match &result {
             Err(Error::Unavailable(_) | Error::CommitUnknown(_)) => self.world.dice.chance(0.5),
+            // A repeat is hardest to recognise where only some of its tables get files.
+            _ if drafts.iter().any(|draft| draft.change.add.is_empty()) => true,
             _ => {
                 self.world.dice.chance(0.02) || self.world.strikes(self.world.plan.hazards.repeats)
             }
