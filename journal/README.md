@@ -17,6 +17,8 @@ made before any code. Its rules, as corrected since, are R1 to R11 of [the forma
 - [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.
 - [verdict-horizon.md](verdict-horizon.md): why the lake forgets verdicts after half a minute, and why that is safe.
 - [ordered.md](ordered.md): snapshots that never hold a write without an earlier one, and names that have a past.
+- [outcomes.md](outcomes.md): repeats that were called conflicts, tables made in two requests, and how long `resolve` can answer.
+- [name-lookups.md](name-lookups.md): labels against relays' lookups, and why the slower one stayed.
 - [opening.md](opening.md): five steps that cut the requests it takes to open a table.
 - [gists.md](gists.md): one overwritten object that halves the cost of a cold read of a busy table.
 - [crowds.md](crowds.md): readers that chased the head for ever, and why one that was empty a while ago is far enough.

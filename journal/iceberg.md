@@ -85,7 +85,7 @@ tests pin both halves.
 
 `CREATE TABLE AS` was a create and then an append, so a reader or a crash could find the table empty. Files in version 0 would be the plainest cure, but checkpoints, tails and cleanup all
 treat version 0 apart, and three past bugs lay there. A name, though, is given by a verdict and by nothing else. So the table is created with no name, and its first append carries the naming.
-The format needed one more rule: the files may now be older than the request, so a log that cleanup has fenced accepts no create at all.
+The format needed one more rule: the files may now be older than the request, so a log that cleanup has fenced accepts no create at all. The two requests have since [become one](outcomes.md#a-table-with-its-first-rows).
 
 ## Namespaces
 
