@@ -5,7 +5,7 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -22,9 +22,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use super::World;
+use super::{ClockError, World};
 use crate::check::Checker;
-use crate::plan::millis;
+use crate::plan::{WrongClock, millis};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -42,6 +42,8 @@ pub enum Role {
 pub struct Troubles {
     pub frozen: Instant,
     pub no_bucket: Instant,
+    /// The bucket answers all its requests with a 4xx.
+    pub refused: Instant,
     /// Nothing that it sends to another process arrives.
     pub mute: Instant,
     /// Nothing that another process sends to it arrives.
@@ -54,9 +56,14 @@ pub struct Process {
     pub troubles: Mutex<Troubles>,
     pub crashed: CancellationToken,
     pub(super) relay: OnceLock<Weak<Relay>>,
+    /// Whether its relay has been ready when it was called.
+    pub has_served: AtomicBool,
     number: u64,
     /// Microseconds by which its wall clock is ahead.
     skew: AtomicI64,
+    /// A far greater error of that clock, and one in the dates that the store tells it.
+    machine_error: ClockError,
+    replies_error: ClockError,
 }
 
 impl Process {
@@ -65,13 +72,23 @@ impl Process {
         let process = Arc::new(Self {
             world: world.clone(),
             role,
-            troubles: Mutex::new(Troubles { frozen: now, no_bucket: now, mute: now, deaf: now }),
+            troubles: Mutex::new(Troubles {
+                frozen: now,
+                no_bucket: now,
+                refused: now,
+                mute: now,
+                deaf: now,
+            }),
             crashed: CancellationToken::new(),
             relay: OnceLock::new(),
+            has_served: AtomicBool::default(),
             number: world.next_number(),
             skew: AtomicI64::default(),
+            machine_error: ClockError::default(),
+            replies_error: ClockError::default(),
         });
         process.set_clock();
+        process.risk_wrong_clock();
         process.trace(format_args!("starts as {role:?}"));
         world.processes.lock().push(process.clone());
         process
@@ -100,7 +117,8 @@ impl Process {
 
     fn logs(self: &Arc<Self>) -> Logs {
         let (me, settings) = (self.clone(), &self.world.plan.settings);
-        let clock = move || Time(me.world.now().0 + me.skew.load(Relaxed));
+        let clock =
+            move || Time(me.world.now().0 + me.skew.load(Relaxed) + me.machine_error.micros());
         let policy = Policy { patience: settings.patience, hedge: settings.hedge };
         let env = Env::seeded(self.world.dice.bits(), clock);
         Logs::new(Objects::new(self.clone(), env, policy), Shape::TINY)
@@ -123,6 +141,32 @@ impl Process {
     pub fn set_clock(&self) {
         let most = self.world.plan.hazards.skew.as_micros() as u64;
         self.skew.store(self.world.dice.within(0..2 * most) as i64 - most as i64, Relaxed);
+    }
+
+    /// May make it the victim of the plan's wrong clock, for a while.
+    pub fn risk_wrong_clock(&self) {
+        let (error, seconds, what) = match self.world.plan.hazards.wrong_clock {
+            Some((WrongClock::Machine, by)) => (&self.machine_error, by, "fault: clock far off"),
+            Some((WrongClock::Replies, by)) => (&self.replies_error, by, "fault: every date wrong"),
+            _ => return,
+        };
+        if self.world.strikes(0.4) {
+            let span = self.world.fault_span();
+            self.trace(format_args!("{what}, by {seconds} s for {span:?}"));
+            self.world.count(what);
+            error.set(seconds, span);
+        }
+    }
+
+    /// Microseconds by which the date in a reply to it is ahead.
+    fn reply_error(&self) -> i64 {
+        match self.world.plan.hazards.wrong_clock {
+            Some((WrongClock::Reply, seconds)) if self.world.strikes(0.2) => {
+                self.world.count("fault: one date wrong");
+                seconds * 1_000_000
+            }
+            _ => self.replies_error.micros(),
+        }
     }
 
     /// Ends it. Requests that have left it may still arrive.
@@ -183,9 +227,18 @@ impl Process {
             sleep(millis(300)).await;
             return Err(Failure::Transient("cut off".to_owned()));
         }
+        if self.troubles.lock().refused > Instant::now() {
+            sleep(millis(20)).await;
+            return Err(Failure::Rejected("expired".to_owned()));
+        }
         let sent = Instant::now();
         self.stall(exposure).await;
-        let reply = request.await;
+        let mut reply = request.await;
+        if world.strikes(hazards.expiries * exposure) {
+            world.count("fault: refused after its effect");
+            self.troubles.lock().refused = Instant::now() + world.fault_span();
+            reply = Err(Failure::Rejected("expired".to_owned()));
+        }
         self.stall(exposure).await;
         let brief = reply.as_ref().map_or("failed", Brief::brief);
         self.trace(format_args!("  {verb:?} {key}: {brief} after {:?}", sent.elapsed()));
@@ -215,7 +268,8 @@ impl Process {
 #[async_trait]
 impl Bucket for Process {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
-        let found = self.pass(Verb::Get, key, self.world.bucket.get(key, range)).await?;
+        let mut found = self.pass(Verb::Get, key, self.world.bucket.get(key, range)).await?;
+        found.iter_mut().for_each(|object| object.modified.0 += self.reply_error());
         // Of all that lies beside the roots, only a trace has the number 1.
         if matches!(self.role, Role::Writer(_))
             && key.contains("/checkpoints/")
