@@ -57,8 +57,8 @@ pub(crate) struct Follower {
 struct Pending {
     waiter: Arc<Waiter>,
     arrived: Instant,
-    /// When it was last posted.
-    posted: Option<Instant>,
+    /// When it was last posted, and to which lane. No lane while the put is under way.
+    posted: Option<(Instant, Option<Lane>)>,
 }
 
 impl Pending {
@@ -181,8 +181,9 @@ impl Follower {
             return;
         }
         // A leader that has died was likely a segment or two ahead of its board, so those are no
-        // sign of life.
-        if state.position > self.board.position + 2 || self.board.sweeping == 0 {
+        // sign of life. But one written long after the board is its successor's.
+        let is_successors = state.time.since(self.board.time) > self.write_time() * LONG_SILENCE;
+        if is_successors || state.position > self.board.position + 2 || self.board.sweeping == 0 {
             self.expecting = now;
         }
         self.lanes.advance(state.lanes.iter().map(|(&lane, &next)| (lane, next)));
@@ -210,11 +211,13 @@ impl Follower {
 
     /// Whether a request has yet to be posted, or has had no answer for too long.
     fn needs_post(&self, pending: &Pending) -> bool {
-        let Some(at) = pending.posted else { return true };
+        let Some((at, lane)) = pending.posted else { return true };
+        // A new leader may poll fewer lanes than the one that it was posted to.
+        let is_unpolled = self.board.sweeping > 0 && lane >= Some(self.board.sweeping);
         // A coordinator that has died took it along, and its tables wait until the next one has it.
         let alarm = self.expecting + self.write_time() * LONG_SILENCE;
         let is_orphan = pending.is_transaction() && at < alarm && Some(alarm) < self.checked;
-        is_orphan || at.elapsed() > self.overdue()
+        is_orphan || at.elapsed() > self.overdue() / if is_unpolled { 5 } else { 1 }
     }
 
     /// Takes the requests that need posting. Give their numbers to [`Self::posted`] afterwards.
@@ -236,18 +239,18 @@ impl Follower {
             self.next_read = now + POLL_WITHIN.min(write_time * 3);
         }
         self.next_post = now + write_time / 2;
-        self.mark(&numbers, Some(now));
+        self.mark(&numbers, Some((now, None)));
         (numbers, letter)
     }
 
     /// The post of these requests has ended: in this slot, or in none.
     pub fn posted(&mut self, numbers: &[u64], slot: Option<Slot>) {
-        self.mark(numbers, slot.map(|_| Instant::now()));
+        self.mark(numbers, slot.map(|(lane, _)| (Instant::now(), Some(lane))));
         self.lanes.advance(slot.map(|(lane, slot)| (lane, slot + 1)));
         self.is_outdated = slot.is_none();
     }
 
-    fn mark(&mut self, numbers: &[u64], posted: Option<Instant>) {
+    fn mark(&mut self, numbers: &[u64], posted: Option<(Instant, Option<Lane>)>) {
         for number in numbers {
             self.requests.entry(*number).and_modify(|pending| pending.posted = posted);
         }

@@ -280,15 +280,12 @@ impl Station {
     // Following.
 
     fn follow(&mut self, is_following: bool, must_read_board: bool) {
-        // Even a sparing writer posts to a committer that holds the log: it might never win, and
-        // meanwhile its parts in other tables would hold up everyone there.
+        // A committer that holds the log may never leave a position free. Even a sparing writer posts
+        // to it, since meanwhile that writer's parts in other tables would hold up everyone there.
         let losses = self.committer.tactics().losses();
-        let is_held =
-            || self.committer.machine().tip().is_some_and(|tip| tip.state.holder.is_some());
-        let is_outpaced = match self.shared.usage {
-            Use::Freely => losses >= OUTPACED,
-            Use::Sparingly => losses > 1 && is_held(),
-        };
+        let is_held = self.committer.machine().tip().is_some_and(|tip| tip.state.holder.is_some());
+        let is_outpaced = is_held && losses > 1
+            || self.shared.usage == Use::Freely && losses >= OUTPACED;
         match self.follower.next_errand(is_following || is_outpaced, must_read_board) {
             Some(Errand::Post) => {
                 let (numbers, letter) = self.follower.begin_post();

@@ -228,8 +228,9 @@ impl Tactics {
         // Before its first claim, a process has usually read the log and then uploaded its files.
         let fresh_for = self.write_time() * if self.has_won() { 1 } else { 4 };
         self.was_tip_fresh = self.staleness() < fresh_for;
-        let follows_at_once =
-            self.has_written(segment.parent) && self.moved.elapsed().as_millis() < 2;
+        // A rival has no time to see a position and claim it in so short a gap.
+        let is_soon = self.moved.elapsed() < self.write_time() / 4;
+        let follows_at_once = is_soon && self.has_written(segment.parent);
         self.back_to_back = if follows_at_once { self.back_to_back + 1 } else { 0 };
         self.load = 0.8 * self.load + 0.2 * segment.records.len() as f64;
         match self.hedging(segment) {
