@@ -98,6 +98,7 @@ async fn a_writer_that_cannot_reach_the_relay_is_not_starved_by_it() {
         .map(|_| world.process(Via::Relay))
         .map(|me| tokio::spawn(async move { while me.append(&[table]).await.is_ok() {} }));
     let _crowd: Vec<_> = crowd.collect();
+    sleep(Duration::from_secs(2)).await;
     let loner = world.process(Via::Inbox);
     for _ in 0..10 {
         let began = Instant::now();
