@@ -91,39 +91,39 @@ engines: .tools/ready .tools/jars/spark/ready
 	touch $@
 
 test-checks: develop
-	cd checks/go && go vet ./... && go test ./... && test -z "$$(gofmt -l .)"
-	.tools/bin/pytest checks/tests
+	cd testing/checks/go && go vet ./... && go test ./... && test -z "$$(gofmt -l .)"
+	.tools/bin/pytest testing/checks/tests
 
-## The black-box fault checks in full: see checks/README.md.
+## The black-box fault checks in full: see testing/checks/README.md.
 check-store check-lake check-sequences: check-%: build
-	.venv/bin/python -m checks $* $(ARGS)
+	.venv/bin/python -m testing.checks $* $(ARGS)
 
 check-zombies: build
-	.venv/bin/python -m checks lake --faults '' --zombies 88 $(ARGS)
+	.venv/bin/python -m testing.checks lake --faults '' --zombies 88 $(ARGS)
 
 check-faces: build
 	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
-	.venv/bin/python -m checks lake --sql 3 --engines 2 --movers 2 --maintainers 2 --retention 45 $(ARGS)
+	.venv/bin/python -m testing.checks lake --sql 3 --engines 2 --movers 2 --maintainers 2 --retention 45 $(ARGS)
 
 check-newcomers: build
-	.venv/bin/python -m checks lake --newcomers 3 --merge-keys 20000 --multi-table 0.2 $(ARGS)
+	.venv/bin/python -m testing.checks lake --newcomers 3 --merge-keys 20000 --multi-table 0.2 $(ARGS)
 
 check-meddling: build
 	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
-	.venv/bin/python -m checks lake --keepers 2 --cold 2 --couriers 2 --historians 2 --doubters 4 --order-by-process \
+	.venv/bin/python -m testing.checks lake --keepers 2 --cold 2 --couriers 2 --historians 2 --doubters 4 --order-by-process \
 		--sql 1 --movers 1 --engines 1 --bulk 3000 --maintainers 1 --retention 45 --seconds 240 --faults meddling $(ARGS)
 
 check-crowds: build
-	.venv/bin/python -m checks lake --nodes 3 --crowd 375 --stragglers 2 --streams 100 --rate 200 --sustain \
+	.venv/bin/python -m testing.checks lake --nodes 3 --crowd 375 --stragglers 2 --streams 100 --rate 200 --sustain \
 		--thorough 0.03 --via auto --seconds 0 --calm 50 --freeze 35 --faults freeze_store,long_outage $(ARGS)
 
 check-trim: build
-	.venv/bin/python -m checks lake --nodes 3 --tables 6 --sql 2 --movers 2 --leap 50 --seconds 70 \
+	.venv/bin/python -m testing.checks lake --nodes 3 --tables 6 --sql 2 --movers 2 --leap 50 --seconds 70 \
 		--faults kill_node,kill_client,lost_replies,late_puts,lagging_listing \
 		--zombies 16 --zombie-cases 32 --moments 8 --calls transaction,transfer,sql,pin,trim $(ARGS)
 
 check-corvid: build
-	.venv/bin/python -m checks lake --corvid --profile s3 --seconds 0 --calm 30 --freeze 10 \
+	.venv/bin/python -m testing.checks lake --corvid --profile s3 --seconds 0 --calm 30 --freeze 10 \
 		--faults kill_node,partition,kill_relay,outage $(ARGS)
 
 check-unsafe: build

@@ -3,7 +3,7 @@
 **Problem.** A copy of a lake has the original's list of relays, and with it the key that let readers ask them for names. So after a swap of names in the copy, it read the wrong table.
 There were two ways to spare a new process the lake log: labels, and those lookups. One had to go.
 
-`crates/log/examples/first_call.rs` starts 100 new processes, in simulated time on the `s3` profile. Each opens a hot table by name, and then commits to it or reads it.
+`testing/scenarios/examples/first_call.rs` starts 100 new processes, in simulated time on the `s3` profile. Each opens a hot table by name, and then commits to it or reads it.
 Each way was switched off in turn at `b37665f`, by switches that were not kept. Cells are the median wait in ms, the requests, and the KB read. One run each.
 
 | With a relay | First commit, 2,000 tables | 20,000 | Cold read, 2,000 | 20,000 |

@@ -12,7 +12,7 @@ Three things had to stay. A read sees what was acknowledged before it, whatever 
 
 ## Snapshots
 
-`crates/log/examples/snapshots.rs` takes 20 snapshots of a whole lake from a warm reader, in simulated time with S3's latencies and no hedging.
+`testing/scenarios/examples/snapshots.rs` takes 20 snapshots of a whole lake from a warm reader, in simulated time with S3's latencies and no hedging.
 Each writer appends to two tables in turn, without rest. Figures are the median and the most.
 
 | Design | Tables, writers | Out of order | Refused | Rounds | ms | Requests |

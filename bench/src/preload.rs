@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Lake, Options, Table, TableOptions, Time, VacuumOptions, Via};
-use ledgerline_bucket::{Bucket, Env, Haste, Memory, Objects, Policy};
+use ledgerline_bucket::{Bucket, Env, Hedging, Memory, Objects, Policy};
 use ledgerline_commit::Edit;
 use ledgerline_format::{
     Attached, Basis, Bounds, Change, ColumnBounds, DataFile, Definition, FileName, KeySet,
@@ -36,7 +36,7 @@ const AT_ONCE: usize = 512;
 
 /// When a prepared lake's history began.
 pub async fn dawn(bucket: Arc<dyn Bucket>) -> Result<Option<Time>> {
-    let Some(object) = plain(bucket).get(DAWN, None, Haste::Idle).await? else { return Ok(None) };
+    let Some(object) = plain(bucket).get(DAWN, None, Hedging::Idle).await? else { return Ok(None) };
     Ok(Some(Time(serde_json::from_slice(&object.bytes)?)))
 }
 
@@ -90,7 +90,7 @@ pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time
 
     let (store, copied) = (plain(store), Instant::now());
     let objects = copy(&memory, &store).await?;
-    store.put(DAWN, dawn.0.to_string().into(), Haste::Idle).await?;
+    store.put(DAWN, dawn.0.to_string().into(), Hedging::Idle).await?;
     eprintln!(
         "Loaded {} tables, the hottest with {} commits: {written:.1?} to write, {:.1?} to copy \
          {objects} objects",
@@ -146,7 +146,7 @@ async fn copy(memory: &Memory, store: &Objects) -> Result<usize> {
         }
         let Some(object) = memory.get(key, None).await? else { continue };
         let (store, key) = (store.clone(), key.clone());
-        puts.spawn(async move { store.put(&key, object.bytes, Haste::Idle).await });
+        puts.spawn(async move { store.put(&key, object.bytes, Hedging::Idle).await });
     }
     puts.join_all().await.into_iter().collect::<ledgerline::Result<()>>()?;
     Ok(keys.len())

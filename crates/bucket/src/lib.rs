@@ -30,7 +30,7 @@ pub use folder::Folder;
 pub use latency::Latency;
 pub use lobby::Lobby;
 pub use memory::Memory;
-pub use objects::{Claim, Haste, Objects, Policy};
+pub use objects::{Claim, Hedging, Objects, Policy};
 pub use open::{open, refuse_credentials};
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
-use ledgerline_bucket::{Bucket, Creation, Env, Failure, Haste, Objects, Policy, open};
+use ledgerline_bucket::{Bucket, Creation, Env, Failure, Hedging, Objects, Policy, open};
 use ledgerline_format::Error;
 use tokio::net::TcpListener;
 
@@ -76,7 +76,7 @@ async fn dead_and_frozen_endpoints_are_passed_over() {
     let bucket = s3(&format!("{frozen}, {dead},{}", scripted().await.0));
     let objects = Objects::new(bucket, Env::system(), Policy::default());
     for _ in 0..20 {
-        assert!(objects.get("404/NoSuchKey", None, Haste::Normal).await.unwrap().is_none());
+        assert!(objects.get("404/NoSuchKey", None, Hedging::Normal).await.unwrap().is_none());
     }
 }
 
@@ -88,7 +88,7 @@ async fn an_endpoint_that_refuses_everything_is_passed_over() {
     let endpoints = format!("{refusing},{refusing},{}", scripted().await.0);
     for _ in 0..10 {
         let objects = Objects::new(s3(&endpoints), Env::system(), Policy::default());
-        assert!(objects.get("404/NoSuchKey", None, Haste::Idle).await.unwrap().is_none());
+        assert!(objects.get("404/NoSuchKey", None, Hedging::Idle).await.unwrap().is_none());
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Listing, Profile};
-use ledgerline_bucket::{Bucket, Claim, Env, Haste, Memory, Objects, Policy};
+use ledgerline_bucket::{Bucket, Claim, Env, Hedging, Memory, Objects, Policy};
 use ledgerline_format::Error;
 use tokio::time::{Instant, sleep};
 
@@ -67,7 +67,8 @@ async fn a_claim_has_exactly_one_winner_whatever_happens_to_the_replies() {
         ..Faults::default()
     });
     for key in (0..200).map(|round| round.to_string()) {
-        let claims = (0..4).map(|racer| objects.claim(&key, vec![racer].into(), Haste::Copies(2)));
+        let claims =
+            (0..4).map(|racer| objects.claim(&key, vec![racer].into(), Hedging::Copies(2)));
         let claims = join_all(claims).await.into_iter().map(Result::unwrap);
         assert_eq!(claims.filter(|claim| matches!(claim, Claim::Won)).count(), 1);
     }
@@ -80,11 +81,11 @@ async fn a_refusal_that_passes_is_outlasted_and_one_that_lasts_is_soon_told() {
     for fault in [Fault::Rejected, Fault::RejectedAfterEffect] {
         let (key, until) = (format!("{fault:?}"), Instant::now() + SECOND);
         bucket.script(move |_, _| (Instant::now() < until).then_some(fault));
-        assert!(matches!(objects.claim(&key, "x".into(), Haste::Normal).await, Ok(Claim::Won)));
+        assert!(matches!(objects.claim(&key, "x".into(), Hedging::Normal).await, Ok(Claim::Won)));
     }
     bucket.script(|_, _| Some(Fault::Rejected));
     let began = Instant::now();
-    assert!(matches!(objects.get("a", None, Haste::Prompt).await, Err(Error::InvalidInput(_))));
+    assert!(matches!(objects.get("a", None, Hedging::Prompt).await, Err(Error::InvalidInput(_))));
     assert!(began.elapsed() < SECOND * 4);
 }
 
@@ -93,7 +94,7 @@ async fn refused_copies_do_not_cut_short_one_that_is_slow() {
     let (bucket, objects) = faulty(Faults { profile: Profile::S3, ..Faults::default() });
     let mut first = Some(Fault::Stall(SECOND * 10));
     bucket.script(move |_, _| first.take().or(Some(Fault::Rejected)));
-    assert!(matches!(objects.claim("a", "x".into(), Haste::Copies(3)).await, Ok(Claim::Won)));
+    assert!(matches!(objects.claim("a", "x".into(), Hedging::Copies(3)).await, Ok(Claim::Won)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -105,13 +106,13 @@ async fn a_bucket_that_ignores_conditions_is_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn requests_beyond_a_thousand_wait_their_turn() {
-    use ledgerline_bucket::{Haste, Objects, Policy};
+    use ledgerline_bucket::{Hedging, Objects, Policy};
 
     let env = Env::simulated(1, tokio::time::Instant::now());
     let bucket = Faulty::new(Arc::new(Memory::new(env.clone())), env.clone(), Faults::default());
     bucket.script(|_, _| Some(Fault::Stall(Duration::from_millis(100))));
     let objects = Objects::new(bucket.clone(), env, Policy::default());
-    let get = async move |objects: Objects| objects.get("key", None, Haste::Idle).await;
+    let get = async move |objects: Objects| objects.get("key", None, Hedging::Idle).await;
     let gets = Vec::from_iter((0..2000).map(|_| tokio::spawn(get(objects.clone()))));
     tokio::time::sleep(Duration::from_millis(50)).await;
     assert_eq!(bucket.take_counts().gets, 1024);
@@ -122,7 +123,7 @@ async fn requests_beyond_a_thousand_wait_their_turn() {
 
 #[tokio::test(start_paused = true)]
 async fn requests_that_nobody_polls_or_that_hang_hold_up_no_others() {
-    use ledgerline_bucket::{Haste, Objects, Policy};
+    use ledgerline_bucket::{Hedging, Objects, Policy};
 
     for stall in [Duration::from_millis(100), Duration::from_secs(3600)] {
         let env = Env::simulated(1, tokio::time::Instant::now());
@@ -130,7 +131,7 @@ async fn requests_that_nobody_polls_or_that_hang_hold_up_no_others() {
         let bucket = Faulty::new(memory, env.clone(), Faults::default());
         bucket.script(move |_, key| (key == "slow").then_some(Fault::Stall(stall)));
         let objects = Objects::new(bucket, env, Policy::default());
-        let get = |key| Box::pin(tokio::task::unconstrained(objects.get(key, None, Haste::Idle)));
+        let get = |key| Box::pin(tokio::task::unconstrained(objects.get(key, None, Hedging::Idle)));
         let mut unpolled = Vec::from_iter((0..2000).map(|_| get("slow")));
         for get in &mut unpolled {
             assert!(futures::poll!(get).is_pending());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_bucket::{Haste, Listed};
+use ledgerline_bucket::{Hedging, Listed};
 use ledgerline_format::{
     Action, CLOCK_LEAD, Error, Fence, Floor, IdSet, LogId, Pin, Result, State, TableId, codec,
     layout,
@@ -76,7 +76,7 @@ impl Sweep<'_> {
     }
 
     pub async fn is_gone(&self) -> Result<bool> {
-        Ok(self.log.floors(Floors::default(), Haste::Normal).await?.last == Some(Floor::Gone))
+        Ok(self.log.floors(Floors::default(), Hedging::Normal).await?.last == Some(Floor::Gone))
     }
 
     /// Deletes all of a log's home but its floors and its kept positions. `last` is a state after
@@ -88,8 +88,8 @@ impl Sweep<'_> {
             None => self.objects.read_named(&layout::kept(log)).await?,
         };
         if last.is_some() && !self.options.dry_run {
-            self.objects.put(&layout::kept(log), codec::encode(&kept), Haste::Normal).await?;
-            let floors = self.log.floors(Floors::default(), Haste::Normal).await?;
+            self.objects.put(&layout::kept(log), codec::encode(&kept), Hedging::Normal).await?;
+            let floors = self.log.floors(Floors::default(), Hedging::Normal).await?;
             self.raise_floor(floors, Floor::Gone).await?;
         }
         for folder in ["data/", "foreign/"] {

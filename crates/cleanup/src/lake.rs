@@ -109,8 +109,8 @@ impl Sweep<'_> {
             self.sweep_inbox(head, retained.as_ref()).await?;
         }
         // Posts hold whole transactions, and go only once a checkpoint covers their taking.
-        let covered = retained.as_ref().map(|retained| retained.root.state.lanes.clone());
-        if is_idle && head.state.lanes != covered.unwrap_or_default() && !self.options.dry_run {
+        let covered = retained.as_ref().map(|retained| retained.root.state.cursors.clone());
+        if is_idle && head.state.cursors != covered.unwrap_or_default() && !self.options.dry_run {
             self.writer.checkpoint(&self.log, head).await?;
         }
         let Some(retained) = retained else { return Ok(()) };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_commit::{Writer, explain};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
@@ -131,7 +131,7 @@ async fn materialise(logs: &Logs, view: &View, id: u64, expires: Time) -> Result
     let pinned =
         Pinned { table: *table, mark: *mark, definition: view.definition.clone(), manifest };
     let key = layout::file((*table).into(), Area::Checkpoints, snapshot);
-    objects.put(&key, codec::encode(&pinned), Haste::Normal).await?;
+    objects.put(&key, codec::encode(&pinned), Hedging::Normal).await?;
     Ok(Pin { id, mark: *mark, expires, snapshot, base: base.checkpoint.map_or(0, |c| c.number) })
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_bucket::{Haste, Listed, Objects};
+use ledgerline_bucket::{Hedging, Listed, Objects};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
     Action, Error, Fence, Floor, LogId, Refusal, Result, State, Time, codec, layout,
@@ -105,8 +105,8 @@ impl<'a> Sweep<'a> {
     pub async fn raise_floor(&self, mut known: Floors, floor: Floor) -> Result<Option<u64>> {
         while !self.options.dry_run && !known.cover(floor.position()) {
             let key = layout::floor(self.log.id(), known.count);
-            self.objects.claim(&key, codec::encode(&floor), Haste::Normal).await?;
-            known = self.log.floors(known, Haste::Normal).await?;
+            self.objects.claim(&key, codec::encode(&floor), Hedging::Normal).await?;
+            known = self.log.floors(known, Hedging::Normal).await?;
             if known.last == Some(floor) {
                 return Ok(Some(known.count));
             }
@@ -159,7 +159,7 @@ impl<'a> Sweep<'a> {
                     Fate::Blanked(blank)
                         if found.bytes > blank.len() as u64 && !self.options.dry_run =>
                     {
-                        self.objects.put(&found.key, blank, Haste::Idle).await?;
+                        self.objects.put(&found.key, blank, Hedging::Idle).await?;
                     }
                     Fate::Blanked(_) | Fate::Stays => {}
                 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_bucket::{Haste, Listed};
+use ledgerline_bucket::{Hedging, Listed};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Change, Checkpoint, Error, FileName, Floor, Hint, LogId, Position, Post, Result, Root, Segment,
@@ -40,13 +40,13 @@ impl Sweep<'_> {
     /// Deletes the inbox slots taken between the present floor and the retained checkpoint.
     pub async fn delete_taken_slots(&mut self, head: &Head, retained: &Retained) -> Result<()> {
         let (floor, state) = (head.floors.checkpoint(), &retained.root.state);
-        if state.lanes.is_empty() || floor == Some(retained.checkpoint) {
+        if state.cursors.is_empty() || floor == Some(retained.checkpoint) {
             return Ok(());
         }
         let earlier =
             self.retained(floor).await?.map_or_else(State::default, |floor| floor.root.state);
         let (log, mut doomed) = (self.log.id(), Vec::new());
-        for (&lane, &next) in &state.lanes {
+        for (&lane, &next) in &state.cursors {
             for slot in earlier.next_slot(lane)..next {
                 doomed.push((layout::inbox_slot(log, lane, slot), 0));
                 if doomed.len() >= SLOTS_AT_ONCE {
@@ -67,7 +67,7 @@ impl Sweep<'_> {
                 &head.state.checkpoints,
                 floors,
             ));
-            self.objects.put(&layout::hint(log), hint, Haste::Idle).await?;
+            self.objects.put(&layout::hint(log), hint, Hedging::Idle).await?;
         }
         let fate = |found: &Listed| match segment_at(log, &found.key) {
             Some(position) => trimmed(position, head.state.keeps(position)),
@@ -75,7 +75,7 @@ impl Sweep<'_> {
         };
         self.sweep_listed(Kind::Metadata, Listing::segments(log, checkpoint.position), fate)
             .await?;
-        self.delete_stale_gist(head.state.fence.stamp.max(checkpoint.root.stamp)).await?;
+        self.delete_stale_summary(head.state.fence.stamp.max(checkpoint.root.stamp)).await?;
 
         // Whatever later checkpoints and pins use, they either made later or got from this one.
         let mut used = BTreeSet::from_iter(root.manifest.pieces());
@@ -91,15 +91,15 @@ impl Sweep<'_> {
         self.delete_older(Area::Sets, root.state.fence.stamp, &used).await
     }
 
-    /// Only a busy log gets new gists, so the last would keep its commits for ever.
-    async fn delete_stale_gist(&mut self, before: Time) -> Result<()> {
-        let key = layout::gist(self.log.id());
-        let gist = self.objects.get(&key, Some(0..1), Haste::Idle).await?;
-        let stale = gist.filter(|gist| !self.dates_since(before).contains(&gist.modified));
+    /// Only a busy log gets new summaries, so the last would keep its commits for ever.
+    async fn delete_stale_summary(&mut self, before: Time) -> Result<()> {
+        let key = layout::summary(self.log.id());
+        let summary = self.objects.get(&key, Some(0..1), Hedging::Idle).await?;
+        let stale = summary.filter(|summary| !self.dates_since(before).contains(&summary.modified));
         self.delete(Kind::Metadata, Vec::from_iter(stale.map(|_| (key, 0)))).await
     }
 
-    /// The dates that spare a gist or a post. One in the future came from a wrong node, and would
+    /// The dates that spare a summary or a post. One in the future came from a wrong node, and would
     /// keep erased values until that time. Nothing is lost if either object goes too soon.
     fn dates_since(&self, start: Time) -> Range<Time> {
         start..self.objects.now_or_later() + ABANDONED

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Layers, LiveFile, LogId,
@@ -249,8 +249,8 @@ impl<'a, 'f> Check<'a, 'f> {
     async fn end_of_log(&self) -> Result<()> {
         let next = self.state.position + 1;
         for position in next + 1..next + PAST_THE_END {
-            if self.log.segment(position, Haste::Normal).await?.is_some() {
-                let filled = self.log.segment(next, Haste::Normal).await?;
+            if self.log.segment(position, Hedging::Normal).await?.is_some() {
+                let filled = self.log.segment(next, Hedging::Normal).await?;
                 return filled
                     .map(drop)
                     .ok_or_else(|| Error::missing(&layout::segment(self.log.id(), next)));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use common::{FULL, HOUR, MINUTE, Process, World, adding, definition, edit};
 use futures::TryStreamExt;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
-use ledgerline_bucket::{Bucket, Haste};
+use ledgerline_bucket::{Bucket, Hedging};
 use ledgerline_cleanup::{Options, vacuum_lake, vacuum_table};
 use ledgerline_format::{
     Board, Change, Definition, Error, Operation, Result, TableId, Version, codec, layout,
@@ -108,7 +108,7 @@ async fn a_recheck_does_not_take_a_trimmed_position_for_the_end_of_the_log() {
     }
     sleep(SECOND * 10).await;
     other.vacuum(table).await;
-    assert!(log.segment(next, Haste::Idle).await.unwrap().is_none());
+    assert!(log.segment(next, Hedging::Idle).await.unwrap().is_none());
 
     assert_eq!(log.recheck().await.unwrap().state.table.mark.version, 3);
 }
@@ -126,7 +126,7 @@ async fn a_writer_gets_past_an_old_floor_whose_checkpoint_is_still_there() {
     };
     append_and_trim().await;
     let log = writer.logs.log(table);
-    let floors = log.floors(Floors::default(), Haste::Idle).await.unwrap();
+    let floors = log.floors(Floors::default(), Hedging::Idle).await.unwrap();
     let key = log.root_key(floors.checkpoint().unwrap());
     let root = world.bucket.get(&key, None).await.unwrap().unwrap();
     append_and_trim().await;

@@ -385,7 +385,7 @@ async fn inbox_slots_go_with_the_segments_that_took_them() {
     world.process().append(table).await.unwrap();
     sleep(HOUR).await;
     let state = world.process().logs.log(table).refresh().await.unwrap().state.clone();
-    let (before, taken) = (world.keys(table, "inbox/").await, state.lanes.values().sum::<u64>());
+    let (before, taken) = (world.keys(table, "inbox/").await, state.cursors.values().sum::<u64>());
     world.process().vacuum(table).await;
     assert!(taken > 10);
     assert_eq!(world.keys(table, "inbox/").await.len(), before.len() - taken as usize);
@@ -400,7 +400,7 @@ async fn a_day_s_iceberg_metadata_stays_until_the_next_day_is_over() {
     for _ in 0..4 {
         sleep(HOUR * 24).await;
         let key = layout::cache(table, layout::cache_day(objects.now())) + "latest";
-        objects.put(&key, Bytes::from("x"), ledgerline_bucket::Haste::Normal).await.unwrap();
+        objects.put(&key, Bytes::from("x"), ledgerline_bucket::Hedging::Normal).await.unwrap();
         written.push(key);
         process.vacuum(table).await;
         let recent = &written[written.len().saturating_sub(2)..];

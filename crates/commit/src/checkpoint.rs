@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryFutureExt;
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Checkpoint, Commit, Error, FileName, Hint, LogId, Manifest, Result, Root, SCRUB_AGE,
@@ -64,15 +64,15 @@ impl Writer {
             }
         };
         let root = Root { log: log.id(), state: state.clone(), manifest, stretch };
-        objects.put(&log.root_key(checkpoint), codec::encode(&root), Haste::Idle).await?;
+        objects.put(&log.root_key(checkpoint), codec::encode(&root), Hedging::Idle).await?;
         if self.record(log.id(), Action::Checkpoint(checkpoint)).await?.is_err() {
             return Ok(None);
         }
         self.stats().checkpoints.fetch_add(1, Relaxed);
         log.keep_base(checkpoint, &root);
-        let floors = log.floors(head.floors, Haste::Idle).await?.count;
+        let floors = log.floors(head.floors, Hedging::Idle).await?.count;
         let hint = Hint::new(checkpoint, &state.checkpoints, floors);
-        objects.put(&layout::hint(log.id()), codec::encode(&hint), Haste::Idle).await?;
+        objects.put(&layout::hint(log.id()), codec::encode(&hint), Hedging::Idle).await?;
         // Now and then, in case whoever named the table died before labelling it.
         if let (LogId::Table(table), Some(name)) = (log.id(), &state.table.name)
             && checkpoint.number.is_power_of_two()
@@ -102,7 +102,7 @@ impl Writer {
             }
             if let Some(trace) = trace {
                 let key = layout::file(table.into(), Area::Checkpoints, name);
-                self.objects().put(&key, codec::encode(&trace), Haste::Idle).await?;
+                self.objects().put(&key, codec::encode(&trace), Hedging::Idle).await?;
             }
             Ok(Some(Arc::new(stretch)))
         };

@@ -150,10 +150,10 @@ pub struct Plan {
 /// What a segment tells other writers of the log's inbox. The committer only carries it.
 #[derive(Clone, Debug, Default)]
 pub struct Notice {
-    /// See [`Segment::sweeping`].
-    pub sweeping: Lane,
-    /// See [`Segment::lanes`].
-    pub lanes: Vec<(Lane, u64)>,
+    /// See [`Segment::polled_lanes`].
+    pub polled_lanes: Lane,
+    /// See [`Segment::cursors`].
+    pub cursors: Vec<(Lane, u64)>,
 }
 
 /// The one read or claim that may be under way.
@@ -514,8 +514,8 @@ impl NextSegment {
             holds: plan.holds,
             checkpoint: tip.state.checkpoints.newest(),
             floors: tip.floors.count,
-            sweeping: plan.notice.sweeping,
-            lanes: plan.notice.lanes.clone(),
+            polled_lanes: plan.notice.polled_lanes,
+            cursors: plan.notice.cursors.clone(),
             records: Vec::new(),
         };
         let mut head = tip.clone();

@@ -65,8 +65,8 @@ impl Writer {
     pub(crate) async fn transact(&self, txn: &Transaction, delivery: &Delivery) -> Result<Ending> {
         let mut attempt = 0;
         loop {
-            let offer = self.submit(LogId::Lake, Request::Drive(txn.clone()), delivery);
-            if let Answer::Driven(Some(ending)) = offer.await? {
+            let offer = self.submit(LogId::Lake, Request::Coordinate(txn.clone()), delivery);
+            if let Answer::Coordinated(Some(ending)) = offer.await? {
                 return Ok(ending);
             }
             if let Some(ending) = self.try_once(txn, &mut attempt, delivery).await? {

@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Fields, SchemaRef};
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Bounds, ColumnBounds, DataFile, Error, Field, Location, Result};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::errors::ParquetError;
@@ -47,7 +47,7 @@ impl Source {
     async fn get(&self, range: Range<u64>, length: u64) -> Result<Bytes> {
         let wanted = range.end - range.start;
         let range = (wanted < length || length > TAIL_BYTES).then_some(range);
-        let object = self.objects.get(&self.key, range, Haste::Normal).await?;
+        let object = self.objects.get(&self.key, range, Hedging::Normal).await?;
         let bytes = object.ok_or_else(|| Error::missing(&self.key))?.bytes;
         if bytes.len() as u64 != wanted {
             return Err(Error::corrupt(&self.key, format!("it should be {length} bytes long")));

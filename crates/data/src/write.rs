@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{ColumnBounds, DataFile, Definition, FileName, Location, Result, TableId};
 use parquet::basic::{Compression, ZstdLevel};
@@ -231,7 +231,7 @@ impl Writer {
                 move || encoder.assemble(groups.items, groups.partition, Location::Own(name));
             let (content, file) = compute(bytes, assemble).await?;
             let key = layout::file(table.into(), Area::Data, name);
-            objects.put(&key, content, Haste::Normal).await?;
+            objects.put(&key, content, Hedging::Normal).await?;
             Ok(file)
         });
         self.uploading.push_back((bytes, upload));

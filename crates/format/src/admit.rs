@@ -51,7 +51,7 @@ pub fn admit(state: &State, tail: &Tail, request: &Request) -> Admission {
         return Admission::Logged;
     }
     match request {
-        Request::Outcome(..) | Request::Drive(_) => Admission::Logged,
+        Request::Outcome(..) | Request::Coordinate(_) => Admission::Logged,
         Request::Propose(proposal) if state.catalog.is_waiting(proposal.subject.txn) => {
             Admission::Logged
         }

@@ -31,9 +31,9 @@ pub struct Board {
     /// When it was written.
     pub time: Time,
     /// How many lanes are swept. Zero if the sweeper has resigned.
-    pub sweeping: Lane,
+    pub polled_lanes: Lane,
     /// The next slot of each lane that has been used.
-    pub lanes: Vec<(Lane, u64)>,
+    pub cursors: Vec<(Lane, u64)>,
     /// The answers of the last moments.
     pub answers: Vec<(Question, Answer)>,
 }
@@ -41,7 +41,7 @@ pub struct Board {
 impl Board {
     /// Whether its sweeper could be counted on at this time.
     pub fn is_promised(&self, at: Time) -> bool {
-        self.sweeping > 0 && at.since(self.time) < PROMISE
+        self.polled_lanes > 0 && at.since(self.time) < PROMISE
     }
 
     /// The answer to a question, if it is here.

@@ -64,9 +64,9 @@ pub fn hint(log: LogId) -> String {
     format!("{}/hint", home(log))
 }
 
-/// The gist.
-pub fn gist(log: LogId) -> String {
-    format!("{}/gist", home(log))
+/// The summary.
+pub fn summary(log: LogId) -> String {
+    format!("{}/summary", home(log))
 }
 
 /// The label that says which table, or which pin, had this name.

@@ -31,10 +31,10 @@ pub struct Segment {
     pub checkpoint: Option<Checkpoint>,
     /// How many floors its committer knew of.
     pub floors: u64,
-    /// How many lanes of the inbox its committer means to go on sweeping.
-    pub sweeping: Lane,
+    /// How many lanes of the inbox its committer, as leader, means to go on polling.
+    pub polled_lanes: Lane,
     /// The lanes that it took requests from, each with its next slot.
-    pub lanes: Vec<(Lane, u64)>,
+    pub cursors: Vec<(Lane, u64)>,
     /// Its records, in order.
     pub records: Vec<Record>,
 }

@@ -22,7 +22,7 @@ pub enum Request {
     /// To the lake log: abort this transaction unless it has a verdict.
     Abort(Undecided),
     /// To the lake log's sweeper: drive this transaction. It takes no record of that log.
-    Drive(Transaction),
+    Coordinate(Transaction),
 }
 
 /// What the sender of a request wants to know. Requests that ask the same have the same answers.
@@ -51,7 +51,7 @@ impl Request {
             Self::Outcome(txn, _) => Question::Outcome(txn.request, Some(txn.attempt)),
             Self::Propose(proposal) => Question::Verdict(proposal.subject),
             Self::Abort(part) => Question::Verdict(*part),
-            Self::Drive(txn) => Question::Ending(txn.id),
+            Self::Coordinate(txn) => Question::Ending(txn.id),
         }
     }
 }
@@ -129,7 +129,7 @@ pub enum Answer {
     /// The transaction's verdict.
     Decided(Verdict),
     /// How the transaction ended. None if its writer must drive it, and find out.
-    Driven(Option<Ending>),
+    Coordinated(Option<Ending>),
     /// It can no longer be saved, but the log's state no longer says whether it was.
     Forgotten,
 }

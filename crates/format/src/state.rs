@@ -25,8 +25,8 @@ pub struct State {
     pub segment: u64,
     /// That segment's time.
     pub time: Time,
-    /// How many lanes of the inbox that segment's committer was sweeping.
-    pub sweeping: Lane,
+    /// How many lanes of the inbox that segment's committer was polling.
+    pub polled_lanes: Lane,
     /// The process that holds the next position, if that segment asked to.
     pub holder: Option<u64>,
     /// The positions that cleanup must leave in place, by the process that each was taken from.
@@ -37,7 +37,7 @@ pub struct State {
     pub kept: OrdMap<u64, Position>,
     /// The next slot of each inbox lane that has been used.
     #[serde(with = "pairs")]
-    pub lanes: OrdMap<Lane, u64>,
+    pub cursors: OrdMap<Lane, u64>,
     /// The checkpoints.
     pub checkpoints: Checkpoints,
     /// The highest fence.
@@ -108,7 +108,7 @@ impl State {
     pub fn abridged(&self) -> Self {
         Self {
             kept: OrdMap::new(),
-            lanes: OrdMap::new(),
+            cursors: OrdMap::new(),
             table: self.table.abridged(),
             catalog: self.catalog.abridged(),
             clients: OrdMap::new(),
@@ -129,13 +129,13 @@ impl State {
         self.position = segment.position;
         self.segment = segment.id;
         self.time = segment.time;
-        self.sweeping = segment.sweeping;
+        self.polled_lanes = segment.polled_lanes;
         self.kept.remove(&segment.by);
         if let Some(holder) = self.holder.filter(|holder| *holder != segment.by) {
             self.kept.insert(holder, segment.position);
         }
         self.holder = segment.holds.then_some(segment.by);
-        self.lanes.extend(segment.lanes.iter().copied());
+        self.cursors.extend(segment.cursors.iter().copied());
         self.catalog.age(segment.position, segment.time);
     }
 
@@ -197,7 +197,7 @@ impl State {
 
     /// The next slot of an inbox lane.
     pub fn next_slot(&self, lane: Lane) -> u64 {
-        self.lanes.get(&lane).copied().unwrap_or(0)
+        self.cursors.get(&lane).copied().unwrap_or(0)
     }
 
     /// What became of a request, if it is still its client's last.

@@ -79,10 +79,10 @@ impl Publisher {
 
         // A hedged copy of the last board may still be out. If it hid a resignation, writers would
         // post to nobody.
-        let resigns = board.sweeping == 0 && self.promised > 0;
+        let resigns = board.polled_lanes == 0 && self.promised > 0;
         self.may_be_hidden =
             self.since_last() < write_time * if resigns { HEARTBEAT * 2 } else { 2 };
-        (self.has_news, self.promised, self.sent) = (false, board.sweeping, Some(now));
+        (self.has_news, self.promised, self.sent) = (false, board.polled_lanes, Some(now));
         self.number += 1;
         self.in_flight += 1;
         let answers = self.answers.iter().map(|(_, question, answer)| (*question, answer.clone()));

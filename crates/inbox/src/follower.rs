@@ -63,7 +63,7 @@ struct Pending {
 
 impl Pending {
     fn is_transaction(&self) -> bool {
-        matches!(*self.waiter.request, Request::Drive(_))
+        matches!(*self.waiter.request, Request::Coordinate(_))
     }
 }
 
@@ -123,7 +123,7 @@ impl Follower {
 
     /// Tells the writers of its transactions to coordinate those themselves.
     pub fn return_transactions(&mut self) {
-        self.pending_transactions().for_each(|it| it.waiter.finish(Ok(Answer::Driven(None))));
+        self.pending_transactions().for_each(|it| it.waiter.finish(Ok(Answer::Coordinated(None))));
         self.prune();
     }
 
@@ -142,7 +142,7 @@ impl Follower {
     /// How many lanes the leader has promised to poll. A promise that held when this follower began
     /// to wait ends only by the leader's silence, and not by an outage of the store.
     pub fn promised(&self) -> Lane {
-        if self.board.is_promised(self.woke) { self.board.sweeping } else { 0 }
+        if self.board.is_promised(self.woke) { self.board.polled_lanes } else { 0 }
     }
 
     /// Whether a leader has promised to poll, and then shown no sign of life for too long.
@@ -163,7 +163,7 @@ impl Follower {
 
     /// Whether there may be a leader that it knows nothing of.
     pub fn may_have_missed_leader(&self) -> bool {
-        let has_lapsed = self.board.sweeping > 0 && self.promised() == 0;
+        let has_lapsed = self.board.polled_lanes > 0 && self.promised() == 0;
         self.checked.is_none() || has_lapsed && self.checked < Some(self.expecting)
     }
 
@@ -174,7 +174,7 @@ impl Follower {
     }
 
     /// The log ended at `state`, `age` ago, with another writer's promise to poll so many lanes.
-    pub fn saw(&mut self, state: &State, sweeping: Lane, age: Duration) {
+    pub fn saw(&mut self, state: &State, polled_lanes: Lane, age: Duration) {
         let now = Instant::now();
         self.checked = self.checked.max(now.checked_sub(age));
         if state.position <= self.board.position {
@@ -183,12 +183,13 @@ impl Follower {
         // A leader that has died was likely a segment or two ahead of its board, so those are no
         // sign of life. But one written long after the board is its successor's.
         let is_successors = state.time.since(self.board.time) > self.write_time() * LONG_SILENCE;
-        if is_successors || state.position > self.board.position + 2 || self.board.sweeping == 0 {
+        if is_successors || state.position > self.board.position + 2 || self.board.polled_lanes == 0
+        {
             self.expecting = now;
         }
-        self.lanes.advance(state.lanes.iter().map(|(&lane, &next)| (lane, next)));
+        self.lanes.advance(state.cursors.iter().map(|(&lane, &next)| (lane, next)));
         let (position, time) = (state.position, state.time);
-        self.board = Board { position, time, sweeping, ..Board::default() };
+        self.board = Board { position, time, polled_lanes, ..Board::default() };
     }
 
     // Posting, and reading the board.
@@ -213,7 +214,7 @@ impl Follower {
     fn needs_post(&self, pending: &Pending) -> bool {
         let Some((at, lane)) = pending.posted else { return true };
         // A new leader may poll fewer lanes than the one that it was posted to.
-        let is_unpolled = self.board.sweeping > 0 && lane >= Some(self.board.sweeping);
+        let is_unpolled = self.board.polled_lanes > 0 && lane >= Some(self.board.polled_lanes);
         // A coordinator that has died took it along, and its tables wait until the next one has it.
         let alarm = self.expecting + self.write_time() * LONG_SILENCE;
         let is_orphan = pending.is_transaction() && at < alarm && Some(alarm) < self.checked;
@@ -230,7 +231,7 @@ impl Follower {
         let letter = Letter {
             objects: self.objects.clone(),
             log: self.log,
-            width: self.board.sweeping,
+            width: self.board.polled_lanes,
             lanes: self.lanes.clone(),
             bytes: codec::encode(&Post { id: self.objects.env().random(), requests }),
         };
@@ -280,7 +281,7 @@ impl Follower {
             Some(answer.clone())
         }));
         if (board.position, board.number) > (self.board.position, self.board.number) {
-            self.lanes.advance(board.lanes.iter().copied());
+            self.lanes.advance(board.cursors.iter().copied());
             (self.board, self.expecting) = (board, now);
         }
         answers

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, TryStreamExt};
-use ledgerline_bucket::{Claim, Haste, Objects};
+use ledgerline_bucket::{Claim, Hedging, Objects};
 use ledgerline_format::{Lane, LogId, Result, layout};
 
 use crate::leader::{DOORBELL, NARROWEST};
@@ -62,7 +62,7 @@ impl Letter {
     async fn put(&self, slot: Option<Slot>) -> Result<Option<Slot>> {
         let Some((lane, number)) = slot else { return Ok(None) };
         let key = layout::inbox_slot(self.log, lane, number);
-        let claim = self.objects.claim(&key, self.bytes.clone(), Haste::Normal).await?;
+        let claim = self.objects.claim(&key, self.bytes.clone(), Hedging::Normal).await?;
         Ok(slot.filter(|_| matches!(claim, Claim::Won)))
     }
 
@@ -77,7 +77,7 @@ impl Letter {
         let cursor = self.lanes.0.get(&lane).copied().unwrap_or(0);
         for slot in cursor..cursor.saturating_add(DEEPEST) {
             let key = layout::inbox_slot(self.log, lane, slot);
-            if self.objects.get(&key, Some(0..0), Haste::Idle).await?.is_none() {
+            if self.objects.get(&key, Some(0..0), Hedging::Idle).await?.is_none() {
                 return Ok(Some((lane, slot)));
             }
         }

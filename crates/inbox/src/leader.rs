@@ -81,13 +81,13 @@ impl Leader {
     pub fn notice(&self, state: &State) -> Notice {
         let cursors = self.cursors.iter().map(|(&lane, &next)| (lane, next));
         let moved = cursors.filter(|&(lane, next)| next > state.next_slot(lane));
-        Notice { sweeping: self.width, lanes: moved.collect() }
+        Notice { polled_lanes: self.width, cursors: moved.collect() }
     }
 
     /// The next slot of every lane that has been used.
     pub fn cursors(&self, state: &State) -> Vec<Slot> {
-        let logged = state.lanes.iter().map(|(&lane, &next)| (lane, next));
-        Vec::from_iter(BTreeMap::from_iter(logged.chain(self.notice(state).lanes)))
+        let logged = state.cursors.iter().map(|(&lane, &next)| (lane, next));
+        Vec::from_iter(BTreeMap::from_iter(logged.chain(self.notice(state).cursors)))
     }
 
     /// The slots to poll now, if a round is due. It resigns if fewer than `least_rate` posts come in

@@ -96,10 +96,10 @@ impl Route for Inbox {
         delivery: &Delivery,
     ) -> Result<Answer> {
         // A change of names is rare, and its table seldom busy, so it is not worth a post.
-        if let Request::Drive(txn) = &request
+        if let Request::Coordinate(txn) = &request
             && (txn.naming.is_some() || self.shared.is_coordinator.load(Relaxed))
         {
-            return Ok(Answer::Driven(None));
+            return Ok(Answer::Coordinated(None));
         }
         let start = || Station::new(from, log, self.shared.clone());
         self.stations.submit(from, log, request, delivery, start).await

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_commit::{
     Committer, Delivery, Orders, Reply, Setback, Stance, Waiter, Worker, Writer, write_time,
 };
@@ -70,7 +70,7 @@ enum Done {
 impl Worker for Station {
     fn enter(&mut self, waiter: Arc<Waiter>) {
         // A whole transaction is only ever posted, or given back.
-        if !matches!(*waiter.request, Request::Drive(_)) {
+        if !matches!(*waiter.request, Request::Coordinate(_)) {
             self.committer.enter(waiter.clone());
         }
         self.follower.add(waiter);
@@ -93,7 +93,7 @@ impl Worker for Station {
         self.collect_answers();
         self.follower.prune();
         if let Some(tip) = self.committer.machine().tip() {
-            let lanes = if self.committer.wrote_tip() { 0 } else { tip.state.sweeping };
+            let lanes = if self.committer.wrote_tip() { 0 } else { tip.state.polled_lanes };
             self.follower.saw(&tip.state, lanes, self.committer.tactics().staleness());
         }
         let is_following = self.is_following();
@@ -151,7 +151,7 @@ impl Station {
             Done::Coordination(id, ending) => {
                 self.coordinating.remove(&id);
                 if self.leader.is_on() {
-                    self.publisher.add(Question::Ending(id), Answer::Driven(ending));
+                    self.publisher.add(Question::Ending(id), Answer::Coordinated(ending));
                 }
             }
             Done::WriteBoard => self.publisher.published(),
@@ -223,7 +223,7 @@ impl Station {
             self.shared.is_coordinator.store(self.leader.is_on() && has_led, Relaxed);
         }
         let wrote_tip = self.committer.wrote_tip();
-        let is_led = self.committer.machine().tip().is_some_and(|tip| tip.state.sweeping > 0);
+        let is_led = self.committer.machine().tip().is_some_and(|tip| tip.state.polled_lanes > 0);
         let is_resigning = is_led && wrote_tip && !self.leader.is_on();
         let orders = Orders {
             stance: match self.leader.is_on() {
@@ -241,7 +241,7 @@ impl Station {
             // Whoever displaces a leader takes on its followers.
             let is_promised = self.writer.objects().now().since(tip.time) < PROMISE;
             if is_led && !wrote_tip && is_promised && self.shared.usage == Use::Freely {
-                self.leader.start(tip.sweeping);
+                self.leader.start(tip.polled_lanes);
             }
             if self.log == LogId::Lake && self.shared.is_candidate.swap(false, Relaxed) {
                 self.leader.start(0);
@@ -268,7 +268,7 @@ impl Station {
             return;
         }
         let tactics = self.committer.tactics();
-        let inherited = self.committer.machine().tip().map_or(0, |tip| tip.state.sweeping);
+        let inherited = self.committer.machine().tip().map_or(0, |tip| tip.state.polled_lanes);
         // One loss is bad luck, but for a writer that has never won it is often the start of a storm.
         if !tactics.has_won() && !self.is_hub() {
             self.leader.start(inherited.max(if self.is_process_new { NARROWEST * 8 } else { 0 }));
@@ -284,8 +284,8 @@ impl Station {
         // to it, since meanwhile that writer's parts in other tables would hold up everyone there.
         let losses = self.committer.tactics().losses();
         let is_held = self.committer.machine().tip().is_some_and(|tip| tip.state.holder.is_some());
-        let is_outpaced = is_held && losses > 1
-            || self.shared.usage == Use::Freely && losses >= OUTPACED;
+        let is_outpaced =
+            is_held && losses > 1 || self.shared.usage == Use::Freely && losses >= OUTPACED;
         match self.follower.next_errand(is_following || is_outpaced, must_read_board) {
             Some(Errand::Post) => {
                 let (numbers, letter) = self.follower.begin_post();
@@ -302,7 +302,7 @@ impl Station {
             let (objects, key) = (self.writer.objects().clone(), layout::board(self.log));
             let began = Instant::now();
             self.start(async move {
-                Done::ReadBoard(began, objects.read_advice(&key, Haste::Normal).await)
+                Done::ReadBoard(began, objects.read_advice(&key, Hedging::Normal).await)
             });
         }
     }
@@ -353,17 +353,17 @@ impl Station {
 
         // A coordinator is costly to replace, so it never leaves its followers in doubt.
         let is_awaited = !self.guests.is_empty() || self.log == LogId::Lake;
-        let sweeping = self.leader.width();
-        if self.publisher.is_due(sweeping, is_awaited && sweeping > 0, write_time) {
+        let polled_lanes = self.leader.width();
+        if self.publisher.is_due(polled_lanes, is_awaited && polled_lanes > 0, write_time) {
             let (objects, key) = (self.writer.objects().clone(), layout::board(self.log));
-            let (position, lanes) = (tip.state.position, self.leader.cursors(&tip.state));
+            let (position, cursors) = (tip.state.position, self.leader.cursors(&tip.state));
             let board =
-                Board { position, time: objects.now(), sweeping, lanes, ..Board::default() };
+                Board { position, time: objects.now(), polled_lanes, cursors, ..Board::default() };
             let commits = self.committer.machine().confirmed().map(|head| &head.tail);
             let board = self.publisher.publish(board, commits, write_time);
             self.start(async move {
                 // By then a later board has the same answers, and this one would only hide it.
-                let put = objects.put(&key, codec::encode(&board), Haste::Prompt);
+                let put = objects.put(&key, codec::encode(&board), Hedging::Prompt);
                 let _ = timeout(write_time * SHOWN_FOR, put).await;
                 Done::WriteBoard
             });
@@ -387,7 +387,7 @@ impl Station {
             let objects = self.writer.objects().clone();
             let key = layout::inbox_slot(self.log, lane, slot);
             self.start(async move {
-                let post = match objects.read::<Post>(&key, Haste::Idle).await {
+                let post = match objects.read::<Post>(&key, Hedging::Idle).await {
                     Err(Error::Corrupt { .. }) => Ok(Some(Post::default())),
                     Err(Error::Unavailable(_)) => Ok(None),
                     post => post,
@@ -413,7 +413,7 @@ impl Station {
         self.poll(slots);
         for request in post.requests {
             match request {
-                Request::Drive(txn) => self.coordinate(txn),
+                Request::Coordinate(txn) => self.coordinate(txn),
                 request => self.host(request),
             }
         }

@@ -62,7 +62,7 @@ impl Station {
     }
 
     async fn stored_board(&self) -> Board {
-        self.writer.objects().read(&layout::board(TABLE), Haste::Idle).await.unwrap().unwrap()
+        self.writer.objects().read(&layout::board(TABLE), Hedging::Idle).await.unwrap().unwrap()
     }
 
     fn ask_after_abort(&mut self, txn: TxnId) -> Reply {
@@ -70,9 +70,9 @@ impl Station {
         self.ask(Request::Outcome(txn, Some(verdict)))
     }
 
-    fn show_board(&mut self, position: Position, sweeping: u16) {
+    fn show_board(&mut self, position: Position, polled_lanes: u16) {
         let time = self.writer.objects().now();
-        let board = Board { position, number: 1, time, sweeping, ..Board::default() };
+        let board = Board { position, number: 1, time, polled_lanes, ..Board::default() };
         self.board_was_read(Instant::now(), Ok(Some(board)));
     }
 }
@@ -146,7 +146,7 @@ async fn a_board_that_the_one_before_may_have_hidden_is_written_again() {
         }
         let is_due = publisher.is_due(NARROWEST, false, write);
         if is_due {
-            publisher.publish(Board { sweeping: NARROWEST, ..Board::default() }, None, write);
+            publisher.publish(Board { polled_lanes: NARROWEST, ..Board::default() }, None, write);
             publisher.published();
         }
         is_due
@@ -188,7 +188,7 @@ async fn a_leader_that_is_displaced_does_not_say_that_nobody_leads() {
     station.run_for(Duration::from_millis(50)).await;
     station.show_board(100, NARROWEST);
     station.run_for(Duration::from_millis(200)).await;
-    assert_eq!(station.stored_board().await.sweeping, NARROWEST);
+    assert_eq!(station.stored_board().await.polled_lanes, NARROWEST);
 }
 
 #[tokio::test(start_paused = true)]
@@ -198,14 +198,14 @@ async fn a_resignation_outlasts_a_late_copy_of_the_board_before_it() {
     station.settle(station.nothing()).await;
     station.run_for(Duration::from_millis(30)).await;
     let promise = station.stored_board().await;
-    assert_eq!(promise.sweeping, NARROWEST);
+    assert_eq!(promise.polled_lanes, NARROWEST);
 
     station.leader.abandon();
     station.run_for(Duration::from_millis(50)).await;
-    assert_eq!(station.stored_board().await.sweeping, 0);
+    assert_eq!(station.stored_board().await.polled_lanes, 0);
     let key = layout::board(TABLE);
-    station.writer.objects().put(&key, codec::encode(&promise), Haste::Idle).await.unwrap();
+    station.writer.objects().put(&key, codec::encode(&promise), Hedging::Idle).await.unwrap();
     station.run_for(Duration::from_millis(500)).await;
-    assert_eq!(station.stored_board().await.sweeping, 0);
+    assert_eq!(station.stored_board().await.polled_lanes, 0);
     assert!(station.is_idle());
 }

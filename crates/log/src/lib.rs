@@ -9,10 +9,10 @@
 #![warn(clippy::disallowed_methods)]
 
 mod bases;
-mod gist;
 mod log;
 mod logs;
 mod read;
+mod summary;
 
 pub use log::{Base, Log};
 pub use logs::Logs;

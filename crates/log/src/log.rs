@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Checkpoint, Checkpoints, Definition, Error, LogId, Manifest, Pin, Position, Result, Root,
@@ -104,8 +104,8 @@ impl Log {
         // A crowd does better to share one refresh.
         if let Some(head) = self.cached().filter(is_quiet)
             && let Ok(_alone) = self.rechecking.try_lock()
-            && let Ok(None) = self.segment(head.state.position + 1, Haste::Prompt).await
-            && !self.floors(head.floors, Haste::Prompt).await?.cover(head.state.position)
+            && let Ok(None) = self.segment(head.state.position + 1, Hedging::Prompt).await
+            && !self.floors(head.floors, Hedging::Prompt).await?.cover(head.state.position)
         {
             return Ok(head);
         }
@@ -119,7 +119,7 @@ impl Log {
 
     /// As [`Self::look`], but the head may be abridged: good for views, and for nothing else.
     pub(crate) async fn skim(&self) -> Result<Arc<Head>> {
-        self.read_head(Need::Gist).await
+        self.read_head(Need::Summary).await
     }
 
     /// As [`Self::skim`], to learn a table's name and definition. A read usually follows at once,
@@ -169,7 +169,7 @@ impl Log {
         let calls = self.refresh_calls.load(Ordering::SeqCst);
         let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
         let is_back = self.skimmed.lock().as_ref().is_some_and(|(_, at)| asked < *at + RETURNING);
-        let need = if is_back && need == Need::Gist { Need::Whole } else { need };
+        let need = if is_back && need == Need::Summary { Need::Whole } else { need };
         // Boxed because nearly every future holds this one, some several times over.
         let head = Box::pin(self.read_confirmed(from, need)).await?;
         if head.is_abridged {
@@ -227,8 +227,8 @@ impl Log {
     }
 
     /// The segment at a position. It counts for nothing until a floor read confirms it.
-    pub async fn segment(&self, position: Position, haste: Haste) -> Result<Option<Segment>> {
-        self.objects.read(&layout::segment(self.id, position), haste).await
+    pub async fn segment(&self, position: Position, hedging: Hedging) -> Result<Option<Segment>> {
+        self.objects.read(&layout::segment(self.id, position), hedging).await
     }
 
     /// The key of a checkpoint's root.
@@ -239,7 +239,7 @@ impl Log {
     /// A checkpoint's root, unless it is gone.
     pub async fn root(&self, checkpoint: Checkpoint) -> Result<Option<Root>> {
         let key = self.root_key(checkpoint);
-        let Some(root) = self.objects.read::<Root>(&key, Haste::Prompt).await? else {
+        let Some(root) = self.objects.read::<Root>(&key, Hedging::Prompt).await? else {
             return Ok(None);
         };
         if root.log != self.id || root.state.position != checkpoint.position {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use common::{Bill, History, Metered, PARTITION, TABLE};
 use freight::{Freight, ROWS, SERIAL};
-use ledgerline_bucket::{Env, Haste, Objects, Policy};
+use ledgerline_bucket::{Env, Hedging, Objects, Policy};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Attached, Change, Filter, IdSet, Manifest, Result, Root, State, Value, codec,
@@ -120,10 +120,10 @@ async fn measure_memory(table: &Table) -> Result<(), Box<dyn std::error::Error>>
     for name in table.manifest.pieces() {
         let key = layout::file(TABLE.into(), Area::Checkpoints, name);
         let piece =
-            table.objects.get(&key, None, Haste::Idle).await?.ok_or("a piece is missing")?;
-        copy.put(&key, piece.bytes, Haste::Idle).await?;
+            table.objects.get(&key, None, Hedging::Idle).await?.ok_or("a piece is missing")?;
+        copy.put(&key, piece.bytes, Hedging::Idle).await?;
     }
-    copy.put("root", table.root(), Haste::Idle).await?;
+    copy.put("root", table.root(), Hedging::Idle).await?;
     std::process::Command::new(std::env::current_exe()?).env(FOLDER, path).status()?;
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Error, FileName, Piece, Result, TableId};
@@ -140,7 +140,7 @@ impl Pieces<'_> {
         }
         let key = self.key(piece);
         let _turn = self.shared.reads.acquire().await;
-        let object = self.shared.objects.get(&key, Some(first.start..last.end), Haste::Normal);
+        let object = self.shared.objects.get(&key, Some(first.start..last.end), Hedging::Normal);
         let bytes = object.await?.ok_or_else(|| Error::missing(&key))?.bytes;
         if bytes.len() as u64 != last.end - first.start {
             return Err(Error::corrupt(&key, "it was cut short"));
@@ -169,7 +169,7 @@ impl Pieces<'_> {
         let index = spans.last().map(|last| last.start).filter(|start| *start > 0);
         let name = self.shared.objects.unique_name();
         let (piece, bytes) = (Piece { name, bytes: bytes.len() as u64, index }, Bytes::from(bytes));
-        self.shared.objects.put(&self.key(&piece), bytes.clone(), Haste::Idle).await?;
+        self.shared.objects.put(&self.key(&piece), bytes.clone(), Hedging::Idle).await?;
         if bytes.len() <= YOUNG_BYTES {
             let frames =
                 spans.iter().map(|span| bytes.slice(span.start as usize..span.end as usize));

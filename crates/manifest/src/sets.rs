@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Attached, Change, IdSet, KeySet, Result, SetEdit, TableId};
@@ -123,6 +123,6 @@ pub async fn attach_file<T: Framed>(
     objects.prepare_to_write().await?;
     let name = objects.upload_name();
     let key = layout::file(table.into(), Area::Sets, name);
-    objects.put(&key, codec::encode(&set), Haste::Normal).await?;
+    objects.put(&key, codec::encode(&set), Hedging::Normal).await?;
     Ok(Attached::File { name, fetched: Arc::new(OnceLock::from(set)) })
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::Delivery;
 use ledgerline_format::{LogId, Result, codec, layout};
 use parking_lot::Mutex;
@@ -250,7 +250,7 @@ impl Relays {
     pub(super) async fn reaches_bucket(&self, within: Duration) -> bool {
         let choice = self.objects.env().random();
         let key = format!("{}-{choice:x}", layout::probe(choice));
-        let get = self.objects.get(&key, None, Haste::Prompt);
+        let get = self.objects.get(&key, None, Hedging::Prompt);
         matches!(timeout(within, get).await, Ok(Ok(_)))
     }
 

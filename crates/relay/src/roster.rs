@@ -1,6 +1,6 @@
 //! The list of running relays, and which of them a log belongs to.
 
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{LogId, Result, layout};
 use serde::{Deserialize, Serialize};
@@ -38,12 +38,12 @@ impl Framed for Roster {
 
 impl Roster {
     pub async fn read(objects: &Objects) -> Result<Self> {
-        Ok(objects.read_advice(layout::ROSTER, Haste::Normal).await?.unwrap_or_default())
+        Ok(objects.read_advice(layout::ROSTER, Hedging::Normal).await?.unwrap_or_default())
     }
 
     /// Relays overwrite each other's edits freely: each puts itself back when it finds itself missing.
     pub async fn write(&self, objects: &Objects) -> Result<()> {
-        objects.put(layout::ROSTER, codec::encode(self), Haste::Normal).await
+        objects.put(layout::ROSTER, codec::encode(self), Hedging::Normal).await
     }
 }
 

@@ -175,13 +175,14 @@ impl Relay {
             Call::Submit { log, request, forwarded } => (log, request, forwarded),
         };
         let writer = &self.writer;
-        if let Request::Drive(Transaction { id, .. }) | Request::Write(Write { id, .. }) = &request
+        if let Request::Coordinate(Transaction { id, .. }) | Request::Write(Write { id, .. }) =
+            &request
         {
             writer.objects().hear_of(id.stamp);
         }
         writer.objects().prepare_to_write().await?;
         let answer = match request {
-            Request::Drive(txn) => self.coordinate(txn, place).await,
+            Request::Coordinate(txn) => self.coordinate(txn, place).await,
             _ if forwarded => {
                 self.router.inbox().submit(writer, log, request, &Delivery::default()).await
             }
@@ -200,6 +201,6 @@ impl Relay {
             work.await
         });
         let stopped = |_| Error::Unavailable("the relay is stopping".to_owned());
-        Ok(Answer::Driven(Some(ending.await.map_err(stopped)??)))
+        Ok(Answer::Coordinated(Some(ending.await.map_err(stopped)??)))
     }
 }

@@ -15,7 +15,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Faulty, Profile};
-use ledgerline_bucket::{Haste, Objects, Policy};
+use ledgerline_bucket::{Hedging, Objects, Policy};
 use ledgerline_log::Target;
 use ledgerline_relay::{Health, Member, Network, Unreachable, Via};
 use ledgerline_scenarios::{Process, Wires, World, edit};
@@ -32,8 +32,8 @@ struct WithPass(Arc<Wires>, Objects, OnceCell<()>);
 impl Network for WithPass {
     async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
         let pass = async || {
-            self.1.put("pass", Bytes::new(), Haste::Normal).await.unwrap();
-            self.1.get("pass", None, Haste::Prompt).await.unwrap();
+            self.1.put("pass", Bytes::new(), Hedging::Normal).await.unwrap();
+            self.1.get("pass", None, Hedging::Prompt).await.unwrap();
         };
         self.2.get_or_init(pass).await;
         self.0.call(to, call).await
@@ -60,7 +60,7 @@ async fn measure(world: &World, name: &str, writes: bool) {
         if writes {
             me.writer.definition(table).await.unwrap();
             let change = me.staged(table).await;
-            me.logs.objects().put("rows", Bytes::new(), Haste::Normal).await.unwrap();
+            me.logs.objects().put("rows", Bytes::new(), Hedging::Normal).await.unwrap();
             me.writer.commit(vec![edit(table, change)]).await.unwrap();
         } else {
             me.logs.view(table, Target::Latest).await.unwrap();

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_bucket::{Env, Haste};
+use ledgerline_bucket::{Env, Hedging};
 use ledgerline_format::TableId;
 use ledgerline_relay::Via;
 use ledgerline_scenarios::{Process, World, edit};
@@ -77,7 +77,9 @@ async fn upload(me: Process, gap: Duration) {
     loop {
         let objects = me.logs.objects().clone();
         objects.pause(gap).await;
-        tokio::spawn(async move { objects.put("data", bytes::Bytes::new(), Haste::Normal).await });
+        tokio::spawn(
+            async move { objects.put("data", bytes::Bytes::new(), Hedging::Normal).await },
+        );
     }
 }
 
@@ -113,7 +115,7 @@ async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) ->
         let edits =
             join_all(chosen.iter().map(async |&table| edit(table, me.staged(table).await))).await;
         if is_cold {
-            me.logs.objects().put("data", bytes::Bytes::new(), Haste::Normal).await.unwrap();
+            me.logs.objects().put("data", bytes::Bytes::new(), Hedging::Normal).await.unwrap();
         }
         sleep_until(due_at).await;
         let is_saved = due_at.elapsed().as_secs() < 30 && me.writer.commit(edits).await.is_ok();

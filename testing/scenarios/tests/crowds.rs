@@ -55,7 +55,7 @@ async fn a_reader_that_the_log_outruns_still_ends() {
 #[tokio::test(start_paused = true)]
 async fn a_reader_with_old_advice_misses_nothing() {
     let (world, writer, table, stream) = busy().await;
-    let keys = [layout::hint(table.into()), layout::gist(table.into())];
+    let keys = [layout::hint(table.into()), layout::summary(table.into())];
     let old = join_all(keys.iter().map(|key| world.memory.get(key, None))).await;
     drop(stream);
     for behind in 0..700 {

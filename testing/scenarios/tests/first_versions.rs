@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_format::{Action, Fence};
 use ledgerline_log::{Head, Target};
@@ -30,7 +30,7 @@ async fn a_create_is_found_behind_a_checkpoint_from_before_its_verdict() {
     let created = writer.create_table("a", ledgerline_scenarios::definition()).await.unwrap();
     let log = logs.log(created.id.table);
     let mut undecided = Head::default();
-    let first = log.segment(1, Haste::Idle).await.unwrap().unwrap();
+    let first = log.segment(1, Hedging::Idle).await.unwrap().unwrap();
     undecided.state.apply(&first, &mut undecided.tail);
     writer.checkpoint(&log, &undecided).await.unwrap().unwrap();
     let fence =

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_format::TableId;
 use ledgerline_relay::Via;
@@ -22,7 +22,7 @@ async fn stream(me: Process, table: TableId, seconds: u64) -> Vec<(Instant, Dura
         let objects = objects.clone();
         tokio::spawn(async move {
             sleep_until(due).await;
-            objects.put("data", Bytes::new(), Haste::Normal).await
+            objects.put("data", Bytes::new(), Hedging::Normal).await
         });
     }
     let mut waits = Vec::new();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
-use ledgerline_bucket::{Bucket, Haste};
+use ledgerline_bucket::{Bucket, Hedging};
 use ledgerline_format::{
     Action, Change, CommitId, Definition, Error, Fence, Filter, Floor, LogId, NamespaceEdit,
     OUTCOME_MEMORY, Operation, Record, Segment, TableId, Token, codec, layout,
@@ -91,7 +91,7 @@ async fn a_table_and_its_first_rows_are_one_request() {
         let view = other.logs().view(table, Target::Version(version)).await.unwrap();
         assert_eq!(view.files(&Filter::ALL).await.unwrap().len() as u64, version);
     }
-    let first = other.logs().log(table).segment(1, Haste::Normal).await.unwrap().unwrap();
+    let first = other.logs().log(table).segment(1, Hedging::Normal).await.unwrap().unwrap();
     let [Record::Accepted { action: Action::Change(create), .. }] = &first.records[..] else {
         panic!("{first:?}")
     };
@@ -174,7 +174,7 @@ async fn a_commit_is_resolved_in_few_requests_until_its_history_is_trimmed() {
 async fn upgrade(world: &World, table: TableId) {
     let Process { logs, writer, .. } = world.process(Via::Direct);
     let state = logs.log(table).refresh().await.unwrap().state.clone();
-    let last = logs.log(table).segment(state.position, Haste::Normal).await.unwrap().unwrap();
+    let last = logs.log(table).segment(state.position, Hedging::Normal).await.unwrap().unwrap();
     let writer_features = vec!["hovercraft".to_owned()];
     let definition =
         Definition { revision: 1, writer_features, ..ledgerline_scenarios::definition() };

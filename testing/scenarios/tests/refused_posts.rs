@@ -5,7 +5,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Segment, codec, layout};
 use ledgerline_relay::Via;
@@ -17,9 +17,15 @@ async fn a_post_that_failed_is_not_sent_again_at_once() {
     let world = World::new(Profile::default(), 1);
     let (founder, writer) = (world.process(Via::Direct), world.process(Via::Inbox));
     let table = founder.create("a").await;
-    let first = founder.logs.log(table).segment(1, Haste::Idle).await.unwrap().unwrap();
-    let promise =
-        Segment { position: 2, id: 2, parent: first.id, sweeping: 16, records: vec![], ..first };
+    let first = founder.logs.log(table).segment(1, Hedging::Idle).await.unwrap().unwrap();
+    let promise = Segment {
+        position: 2,
+        id: 2,
+        parent: first.id,
+        polled_lanes: 16,
+        records: vec![],
+        ..first
+    };
     let key = layout::segment(table.into(), 2);
     founder.logs.objects().create(&key, codec::encode(&promise)).await.unwrap();
     writer.bucket.script(|verb, key| {

@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Error, State};
 use ledgerline_relay::Via;
@@ -132,7 +132,7 @@ async fn a_backlog_of_transactions_is_not_begun_all_at_once() {
 
     let log = me.logs.log(tables[0]);
     let (mut state, mut most) = (State::default(), 0);
-    while let Some(segment) = log.segment(state.position + 1, Haste::Normal).await.unwrap() {
+    while let Some(segment) = log.segment(state.position + 1, Hedging::Normal).await.unwrap() {
         state.apply(&segment, &mut Vec::new());
         most = most.max(state.undecided().count());
     }

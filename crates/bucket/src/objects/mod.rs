@@ -46,7 +46,7 @@ impl Default for Policy {
 
 /// How much a request's wait matters, and so how many copies of it are worth paying for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Haste {
+pub enum Hedging {
     /// Nobody waits for it.
     Idle,
     /// Someone waits: a second copy goes if the first is unusually slow.
@@ -148,7 +148,7 @@ impl Objects {
         self.last_answer.lock().is_some_and(|at| at.elapsed() < span)
     }
 
-    /// For so long, sends a copy only of a request that is unusually slow, whatever its haste.
+    /// For so long, sends a copy only of a request that is unusually slow, whatever its hedging.
     /// A process that is short of CPU loses more time by copies than they win.
     pub fn be_thrifty(&self, span: Duration) {
         *self.thrifty_until.lock() = Some(Instant::now() + span);
@@ -164,28 +164,28 @@ impl Objects {
         &self,
         key: &str,
         range: Option<Range<u64>>,
-        haste: Haste,
+        hedging: Hedging,
     ) -> Result<Option<Object>> {
         let bytes = range.as_ref().map_or(0, |range| range.end.saturating_sub(range.start));
         // With readers waiting their turn, a copy gains one read less than it costs the others.
-        let haste = if self.lobby.is_full() { Haste::Idle } else { haste };
+        let hedging = if self.lobby.is_full() { Hedging::Idle } else { hedging };
         let attempt = || {
             let (bucket, key, range) = (self.bucket.clone(), key.to_owned(), range.clone());
             async move { bucket.get(&key, range).await }
         };
-        let found = self.race(self.plan(&self.reads, haste, bytes), attempt).await?;
+        let found = self.race(self.plan(&self.reads, hedging, bytes), attempt).await?;
         Ok(found.inspect(|object| self.hear_of(object.modified)))
     }
 
     /// Reads and decodes an object.
-    pub async fn read<T: Framed>(&self, key: &str, haste: Haste) -> Result<Option<T>> {
-        let Some(object) = self.get(key, None, haste).await? else { return Ok(None) };
+    pub async fn read<T: Framed>(&self, key: &str, hedging: Hedging) -> Result<Option<T>> {
+        let Some(object) = self.get(key, None, hedging).await? else { return Ok(None) };
         codec::decode(&object.bytes).map(Some).map_err(|error| Error::undecodable(key, &error))
     }
 
     /// Reads an object that only saves time, and so counts as absent if it is damaged.
-    pub async fn read_advice<T: Framed>(&self, key: &str, haste: Haste) -> Result<Option<T>> {
-        match self.read(key, haste).await {
+    pub async fn read_advice<T: Framed>(&self, key: &str, hedging: Hedging) -> Result<Option<T>> {
+        match self.read(key, hedging).await {
             Err(Error::Corrupt { .. }) => Ok(None),
             advice => advice,
         }
@@ -193,12 +193,12 @@ impl Objects {
 
     /// Reads and decodes an object that something names.
     pub async fn read_named<T: Framed>(&self, key: &str) -> Result<T> {
-        self.read(key, Haste::Normal).await?.ok_or_else(|| Error::missing(key))
+        self.read(key, Hedging::Normal).await?.ok_or_else(|| Error::missing(key))
     }
 
     /// Writes an object whose name nobody else uses, or whose content nobody trusts.
-    pub async fn put(&self, key: &str, bytes: Bytes, haste: Haste) -> Result<()> {
-        let plan = self.plan(&self.writes, haste, bytes.len() as u64);
+    pub async fn put(&self, key: &str, bytes: Bytes, hedging: Hedging) -> Result<()> {
+        let plan = self.plan(&self.writes, hedging, bytes.len() as u64);
         let attempt = || {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
             async move { bucket.put(&key, bytes).await }
@@ -209,8 +209,8 @@ impl Objects {
     /// Puts if absent, and finds out who won. Nobody else may write the same `bytes`.
     ///
     /// After any error, a refusal too, the object may have landed or may yet.
-    pub async fn claim(&self, key: &str, bytes: Bytes, haste: Haste) -> Result<Claim> {
-        let plan = self.plan(&self.writes, haste, bytes.len() as u64);
+    pub async fn claim(&self, key: &str, bytes: Bytes, hedging: Hedging) -> Result<Claim> {
+        let plan = self.plan(&self.writes, hedging, bytes.len() as u64);
         let won = Arc::new(AtomicBool::new(false));
         let attempt = || {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
@@ -238,7 +238,7 @@ impl Objects {
                 let (bucket, keys) = (self.bucket.clone(), keys.clone());
                 async move { bucket.delete(&keys).await }
             };
-            self.race(self.plan(&self.writes, Haste::Idle, 64 << 20), attempt).await?;
+            self.race(self.plan(&self.writes, Hedging::Idle, 64 << 20), attempt).await?;
         }
         Ok(())
     }
@@ -250,7 +250,7 @@ impl Objects {
             let after = after.map(str::to_owned);
             async move { bucket.list(&prefix, after.as_deref()).await }
         };
-        let page = self.race(self.plan(&self.writes, Haste::Idle, 16 << 20), attempt).await?;
+        let page = self.race(self.plan(&self.writes, Hedging::Idle, 16 << 20), attempt).await?;
         match page.last().zip(after) {
             Some((last, after)) if last.key.as_str() <= after => Err(Error::Unsupported(format!(
                 "this bucket's listing does not resume after {after:?}, and so would never end"
@@ -266,7 +266,7 @@ impl Objects {
 
     /// Puts if absent, for callers who need not know whose object a contested key holds.
     pub async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation> {
-        let plan = self.plan(&self.writes, Haste::Normal, bytes.len() as u64);
+        let plan = self.plan(&self.writes, Hedging::Normal, bytes.len() as u64);
         let attempt = || {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
             async move { bucket.create(&key, bytes).await }
@@ -284,20 +284,20 @@ impl Objects {
         Ok(answer)
     }
 
-    fn plan(&self, latency: &Arc<Latency>, haste: Haste, bytes: u64) -> Plan {
+    fn plan(&self, latency: &Arc<Latency>, hedging: Hedging, bytes: u64) -> Plan {
         let is_small = bytes <= SMALL_BYTES;
         let transfer = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
         let usual = latency.usual();
         let stuck = STUCK.max(usual * 8);
         let is_thrifty = self.thrifty_until.lock().is_some_and(|until| Instant::now() < until);
-        let (copies, delay) = match haste {
+        let (copies, delay) = match hedging {
             _ if !self.bucket.is_remote() => (1, self.policy.patience),
             _ if !self.policy.hedge => (1, stuck),
-            Haste::Idle => (1, stuck),
+            Hedging::Idle => (1, stuck),
             _ if is_thrifty => (1, usual * 2),
-            Haste::Normal => (1, usual * 2),
-            Haste::Prompt => (1, usual),
-            Haste::Copies(copies) => (if is_small { copies.max(1) } else { 1 }, usual * 2),
+            Hedging::Normal => (1, usual * 2),
+            Hedging::Prompt => (1, usual),
+            Hedging::Copies(copies) => (if is_small { copies.max(1) } else { 1 }, usual * 2),
         };
         Plan {
             copies,

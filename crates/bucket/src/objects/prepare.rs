@@ -8,7 +8,7 @@ use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use ledgerline_format::{Error, FileName, Result, Time, layout};
 use tokio::time::Instant;
 
-use super::{Haste, Objects};
+use super::{Hedging, Objects};
 use crate::Creation;
 use crate::clock::{Clock, Reading};
 
@@ -73,8 +73,8 @@ impl Objects {
 
     async fn probe(&self, choice: u64) -> Result<Reading> {
         let (key, sent) = (layout::probe(choice), Instant::now());
-        self.put(&key, Bytes::new(), Haste::Normal).await?;
-        let probe = self.get(&key, None, Haste::Normal).await?;
+        self.put(&key, Bytes::new(), Hedging::Normal).await?;
+        let probe = self.get(&key, None, Hedging::Normal).await?;
         // Another writer's probe may have replaced ours, so the window ends only now.
         let modified = probe.ok_or_else(|| Error::missing(&key))?.modified;
         Ok(Reading::new(sent, self.env.now(), modified))

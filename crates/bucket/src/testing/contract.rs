@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 
-use crate::{Bucket, Claim, Creation, Env, Haste, Objects, Policy};
+use crate::{Bucket, Claim, Creation, Env, Hedging, Objects, Policy};
 
 /// Runs every check on an empty bucket whose listings do not lag.
 pub async fn check(bucket: Arc<dyn Bucket>) {
@@ -89,7 +89,7 @@ async fn listings_are_sorted_and_resume(bucket: &dyn Bucket) {
 async fn long_listings_are_whole(objects: &Objects) {
     let all: Vec<_> = (0..1100).map(|number| format!("long/{number:04}")).collect();
     for some in all.chunks(32) {
-        let puts = some.iter().map(|key| objects.put(key, Bytes::new(), Haste::Idle));
+        let puts = some.iter().map(|key| objects.put(key, Bytes::new(), Hedging::Idle));
         join_all(puts).await.into_iter().for_each(Result::unwrap);
     }
     assert_eq!(keys(&**objects.bucket(), "long/", None).await, all);
@@ -101,7 +101,7 @@ async fn races_have_one_winner(objects: &Objects) {
     for round in 0..20 {
         let key = format!("races/{round}");
         let bodies: Vec<_> = (0..16).map(|racer| Bytes::from(format!("racer {racer}"))).collect();
-        let claims = bodies.iter().map(|body| objects.claim(&key, body.clone(), Haste::Idle));
+        let claims = bodies.iter().map(|body| objects.claim(&key, body.clone(), Hedging::Idle));
         let claims = join_all(claims).await;
         let stored = read(&**objects.bucket(), &key).await.unwrap();
         for (body, claim) in bodies.iter().zip(claims) {

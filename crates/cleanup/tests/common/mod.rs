@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use ledgerline_bucket::testing::{Fault, Faults, Faulty};
-use ledgerline_bucket::{Bucket, Env, Haste, Memory, Objects, Policy};
+use ledgerline_bucket::{Bucket, Env, Hedging, Memory, Objects, Policy};
 use ledgerline_cleanup::{Options, Report, Verified, vacuum_table, verify};
 use ledgerline_commit::{Edit, Writer};
 use ledgerline_format::layout::{self, Area};
@@ -124,7 +124,7 @@ impl Process {
     pub async fn upload(&self, table: TableId) -> Result<DataFile> {
         let location = Location::Own(self.writer.data_names(table).await?());
         let key = location.key(table).unwrap();
-        self.logs.objects().put(&key, Bytes::from_static(b"rows"), Haste::Idle).await?;
+        self.logs.objects().put(&key, Bytes::from_static(b"rows"), Hedging::Idle).await?;
         Ok(described(location))
     }
 
@@ -155,7 +155,7 @@ impl Process {
         let objects = self.logs.objects();
         let (name, first) = (objects.unique_name(), objects.env().random() >> 8);
         let rows = codec::encode(&IdSet::from_iter((0..30).map(|n| first + n * 99)));
-        objects.put(&layout::file(table.into(), Area::Sets, name), rows, Haste::Idle).await?;
+        objects.put(&layout::file(table.into(), Area::Sets, name), rows, Hedging::Idle).await?;
         let kill = Some(Attached::File { name, fetched: Arc::default() });
         Ok(Change { operation: Operation::Delete, kill, ..Change::default() })
     }
@@ -209,7 +209,7 @@ impl Process {
         let exists = |file: DataFile| {
             async move {
                 let Some(key) = file.location.key(table) else { return Ok(()) };
-                let object = self.logs.objects().get(&key, None, Haste::Idle).await?;
+                let object = self.logs.objects().get(&key, None, Hedging::Idle).await?;
                 object.map(drop).ok_or_else(|| Error::missing(&key))
             }
             .boxed()

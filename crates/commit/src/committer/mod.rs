@@ -171,7 +171,7 @@ impl Committer {
             time: objects.now(),
             requests: self.tactics.order(ready.map(|(number, waiter)| (*number, waiter.part()))),
             holds: self.tactics.wants_to_hold(&tip.state),
-            even_if_empty: !notice.lanes.is_empty() || self.tactics.must_write(&self.machine),
+            even_if_empty: !notice.cursors.is_empty() || self.tactics.must_write(&self.machine),
             notice,
         }));
         if !self.machine.is_moving() {
@@ -204,8 +204,8 @@ impl Committer {
             }
             Action::Put(segment, requests) => self.put(segment, &requests),
             Action::ReadFloors(segment, known) => {
-                let haste = self.tactics.confirming(segment);
-                self.start(async move { Done::Floors(segment, log.floors(known, haste).await) });
+                let hedging = self.tactics.confirming(segment);
+                self.start(async move { Done::Floors(segment, log.floors(known, hedging).await) });
             }
             Action::Answer(number, answer) => {
                 self.waiters.remove(&number).inspect(|waiter| waiter.finish(Ok(answer)));
@@ -244,10 +244,10 @@ impl Committer {
             sent.iter().for_each(Delivery::bounced);
             return self.machine.handle(Event::PutFailed);
         }
-        let (objects, haste) = (self.writer.objects().clone(), self.tactics.claiming(&segment));
+        let (objects, hedging) = (self.writer.objects().clone(), self.tactics.claiming(&segment));
         let key = layout::segment(self.log.id(), segment.position);
         self.start(async move {
-            let result = objects.claim(&key, codec::encode(&segment), haste).await;
+            let result = objects.claim(&key, codec::encode(&segment), hedging).await;
             Done::Put(Box::new(segment), result)
         });
     }
@@ -344,8 +344,8 @@ impl Committer {
 
 impl Worker for Committer {
     fn enter(&mut self, waiter: Arc<Waiter>) {
-        if let Request::Drive(_) = *waiter.request {
-            return waiter.finish(Ok(Answer::Driven(None)));
+        if let Request::Coordinate(_) = *waiter.request {
+            return waiter.finish(Ok(Answer::Coordinated(None)));
         }
         if self.waiters.len() >= MOST_WAITERS {
             return waiter.finish(Err(Error::Unavailable("too many commits are waiting".into())));

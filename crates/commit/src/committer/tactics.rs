@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Position, Record, Segment, State, Write};
 use tokio::time::Instant;
 
@@ -63,7 +63,7 @@ pub struct Tactics {
     has_requests: bool,
     is_closing: bool,
     /// The id of the last segment that it won, and how to send the floor read for it.
-    won: Option<(u64, Haste)>,
+    won: Option<(u64, Hedging)>,
     /// The tip's position, when it got there, and when it was last known to be the end of the log.
     position: Position,
     moved: Instant,
@@ -219,12 +219,12 @@ impl Tactics {
     }
 
     /// How to send the floor read for this segment.
-    pub(super) fn confirming(&self, segment: u64) -> Haste {
-        self.won.filter(|(won, _)| *won == segment).map_or(Haste::Prompt, |(_, haste)| haste)
+    pub(super) fn confirming(&self, segment: u64) -> Hedging {
+        self.won.filter(|(won, _)| *won == segment).map_or(Hedging::Prompt, |(_, hedging)| hedging)
     }
 
     /// How to send this segment, which is about to be put.
-    pub(super) fn claiming(&mut self, segment: &Segment) -> Haste {
+    pub(super) fn claiming(&mut self, segment: &Segment) -> Hedging {
         // Before its first claim, a process has usually read the log and then uploaded its files.
         let fresh_for = self.write_time() * if self.has_won() { 1 } else { 4 };
         self.was_tip_fresh = self.staleness() < fresh_for;
@@ -234,27 +234,27 @@ impl Tactics {
         self.back_to_back = if follows_at_once { self.back_to_back + 1 } else { 0 };
         self.load = 0.8 * self.load + 0.2 * segment.records.len() as f64;
         match self.hedging(segment) {
-            Haste::Idle => Haste::Idle,
-            _ if self.losses > 0 => Haste::Normal,
-            haste => haste,
+            Hedging::Idle => Hedging::Idle,
+            _ if self.losses > 0 => Hedging::Normal,
+            hedging => hedging,
         }
     }
 
     /// Copies of a request are worth their price when many commits wait on it.
-    fn hedging(&self, segment: &Segment) -> Haste {
+    fn hedging(&self, segment: &Segment) -> Hedging {
         let mut records = segment.records.iter();
         // Whole tables wait behind a transaction, in each of the logs that it passes through.
         let holds_up_tables = |it: &Record| {
             matches!(it, Record::Accepted { part: Some(_), .. } | Record::Verdict(..))
         };
         if records.clone().all(|record| matches!(record, Record::Note(_))) {
-            Haste::Idle
+            Hedging::Idle
         } else if self.load >= 3.0 || self.orders.is_hub && records.any(holds_up_tables) {
-            Haste::Copies(3)
+            Hedging::Copies(3)
         } else if self.load >= 1.5 || self.orders.is_hub {
-            Haste::Copies(2)
+            Hedging::Copies(2)
         } else {
-            Haste::Prompt
+            Hedging::Prompt
         }
     }
 

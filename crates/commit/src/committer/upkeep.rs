@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_format::{Position, Record, Segment, layout};
 use ledgerline_log::{Head, Log};
 use tokio::task::JoinHandle;
@@ -12,18 +12,18 @@ use tokio::time::Instant;
 use crate::Writer;
 use crate::batch::is_giant;
 
-const GISTS_PER_CHECKPOINT: u64 = 8;
-/// A log whose positions are further apart than this is not worth a gist's put.
+const SUMMARIES_PER_CHECKPOINT: u64 = 8;
+/// A log whose positions are further apart than this is not worth a summary's put.
 const BUSY: Duration = Duration::from_millis(250);
-/// However quick the store, gists are no closer than this.
+/// However quick the store, summaries are no closer than this.
 const SOONEST: Duration = Duration::from_millis(80);
 
 #[derive(Default)]
 pub(super) struct Upkeep {
     is_checkpoint_due: bool,
     checkpointing: Option<JoinHandle<()>>,
-    /// Where and when it last considered writing a gist.
-    last_gist: Option<(Position, Instant)>,
+    /// Where and when it last considered writing a summary.
+    last_summary: Option<(Position, Instant)>,
 }
 
 impl Upkeep {
@@ -47,20 +47,21 @@ impl Upkeep {
             let checkpoint = writer.clone().checkpoint_until_light(log.clone(), head.clone());
             self.checkpointing = Some(writer.spawn(checkpoint));
         }
-        if is_own && self.is_gist_due(head.state.position, every) && !head.is_heavy() {
+        if is_own && self.is_summary_due(head.state.position, every) && !head.is_heavy() {
             // Not even a process that is closing waits for it.
-            tokio::spawn(write_gist(writer.clone(), log.clone(), head.clone()));
+            tokio::spawn(write_summary(writer.clone(), log.clone(), head.clone()));
         }
     }
 
-    fn is_gist_due(&mut self, position: Position, checkpoint_every: u64) -> bool {
-        let (now, every) = (Instant::now(), checkpoint_every.div_ceil(GISTS_PER_CHECKPOINT).max(1));
+    fn is_summary_due(&mut self, position: Position, checkpoint_every: u64) -> bool {
+        let (now, every) =
+            (Instant::now(), checkpoint_every.div_ceil(SUMMARIES_PER_CHECKPOINT).max(1));
         if !position.is_multiple_of(every)
-            || self.last_gist.is_some_and(|(_, at)| now - at < SOONEST)
+            || self.last_summary.is_some_and(|(_, at)| now - at < SOONEST)
         {
             return false;
         }
-        self.last_gist.replace((position, now)).is_some_and(|(earlier, at)| {
+        self.last_summary.replace((position, now)).is_some_and(|(earlier, at)| {
             (now - at).div_duration_f64(BUSY) <= position.saturating_sub(earlier) as f64
         })
     }
@@ -71,12 +72,12 @@ fn checkpoint_lag(head: &Head) -> u64 {
     head.state.position - head.state.checkpoints.newest().map_or(0, |newest| newest.position)
 }
 
-async fn write_gist(writer: Writer, log: Arc<Log>, head: Arc<Head>) {
+async fn write_summary(writer: Writer, log: Arc<Log>, head: Arc<Head>) {
     let write = async {
-        let Some(gist) = log.gist_of(&head).await? else { return Ok(()) };
-        writer.objects().put(&layout::gist(log.id()), gist, Haste::Idle).await
+        let Some(summary) = log.summary_of(&head).await? else { return Ok(()) };
+        writer.objects().put(&layout::summary(log.id()), summary, Hedging::Idle).await
     };
     if let Err(error) = write.await {
-        tracing::debug!(log = ?log.id(), %error, "a gist was not written");
+        tracing::debug!(log = ?log.id(), %error, "a summary was not written");
     }
 }

@@ -1,4 +1,4 @@
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_format::Error;
 
 use crate::{Fixture, json, schema};
@@ -9,15 +9,15 @@ async fn a_damaged_file_is_corrupt_and_never_gives_other_rows() {
     let mut table = Fixture::new(&rows, &[]);
     table.write(&rows).await.unwrap();
     let key = table.source(&table.files[0].file.location).key;
-    let whole = table.objects.get(&key, None, Haste::Idle).await.unwrap().unwrap().bytes;
+    let whole = table.objects.get(&key, None, Hedging::Idle).await.unwrap().unwrap().bytes;
 
     for at in 0..whole.len() {
-        table.objects.put(&key, whole.slice(..at), Haste::Idle).await.unwrap();
+        table.objects.put(&key, whole.slice(..at), Hedging::Idle).await.unwrap();
         assert!(matches!(table.read_all().await, Err(Error::Corrupt { key: k, .. }) if k == key));
         for flip in [0x01, 0x04, 0x80] {
             let mut altered = whole.to_vec();
             altered[at] ^= flip;
-            table.objects.put(&key, altered.into(), Haste::Idle).await.unwrap();
+            table.objects.put(&key, altered.into(), Hedging::Idle).await.unwrap();
             match table.read_all().await {
                 Ok(read) => assert!(at < "PAR1".len() && read == rows, "byte {at}"),
                 Err(error) => assert!(matches!(error, Error::Corrupt { .. }), "{error:?}"),

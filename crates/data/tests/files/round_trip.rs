@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array, LargeListArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Int64Type};
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_data::{ROW_ID_COLUMN, Reader, Shape, describe, evolve, row_ids};
 use ledgerline_format::{Definition, IdSet, LiveFile, Location, Result, Value};
 use parquet::arrow::ArrowWriter;
@@ -124,7 +124,7 @@ async fn own_and_imported_files_follow_renames_drops_and_widening() {
     let mut plain = ArrowWriter::try_new(Vec::new(), rows.schema(), None).unwrap();
     plain.write(&rows).unwrap();
     let (bytes, location) = (plain.into_inner().unwrap(), Location::Imported("outside".to_owned()));
-    table.objects.put("outside", bytes.clone().into(), Haste::Idle).await.unwrap();
+    table.objects.put("outside", bytes.clone().into(), Hedging::Idle).await.unwrap();
     let file = describe(&table.shape, table.source(&location), location, bytes.len() as u64).await;
     table.files.push(LiveFile { id: 1, first_row: 1, file: file.unwrap().0 });
 
@@ -152,7 +152,7 @@ async fn a_long_batch_of_lists_is_cut_into_row_groups_by_its_true_size() {
     let mut table = Fixture::new(&rows, &[]);
     table.write(&rows).await.unwrap();
     let key = table.source(&table.files[0].file.location).key;
-    let file = table.objects.get(&key, None, Haste::Idle).await.unwrap().unwrap().bytes;
+    let file = table.objects.get(&key, None, Hedging::Idle).await.unwrap().unwrap().bytes;
     let footer = ParquetMetaDataReader::new().parse_and_finish(&file).unwrap();
     assert!(footer.num_row_groups() <= 2, "{}", footer.num_row_groups());
     assert_eq!(table.read_all().await.unwrap(), table.shape.conform(&rows).unwrap());

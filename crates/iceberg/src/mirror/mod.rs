@@ -21,7 +21,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use ledgerline::{Error, Table, TableId, TableView, Target, Version};
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{FileId, layout};
 use lru::LruCache;
@@ -181,7 +181,7 @@ impl Mirrors {
             result => result?,
         };
         let key = layout::cache(view.table().id(), day) + name;
-        objects.put(&key, codec::encode(&mirror), Haste::Normal).await?;
+        objects.put(&key, codec::encode(&mirror), Hedging::Normal).await?;
         Ok(Served { mirror: Arc::new(mirror), view })
     }
 }
@@ -210,7 +210,7 @@ async fn newer(table: &Table, known: Option<Served>, day: u64) -> Result<Option<
 
 async fn stored(table: &Table, day: u64, name: &str) -> Result<Option<Mirror>> {
     let objects: &Objects = table.lake().logs().objects();
-    match objects.read::<Mirror>(&(layout::cache(table.id(), day) + name), Haste::Normal).await {
+    match objects.read::<Mirror>(&(layout::cache(table.id(), day) + name), Hedging::Normal).await {
         Ok(mirror) => Ok(mirror.filter(|mirror| mirror.lake_uri == table.lake().uri())),
         Err(Error::Corrupt { .. } | Error::Unsupported(_)) => Ok(None),
         Err(error) => Err(error.into()),

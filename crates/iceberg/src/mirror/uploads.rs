@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use ledgerline::{Error, Result};
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Hedging, Objects};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -28,7 +28,7 @@ impl Uploads {
         let (objects, key) = (self.objects.clone(), key.to_owned());
         let put = tokio::spawn(async move {
             let _turn = turn;
-            objects.put(&key, bytes.into(), Haste::Normal).await
+            objects.put(&key, bytes.into(), Hedging::Normal).await
         });
         self.started.lock().push(AbortOnDropHandle::new(put));
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline::{Lake, TableId};
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_data::{Shape, describe};
 use ledgerline_format::{DataFile, Location, layout};
 use serde::Deserialize;
@@ -109,7 +109,7 @@ impl Folder<'_> {
         let folder = metadata::location(self.lake, self.table) + "/";
         let path = within(uri, &folder)?;
         let key = format!("{}/foreign/{path}", layout::home(self.table.into()));
-        let first_byte = self.lake.logs().objects().get(&key, Some(0..1), Haste::Normal).await?;
+        let first_byte = self.lake.logs().objects().get(&key, Some(0..1), Hedging::Normal).await?;
         let modified = first_byte.ok_or_else(|| invalid(format!("{uri} is missing")))?.modified;
         let location = Location::Foreign { path: path.to_owned(), modified };
         let source = self.lake.source(self.table, &location)?;
@@ -127,7 +127,7 @@ impl Folder<'_> {
         let path = within(uri, &format!("{}{home}", self.lake.uri()))?;
         let (objects, one_byte_too_many) =
             (self.lake.logs().objects(), 0..LONGEST_MANIFEST_BYTES + 1);
-        let object = objects.get(&(home + path), Some(one_byte_too_many), Haste::Normal).await?;
+        let object = objects.get(&(home + path), Some(one_byte_too_many), Hedging::Normal).await?;
         let bytes = object.ok_or_else(|| invalid(format!("{uri} is missing")))?.bytes;
         if bytes.len() as u64 > LONGEST_MANIFEST_BYTES {
             return Err(invalid(format!("{uri} is too long")));

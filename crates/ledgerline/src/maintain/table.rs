@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_commit::Writer;
 use ledgerline_format::{Action, LogId, Position};
 use ledgerline_log::{Floors, Head, Log};
@@ -26,13 +26,13 @@ impl Seen {
     /// The next position is also empty if it has been written and then trimmed.
     async fn if_unchanged(self, log: &Log, now: Time) -> Result<Option<Self>> {
         let next = self.position + 1;
-        if log.segment(next, Haste::Idle).await?.is_some() {
+        if log.segment(next, Hedging::Idle).await?.is_some() {
             return Ok(None);
         }
         if !schedule::needs_floors(self.last_commit, self.floors_read, now) {
             return Ok(Some(self));
         }
-        let floors = log.floors(self.floors, Haste::Idle).await?;
+        let floors = log.floors(self.floors, Hedging::Idle).await?;
         Ok((!floors.cover(next)).then_some(Self { floors_read: now, ..self }))
     }
 }

@@ -156,8 +156,8 @@ async fn every_golden_lake_reads_as_it_did_and_can_be_carried_on() {
 
 /// A reader passes over both, so no transcript would show that they had become unreadable.
 #[test]
-fn the_second_lake_holds_a_reservation_and_traces() {
-    let objects = load(&root().join("0.1-2/lake"), "");
+fn the_lake_holds_a_reservation_and_traces() {
+    let objects = load(&root().join("0.2/lake"), "");
     let roots = Vec::from_iter(objects.values().filter_map(|bytes| decode::<Root>(bytes).ok()));
     let reserved = roots.iter().flat_map(|root| root.state.table.reserved.in_force(WRITTEN));
     assert!(reserved.into_iter().any(|(held, _)| held.id == 7 && held.files.len() == 2));
@@ -178,8 +178,8 @@ fn the_second_lake_holds_a_reservation_and_traces() {
 
 /// No transcript shows these either.
 #[tokio::test(start_paused = true)]
-async fn the_third_lake_holds_a_namespace_parcels_and_a_gist() {
-    let objects = load(&root().join("0.1-3/lake"), "");
+async fn the_lake_holds_a_namespace_parcels_and_a_summary() {
+    let objects = load(&root().join("0.2/lake"), "");
     let lake = open(&objects).await;
     let catalog = &lake.logs().lake().refresh().await.unwrap().state.catalog;
     assert_eq!(catalog.namespaces["sales"]["owner"], "Ada");
@@ -192,7 +192,7 @@ async fn the_third_lake_holds_a_namespace_parcels_and_a_gist() {
     let names = (0..2049).map(|n| Location::Imported(format!("s3://old/{n}")));
     assert!(lists.find(|list| list.is_long()).unwrap().into_iter().map(|it| it.location).eq(names));
 
-    // Without the segments that a gist covers, only the gist can give the latest version.
+    // Without the segments that a summary covers, only the summary can give the latest version.
     let table = catalog.names["sales.filled"].into();
     let mut cut = objects.clone();
     assert!(cut.remove(&layout::segment(table, 6)).is_some());

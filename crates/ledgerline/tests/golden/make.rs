@@ -9,7 +9,7 @@ use ledgerline::arrow::json::ReaderBuilder;
 use ledgerline::{
     CompactOptions, Isolation, Lake, Result, Table, TableOptions, Target, Token, VacuumOptions,
 };
-use ledgerline_bucket::{Bucket, Haste, Memory};
+use ledgerline_bucket::{Bucket, Hedging, Memory};
 use ledgerline_format::{
     Action, Change, DataFile, Filter, Location, LogId, NamespaceEdit, Reservation, TableId,
 };
@@ -124,12 +124,12 @@ async fn add_foreign(lake: &Lake, table: &Table) -> Result<()> {
 async fn copy_as_foreign(lake: &Lake, of: &Table, file: DataFile, to: TableId) -> Result<DataFile> {
     let objects = lake.logs().objects();
     let location = Location::Foreign { path: "copy.parquet".to_owned(), modified: objects.now() };
-    let original = objects.get(&file.location.key(of.id()).unwrap(), None, Haste::Normal).await?;
-    objects.put(&location.key(to).unwrap(), original.unwrap().bytes, Haste::Normal).await?;
+    let original = objects.get(&file.location.key(of.id()).unwrap(), None, Hedging::Normal).await?;
+    objects.put(&location.key(to).unwrap(), original.unwrap().bytes, Hedging::Normal).await?;
     Ok(DataFile { location, ..file })
 }
 
-/// As an engine's `CREATE TABLE AS` does, in a namespace. Then keeps it busy enough for a gist.
+/// As an engine's `CREATE TABLE AS` does, in a namespace. Then keeps it busy enough for a summary.
 async fn create_filled(lake: &Lake, like: &Table) -> Result<()> {
     let (writer, to) = (lake.writer(), Some([("owner".to_owned(), "Ada".to_owned())].into()));
     let edit = NamespaceEdit { name: "sales".to_owned(), from: None, to };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_format::{Checkpoint, Error, Floor, Position, Result, layout};
 use tokio::time::Instant;
 
@@ -78,7 +78,7 @@ impl Restarts {
 
 impl Log {
     /// Every floor published before this call. One request, unless there is a new one.
-    pub async fn floors(&self, known: Floors, haste: Haste) -> Result<Floors> {
+    pub async fn floors(&self, known: Floors, hedging: Hedging) -> Result<Floors> {
         let mut known = known.or_later(*self.last_floors.lock());
         let mut numbers = match std::mem::take(&mut known.reported).min(1 << 48) {
             reported if reported > known.count => vec![reported - 1, reported],
@@ -90,7 +90,8 @@ impl Log {
         for leaps in [1, 4].into_iter().chain(std::iter::repeat(12)) {
             let keys: Vec<_> =
                 numbers.iter().map(|&number| layout::floor(self.id, number)).collect();
-            let found = try_join_all(keys.iter().map(|key| self.objects.read(key, haste))).await?;
+            let found =
+                try_join_all(keys.iter().map(|key| self.objects.read(key, hedging))).await?;
             for (&number, floor) in numbers.iter().zip(found) {
                 match floor {
                     Some(floor) => known.saw(number, floor),

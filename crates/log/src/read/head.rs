@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::stream::{FuturesOrdered, StreamExt};
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_format::{
     Checkpoint, Error, Floor, Hint, Position, Result, SCRUB_AGE, Segment, State, Tail, Time, layout,
 };
@@ -19,8 +19,8 @@ use crate::Log;
 const WIDEST: u64 = 64;
 /// The head is rarely further than this from the newest checkpoint.
 pub(super) const NEAR: u64 = 44;
-/// Nor than this from the gist of a log that is still busy.
-const NEAR_GIST: u64 = 9;
+/// Nor than this from the summary of a log that is still busy.
+const NEAR_SUMMARY: u64 = 9;
 /// After so many positions with no end, the hint was wrong, or the log is outrunning its reader.
 const FAR: u64 = 32;
 /// A checkpoint that is no further ahead than this costs more than it saves.
@@ -42,7 +42,7 @@ pub struct Head {
     pub tail: Tail,
     /// The floors.
     pub floors: Floors,
-    /// Whether the state came from a gist. Such a head never leaves `read`, and is never shared.
+    /// Whether the state came from a summary. Such a head never leaves `read`, and is never shared.
     pub(crate) is_abridged: bool,
 }
 
@@ -54,7 +54,7 @@ pub(crate) enum Need {
     /// All of it.
     Whole,
     /// An abridged one will do.
-    Gist,
+    Summary,
 }
 
 impl Head {
@@ -126,17 +126,17 @@ impl Log {
         };
         let restarts = &mut match need {
             Need::Prompt => Restarts::default(),
-            Need::Whole | Need::Gist => Restarts::limited(),
+            Need::Whole | Need::Summary => Restarts::limited(),
         };
         let mut head = match from {
-            _ if need == Need::Gist && from.as_ref().is_none_or(is_far) => {
+            _ if need == Need::Summary && from.as_ref().is_none_or(is_far) => {
                 self.open_to(Floors::default(), need, restarts).await?
             }
             Some((head, staleness)) => self.catch_up(head, staleness, restarts).await?,
             None => self.open_to(Floors::default(), Need::Whole, restarts).await?,
         };
         loop {
-            head.floors = self.floors(head.floors, Haste::Copies(2)).await?;
+            head.floors = self.floors(head.floors, Hedging::Copies(2)).await?;
             if !head.floors.cover(head.state.position) {
                 return Ok(head);
             }
@@ -171,7 +171,8 @@ impl Log {
         match result.await {
             // Perhaps only the work of a paused writer, on positions that were trimmed.
             Err(Error::Corrupt { .. }) => {
-                self.open_to(self.floors(floors, Haste::Normal).await?, Need::Whole, restarts).await
+                self.open_to(self.floors(floors, Hedging::Normal).await?, Need::Whole, restarts)
+                    .await
             }
             result => result,
         }
@@ -193,7 +194,7 @@ impl Log {
                 return result;
             }
             let count = floors.count;
-            floors = self.floors(floors, Haste::Normal).await?;
+            floors = self.floors(floors, Hedging::Normal).await?;
             if floors.count == count {
                 return result;
             }
@@ -205,16 +206,17 @@ impl Log {
         let lowest = floors.checkpoint();
         // Most logs are short and have no hint, so their first segments are fetched meanwhile.
         // But most reads are of the busy ones.
-        let first = if need != Need::Gist && lowest.is_none() { 6 } else { 0 };
-        let gist = async { if need == Need::Gist { self.gist(floors).await } else { Ok(None) } };
-        let (hint, first, gist) =
-            futures::join!(self.hint(), self.probe(1, first, Gaps::Detect), gist);
+        let first = if need != Need::Summary && lowest.is_none() { 6 } else { 0 };
+        let summary =
+            async { if need == Need::Summary { self.summary(floors).await } else { Ok(None) } };
+        let (hint, first, summary) =
+            futures::join!(self.hint(), self.probe(1, first, Gaps::Detect), summary);
         let hint = hint?.filter(|hint| !floors.cover(hint.checkpoint.position));
         floors.note_reported(hint.map_or(0, |hint| hint.floors));
         let newest = hint.map_or(0, |hint| hint.checkpoint.position);
         let is_ahead = |at| at >= newest && !floors.cover(at);
-        if let Some(gist) = gist?.filter(|gist| is_ahead(gist.state.position)) {
-            return self.go_on_from_gist(gist, hint).await;
+        if let Some(summary) = summary?.filter(|summary| is_ahead(summary.state.position)) {
+            return self.go_on_from_summary(summary, hint).await;
         }
         let mut start = None;
         if let Some(hint) = hint {
@@ -236,11 +238,11 @@ impl Log {
         if ended { Ok(head) } else { self.walk(head, 20, Gaps::Detect).await }
     }
 
-    async fn go_on_from_gist(&self, mut head: Head, hint: Option<Hint>) -> Result<Head> {
-        let mut width = NEAR_GIST;
+    async fn go_on_from_summary(&self, mut head: Head, hint: Option<Hint>) -> Result<Head> {
+        let mut width = NEAR_SUMMARY;
         if let Some(hint) = hint {
             head.floors.note_reported(hint.floors);
-            // A log that has slowed down gets no more gists.
+            // A log that has slowed down gets no more summaries.
             if self.objects.now().since(head.state.time) > STALE {
                 let end = hint.checkpoint.position.saturating_add(self.width_after(hint));
                 width = width.max(end.saturating_sub(head.state.position));
@@ -250,7 +252,7 @@ impl Log {
     }
 
     pub(super) async fn hint(&self) -> Result<Option<Hint>> {
-        self.objects.read_advice(&layout::hint(self.id), Haste::Copies(2)).await
+        self.objects.read_advice(&layout::hint(self.id), Hedging::Copies(2)).await
     }
 
     /// How many positions to probe after a hint's checkpoint. A few too many save a round.
@@ -331,7 +333,7 @@ impl Log {
         for leaps in [3..9, 9..28] {
             let places = leaps.map(|leap| position.saturating_add(1 << leap));
             let places = places.filter(|at| *at < goal);
-            let found = try_join_all(places.clone().map(|at| self.segment(at, Haste::Normal)));
+            let found = try_join_all(places.clone().map(|at| self.segment(at, Hedging::Normal)));
             for (at, segment) in places.zip(found.await?) {
                 let Some(segment) = segment else { return Ok((later, at)) };
                 let is_worth =
@@ -344,9 +346,9 @@ impl Log {
 
     /// Fetches up to `count` positions at once, and keeps those before the first empty one.
     pub(super) async fn probe(&self, first: Position, count: u64, gaps: Gaps) -> Result<Probed> {
-        let haste = if count <= NEAR { Haste::Prompt } else { Haste::Normal };
+        let hedging = if count <= NEAR { Hedging::Prompt } else { Hedging::Normal };
         let positions = first..first.saturating_add(count);
-        let mut gets: FuturesOrdered<_> = positions.map(|at| self.segment(at, haste)).collect();
+        let mut gets: FuturesOrdered<_> = positions.map(|at| self.segment(at, hedging)).collect();
         let mut segments = Vec::new();
         while let Some(found) = gets.next().await {
             match found? {
@@ -356,10 +358,10 @@ impl Log {
                     let gap = first + segments.len() as u64;
                     let beyond = match gets.next().await {
                         Some(beyond) => beyond?,
-                        None => self.segment(gap + 1, haste).await?,
+                        None => self.segment(gap + 1, hedging).await?,
                     };
                     if beyond.is_some() {
-                        let filled = self.segment(gap, haste).await?;
+                        let filled = self.segment(gap, hedging).await?;
                         segments.push(filled.ok_or_else(|| self.missing_segment(gap))?);
                     }
                     return Ok(Probed { segments, ended: true });

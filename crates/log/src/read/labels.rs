@@ -3,7 +3,7 @@
 //! A label is written after its name is given, and may be missing, old or wrong. Whoever reads one
 //! checks it, and asks the lake log if it does not hold.
 
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{NamedPin, Result, TableId, layout};
 use tokio::time::Instant;
@@ -31,7 +31,7 @@ impl Logs {
         let (objects, key) = (self.objects().clone(), layout::label(T::FOLDER, name));
         let read = on_own_task(async move {
             let _turn = objects.turn_to_read(Instant::now()).await?;
-            objects.read(&key, Haste::Copies(2)).await
+            objects.read(&key, Hedging::Copies(2)).await
         });
         Ok(short_cut(read.await)?.flatten())
     }
@@ -40,7 +40,7 @@ impl Logs {
     pub async fn relabel<T: Labelled>(&self, name: &str, value: Option<&T>) {
         let (objects, key) = (self.objects(), layout::label(T::FOLDER, name));
         let written = match value {
-            Some(value) => objects.put(&key, codec::encode(value), Haste::Normal).await,
+            Some(value) => objects.put(&key, codec::encode(value), Hedging::Normal).await,
             None => objects.delete(&[key]).await,
         };
         if let Err(error) = written {

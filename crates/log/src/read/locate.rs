@@ -71,7 +71,7 @@ impl Logs {
                 (view.ok(), head?)
             }
             None if target == Target::Latest => {
-                let head = self.settled_to(log, Need::Gist).await?;
+                let head = self.settled_to(log, Need::Summary).await?;
                 return Ok((self.view_in(log, head.clone(), target, limit.lake).await, head));
             }
             None => (None, log.skim().await?),

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_format::{
     Checkpoint, Commit, Error, Position, Result, Segment, State, Step, Version,
 };
@@ -60,7 +60,7 @@ impl Replay {
         }
         let first = self.from.map_or(self.state.position, |from| from.position) + 1;
         let run = self.read(first).await;
-        self.floors = self.log.floors(self.floors, Haste::Prompt).await?;
+        self.floors = self.log.floors(self.floors, Hedging::Prompt).await?;
         if self.floors.cover(first) {
             return Err(trimmed());
         }
@@ -124,7 +124,7 @@ impl Log {
                 // The index goes on naming checkpoints that are under the floor.
                 Err(Error::Corrupt { .. })
                     if self
-                        .floors(head.floors, Haste::Prompt)
+                        .floors(head.floors, Hedging::Prompt)
                         .await?
                         .cover(later.position.saturating_add(1)) =>
                 {

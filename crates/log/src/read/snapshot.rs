@@ -178,7 +178,7 @@ impl<'a> Snapshot<'a> {
                 Arc::new(
                     on_own_task(async move {
                         let _turn = log.objects.turn_to_read(Instant::now()).await?;
-                        Box::pin(log.read_confirmed(from, Need::Gist)).await
+                        Box::pin(log.read_confirmed(from, Need::Summary)).await
                     })
                     .await?,
                 )

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_bucket::Haste;
+use ledgerline_bucket::Hedging;
 use ledgerline_format::{Answer, Error, GENERATION, Record, Result, Ruling, Undecided, Verdict};
 
 use super::head::{Gaps, Probed};
@@ -202,5 +202,5 @@ async fn young_verdicts(lake: &Log, parts: &[Undecided]) -> Result<Option<Vec<Ve
     }
     let mut floors = Floors::default();
     floors.note_reported(newest.floors);
-    Ok((!lake.floors(floors, Haste::Copies(2)).await?.cover(first)).then_some(found))
+    Ok((!lake.floors(floors, Hedging::Copies(2)).await?.cover(first)).then_some(found))
 }

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_bucket::{Haste, Objects};
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Result, Time};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -28,7 +28,7 @@ fn key(holder: PublicKey) -> String {
 /// Makes a new pass, and returns its key pair.
 pub async fn issue(objects: &Objects) -> Result<Identity> {
     let holder = Identity::generate();
-    objects.put(&key(holder.public_key()), Bytes::new(), Haste::Normal).await?;
+    objects.put(&key(holder.public_key()), Bytes::new(), Hedging::Normal).await?;
     Ok(holder)
 }
 
@@ -50,7 +50,7 @@ impl Gate {
             return Ok(self.objects.now() < *expires);
         }
         let _turn = self.checking.acquire().await;
-        let Some(pass) = self.objects.get(&key(holder), None, Haste::Prompt).await? else {
+        let Some(pass) = self.objects.get(&key(holder), None, Hedging::Prompt).await? else {
             return Ok(false);
         };
         let expires = pass.modified + LIFETIME;

@@ -49,7 +49,7 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use ledgerline_bucket::testing::{Fault, Faults, Faulty};
-    use ledgerline_bucket::{Env, Haste, Memory, Policy};
+    use ledgerline_bucket::{Env, Hedging, Memory, Policy};
 
     use super::*;
 
@@ -71,7 +71,7 @@ mod tests {
             let (turnstile, objects) = (turnstile.clone(), objects.clone());
             tokio::spawn(async move {
                 turnstile.pass().await;
-                objects.get("key", None, Haste::Normal).await
+                objects.get("key", None, Hedging::Normal).await
             });
         }
         tokio::time::sleep(SLOW * 5).await;

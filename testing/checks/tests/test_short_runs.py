@@ -1,0 +1,34 @@
+"""The short form of each check, with real processes."""
+
+import subprocess
+import sys
+
+import pytest
+
+from testing.checks.rig.process import ROOT
+
+QUICK = "--nodes 3 --spell 1 --calm 0.5 --seconds 10"
+SMALL = "--processes 3 --streams 8 --rate 8 --analysts 3 --reads 3 --tables 6"
+SMALL += " --mergers 1 --compactors 1 --cleaners 2 --tellers 2 --retention 8 --grace 6"
+STORE_FAULTS = "kill_node,one_way_partition,old_disk_without_witness,empty_disk,late_puts"
+LAKE_FAULTS = "kill_node,lost_replies,freeze_client,kill_relay,kill_all_but_the_store,skew_client"
+ZOMBIES = "--freeze 15 --zombies 4 --zombie-cases 8 --moments 5"
+FACES = "--sql 1 --engines 1 --movers 1 --maintainers 1 --retention 600"
+FACE_FAULTS = "kill_node,lost_replies,kill_client,kill_server,stop_server"
+MEDDLED = "--keepers 1 --cold 1 --couriers 1 --historians 1 --doubters 2"
+RUNS = {
+    "store": f"{QUICK} --processes 2 --faults {STORE_FAULTS}",
+    "lake": f"{QUICK} {SMALL} --faults {LAKE_FAULTS} {ZOMBIES}",
+    "faces": f"{QUICK} {SMALL} {FACES} --faults {FACE_FAULTS}",
+    "newcomers": f"{QUICK} {SMALL} --newcomers 1 --faults kill_node,lost_replies,late_puts",
+    "meddling": f"{QUICK} {SMALL} {MEDDLED} --faults meddling",
+    "sequences": "--sequences 2 --steps 40",
+}
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("check", RUNS)
+def test_short_run(check):
+    verb = "lake" if check in ("faces", "newcomers", "meddling") else check
+    command = [sys.executable, "-m", "testing.checks", verb, *RUNS[check].split()]
+    assert subprocess.run(command, cwd=ROOT).returncode == 0

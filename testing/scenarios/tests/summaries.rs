@@ -1,0 +1,103 @@
+//! Readers of a busy log start from its summary, and see what they would have seen without it.
+
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use ledgerline_bucket::Bucket;
+use ledgerline_bucket::testing::Profile;
+use ledgerline_format::{Error, Filter, LogId, TableId, layout};
+use ledgerline_log::{Target, View};
+use ledgerline_relay::Via;
+use ledgerline_scenarios::{Process, World};
+use tokio::time::sleep;
+
+/// Two tables and a lake log that have all been busy until now, 30 positions past a checkpoint.
+async fn busy() -> (World, Process, [TableId; 2]) {
+    let mut world = World::new(Profile::S3, 1);
+    world.hedge = false;
+    world.start_relay("relay").await;
+    let writer = world.process(Via::Auto);
+    let tables = [writer.create("a").await, writer.create("b").await];
+    let observer = world.process(Via::Direct).logs.log(tables[0]);
+    for round in 0.. {
+        let choices = [&tables[..], &tables[..1], &tables[1..]];
+        try_join_all(choices.map(|tables| writer.append(tables))).await.unwrap();
+        if round > 70 {
+            let state = &observer.refresh().await.unwrap().state;
+            if state.position - state.checkpoints.newest().unwrap().position >= 28 {
+                break;
+            }
+        }
+    }
+    (world, writer, tables)
+}
+
+async fn contents(view: View) -> impl PartialEq + std::fmt::Debug {
+    (view.mark, view.files(&Filter::ALL).await.unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_summary_saves_requests_and_changes_nothing() {
+    let (world, _, [table, _]) = busy().await;
+    sleep(Duration::from_secs(1)).await;
+    let read = async |target| {
+        let reader = world.process(Via::Direct);
+        let view = reader.logs.view(table, target).await.unwrap();
+        let gets = reader.bucket.take_counts().gets;
+        (contents(view).await, gets, reader.logs.log(table).cached().is_some())
+    };
+    let latest = world.process(Via::Direct).logs.view(table, Target::Latest).await.unwrap().mark;
+    let targets = [Target::Latest, Target::Version(latest.version - 9), Target::Version(3)];
+    let with = futures::future::join_all(targets.map(read)).await;
+    world.memory.put(&layout::summary(table.into()), "damaged".into()).await.unwrap();
+    let without = futures::future::join_all(targets.map(read)).await;
+
+    for (with, without) in with.iter().zip(&without) {
+        assert_eq!(with.0, without.0);
+        assert!(!with.2 && without.2, "only a whole head is shared");
+    }
+    assert!(with[0].1 <= 16 && without[0].1 >= 36, "{} and {} gets", with[0].1, without[0].1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_summary_hides_no_commit() {
+    let (world, writer, [table, _]) = busy().await;
+    let key = layout::summary(table.into());
+    let old = world.memory.get(&key, None).await.unwrap().unwrap().bytes;
+    for _ in 0..50 {
+        let version = writer.append(&[table]).await.unwrap().marks[0].version;
+        world.memory.put(&key, old.clone()).await.unwrap();
+        let view = world.process(Via::Direct).logs.view(table, Target::Latest).await.unwrap();
+        assert_eq!(view.mark.version, version);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_needs_no_names_and_trusts_no_label() {
+    let (world, writer, [a, b]) = busy().await;
+    let names = ["a", "b"].map(String::from);
+    let saved = writer.append(&[a, b]).await.unwrap();
+    let reader = world.process(Via::Direct).logs;
+    let views = reader.snapshot(Some(&names), None).await.unwrap();
+    assert_eq!(Vec::from_iter(views.values().map(|view| view.mark)), saved.marks);
+    assert!(reader.log(LogId::Lake).cached().is_none(), "it read the lake's root");
+
+    writer.writer.rename_table("b", "c").await.unwrap();
+    writer.logs.relabel("b", Some(&b)).await;
+    let reader = world.process(Via::Direct).logs;
+    assert!(matches!(reader.snapshot(Some(&names), None).await, Err(Error::NotFound(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_log_gets_no_summary() {
+    let world = World::new(Profile::S3, 1);
+    let writer = world.process(Via::Direct);
+    let table = writer.create("a").await;
+    for _ in 0..80 {
+        writer.append(&[table]).await.unwrap();
+        sleep(Duration::from_millis(400)).await;
+    }
+    assert!(world.memory.get(&layout::summary(table.into()), None).await.unwrap().is_none());
+}

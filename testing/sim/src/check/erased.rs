@@ -1,0 +1,70 @@
+//! Once every old version has expired and cleanup has run, only live files' values are left.
+
+use ledgerline_bucket::Bucket;
+use ledgerline_format::codec::Framed;
+use ledgerline_format::{
+    Action, Manifest, Post, Record, Run, Segment, Stretch, TableId, Trace, codec, layout,
+};
+use ledgerline_manifest::CommitColumns;
+use serde::{Deserialize, Serialize};
+
+use super::Checker;
+use crate::world::World;
+
+/// Looks at every object of the lake log and of these tables.
+pub async fn erased(world: &World, tables: &[TableId]) {
+    let homes = tables.iter().map(|table| layout::home((*table).into()));
+    let homes = Vec::from_iter(homes.chain(["lake".to_owned()]));
+    let mut keys = Vec::from_iter(world.store.past().lives.keys().cloned());
+    keys.retain(|key| homes.iter().any(|home| key.starts_with(home)));
+    for key in keys {
+        if let Ok(Some(object)) = world.store.get(&key, None).await
+            && let Some(what) = remains(&object.bytes)
+        {
+            return world.violate(Checker::Erased, format!("{key} still holds {what}"));
+        }
+    }
+}
+
+/// The parts of a root, a summary or a pin's snapshot that hold values.
+#[derive(Serialize, Deserialize)]
+struct Summary<const KIND: u8> {
+    manifest: Manifest,
+    stretch: Option<Stretch>,
+    commits: Option<CommitColumns>,
+}
+
+impl<const KIND: u8> Framed for Summary<KIND> {
+    const KIND: u8 = KIND;
+}
+
+impl<const KIND: u8> Summary<KIND> {
+    fn remains(bytes: &[u8]) -> Option<&'static str> {
+        let Self { manifest, stretch, commits } = codec::decode(bytes).ok()?;
+        let commits = commits.and_then(CommitColumns::into_commits).unwrap_or_default();
+        first([
+            (manifest.runs.iter().any(Run::has_removals), "a removed file"),
+            (stretch.is_some_and(|it| it.appended.is_some()), "the bounds of old appends"),
+            (!commits.is_empty(), "old commits"),
+        ])
+    }
+}
+
+fn remains(bytes: &[u8]) -> Option<&'static str> {
+    let is_change =
+        |record: &Record| matches!(record, Record::Accepted { action: Action::Change(_), .. });
+    let whole = first([
+        (
+            codec::decode(bytes).is_ok_and(|it: Segment| it.records.iter().any(is_change)),
+            "a change",
+        ),
+        (codec::decode(bytes).is_ok_and(|it: Post| !it.requests.is_empty()), "a request"),
+        (codec::decode::<Trace>(bytes).is_ok(), "a trace"),
+    ]);
+    let summaries = [Summary::<b'R'>::remains, Summary::<b'J'>::remains, Summary::<b'P'>::remains];
+    whole.or_else(|| summaries.iter().find_map(|remains| remains(bytes)))
+}
+
+fn first(findings: [(bool, &'static str); 3]) -> Option<&'static str> {
+    findings.into_iter().find_map(|(is_so, what)| is_so.then_some(what))
+}
