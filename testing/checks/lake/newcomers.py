@@ -1,4 +1,4 @@
-"""Handles that have seen nothing yet, and so go by summaries and labels, on tables that are busy."""
+"""Handles that have seen nothing yet, and so go by summaries and labels, on busy tables."""
 
 import random
 import secrets
