@@ -4,6 +4,8 @@ One file for each design decision: the problem, the options and their figures, a
 [docs/](../docs/) says what the system does. This says why. The *starting design*, which some entries mention, is the sketch that was
 made before any code. Its rules, as corrected since, are R1 to R11 of [the format](../docs/format.md#writing).
 
+Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, a *driver* a coordinator, a *trace* a write set and a *parcel* a chunk.
+
 ## The log
 
 - [one-committer.md](one-committer.md): three ways for a request to travel, and one pure function that answers it.

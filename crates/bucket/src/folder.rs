@@ -184,24 +184,24 @@ impl Disk {
     fn replace(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
         let (folder, name) = split(key)?;
         let draft = self.draft(bytes)?;
-        let twin = Draft::new(draft.folder.child(".")?, format!("{}.twin", draft.name));
+        let twin = TempFile::new(draft.folder.child(".")?, format!("{}.twin", draft.name));
         draft.folder.hard_link(&draft.name, &twin.folder, &twin.name)?;
         let (chain, ()) = self.in_folder(folder, |to| twin.folder.rename(&twin.name, to, name))?;
         self.finish(folder, &chain, draft)
     }
 
-    fn draft(&self, bytes: &[u8]) -> io::Result<Draft> {
+    fn draft(&self, bytes: &[u8]) -> io::Result<TempFile> {
         self.swept.call_once(|| drop(self.sweep()));
         let name = format!("{:x}-{:016x}", std::process::id(), self.env.random());
         let (chain, mut file) = self.in_folder(DRAFTS, |drafts| drafts.create_new(&name))?;
-        let draft = Draft::new(chain.last, name);
+        let draft = TempFile::new(chain.last, name);
         file.write_all(bytes)?;
         file.sync_all()?;
         Ok(draft)
     }
 
     /// If the sync fails, the object is out and so its mark must stay.
-    fn finish(&self, folder: &str, chain: &Chain, mut draft: Draft) -> io::Result<()> {
+    fn finish(&self, folder: &str, chain: &Chain, mut draft: TempFile) -> io::Result<()> {
         self.settle(folder, chain).inspect_err(|_| draft.is_kept = true)
     }
 
@@ -296,19 +296,19 @@ fn walk(folder: &Directory, prefix: &str, after: &str, page: &mut Vec<Listed>) -
 }
 
 /// A file that is removed when dropped.
-struct Draft {
+struct TempFile {
     folder: Directory,
     name: String,
     is_kept: bool,
 }
 
-impl Draft {
+impl TempFile {
     fn new(folder: Directory, name: String) -> Self {
         Self { folder, name, is_kept: false }
     }
 }
 
-impl Drop for Draft {
+impl Drop for TempFile {
     fn drop(&mut self) {
         if !self.is_kept {
             let _ = self.folder.remove_file(&self.name);

@@ -115,7 +115,7 @@ impl Sweep<'_> {
                 // A writer with an old cursor filled it again.
                 Fate::Goes
             } else if slot >= head.state.next_slot(lane) && !recent.contains(&found.modified) {
-                // Nobody took it. A gap in its lane would hide later posts from a sweeper.
+                // Nobody took it. A gap in its lane would hide later posts from a leader.
                 Fate::Blanked(codec::encode(&Post::default()))
             } else {
                 Fate::Stays

@@ -313,20 +313,20 @@ async fn first_rows_that_lose_their_name_are_cleaned_away() {
 #[tokio::test(start_paused = true)]
 async fn trimming_the_lake_log_does_not_lose_a_verdict_that_a_table_never_noted() {
     let world = World::new(1);
-    let (process, driver) = (world.process(), world.process());
+    let (process, coordinator) = (world.process(), world.process());
     let tables =
         [process.create("a", HOUR * 9, HOUR).await, process.create("b", HOUR * 9, HOUR).await];
     let mut edits = Vec::new();
     for table in tables {
-        edits.push(edit(table, adding(driver.upload(table).await.unwrap()), None));
+        edits.push(edit(table, adding(coordinator.upload(table).await.unwrap()), None));
     }
     let mut is_decided = false;
-    driver.faulty.script(move |verb, key| {
+    coordinator.faulty.script(move |verb, key| {
         is_decided |= verb == Verb::Create && key.starts_with("lake/log/");
         (is_decided && verb == Verb::Create && key.starts_with("tables/"))
             .then_some(Fault::Stall(HOUR * 20))
     });
-    tokio::spawn(async move { driver.writer.commit(edits).await });
+    tokio::spawn(async move { coordinator.writer.commit(edits).await });
     for name in 0..20 {
         sleep(MINUTE).await;
         process.create(&format!("t{name}"), HOUR, HOUR).await;

@@ -1,4 +1,4 @@
-//! Checking a write against the commits that it missed, on its own time.
+//! The writer's own check of a write for conflicts, when it has missed more commits than a committer keeps.
 //!
 //! Recent commits are in the head. For older ones the checkpoints' traces stand in, and the log
 //! itself is read only where they cannot tell.
@@ -23,9 +23,9 @@ use crate::{Edit, Writer, explain};
 
 const STRETCHES_AT_ONCE: usize = 8;
 const TRACES_AT_ONCE: usize = 128;
-/// Each may be another merge's million keys.
+/// One set may be the million keys of another merge.
 const SETS_AT_ONCE: usize = 32;
-/// Each has hundreds of requests under way.
+/// One replay of the log has hundreds of requests under way.
 const REPLAYS_AT_ONCE: usize = 2;
 
 impl Writer {
@@ -53,7 +53,8 @@ impl Writer {
     async fn catch_up_to(&self, head: &Head, edit: &mut Edit) -> Result<()> {
         let Some(basis) = &mut edit.basis else { return Ok(()) };
         let (log, mine) = (self.logs().log(edit.table), edit.change.as_deref());
-        // Only the committer refuses by the state. It is sure to have noted every verdict ahead.
+        // If the state itself refuses the write, leave that for the committer to say: this head may
+        // lack verdicts, and the committer's does not.
         let Ok(suspects) = check_write(&head.state, mine, Some(basis)) else { return Ok(()) };
         let check = Check {
             writer: self,
@@ -67,7 +68,7 @@ impl Writer {
             replays: Semaphore::new(REPLAYS_AT_ONCE),
         };
         match check.all(*suspects.start(), *suspects.end()).await {
-            // Cleanup raises the fence before it deletes, so that tells it from damage.
+            // An object is missing. If the basis has expired then cleanup took it, and if not, it is lost.
             Err(Error::Corrupt { .. })
                 if log.refresh().await?.state.fence.oldest > basis.version =>
             {
@@ -156,7 +157,7 @@ impl Check<'_> {
         };
         match by_traces.await {
             Ok(true) => Ok(()),
-            // The log tells cleanup from damage, and outlives a damaged trace.
+            // The trace is missing or damaged, but the log has the same commits.
             Ok(false) | Err(Error::Corrupt { .. }) => self.replay(versions).await,
             Err(error) => Err(error),
         }

@@ -1,4 +1,4 @@
-//! The ways to ask for a commit, and what their endings mean to the caller.
+//! The calls that commit: what each asks of the log, and what its caller is told.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,22 +6,21 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
-    Action, Answer, Basis, Change, CommitId, CommitKind, Definition, Ending, Error, LogId, Mark,
-    Naming, Operation, Refusal, Request, Result, TableId, Time, Transaction, Write, check_write,
+    Action, Answer, Basis, Change, CommitId, Definition, Ending, Error, LogId, Mark, Naming,
+    Operation, Refusal, Request, Result, TableId, Time, Write, check_write,
 };
 use ledgerline_log::check_name;
 use ledgerline_manifest::{detach_large_sets, holds_large_sets};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
+use crate::send::timed_out;
 use crate::{Delivery, Writer};
 
 const MOST_TABLES: usize = 100;
-/// A table's other writers wait while a commit's list of files is stored. This is half a second.
+/// A table's other writers wait while a commit's list of files is stored, and this much takes 0.5 s.
 const MOST_LISTED_BYTES: usize = 40 << 20;
 /// A commit that is saved does not wait longer for its label.
 const LABEL_WITHIN: Duration = Duration::from_secs(2);
-/// How long past its timeout a commit may take to find out that it was not saved.
-const WITHDRAW_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a commit does to one table.
 #[derive(Clone, Debug)]
@@ -63,8 +62,9 @@ impl Writer {
     pub async fn commit(&self, edits: Vec<Edit>) -> Result<Saved> {
         let result = self.commit_naming(edits.clone(), None).await;
         if edits.len() > 1 && matches!(result, Err(Error::Conflict { .. })) {
-            // A repeat is known only in the tables where it adds files or has a token. In the
-            // others it conflicts with its own first copy.
+            // A caller may repeat a transaction that was saved, under a new request id. A table to
+            // which it added files recognises that, but any other just sees a conflict with the
+            // first copy. The caller must not hear "conflict" then, or it would take it for unsaved.
             let heads = edits
                 .iter()
                 .map(async |edit| self.logs().settled(&self.logs().log(edit.table)).await);
@@ -132,7 +132,7 @@ impl Writer {
 
     /// Appends a bookkeeping record. Saved means that every part ahead of it has a verdict (R6).
     ///
-    /// After an error the record may still land, so this is for upkeep, which no user waits to hear of.
+    /// After an error the record may still land. So this is only for upkeep, which can be repeated.
     pub async fn record(&self, log: LogId, action: Action) -> Result<Result<Mark, Refusal>> {
         self.objects().prepare_to_write().await?;
         let id = self.0.clients.begin(self.objects());
@@ -191,7 +191,8 @@ impl Writer {
         self.objects().prepare_to_stamp().await?;
         self.store_large_sets(&mut edits).await?;
         let deadline = Instant::now() + self.options().timeout;
-        // A merge compares its large sets on its own time, and leaves the committer the last moments.
+        // Checking a large set of rows or keys for conflicts would hold up the committer. So the
+        // writer checks against the commits so far, and leaves it only those that come meanwhile.
         let mut is_behind = edits.iter().any(Edit::has_large_sets);
         loop {
             if is_behind {
@@ -221,7 +222,8 @@ impl Writer {
         }
     }
 
-    /// Looks for a conflict first, since cleanup keeps a loser's sets for longer than a winner's.
+    /// Moves large sets of rows or keys into objects of their own. It looks for a conflict first, so
+    /// that a commit which is sure to be refused leaves no such objects for cleanup.
     async fn store_large_sets(&self, edits: &mut [Edit]) -> Result<()> {
         if !edits.iter().filter_map(|edit| edit.change.as_deref()).any(holds_large_sets) {
             return Ok(());
@@ -244,75 +246,6 @@ impl Writer {
             labels.iter().filter_map(|(name, id)| Some(self.logs().relabel(name.as_ref()?, *id)));
         let _ = timeout(LABEL_WITHIN, join_all(changes)).await;
     }
-
-    async fn send(
-        &self,
-        edits: &[Edit],
-        naming: Option<Naming>,
-        deadline: Instant,
-    ) -> Result<(CommitId, Ending)> {
-        let request = self.0.clients.begin(self.objects());
-        let writes = edits.iter().map(|edit| {
-            let action = edit.change.clone().map_or(Action::Nothing, Action::Change);
-            (edit.table, action, edit.basis.clone())
-        });
-        let after = self.logs().observed().newest();
-        let txn = Transaction { id: request, writes: writes.collect(), naming, after };
-        let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);
-        let kind = match changed.change.as_ref().map(|change| change.operation) {
-            Some(Operation::Create) => CommitKind::Create,
-            Some(_) => CommitKind::Change,
-            None => CommitKind::Record,
-        };
-        let (id, delivery) =
-            (CommitId { table: changed.table, request, kind }, Delivery::default());
-        let logs = Vec::from_iter(edits.iter().map(|edit| edit.table.into()));
-        let deliver = self.deliver(&txn, &delivery);
-        let ending = self.conclude(id, &logs, deadline, &delivery, deliver).await?;
-        if ending != Ending::Forgotten {
-            self.0.clients.end(request);
-        }
-        Ok((id, ending))
-    }
-
-    /// Waits for `deliver` to end a request to `logs`. If it fails, makes sure that no copy is saved.
-    async fn conclude(
-        &self,
-        id: CommitId,
-        logs: &[LogId],
-        deadline: Instant,
-        delivery: &Delivery,
-        deliver: impl Future<Output = Result<Ending>>,
-    ) -> Result<Ending> {
-        let error = match timeout_at(deadline, deliver).await {
-            Ok(Ok(ending)) => return Ok(ending),
-            Ok(Err(error)) => error,
-            Err(_) => timed_out(),
-        };
-        if !delivery.cancel() {
-            return Err(error);
-        }
-        let withdraw = self.withdraw(id.request, logs);
-        match timeout(WITHDRAW_TIMEOUT.min(self.options().timeout), withdraw).await {
-            Ok(Some(Ending::Refused(_, Refusal::Withdrawn))) => Err(error),
-            Ok(Some(ending)) => Ok(ending),
-            Ok(None) | Err(_) => Err(Error::CommitUnknown(id)),
-        }
-    }
-
-    async fn deliver(&self, txn: &Transaction, delivery: &Delivery) -> Result<Ending> {
-        let ([(table, action, basis)], None) = (txn.writes.as_slice(), &txn.naming) else {
-            return self.transact(txn, delivery).await;
-        };
-        let (action, basis) = (action.clone(), basis.clone());
-        let write = Write { id: txn.id, action, basis, part: None, after: txn.after };
-        self.deliver_one((*table).into(), write, delivery).await
-    }
-
-    async fn deliver_one(&self, log: LogId, write: Write, delivery: &Delivery) -> Result<Ending> {
-        let answer = self.submit(log, Request::Write(write), delivery).await?;
-        Ok(Ending::of(&[answer]).unwrap_or(Ending::Forgotten))
-    }
 }
 
 fn check_tables(edits: &[Edit]) -> Result<()> {
@@ -323,7 +256,7 @@ fn check_tables(edits: &[Edit]) -> Result<()> {
     Err(Error::InvalidInput(format!("a commit takes from 1 to {MOST_TABLES} different tables")))
 }
 
-/// This also packs any long list, so that no committer has to.
+/// Measuring a long list of files encodes it, and the result is kept, so no committer has to.
 fn check_size(edits: &[Edit]) -> Result<()> {
     let changes = || edits.iter().filter_map(|edit| edit.change.as_ref());
     let bytes: usize = changes().map(|c| c.add.packed_bytes() + c.revive.packed_bytes()).sum();
@@ -336,10 +269,6 @@ fn check_size(edits: &[Edit]) -> Result<()> {
          commit them in several parts",
         (files as u128 * MOST_LISTED_BYTES as u128 / bytes as u128)
     )))
-}
-
-pub(crate) fn timed_out() -> Error {
-    Error::Unavailable("no committer answered in time; try again".to_owned())
 }
 
 /// The error for a refusal by the table with this name.

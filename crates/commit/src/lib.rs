@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Writer        gives a commit its request id, and settles its outcome whatever happens
-//!   │             commit.rs, clients.rs, transaction.rs, resolve.rs, catch_up.rs
+//!   │             commit.rs, send.rs, resolve.rs, transaction.rs, catch_up.rs
 //! Route         takes the request to a committer, here or in another process
 //!   │             route.rs, worker.rs
 //! Committer     does the I/O, and chooses when
@@ -12,21 +12,21 @@
 //! ```
 //!
 //! Safety rests on the two ends alone. Start with [`machine`], which opens with the invariants and
-//! says why a commit is neither lost nor doubled. Then read [`Writer`], for what the caller is told.
+//! says why a commit is neither lost nor doubled. Then read `send.rs`, for what the caller is told.
 //! Everything between them may be wrong at no cost but time.
 
 #![warn(clippy::disallowed_methods)]
 
-mod batch;
 mod catch_up;
 mod checkpoint;
-mod clients;
 mod commit;
 mod committer;
 mod describe;
+mod load;
 pub mod machine;
 mod resolve;
 mod route;
+mod send;
 mod transaction;
 mod worker;
 mod writer;

@@ -58,7 +58,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Floors, Head};
 
-use crate::batch::Batch;
+use crate::load::Load;
 
 /// Stands for a waiting request. Two copies of one request have different numbers.
 pub type Number = u64;
@@ -339,11 +339,11 @@ impl Machine {
 
     /// Gives a record to each of these requests that can have one, and returns those.
     fn admit_into(&mut self, next: &mut NextSegment, numbers: &[Number]) -> Vec<Number> {
-        let (mut admitted, mut batch) = (Vec::new(), Batch::default());
+        let (mut admitted, mut load) = (Vec::new(), Load::default());
         for &number in numbers {
             let Some(request) = self.requests.get(&number) else { continue };
             match admit(&next.head.state, &next.head.tail, request) {
-                Admission::Append(record) if batch.take(&record) => {
+                Admission::Append(record) if load.take(&record) => {
                     admitted.push(number);
                     next.push(record);
                     next.push_verdicts(Catalog::in_turn);

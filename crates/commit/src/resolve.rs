@@ -1,4 +1,9 @@
-//! Settling outcomes that are unknown, and finding the first answer to a replay (R3).
+//! Finding out what became of a request after the fact (R3).
+//!
+//! A log's state remembers a request's outcome only until cleanup's fence passes its stamp. From then
+//! on the log refuses every copy, so the outcome can no longer change, and is found in the table's
+//! history. A *named writer*, such as a streaming job, numbers its batches so that it can send one
+//! again after a restart. Such a *replay* is refused, and the commit that first saved it is found here.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,7 +19,7 @@ use ledgerline_format::{
 use ledgerline_log::{Head, Log, Target, trimmed};
 use tokio::time::timeout;
 
-use crate::commit::timed_out;
+use crate::send::timed_out;
 use crate::{Edit, Saved, Writer};
 
 impl Writer {
@@ -99,7 +104,7 @@ impl Writer {
                 Err(error @ (Error::Corrupt { .. } | Error::Expired(_))) => error,
                 result => return result,
             };
-            // Cleanup raises the floor before it deletes, so that tells it from damage.
+            // An object is missing. If the floor has risen then cleanup took it, and if not, it is lost.
             let earlier = std::mem::replace(&mut head, self.logs().settled(&log).await?);
             if head.floors.count == earlier.floors.count {
                 return Err(error);
@@ -202,7 +207,7 @@ async fn search_history(log: &Arc<Log>, head: &Head, id: CommitId) -> Result<Opt
         match state.answer(&Request::Withdraw(id.request)) {
             Some(Answer::Saved(mark)) => return Ok(Some(mark)),
             Some(Answer::Refused(_)) => return Ok(None),
-            // No commit is dated so long before its request.
+            // It was too old already, at a time before it could have been saved.
             Some(_) if time < id.request.stamp - CLOCK_LEAD => return Ok(None),
             Some(_) if Some(checkpoint) == floor => {
                 return Err(too_late(id, "that part of its table's history has expired"));

@@ -18,14 +18,14 @@ use tokio::time::{Instant, timeout};
 
 use crate::{Delivery, Writer};
 
-/// Well within the time that the lake remembers verdicts.
+/// How old a lake position a part may name. The lake log remembers verdicts for much longer.
 const FRESH_ENOUGH: Duration = Duration::from_secs(5);
 /// A transaction whose writer has gone is worked on for this long.
 pub const COORDINATION_TIMEOUT: Duration = Duration::from_secs(60);
-/// Each undecided transaction lists those ahead of it, so a backlog that is begun all at once costs
-/// its square. The rest wait for a turn, where they hold up no table.
+/// How many transactions a process coordinates at once. Each lists the undecided ones ahead of it,
+/// so the cost is the square of this. The rest wait for a turn, and meanwhile hold up no table.
 const TURNS_AT_ONCE: usize = 128;
-/// One that takes longer gives up its turn, so that a stuck table cannot stop them all.
+/// A transaction that takes longer gives up its turn, so that one stuck table cannot stop them all.
 const TURN: Duration = Duration::from_secs(3);
 /// A proposal that waits this long is behind a transaction whose coordinator is gone.
 const PATIENCE: Duration = Duration::from_millis(900);
@@ -120,7 +120,7 @@ impl Writer {
             self.submit(table.into(), Request::Write(write), delivery)
         }))
         .await?;
-        // Others take about as long over their parts as this one did.
+        // The transactions ahead of this one will take about as long to place their parts as it did.
         let patience = PATIENCE.max(began.elapsed() * 3).min(PATIENCE * 8);
 
         let tickets: Vec<Ticket> = answers.iter().filter_map(ticket).collect();
@@ -129,7 +129,7 @@ impl Writer {
         }
         let proposal = Proposal::new(id, tables.clone(), &tickets, txn.naming.clone());
         let verdict = if answers.iter().any(|answer| matches!(answer, Answer::Saved(_))) {
-            // It has its verdict, and each table's committer finds that for itself.
+            // Another coordinator has got the verdict, and each table's committer will look it up.
             None
         } else if tickets.len() == tables.len() {
             self.propose(proposal, patience, delivery).await?
@@ -147,6 +147,8 @@ impl Writer {
         .await
     }
 
+    /// Asks for a commit verdict, which must wait for those of the transactions ahead (R5). If they
+    /// take too long, asks for their aborts.
     async fn propose(
         &self,
         proposal: Proposal,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Answer, Lane, Position, Question, Request, Time};
 
-/// A sweeper that finds nothing resigns well within this time, so an older promise is void.
+/// A leader that finds nothing resigns well within this time, so an older promise is void.
 pub const PROMISE: Duration = Duration::from_secs(4);
 
 /// The requests in one slot of an inbox.
@@ -18,19 +18,19 @@ pub struct Post {
     pub requests: Vec<Request>,
 }
 
-/// What a sweeper tells the writers who post to it, so that they need not read the log.
+/// What a leader tells the writers who post to it, so that they need not read the log.
 ///
 /// It is overwritten at will, so any copy may be old. Its answers are from confirmed states, and
 /// stay true.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Board {
-    /// The sweeper's last position.
+    /// The leader's last position.
     pub position: Position,
-    /// Counts that sweeper's boards.
+    /// Counts that leader's boards.
     pub number: u64,
     /// When it was written.
     pub time: Time,
-    /// How many lanes are swept. Zero if the sweeper has resigned.
+    /// How many lanes the leader polls. Zero if the leader has resigned.
     pub polled_lanes: Lane,
     /// The next slot of each lane that has been used.
     pub cursors: Vec<(Lane, u64)>,
@@ -39,7 +39,7 @@ pub struct Board {
 }
 
 impl Board {
-    /// Whether its sweeper could be counted on at this time.
+    /// Whether its leader could be counted on at this time.
     pub fn is_promised(&self, at: Time) -> bool {
         self.polled_lanes > 0 && at.since(self.time) < PROMISE
     }

@@ -80,7 +80,7 @@ pub fn inbox_slot(log: LogId, lane: Lane, slot: u64) -> String {
     format!("{}/inbox/{lane}/{slot}", home(log))
 }
 
-/// The board, on which an inbox's sweeper shows its answers.
+/// The board, on which an inbox's leader shows its answers.
 pub fn board(log: LogId) -> String {
     format!("{}/inbox/board", home(log))
 }

@@ -11,13 +11,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::{self, Framed};
 
-/// A longer list is stored in parcels of this many.
-const PARCEL: usize = 2048;
+/// A longer list is stored in chunks of this many.
+const CHUNK: usize = 2048;
 
 /// A list that, if long, is encoded only once.
 ///
 /// Every commit to a table waits while its committer encodes a segment. So a long list stays in
-/// the parcels that its writer packed, and the committer only copies those.
+/// the chunks that its writer packed, and the committer only copies those.
 #[derive(Clone, Debug)]
 pub struct List<T> {
     items: Vec<T>,
@@ -26,14 +26,14 @@ pub struct List<T> {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Packed {
-    parcels: Vec<Bytes>,
+    chunks: Vec<Bytes>,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
-struct Parcel<T>(Vec<T>);
+struct Chunk<T>(Vec<T>);
 
-impl<T: Serialize + DeserializeOwned> Framed for Parcel<T> {
+impl<T: Serialize + DeserializeOwned> Framed for Chunk<T> {
     const KIND: u8 = b'A';
 }
 
@@ -43,21 +43,21 @@ impl<T> List<T> {
         self.items.is_empty()
     }
 
-    /// Whether it is stored in parcels.
+    /// Whether it is stored in chunks.
     pub fn is_long(&self) -> bool {
-        self.items.len() > PARCEL
+        self.items.len() > CHUNK
     }
 }
 
 impl<T: Clone + Serialize + DeserializeOwned> List<T> {
-    /// The length of its parcels, which this packs if nothing has. A short list has none.
+    /// The length of its chunks, which this packs if nothing has. A short list has none.
     pub fn packed_bytes(&self) -> usize {
-        self.packed().iter().flat_map(|packed| &packed.parcels).map(Bytes::len).sum()
+        self.packed().iter().flat_map(|packed| &packed.chunks).map(Bytes::len).sum()
     }
 
     fn packed(&self) -> Option<&Packed> {
-        let pack = |items: &[T]| codec::encode(&Parcel(items.to_vec()));
-        let pack_all = || Packed { parcels: self.items.chunks(PARCEL).map(pack).collect() };
+        let pack = |items: &[T]| codec::encode(&Chunk(items.to_vec()));
+        let pack_all = || Packed { chunks: self.items.chunks(CHUNK).map(pack).collect() };
         self.is_long().then(|| self.packed.get_or_init(pack_all))
     }
 }
@@ -134,7 +134,7 @@ impl<'de, T: Serialize + DeserializeOwned> Visitor<'de> for EitherForm<T> {
     type Value = List<T>;
 
     fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("a list, or its parcels")
+        f.write_str("a list, or its chunks")
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, items: A) -> Result<List<T>, A::Error> {
@@ -144,8 +144,8 @@ impl<'de, T: Serialize + DeserializeOwned> Visitor<'de> for EitherForm<T> {
     fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<List<T>, A::Error> {
         let (packed, mut items) =
             (Packed::deserialize(MapAccessDeserializer::new(fields))?, vec![]);
-        for parcel in &packed.parcels {
-            let Parcel(more) = codec::decode(parcel).map_err(A::Error::custom)?;
+        for chunk in &packed.chunks {
+            let Chunk(more) = codec::decode(chunk).map_err(A::Error::custom)?;
             items.extend(more);
         }
         Ok(List { items, packed: packed.into() })

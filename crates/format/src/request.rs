@@ -21,7 +21,7 @@ pub enum Request {
     Propose(Proposal),
     /// To the lake log: abort this transaction unless it has a verdict.
     Abort(Undecided),
-    /// To the lake log's sweeper: drive this transaction. It takes no record of that log.
+    /// To the lake log's leader: coordinate this transaction. It takes no record of that log.
     Coordinate(Transaction),
 }
 
@@ -128,7 +128,7 @@ pub enum Answer {
     Aborted(u32),
     /// The transaction's verdict.
     Decided(Verdict),
-    /// How the transaction ended. None if its writer must drive it, and find out.
+    /// How the transaction ended. None if its writer must coordinate it, and find out.
     Coordinated(Option<Ending>),
     /// It can no longer be saved, but the log's state no longer says whether it was.
     Forgotten,

@@ -171,7 +171,7 @@ impl State {
         }
     }
 
-    /// In the lake log: a [`Part::since`] for this attempt. Another driver may have got its verdict
+    /// In the lake log: a [`Part::since`] for this attempt. Another coordinator may have got its verdict
     /// already, and the verdict must still come later than `since`, or readers would not look for it.
     pub fn since_for(&self, txn: TxnId) -> Position {
         match self.catalog.answer(Undecided { txn, since: self.position }) {

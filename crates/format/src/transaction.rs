@@ -1,4 +1,4 @@
-//! A transaction as it is handed to a driver, and how it ends.
+//! A transaction as it is handed to a coordinator, and how it ends.
 
 use serde::{Deserialize, Serialize};
 

@@ -123,7 +123,7 @@ fn a_list_is_read_back_in_either_form_and_as_last_changed() {
         let read = |bytes: &[u8]| codec::decode::<Listing<List<u64>>>(bytes).unwrap();
         let Listing(mut list) = read(&codec::encode(&Listing(List::from(numbers.clone()))));
         assert_eq!((&*list, list.packed_bytes() > 0), (&numbers, length > 2048));
-        // Before there were parcels, a list of any length was plain.
+        // Before there were chunks, a list of any length was plain.
         assert_eq!(*read(&codec::encode(&Listing(numbers.clone()))).0, numbers);
 
         list.push(7);
@@ -133,13 +133,13 @@ fn a_list_is_read_back_in_either_form_and_as_last_changed() {
 }
 
 #[test]
-fn an_allowance_covers_the_parcels_within_a_frame() {
+fn an_allowance_covers_the_chunks_within_a_frame() {
     #[derive(Debug, serde::Serialize, serde::Deserialize)]
     struct Names(List<String>);
     impl Framed for Names {
         const KIND: u8 = b'?';
     }
-    // Ten parcels of 2 MiB each, which pack to almost nothing.
+    // Ten chunks of 2 MiB each, which pack to almost nothing.
     let bytes = codec::encode(&Names(vec!["a".repeat(1024); 20_480].into()));
     assert!(bytes.len() < 1 << 16);
     assert_eq!(codec::decode_within::<Names>(&bytes, 20 << 20).unwrap_err(), DecodeError::TooLarge);

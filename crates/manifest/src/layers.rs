@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bridge::{Chunk, bridge};
 use crate::gaps::Stored;
-use crate::pieces::{Draft, Pieces, Span};
+use crate::pieces::{PieceBuilder, Pieces, Span};
 use crate::plan::absorbs;
 use crate::ranges::{Ids, Ranges, extent, stretches};
 
@@ -135,15 +135,15 @@ impl Pieces<'_> {
         let ends = cuts.iter().skip(1).map(|next| next - 1).chain([*ids.end()]);
         let ranges = Vec::from_iter(cuts.iter().zip(ends).map(|(start, end)| *start..=end));
 
-        let (mut draft, mut chunks) = (Draft::default(), Vec::new());
+        let (mut builder, mut chunks) = (PieceBuilder::default(), Vec::new());
         for ids in ranges {
             let store = |set| Stored::new(Ranges::one(ids.clone()).select(set));
             let chunk = StoredEdit { cleared: store(&edit.cleared), added: store(&edit.added) };
-            chunks.push((ids, draft.push(&chunk).await));
+            chunks.push((ids, builder.push(&chunk).await));
         }
         if chunks.len() > 1 {
-            draft.push(&Index(chunks)).await;
+            builder.push(&Index(chunks)).await;
         }
-        Ok(Some(Layer { piece: self.write(draft).await?, ids, weight: weight(edit) }))
+        Ok(Some(Layer { piece: self.write(builder).await?, ids, weight: weight(edit) }))
     }
 }

@@ -165,7 +165,7 @@ impl Pieces<'_> {
     }
 
     /// Stores a piece. If it has several frames, the last is its index.
-    pub async fn write(self, Draft { bytes, spans }: Draft) -> Result<Piece> {
+    pub async fn write(self, PieceBuilder { bytes, spans }: PieceBuilder) -> Result<Piece> {
         let index = spans.last().map(|last| last.start).filter(|start| *start > 0);
         let name = self.shared.objects.unique_name();
         let (piece, bytes) = (Piece { name, bytes: bytes.len() as u64, index }, Bytes::from(bytes));
@@ -186,12 +186,12 @@ fn neighbours(spans: &[Span]) -> impl Iterator<Item = &[Span]> {
 
 /// A piece being put together.
 #[derive(Default)]
-pub struct Draft {
+pub struct PieceBuilder {
     bytes: Vec<u8>,
     spans: Vec<Span>,
 }
 
-impl Draft {
+impl PieceBuilder {
     /// Appends a frame. Encoding a large piece takes seconds, so other tasks get a turn.
     pub async fn push<T: Framed + Sync>(&mut self, frame: &T) -> Span {
         let start = self.bytes.len() as u64;

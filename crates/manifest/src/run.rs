@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::Block;
 use crate::columns::{BoundsColumns, Numbers};
-use crate::pieces::{Draft, Pieces, Span};
+use crate::pieces::{PieceBuilder, Pieces, Span};
 use crate::wanted::Wanted;
 
 /// A run's summary is in every root, so it covers no more columns than this.
@@ -148,14 +148,15 @@ impl Pieces<'_> {
         summary.bounds.0.sort_by_key(|bounds| !partition_by.contains(&bounds.column));
         summary.bounds.0.truncate(ROOT_COLUMNS);
 
-        let mut draft = Draft::default();
-        let by_id = stack.write(&mut draft).await;
+        let mut builder = PieceBuilder::default();
+        let by_id = stack.write(&mut builder).await;
         if stack.blocks.len() > 1 {
             let key = partition_by.iter().filter(|column| stack.is_scattered(**column));
-            let by_partition = stack.write_sorted(&Vec::from_iter(key.copied()), &mut draft).await;
-            draft.push(&Index { by_id, by_partition }).await;
+            let by_partition =
+                stack.write_sorted(&Vec::from_iter(key.copied()), &mut builder).await;
+            builder.push(&Index { by_id, by_partition }).await;
         }
-        let (piece, live) = (self.write(draft).await?, stack.totals);
+        let (piece, live) = (self.write(builder).await?, stack.totals);
         Ok(Some(Run { piece, summary, listed: live.files, live }))
     }
 }
@@ -192,16 +193,16 @@ impl Stack {
         }
     }
 
-    async fn write(&self, draft: &mut Draft) -> Order {
+    async fn write(&self, builder: &mut PieceBuilder) -> Order {
         let mut order = Order::default();
         for (block, summary) in &self.blocks {
-            order.push(draft.push(block).await, summary);
+            order.push(builder.push(block).await, summary);
         }
         order
     }
 
     /// Writes the same files in order of the columns in `key`, unless there are none.
-    async fn write_sorted(&self, key: &[ColumnId], draft: &mut Draft) -> Option<Order> {
+    async fn write_sorted(&self, key: &[ColumnId], builder: &mut PieceBuilder) -> Option<Order> {
         if key.is_empty() {
             return None;
         }
@@ -220,7 +221,7 @@ impl Stack {
             let mut one = Self::new(self.block_files);
             rows.iter().filter_map(|(block, row)| block.file(*row)).for_each(|live| one.push(live));
             for (block, summary) in &one.blocks {
-                order.push(draft.push(block).await, summary);
+                order.push(builder.push(block).await, summary);
             }
         }
         Some(order)

@@ -5,10 +5,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::pacer::LONGEST_PEACE;
+use super::pacer::LONGEST_INTERVAL;
 use super::{Health, LONG_QUEUE};
 
-/// A relay that has not been pinged for this long, beyond its peace, may no longer have a queue.
+/// A relay that has not been pinged for this long, beyond the interval that it asked for, may no longer have a queue.
 const NEWS_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
@@ -32,8 +32,8 @@ impl Contact {
     }
 
     pub fn note_ping(&self, health: Health) {
-        let peace = health.peace.min(LONGEST_PEACE);
-        *self.pinged.lock() = Some((Instant::now(), Health { peace, ..health }));
+        let interval = health.interval.min(LONGEST_INTERVAL);
+        *self.pinged.lock() = Some((Instant::now(), Health { interval, ..health }));
     }
 
     pub fn last_ping(&self) -> Option<(Instant, Health)> {
@@ -43,7 +43,9 @@ impl Contact {
     /// Whether it is well, but has more calls than it has time for.
     pub fn has_queue(&self) -> bool {
         self.last_ping().is_some_and(|(ended, health)| {
-            health.is_up && health.queue > LONG_QUEUE && ended.elapsed() < health.peace + NEWS_LIFE
+            health.is_up
+                && health.queue > LONG_QUEUE
+                && ended.elapsed() < health.interval + NEWS_LIFE
         })
     }
 }

@@ -30,7 +30,7 @@ const BUCKET_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Or after this long, if it has a queue: so many writers would only do worse through the bucket.
 const QUEUED_CALL_TIMEOUT: Duration = Duration::from_secs(120);
-/// A relay keeps a log open for much longer than this.
+/// How often a relay is told that a log is in use. It keeps one open for much longer.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(120);
 
 /// What this process knows of the relays.
@@ -108,7 +108,7 @@ impl Relays {
         if self.must_read_roster() {
             let _alone = self.reading.lock().await;
             if self.must_read_roster() {
-                // However slow the store, claiming positions beside a relay would be slower.
+                // Wait for the roster however slow the store is: racing a relay would be slower.
                 let _ = self.read_roster().await;
                 self.known.lock().read_at = Some(Instant::now());
                 self.recall_suspects();
@@ -186,7 +186,7 @@ impl Relays {
         let _alone = contact.pinging.lock().await;
         match contact.last_ping() {
             Some((ended, _)) if ended > asked => return !self.is_suspect(relay),
-            Some((ended, last)) if !self.is_one() => sleep_until(ended + last.peace).await,
+            Some((ended, last)) if !self.is_one() => sleep_until(ended + last.interval).await,
             _ => {}
         }
         let health = self.judge(relay).await;
@@ -202,8 +202,8 @@ impl Relays {
         self.known.lock().suspects.contains(relay)
     }
 
-    /// A relay is left only for doing worse than the bucket. When the store, the network or this
-    /// process is what is slow, every writer would leave at once, and make it slower.
+    /// Gives up on a relay only if the bucket answers sooner than it does. Otherwise a slow store or
+    /// network would make every writer leave at once, and load the store still more.
     async fn judge(&self, relay: &Member) -> Health {
         let mut health = pin!(self.network.health(relay));
         let answer = match timeout(PING_TIMEOUT, &mut health).await {
@@ -300,7 +300,7 @@ impl Relays {
         let (began, contact) = (Instant::now(), self.contact(relay));
         let silence = || contact.silence_since(began);
         let is_alive = async || {
-            // A relay that cannot say that it is well is waiting for the store, which pings load.
+            // Ping less often as the silence grows: if the store is the cause, each ping adds to its load.
             let pause = PING_AFTER.max(silence() / 4);
             sleep(pause).await;
             !self.is_suspect(relay) && (silence() < pause / 2 || self.ping(relay).await)

@@ -3,7 +3,7 @@
 //! A relay holds nothing that is not in the bucket, and it is only ever one more racing committer.
 //! So everything here, from the roster to the choice of a relay, may be wrong at no cost but time.
 //! Only its answers are believed, and so a [`Network`] must prove where they come from.
-//! This module has the logic, and no sockets.
+//! `Router` is the writer's end and `Relay` the server's. Only the module `http` has sockets.
 
 #![warn(clippy::disallowed_methods)]
 
@@ -61,7 +61,7 @@ pub struct Health {
     /// How long calls are waiting for it to have time for them.
     pub queue: Duration,
     /// How long to wait before pinging it again.
-    pub peace: Duration,
+    pub interval: Duration,
 }
 
 /// Why a call got no reply.

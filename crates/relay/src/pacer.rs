@@ -12,7 +12,7 @@ use tokio::time::Instant;
 /// For each thread.
 const PINGS_A_SECOND: u32 = 2500;
 /// No writer goes longer than this without asking, whatever it is told.
-pub(super) const LONGEST_PEACE: Duration = Duration::from_secs(5);
+pub(super) const LONGEST_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Pacer {
@@ -28,8 +28,8 @@ impl Pacer {
     pub fn book(&self) -> Duration {
         let threads = tokio::runtime::Handle::current().metrics().num_workers() as u32;
         let (now, mut until) = (Instant::now(), self.booked_until.lock());
-        let peace = until.duration_since(now).min(LONGEST_PEACE);
-        *until = now + peace + Duration::from_secs(1) / (PINGS_A_SECOND * threads);
-        peace
+        let interval = until.duration_since(now).min(LONGEST_INTERVAL);
+        *until = now + interval + Duration::from_secs(1) / (PINGS_A_SECOND * threads);
+        interval
     }
 }

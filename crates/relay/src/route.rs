@@ -65,7 +65,7 @@ enum Asked {
     Replied(Reply),
     /// None answers.
     Nobody,
-    /// If the fault is the table's, this process will meet it too, and name it.
+    /// The relay met an error. If that lies in the table, this process will meet it too.
     Failed(String),
 }
 
@@ -85,7 +85,7 @@ impl Route for Router {
         loop {
             match self.insist(log, &call, delivery).await? {
                 Asked::Replied(Reply::Answer(answer)) => return Ok(answer),
-                // An inbox that is behind stays so for as long as its writers stay with it.
+                // Go back to a relay as soon as one answers: an inbox with a backlog is far slower.
                 Asked::Nobody => tokio::select! {
                     biased;
                     answer = by_bucket() => return answer,
@@ -172,7 +172,7 @@ impl Router {
                 {
                     break;
                 }
-                // A second committer would only slow the log that the first is busy with.
+                // Wait for a busy relay. Claiming positions beside it would only slow the log.
                 Some(Reply::Busy) => {
                     if relays.ping(&relay).await {
                         self.objects.pause(backoff).await;

@@ -19,12 +19,12 @@ use super::roster::Roster;
 use super::{Call, Health, LONG_QUEUE, Member, Network, Place, Relays, Reply};
 use crate::{Router, Via};
 
-const BEAT: Duration = Duration::from_millis(300);
+const HEARTBEAT: Duration = Duration::from_millis(300);
 /// A peer that has answered no ping for this long is struck from the roster.
 const STRIKE_AFTER: Duration = Duration::from_secs(2);
 /// A relay that has not reached the bucket for this long sends writers elsewhere.
 const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
-/// Well within the time that writers give a ping.
+/// How long it tries the bucket before it answers a ping. Writers wait longer for that answer.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long it goes without hedging once it has told of a long queue.
 const THRIFT: Duration = Duration::from_secs(1);
@@ -73,7 +73,7 @@ impl Relay {
         if queue > LONG_QUEUE {
             self.writer.objects().be_thrifty(THRIFT);
         }
-        Health { is_up: self.is_healthy().await, queue, peace: self.pacer.book() }
+        Health { is_up: self.is_healthy().await, queue, interval: self.pacer.book() }
     }
 
     /// Whether it has started, is not leaving, and can reach the bucket.
@@ -87,17 +87,17 @@ impl Relay {
     pub async fn run(&self) -> Error {
         let mut silent = BTreeMap::new();
         loop {
-            match self.beat(&mut silent).await {
+            match self.heartbeat(&mut silent).await {
                 Ok(()) => {}
                 Err(Error::Unavailable(why)) => tracing::warn!(why, "the bucket is out of reach"),
                 Err(error) if !self.is_listed.load(Relaxed) => return error,
                 Err(error) => tracing::error!(%error, "the relay cannot use the bucket"),
             }
-            sleep(BEAT).await;
+            sleep(HEARTBEAT).await;
         }
     }
 
-    async fn beat(&self, silent: &mut BTreeMap<Member, Instant>) -> Result<()> {
+    async fn heartbeat(&self, silent: &mut BTreeMap<Member, Instant>) -> Result<()> {
         let objects = self.writer.objects();
         objects.prepare_to_write().await?;
         let listed = self.relays.read_roster().await?;

@@ -9,7 +9,7 @@
 //! uploads (1 puts a data file for each commit), cold (1 counts the opening and upload of a writer's
 //! first), burst (1 fires all writers together), direct (so many writers), wide (1 is the black-box
 //! check's load: a writer has a home table, and a transaction about four), capacity (the store's
-//! requests a second), kill (a second at which the busiest sweeper dies), every (prints the rate
+//! requests a second), kill (a second at which the busiest leader dies), every (prints the rate
 //! saved in each span of so many seconds), hedge, narrow, near (1 adds no latency), seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]

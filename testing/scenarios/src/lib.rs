@@ -92,8 +92,8 @@ impl World {
         let logs = Logs::new(objects, Shape::USUAL);
         let relay = Arc::new(Relay::new(logs, Options::default(), self.wires.clone(), me));
         let running = relay.clone();
-        let beat = tokio::spawn(async move { drop(running.run().await) });
-        let host = Host { relay: relay.clone(), bucket, beat };
+        let heartbeat = tokio::spawn(async move { drop(running.run().await) });
+        let host = Host { relay: relay.clone(), bucket, heartbeat };
         self.wires.hosts.lock().insert(address.to_owned(), host);
         while !relay.is_ready() {
             sleep(Duration::from_millis(10)).await;
@@ -232,7 +232,7 @@ pub fn definition() -> Definition {
 struct Host {
     relay: Arc<Relay>,
     bucket: Arc<Faulty>,
-    beat: JoinHandle<()>,
+    heartbeat: JoinHandle<()>,
 }
 
 /// A network with a millisecond's delay each way.
@@ -255,7 +255,7 @@ impl Wires {
     /// From now on the relay answers nothing, and none of its requests reaches the bucket.
     pub fn freeze(&self, address: &str) {
         let host = self.hosts.lock().remove(address).unwrap();
-        host.beat.abort();
+        host.heartbeat.abort();
         host.bucket.set(|faults| faults.errors = 1.0);
     }
 

@@ -78,15 +78,15 @@ async fn a_quiet_writer_pays_one_put_and_an_idle_one_nothing() {
     warm_up_and_write_quietly("idle", Duration::from_secs(600)).await;
     let table = warm_up_and_write_quietly("t", Duration::ZERO).await;
 
-    // With no gap between its claims no rival could win one, so it also listens for the bell.
+    // With no gap between its claims no rival could win one, so it also polls lane 0 for rivals.
     let began = Instant::now();
     for _ in 0..10 {
         me.append(&[table]).await.unwrap();
     }
-    let bells = began.elapsed().as_millis() as u64 / 200 + 1;
+    let polls = began.elapsed().as_millis() as u64 / 200 + 1;
     sleep(Duration::from_secs(600)).await;
     let counts = world.take_counts();
-    assert!((counts.creates, counts.puts) == (10, 0) && counts.gets <= bells, "{counts:?}");
+    assert!((counts.creates, counts.puts) == (10, 0) && counts.gets <= polls, "{counts:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -56,8 +56,8 @@ impl Crowd {
         self.done.lock().clone()
     }
 
-    /// Stops the writer whose process has swept the most, and gives that process.
-    fn take_driver(&mut self) -> Process {
+    /// Stops the writer whose process has taken the most posts, and gives that process.
+    fn take_coordinator(&mut self) -> Process {
         self.writers.sort_by_key(|(process, _)| process.router.inbox().stats().taken.load(Relaxed));
         let (process, writer) = self.writers.pop().unwrap();
         writer.abort();
@@ -103,10 +103,10 @@ async fn a_store_with_too_little_room_slows_the_writers_and_does_not_stop_them()
 }
 
 #[tokio::test(start_paused = true)]
-async fn another_writer_drives_when_the_driver_dies() {
+async fn another_writer_coordinates_when_the_coordinator_dies() {
     let mut crowd = Crowd::start().await;
     sleep(SECOND * 5).await;
-    crowd.take_driver().bucket.set(|faults| faults.errors = 1.0);
+    crowd.take_coordinator().bucket.set(|faults| faults.errors = 1.0);
     let gap = longest_gap(&crowd.watch(SECOND * 3).await);
     assert!(gap < SECOND * 3 / 2, "nothing was saved for {gap:?}");
     let slowest = crowd.watch(SECOND * 3).await.iter().map(|it| it.wait).max().unwrap();
@@ -114,18 +114,18 @@ async fn another_writer_drives_when_the_driver_dies() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_driver_can_close_while_others_keep_it_busy() {
+async fn a_coordinator_can_close_while_others_keep_it_busy() {
     let mut crowd = Crowd::start().await;
     sleep(SECOND * 5).await;
-    let driver = crowd.take_driver();
+    let coordinator = crowd.take_coordinator();
     let (closed, done) =
-        tokio::join!(timeout(SECOND * 4, driver.writer.close()), crowd.watch(SECOND * 4));
+        tokio::join!(timeout(SECOND * 4, coordinator.writer.close()), crowd.watch(SECOND * 4));
     assert!(closed.is_ok());
     assert!(longest_gap(&done) < SECOND * 3 / 2);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writer_hears_why_the_driver_could_not_save_its_transaction() {
+async fn a_writer_hears_why_the_coordinator_could_not_save_its_transaction() {
     let crowd = Crowd::start().await;
     let me = crowd.world.process(Via::Inbox);
     let gone = me.create("gone").await;
@@ -136,7 +136,7 @@ async fn a_writer_hears_why_the_driver_could_not_save_its_transaction() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_relay_that_has_met_a_direct_writer_drives_its_transactions() {
+async fn a_relay_that_has_met_a_direct_writer_coordinates_its_transactions() {
     let world = World::new(Profile::S3, 1);
     let (loner, client) = (world.process(Via::Direct), world.process(Via::Relay));
     let tables = [loner.create("a").await, loner.create("b").await];
@@ -150,5 +150,5 @@ async fn a_relay_that_has_met_a_direct_writer_drives_its_transactions() {
 
     sleep(SECOND * 90).await;
     loner.append(&tables).await.unwrap();
-    assert_eq!(relay.router().inbox().stats().coordinated.load(Relaxed), 1, "it swept for ever");
+    assert_eq!(relay.router().inbox().stats().coordinated.load(Relaxed), 1, "it led for ever");
 }

@@ -1,4 +1,4 @@
-//! Parts whose drivers died so long ago that the lake has forgotten that time.
+//! Parts whose coordinators died so long ago that the lake has forgotten that time.
 
 #![allow(clippy::unwrap_used)]
 

@@ -58,7 +58,7 @@ async fn only_a_relay_that_cannot_start_is_ended_by_refusals() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sweeper_that_is_refused_for_good_stops_asking() {
+async fn a_leader_that_is_refused_for_good_stops_asking() {
     let world = World::new(Profile::S3, 1);
     let writers = Vec::from_iter((0..20).map(|_| world.process(Via::Inbox)));
     let tables = [writers[0].create("a").await];

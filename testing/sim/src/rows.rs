@@ -65,7 +65,7 @@ pub fn bounds<'a>(rows: impl Iterator<Item = &'a Row> + Clone) -> Bounds {
     Bounds(vec![column(KEY, keys.clone().min(), keys.max())])
 }
 
-/// An imported file that is never opened. Thousands of them make a list that is stored in parcels.
+/// An imported file that is never opened. Thousands of them make a list that is stored in chunks.
 pub fn padding(name: String, revision: u32) -> DataFile {
     let (location, bounds) =
         (Location::Imported(name), Bounds(vec![column(KEY, Some(PADDING), Some(PADDING))]));

@@ -28,7 +28,7 @@ fn every_promise_is_kept_and_every_branch_is_reached() {
 }
 
 #[test]
-fn so_too_with_namespaces_filled_tables_and_parcels() {
+fn so_too_with_namespaces_filled_tables_and_chunks() {
     check(FIRST_WIDE_SEED..FIRST_WIDE_SEED + WIDE_SEEDS, WIDE_BRANCHES);
 }
 

@@ -10,7 +10,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::Writer;
-use crate::batch::is_giant;
+use crate::load::is_giant;
 
 const SUMMARIES_PER_CHECKPOINT: u64 = 8;
 /// A log whose positions are further apart than this is not worth a summary's put.

@@ -99,7 +99,7 @@ fn a_forgotten_transaction_gets_no_second_verdict() {
 }
 
 #[test]
-fn a_late_driver_picks_a_since_that_the_verdict_decides() {
+fn a_late_coordinator_picks_a_since_that_the_verdict_decides() {
     let mut lake = Log::default();
     let Some(Answer::Decided(verdict)) = lake.submit(&Request::Abort(subject(1))) else { panic!() };
     propose(&mut lake, 2, &[]);

@@ -56,7 +56,7 @@ pub fn needs_checkpoint(head: &Head, now: Time) -> bool {
     lag >= OVERDUE_POSITIONS || is_quiet && (lag >= QUIET_POSITIONS || head.is_heavy())
 }
 
-/// Whether a transaction's driver seems to have died.
+/// Whether a transaction's coordinator seems to have died.
 pub fn is_stuck(state: &State, now: Time) -> bool {
     state.queue.front().is_some_and(|entry| now.since(entry.time) >= SHORTEST_PAUSE)
 }

@@ -178,7 +178,7 @@ fn the_lake_holds_a_reservation_and_traces() {
 
 /// No transcript shows these either.
 #[tokio::test(start_paused = true)]
-async fn the_lake_holds_a_namespace_parcels_and_a_summary() {
+async fn the_lake_holds_a_namespace_chunks_and_a_summary() {
     let objects = load(&root().join("0.2/lake"), "");
     let lake = open(&objects).await;
     let catalog = &lake.logs().lake().refresh().await.unwrap().state.catalog;

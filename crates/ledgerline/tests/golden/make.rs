@@ -64,7 +64,7 @@ async fn fill(lake: &Lake) -> Result<()> {
     create_filled(lake, &sparse).await?;
     checkpoint(lake, LogId::Lake).await?;
     lake.rename_table("draft", "types").await?;
-    add_parcels(&lake.create_table("dropped", &plain_schema(), &TableOptions::default()).await?)
+    add_chunks(&lake.create_table("dropped", &plain_schema(), &TableOptions::default()).await?)
         .await?;
     lake.drop_table("dropped").await
 }
@@ -149,8 +149,8 @@ async fn create_filled(lake: &Lake, like: &Table) -> Result<()> {
     Ok(())
 }
 
-/// Adds a list long enough for parcels. Its files do not exist, so the table must not be read.
-async fn add_parcels(table: &Table) -> Result<()> {
+/// Adds a list long enough for chunks. Its files do not exist, so the table must not be read.
+async fn add_chunks(table: &Table) -> Result<()> {
     let like = table.stage(plain([1])).await?.files.remove(0);
     let file =
         |n| DataFile { location: Location::Imported(format!("s3://old/{n}")), ..like.clone() };

@@ -6,7 +6,7 @@ mod metrics;
 mod pass;
 mod seal;
 mod server;
-mod turnstile;
+mod throttle;
 
 pub use client::Http;
 pub use server::{Args, serve};

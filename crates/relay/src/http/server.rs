@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout};
 use super::metrics::Metrics;
 use super::pass::{self, Gate};
 use super::seal::{Exchange, Identity};
-use super::turnstile::Turnstile;
+use super::throttle::Throttle;
 use super::{CALL, Http, LARGEST_MESSAGE, ORDINARY_CALL, PING, QUEUE};
 use crate::{Health, Member, Relay, Room};
 
@@ -58,7 +58,7 @@ struct Service {
     metrics: Metrics,
     calls: Semaphore,
     room: Room,
-    turnstile: Turnstile,
+    throttle: Throttle,
 }
 
 /// Runs a relay until `stop` is done, then leaves the roster and finishes what it has begun.
@@ -78,7 +78,7 @@ pub async fn serve(objects: Objects, args: Args, stop: impl Future<Output = ()>)
         metrics,
         calls: Semaphore::new(CALLS_AT_ONCE),
         room: Room::new(ORDINARY_CALL, ALL_ORDINARY_CALLS, ALL_LARGE_CALLS),
-        turnstile: Turnstile::new(objects.clone(), CALLS_A_ROUND),
+        throttle: Throttle::new(objects.clone(), CALLS_A_ROUND),
     });
     let routes = Router::new()
         .route(CALL, post(call))
@@ -137,7 +137,7 @@ async fn call(State(service): State<Arc<Service>>, headers: HeaderMap, body: Bod
         return service.turn_away(&exchange);
     };
     let call = receive(&exchange, body).await?;
-    service.turnstile.pass().await;
+    service.throttle.pass().await;
     let reply = service.relay.serve(&call).await;
     service.metrics.call_seconds.observe(began.elapsed().as_secs_f64());
     answer(&exchange, &reply)
@@ -156,7 +156,7 @@ fn answer(exchange: &Exchange, reply: &[u8]) -> Answer {
 
 impl Service {
     async fn health(&self) -> Health {
-        self.relay.health(self.turnstile.queue()).await
+        self.relay.health(self.throttle.queue()).await
     }
 
     fn accept(&self, headers: &HeaderMap, path: &str) -> Result<Exchange, StatusCode> {

@@ -1,7 +1,7 @@
 //! Transactions across tables: parts, verdicts, names, times and snapshots (R4 to R8).
 //!
 //! Drivers keep no state but their tickets. Any part or proposal that could have been sent may
-//! arrive at any later time, which covers crashes, pauses, hedged copies and a second driver.
+//! arrive at any later time, which covers crashes, pauses, hedged copies and a second coordinator.
 
 mod promises;
 mod reader;
@@ -56,7 +56,7 @@ pub struct World {
     floor: Position,
     generations: u8,
     tables: Vec<Ledger>,
-    /// The tickets that drivers hold, sorted by attempt and table.
+    /// The tickets that coordinators hold, sorted by attempt and table.
     tickets: Vec<(TxnId, usize, Digested<Ticket>)>,
     reader: Reader,
 }
@@ -164,7 +164,7 @@ impl Transactions {
         }
     }
 
-    /// The latest `since` that a driver of this attempt can have chosen.
+    /// The latest `since` that a coordinator of this attempt can have chosen.
     fn since(&self, world: &World, txn: TxnId) -> Position {
         match &world.lake.state {
             // With no horizon to compare it to, it would only split worlds that act alike.

@@ -18,8 +18,8 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
     for (_, commit) in truth.commits() {
         world.count("commits");
         world.count(operation(commit.change.operation));
-        world.add("parcels: files added", u64::from(commit.change.add.is_long()));
-        world.add("parcels: files revived", u64::from(commit.change.revive.is_long()));
+        world.add("chunks: files added", u64::from(commit.change.add.is_long()));
+        world.add("chunks: files revived", u64::from(commit.change.revive.is_long()));
     }
     let segments = truth.tables.values().flat_map(|table| &table.segments).chain(&truth.lake);
     for segment in segments {

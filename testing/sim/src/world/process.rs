@@ -314,7 +314,7 @@ impl Bucket for Process {
     }
 }
 
-/// A post goes to the next free slot of its lane, where a sweeper takes its requests a second time.
+/// A post goes to the next free slot of its lane, where a leader takes its requests a second time.
 async fn create_again(world: Arc<World>, mut key: String, bytes: Bytes) {
     let lane = key.rsplit_once('/').filter(|(lane, _)| lane.contains("/inbox/"));
     if let Some((lane, _)) = lane {

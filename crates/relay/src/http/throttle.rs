@@ -1,4 +1,4 @@
-//! Lets calls in no faster than the process gets through them.
+//! Admission control: lets calls in no faster than the process gets through them.
 //!
 //! A relay that starts every call at once has seconds of work ready to run, and a ping waits behind
 //! it all. Its writers then take it for dead, and do far more harm through the bucket.
@@ -15,14 +15,14 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-pub struct Turnstile {
+pub struct Throttle {
     objects: Objects,
     turns: Semaphore,
     /// How long the last call waited.
     waited: Mutex<Duration>,
 }
 
-impl Turnstile {
+impl Throttle {
     /// Lets in so many calls a round, for each of the runtime's threads.
     pub fn new(objects: Objects, calls: usize) -> Self {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
@@ -66,26 +66,26 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn calls_wait_outside_while_the_bucket_has_a_backlog() {
         let objects = slow_bucket();
-        let turnstile = Arc::new(Turnstile::new(objects.clone(), 8));
+        let throttle = Arc::new(Throttle::new(objects.clone(), 8));
         for _ in 0..10_000 {
-            let (turnstile, objects) = (turnstile.clone(), objects.clone());
+            let (throttle, objects) = (throttle.clone(), objects.clone());
             tokio::spawn(async move {
-                turnstile.pass().await;
+                throttle.pass().await;
                 objects.get("key", None, Hedging::Normal).await
             });
         }
         tokio::time::sleep(SLOW * 5).await;
-        assert!(turnstile.queue() >= SLOW * 4, "{:?}", turnstile.queue());
+        assert!(throttle.queue() >= SLOW * 4, "{:?}", throttle.queue());
     }
 
     #[tokio::test]
     async fn other_work_goes_ahead_of_a_crowd_of_calls() {
-        let turnstile = Arc::new(Turnstile::new(slow_bucket(), 8));
+        let throttle = Arc::new(Throttle::new(slow_bucket(), 8));
         let served = Arc::new(AtomicUsize::new(0));
         let calls = Vec::from_iter((0..1000).map(|_| {
-            let (turnstile, served) = (turnstile.clone(), served.clone());
+            let (throttle, served) = (throttle.clone(), served.clone());
             tokio::spawn(async move {
-                turnstile.pass().await;
+                throttle.pass().await;
                 served.fetch_add(1, Relaxed);
             })
         }));

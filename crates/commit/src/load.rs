@@ -7,12 +7,12 @@ const FULL: usize = 8192;
 
 /// What a segment holds so far. It may have one giant commit, which leaves the room for others as it was.
 #[derive(Default)]
-pub(crate) struct Batch {
+pub(crate) struct Load {
     weight: usize,
     has_giant: bool,
 }
 
-impl Batch {
+impl Load {
     /// Counts a record in, unless there is no room for it.
     pub fn take(&mut self, record: &Record) -> bool {
         if is_giant(record) {

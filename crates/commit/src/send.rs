@@ -1,0 +1,138 @@
+//! The writer's side of "exactly once": sending one request, and making sure of how it ended.
+//!
+//! A request gets its id here, once. Every copy that a route sends has that id, so the log saves at
+//! most one of them (invariant 2 of [`crate::machine`]). If no answer comes in time:
+//!
+//! - and no copy has left this process, the request is not saved, and none may leave from then on;
+//! - or else the writer *withdraws* it: it asks the log to record a refusal of that id, unless the id
+//!   has an outcome already. The log then has either the commit or the refusal, and a copy that
+//!   arrives later gets that same answer;
+//! - and if that times out too, the caller gets [`Error::CommitUnknown`], and [`Writer::resolve`]
+//!   withdraws it again.
+//!
+//! A commit is sent under a new id only after the log has refused its old one.
+
+use std::time::Duration;
+
+use ledgerline_bucket::Objects;
+use ledgerline_format::{
+    Action, ClientId, CommitId, CommitKind, Ending, Error, LogId, Naming, Operation, Refusal,
+    Request, RequestId, Result, Transaction, Write,
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::{Delivery, Edit, Writer};
+
+/// How long past its timeout a commit may take to find out that it was not saved.
+const WITHDRAW_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Writer {
+    /// Sends these edits as one request with a new id.
+    pub(crate) async fn send(
+        &self,
+        edits: &[Edit],
+        naming: Option<Naming>,
+        deadline: Instant,
+    ) -> Result<(CommitId, Ending)> {
+        let request = self.0.clients.begin(self.objects());
+        let writes = edits.iter().map(|edit| {
+            let action = edit.change.clone().map_or(Action::Nothing, Action::Change);
+            (edit.table, action, edit.basis.clone())
+        });
+        let after = self.logs().observed().newest();
+        let txn = Transaction { id: request, writes: writes.collect(), naming, after };
+        let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);
+        let kind = match changed.change.as_ref().map(|change| change.operation) {
+            Some(Operation::Create) => CommitKind::Create,
+            Some(_) => CommitKind::Change,
+            None => CommitKind::Record,
+        };
+        let (id, delivery) =
+            (CommitId { table: changed.table, request, kind }, Delivery::default());
+        let logs = Vec::from_iter(edits.iter().map(|edit| edit.table.into()));
+        let deliver = self.deliver(&txn, &delivery);
+        let ending = self.conclude(id, &logs, deadline, &delivery, deliver).await?;
+        if ending != Ending::Forgotten {
+            self.0.clients.end(request);
+        }
+        Ok((id, ending))
+    }
+
+    /// Waits for `deliver` to end a request to `logs`. If that fails, withdraws the request.
+    pub(crate) async fn conclude(
+        &self,
+        id: CommitId,
+        logs: &[LogId],
+        deadline: Instant,
+        delivery: &Delivery,
+        deliver: impl Future<Output = Result<Ending>>,
+    ) -> Result<Ending> {
+        let error = match timeout_at(deadline, deliver).await {
+            Ok(Ok(ending)) => return Ok(ending),
+            Ok(Err(error)) => error,
+            Err(_) => timed_out(),
+        };
+        if !delivery.cancel() {
+            return Err(error);
+        }
+        let withdraw = self.withdraw(id.request, logs);
+        match timeout(WITHDRAW_TIMEOUT.min(self.options().timeout), withdraw).await {
+            Ok(Some(Ending::Refused(_, Refusal::Withdrawn))) => Err(error),
+            Ok(Some(ending)) => Ok(ending),
+            Ok(None) | Err(_) => Err(Error::CommitUnknown(id)),
+        }
+    }
+
+    async fn deliver(&self, txn: &Transaction, delivery: &Delivery) -> Result<Ending> {
+        let ([(table, action, basis)], None) = (txn.writes.as_slice(), &txn.naming) else {
+            return self.transact(txn, delivery).await;
+        };
+        let (action, basis) = (action.clone(), basis.clone());
+        let write = Write { id: txn.id, action, basis, part: None, after: txn.after };
+        self.deliver_one((*table).into(), write, delivery).await
+    }
+
+    pub(crate) async fn deliver_one(
+        &self,
+        log: LogId,
+        write: Write,
+        delivery: &Delivery,
+    ) -> Result<Ending> {
+        let answer = self.submit(log, Request::Write(write), delivery).await?;
+        Ok(Ending::of(&[answer]).unwrap_or(Ending::Forgotten))
+    }
+}
+
+pub(crate) fn timed_out() -> Error {
+    Error::Unavailable("no committer answered in time; try again".to_owned())
+}
+
+/// Gives out request ids (R3).
+///
+/// An id is a *client*, which is a random number, and a sequence number. A log remembers only the
+/// last request of each client, so a client is reused once its request has been saved or refused.
+/// That keeps the log's memory as small as the number of requests under way. A client whose request
+/// has an unknown outcome is never reused, so that the log keeps that outcome.
+#[derive(Debug, Default)]
+pub(crate) struct Clients {
+    /// The last request of each client that is free.
+    free: Mutex<Vec<RequestId>>,
+}
+
+impl Clients {
+    pub fn begin(&self, objects: &Objects) -> RequestId {
+        let stamp = objects.now();
+        match self.free.lock().pop() {
+            Some(last) if last.stamp <= stamp => {
+                RequestId { stamp, client: last.client, sequence: last.sequence + 1 }
+            }
+            _ => RequestId { stamp, client: ClientId(objects.env().random()), sequence: 0 },
+        }
+    }
+
+    /// Frees the client of a request that was saved or refused.
+    pub fn end(&self, id: RequestId) {
+        self.free.lock().push(id);
+    }
+}
