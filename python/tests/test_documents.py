@@ -18,7 +18,7 @@ ROOT = Path(__file__).parents[2]
 BLOCK = re.compile(r"(?<!<!-- not run -->\n)^```(python|console)\n(.*?)^```", re.M | re.S)
 PATHS = [
     path
-    for pattern in ("*", "docs/*", "journal/*", "*/README")
+    for pattern in ("*", "docs/*", "journal/*", "*/README", "testing/*/README")
     for path in ROOT.glob(f"{pattern}.md")
 ]
 DOCUMENTS = {str(path.relative_to(ROOT)): path.read_text() for path in sorted(PATHS)}
@@ -76,6 +76,7 @@ def test_the_journal_indexes_every_entry():
 
 def test_the_tests_that_the_threat_model_names_exist():
     named = set(re.findall(r"`([a-z]+(?:_[a-z]+){2,}|test_\w+)`", DOCUMENTS["SECURITY.md"]))
-    sources = [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("python/tests/*.py")]
+    places = ["crates/**/*.rs", "testing/**/*.rs", "python/tests/*.py"]
+    sources = [path for place in places for path in ROOT.glob(place)]
     defined = re.findall(r"(?:fn|def) (\w+)", "".join(path.read_text() for path in sources))
     assert named and named - set(defined) == set()
