@@ -140,9 +140,10 @@ async fn create_filled(lake: &Lake, like: &Table) -> Result<()> {
     let file = copy_as_foreign(lake, like, file, id).await?;
     let definition = like.definition().await?.as_ref().clone();
     writer.create_table_at(id, "sales.filled", definition, vec![file]).await?;
-    checkpoint(lake, id.into()).await?;
     let table = lake.table("sales.filled").await?;
-    for row in 0..5 {
+    table.delete("id = 0").await?;
+    checkpoint(lake, id.into()).await?;
+    for row in 1..6 {
         tokio::time::sleep(Duration::from_millis(50)).await;
         table.delete(format!("id = {row}").as_str()).await?;
     }
