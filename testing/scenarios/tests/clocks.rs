@@ -1,5 +1,5 @@
 //! A commit's date, when a process's clocks stand still or its looks at the store's are slow.
-#![allow(clippy::unwrap_used)]
+#![allow(clippy::unwrap_used, clippy::panic)]
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_bucket::{Env, Memory};
-use ledgerline_format::Error;
+use ledgerline_format::{Action, Error, Fence};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
 use ledgerline_scenarios::{Process, World};
@@ -88,4 +88,22 @@ async fn slow_looks_stop_only_a_process_that_never_had_a_quick_one() {
     assert!(matches!(new.append(&[table]).await, Err(Error::Unavailable(_))));
     let saved = old.append(&[table]).await.unwrap();
     assert!(world.env().now().since(saved.marks[0].time) <= CLOSE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_is_remembered_though_every_date_that_its_writer_reads_is_a_year_behind() {
+    let world = World::new(Profile::S3, 1);
+    world.start_relay("relay").await;
+    let (me, other) = (world.process(Via::Relay), world.process(Via::Direct));
+    let table = other.create("t").await;
+    let stamp = other.logs.objects().now() - CLOSE;
+    let fence = Action::Fence(Fence { stamp, revision: Some(0), ..Fence::default() });
+    other.writer.record(table.into(), fence).await.unwrap().unwrap();
+
+    me.bucket.script(|verb, _| (verb == Verb::Get).then_some(Fault::Misdated(-365 * 86_400)));
+    let claim = Action::Claim { name: "job".to_owned(), epoch: 1 };
+    let read = async { Err::<(), _>(Error::Unavailable("no bucket".to_owned())) };
+    let result = me.writer.commit_record_then(table.into(), claim, read).await;
+    let Err(Error::CommitUnknown(id)) = result else { panic!("{result:?}") };
+    assert!(other.writer.resolve(id).await.unwrap().is_some());
 }
