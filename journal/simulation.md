@@ -104,3 +104,13 @@ Each is now checked in every seed.
 The simulated bucket did refuse requests, and yet missed that one refusal ended a relay: the scenario took that for a crash, and started another. And its refusals came
 only before the effect, which is just what the code assumed. Now in two seeds of five a request may be refused after its effect, and its process is then refused everything for a while;
 and a relay that has served may not end. Each has a mutant. The first 400 seeds also found [a sweeper that never stopped](buckets.md#refusals-that-pass).
+
+## A branch that was reached by accident
+
+The short form demands that some writer finds a trace gone. Ten seeds in 150 once did, then one in 240, and then none. Scrubbing was suspected, since a table with a short retention keeps no stretch.
+But traces were still read. The likelier cause, from reading the code, is that a write whose version had already expired used to read the traces before it was refused. Now it goes straight to the committer.
+That leaves only the true race: the version is retained when the writer looks, and cleanup deletes the trace before the writer reads it. So some seeds now freeze mergers at that point.
+
+The first 240 seeds with that found another fault. A new process read every date a year behind, and so stamped a claim a year ago. The log took it for long forgotten, and `resolve` could not tell its outcome.
+Such a process dates no commit, but it may still use a relay. A record is now stamped no earlier than the head of its log, which can never be too late for that log.
+A first try used only a head that the writer happened to hold, and the seed still failed: this one had read none. So now it reads one if it must.

@@ -107,6 +107,8 @@ pub struct Hazards {
     pub crashes: f64,
     pub freezes: f64,
     pub stalls: f64,
+    /// The rate at which a writer freezes for the longest time just before it reads a trace.
+    pub freezes_at_traces: f64,
     pub rejections: f64,
     /// The rate at which a request is refused after it has had its effect, as if it had been sent twice
     /// and a token had expired in between. All of that process's requests are then refused for a while.
@@ -198,6 +200,10 @@ impl Plan {
             plan.padder = ways(dice.one_of([0, 0, 0, 1])).pop();
         }
         plan.hazards.expiries = dice.one_of([0.0, 0.0, 0.0, 0.01, 0.05]);
+        if age.is_none() && dice.chance(0.14) {
+            plan.mergers.extend(ways(3));
+            plan.outrun_mergers();
+        }
         plan
     }
 
@@ -227,6 +233,19 @@ impl Plan {
         self.hazards.bucket.late_by = self.hazards.bucket.late_by.min(seconds(4));
         self.settings.checkpoint_every = 2;
         self.settings.retention = seconds(dice.one_of([10, 60]));
+    }
+
+    /// Adds a burst in which cleanup may delete a trace that a frozen merger is about to read.
+    ///
+    /// The merger's version must be retained when it looks, and it must still be waiting when it thaws.
+    fn outrun_mergers(&mut self) {
+        self.rounds.push((seconds(30), seconds(0)));
+        self.writers.truncate(2);
+        (self.tables, self.readers, self.cleaners, self.think) = (1, 1, 2, millis(1500));
+        (self.hazards.longest, self.hazards.freezes_at_traces) = (seconds(15), 0.5);
+        self.settings.checkpoint_every = 2;
+        (self.settings.retention, self.settings.grace) = (seconds(4), seconds(5));
+        (self.settings.patience, self.settings.timeout) = (seconds(30), seconds(60));
     }
 
     /// How long the storm lasts.
@@ -273,6 +292,7 @@ impl Hazards {
             crashes: rate(0.03),
             freezes: rate(0.04),
             stalls: rate(0.08),
+            freezes_at_traces: 0.0,
             rejections: if dice.chance(0.15) { rate(0.05) } else { 0.0 },
             expiries: 0.0,
             bad_calls: rate(0.15),

@@ -268,13 +268,17 @@ impl Process {
 #[async_trait]
 impl Bucket for Process {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
+        // Of all that lies beside the roots, only a trace has the number 1.
+        let is_trace = matches!(self.role, Role::Writer(_))
+            && key.contains("/checkpoints/")
+            && key.ends_with("-1");
+        let hazards = &self.world.plan.hazards;
+        if is_trace && self.thaws_at().is_none() && self.world.strikes(hazards.freezes_at_traces) {
+            self.freeze(hazards.longest);
+        }
         let mut found = self.pass(Verb::Get, key, self.world.bucket.get(key, range)).await?;
         found.iter_mut().for_each(|object| object.modified.0 += self.reply_error());
-        // Of all that lies beside the roots, only a trace has the number 1.
-        if matches!(self.role, Role::Writer(_))
-            && key.contains("/checkpoints/")
-            && key.ends_with("-1")
-        {
+        if is_trace {
             self.world.count(if found.is_some() { "trace: read" } else { "trace: gone" });
         }
         Ok(found)
