@@ -109,10 +109,3 @@ pub enum Failure {
     #[error("the bucket refused the request: {0}")]
     Rejected(String),
 }
-
-/// Whether the environment's `OFF` names this mechanism. For measuring what each one buys.
-pub fn off(name: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
-    OFF.split(',').any(|it| it == name)
-}

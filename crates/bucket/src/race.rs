@@ -98,7 +98,7 @@ where
             },
             () = sleep_until(plan.deadline) => return Err(failures.summary(in_flight.is_empty())),
             () = sleep_until(next_copy), if in_flight.len() < MOST_IN_FLIGHT => {
-                if Instant::now() < next_free_copy && !crate::off("budget") && !plan.budget.spend() {
+                if Instant::now() < next_free_copy && !plan.budget.spend() {
                     next_copy = next_free_copy;
                     continue;
                 }

@@ -72,7 +72,7 @@ impl Writer {
         log.keep_base(checkpoint, &root);
         let floors = log.floors(head.floors, Hedging::Idle).await?.count;
         let hint = Hint::new(checkpoint, &state.checkpoints, floors);
-        objects.put(&layout::hint(log.id()), Log::stored(&hint, &[]), Hedging::Idle).await?;
+        objects.put(&layout::hint(log.id()), codec::encode(&hint), Hedging::Idle).await?;
         // Now and then, in case whoever named the table died before labelling it.
         if let (LogId::Table(table), Some(name)) = (log.id(), &state.table.name)
             && checkpoint.number.is_power_of_two()

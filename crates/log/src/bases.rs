@@ -39,10 +39,6 @@ impl Bases {
 
     pub fn keep(&mut self, base: Base) -> Arc<Base> {
         self.newest = self.newest.max(number(&base));
-        if ledgerline_bucket::off("classes") {
-            self.kept.truncate(RECENT - 1);
-            return self.put_first(Arc::new(base));
-        }
         self.kept.retain(|kept| kept.is_sought || is_recent(&kept.base, self.newest));
         self.kept.truncate(MOST - 1);
         self.put_first(Arc::new(base))

@@ -103,7 +103,6 @@ impl Log {
         let is_quiet = |head: &Arc<Head>| self.objects.now().since(head.state.time) > LIVELY;
         // A crowd does better to share one refresh.
         if let Some(head) = self.cached().filter(is_quiet)
-            && !ledgerline_bucket::off("recheck")
             && let Ok(_alone) = self.rechecking.try_lock()
             && let Ok(None) = self.segment(head.state.position + 1, Hedging::Prompt).await
             && !self.floors(head.floors, Hedging::Prompt).await?.cover(head.state.position)
@@ -126,7 +125,7 @@ impl Log {
     /// As [`Self::skim`], to learn a table's name and definition. A read usually follows at once,
     /// which is no sign that the process will keep coming back.
     pub async fn glance(&self) -> Result<Arc<Head>> {
-        let is_first = !ledgerline_bucket::off("glance") && self.last_seen().is_none();
+        let is_first = self.last_seen().is_none();
         let head = self.skim().await?;
         if let Some((_, at)) = self.skimmed.lock().as_mut().filter(|_| is_first) {
             *at = at.checked_sub(RETURNING).unwrap_or(*at);
@@ -170,11 +169,7 @@ impl Log {
         let calls = self.refresh_calls.load(Ordering::SeqCst);
         let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
         let is_back = self.skimmed.lock().as_ref().is_some_and(|(_, at)| asked < *at + RETURNING);
-        let need = if is_back && !ledgerline_bucket::off("returning") && need == Need::Summary {
-            Need::Whole
-        } else {
-            need
-        };
+        let need = if is_back && need == Need::Summary { Need::Whole } else { need };
         // Boxed because nearly every future holds this one, some several times over.
         let head = Box::pin(self.read_confirmed(from, need)).await?;
         if head.is_abridged {

@@ -66,32 +66,8 @@ impl Log {
 
     /// The abridged head that the summary holds, if there is one and it makes sense.
     pub(crate) async fn summary(&self, floors: Floors) -> Result<Option<Head>> {
-        if ledgerline_bucket::off("summary") {
-            return Ok(None);
-        }
         let summary = self.objects.read_advice(&layout::summary(self.id), Hedging::Prompt).await?;
         Ok(summary.and_then(|summary| self.head_of(summary, floors)))
-    }
-
-    pub(crate) async fn hint_and_summary(
-        &self,
-        floors: Floors,
-    ) -> Result<(Option<ledgerline_format::Hint>, Option<Head>)> {
-        let found = self.objects.get(&layout::hint(self.id), None, Hedging::Copies(2)).await?;
-        let Some(found) = found else { return Ok((None, None)) };
-        let summary = found.bytes.get(256..).and_then(|rest| codec::decode(rest).ok());
-        Ok((hint_in(&found.bytes), summary.and_then(|summary| self.head_of(summary, floors))))
-    }
-
-    /// A hint as it is stored: with one object, in a preamble of 256 bytes before any summary.
-    pub fn stored(hint: &ledgerline_format::Hint, summary: &[u8]) -> Bytes {
-        let hint = codec::encode(hint);
-        if !ledgerline_bucket::off("two") {
-            return hint;
-        }
-        let mut bytes = [&[hint.len() as u8], &hint[..]].concat();
-        bytes.resize(256, 0);
-        [&bytes, summary].concat().into()
     }
 
     fn head_of(&self, summary: Summary, mut floors: Floors) -> Option<Head> {
@@ -109,8 +85,4 @@ impl Log {
         floors.note_reported(summary.floors);
         Some(Head { state, tail, floors, is_abridged: true })
     }
-}
-
-pub(crate) fn hint_in(bytes: &[u8]) -> Option<ledgerline_format::Hint> {
-    codec::decode(bytes.get(1..=usize::from(*bytes.first()?))?).ok()
 }

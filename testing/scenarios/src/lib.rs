@@ -44,7 +44,6 @@ pub struct Process {
 
 impl World {
     pub fn new(profile: Profile, seed: u64) -> Self {
-        let seed = seed + std::env::var("SEED").map_or(0, |it| it.parse::<u64>().unwrap() * 100);
         let began = Instant::now();
         Self {
             memory: Arc::new(Memory::new(Env::simulated(0, began))),

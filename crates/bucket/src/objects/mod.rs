@@ -168,8 +168,7 @@ impl Objects {
     ) -> Result<Option<Object>> {
         let bytes = range.as_ref().map_or(0, |range| range.end.saturating_sub(range.start));
         // With readers waiting their turn, a copy gains one read less than it costs the others.
-        let hedging =
-            if self.lobby.is_full() && !crate::off("full") { Hedging::Idle } else { hedging };
+        let hedging = if self.lobby.is_full() { Hedging::Idle } else { hedging };
         let attempt = || {
             let (bucket, key, range) = (self.bucket.clone(), key.to_owned(), range.clone());
             async move { bucket.get(&key, range).await }
@@ -295,7 +294,7 @@ impl Objects {
             _ if !self.bucket.is_remote() => (1, self.policy.patience),
             _ if !self.policy.hedge => (1, stuck),
             Hedging::Idle => (1, stuck),
-            _ if is_thrifty && !crate::off("thrift") => (1, usual * 2),
+            _ if is_thrifty => (1, usual * 2),
             Hedging::Normal => (1, usual * 2),
             Hedging::Prompt => (1, usual),
             Hedging::Copies(copies) => (if is_small { copies.max(1) } else { 1 }, usual * 2),

@@ -75,16 +75,6 @@ fn checkpoint_lag(head: &Head) -> u64 {
 async fn write_summary(writer: Writer, log: Arc<Log>, head: Arc<Head>) {
     let write = async {
         let Some(summary) = log.summary_of(&head).await? else { return Ok(()) };
-        if let Some(newest) =
-            head.state.checkpoints.newest().filter(|_| ledgerline_bucket::off("two"))
-        {
-            let hint =
-                ledgerline_format::Hint::new(newest, &head.state.checkpoints, head.floors.count);
-            return writer
-                .objects()
-                .put(&layout::hint(log.id()), Log::stored(&hint, &summary), Hedging::Idle)
-                .await;
-        }
         writer.objects().put(&layout::summary(log.id()), summary, Hedging::Idle).await
     };
     if let Err(error) = write.await {

@@ -206,21 +206,11 @@ impl Log {
         let lowest = floors.checkpoint();
         // Most logs are short and have no hint, so their first segments are fetched meanwhile.
         // But most reads are of the busy ones.
-        let first = if !ledgerline_bucket::off("first") && need != Need::Summary && lowest.is_none()
-        {
-            6
-        } else {
-            0
-        };
-        let summary = async move {
-            if need == Need::Summary { self.summary(floors).await } else { Ok(None) }
-        };
-        let (hint, first, summary) = if need == Need::Summary && ledgerline_bucket::off("two") {
-            let (hint, summary) = self.hint_and_summary(floors).await?;
-            (Ok(hint), self.probe(1, 0, Gaps::Detect).await, Ok(summary))
-        } else {
-            futures::join!(self.hint(), self.probe(1, first, Gaps::Detect), summary)
-        };
+        let first = if need != Need::Summary && lowest.is_none() { 6 } else { 0 };
+        let summary =
+            async { if need == Need::Summary { self.summary(floors).await } else { Ok(None) } };
+        let (hint, first, summary) =
+            futures::join!(self.hint(), self.probe(1, first, Gaps::Detect), summary);
         let hint = hint?.filter(|hint| !floors.cover(hint.checkpoint.position));
         floors.note_reported(hint.map_or(0, |hint| hint.floors));
         let newest = hint.map_or(0, |hint| hint.checkpoint.position);
@@ -253,9 +243,7 @@ impl Log {
         if let Some(hint) = hint {
             head.floors.note_reported(hint.floors);
             // A log that has slowed down gets no more summaries.
-            if !ledgerline_bucket::off("slowed")
-                && self.objects.now().since(head.state.time) > STALE
-            {
+            if self.objects.now().since(head.state.time) > STALE {
                 let end = hint.checkpoint.position.saturating_add(self.width_after(hint));
                 width = width.max(end.saturating_sub(head.state.position));
             }
@@ -264,22 +252,11 @@ impl Log {
     }
 
     pub(super) async fn hint(&self) -> Result<Option<Hint>> {
-        if ledgerline_bucket::off("hint") {
-            return Ok(None);
-        }
-        if ledgerline_bucket::off("two") {
-            let found =
-                self.objects.get(&layout::hint(self.id), Some(0..256), Hedging::Copies(2)).await;
-            return Ok(found?.and_then(|it| crate::summary::hint_in(&it.bytes)));
-        }
         self.objects.read_advice(&layout::hint(self.id), Hedging::Copies(2)).await
     }
 
     /// How many positions to probe after a hint's checkpoint. A few too many save a round.
     fn width_after(&self, hint: Hint) -> u64 {
-        if ledgerline_bucket::off("pace") {
-            return 24;
-        }
         (hint.expected(self.objects.now()).min(NEAR) * 5 / 4 + 5).min(NEAR)
     }
 
@@ -321,7 +298,7 @@ impl Log {
         let (mut walked, mut goal, mut short_cut) = (0, Position::MAX, None::<Checkpoint>);
         loop {
             let mut start = None;
-            if let Some(later) = short_cut.take().filter(|_| !ledgerline_bucket::off("leap")) {
+            if let Some(later) = short_cut.take() {
                 start = self.start_at(later, NEAR.min(goal - later.position), head.floors).await?;
             }
             let (from, probed) = match start {

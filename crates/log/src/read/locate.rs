@@ -65,10 +65,7 @@ impl Logs {
         let limit = Limit { target, lake: Position::MAX };
         let is_past = |head: &Head| !limit.includes(head.state.table.mark);
         // The past cannot change, so there the head is needed only to learn whether it has expired.
-        let (early, mut head) = match log
-            .last_seen()
-            .filter(|head| is_past(head) && !ledgerline_bucket::off("early"))
-        {
+        let (early, mut head) = match log.last_seen().filter(|head| is_past(head)) {
             Some(known) => {
                 let (view, head) = futures::join!(self.assemble(log, &known, limit), log.skim());
                 (view.ok(), head?)
@@ -144,10 +141,7 @@ impl Logs {
                 base.checkpoint.map(|base| base.mark.version).filter(|_| base.definition.is_some());
             (base, commits.filter(|commit| Some(commit.mark.version) > after).cloned().collect())
         } else {
-            let expected = checkpoint
-                .zip(next)
-                .filter(|_| !ledgerline_bucket::off("between"))
-                .map(|(from, to)| limit.positions_between(from, to));
+            let expected = checkpoint.zip(next).map(|(from, to)| limit.positions_between(from, to));
             let replay = log.replay(head, checkpoint).expecting(expected.unwrap_or(u64::MAX));
             let tail = replay_to(replay, head, limit).await?;
             (log.base(checkpoint).await?, tail)
@@ -175,9 +169,7 @@ async fn cheapest_base(log: &Log, head: &Head, newest: Option<Checkpoint>) -> Re
             && older.mark.version >= lowest
             && older.mark.version > head.state.fence.oldest
     });
-    let cached = usable
-        .take(if ledgerline_bucket::off("cheapest") { 0 } else { RECENT })
-        .find_map(|older| log.cached_base(older));
+    let cached = usable.take(RECENT).find_map(|older| log.cached_base(older));
     match cached {
         Some(base) => Ok(base),
         None => log.base(newest).await,

@@ -60,7 +60,7 @@ impl Logs {
         names: &[String],
         as_of: Time,
     ) -> Result<Option<BTreeMap<String, View>>> {
-        if ledgerline_bucket::off("guess") || names.len() > MOST_GUESSED {
+        if names.len() > MOST_GUESSED {
             return Ok(None);
         }
         let guesses = try_join_all(names.iter().map(|name| self.last_table_named(name))).await?;
@@ -173,7 +173,7 @@ impl<'a> Snapshot<'a> {
     ) -> Result<Arc<Head>> {
         let head = match last {
             // The process does not keep an abridged head, and would open the log anew.
-            Some((head, read)) if head.is_abridged && !ledgerline_bucket::off("resume") => {
+            Some((head, read)) if head.is_abridged => {
                 let (log, from) = (log.clone(), Some((Head::clone(head), read.elapsed())));
                 Arc::new(
                     on_own_task(async move {
@@ -187,9 +187,7 @@ impl<'a> Snapshot<'a> {
         };
         match self.naming {
             // All the tables can share one read of a lake log that is being followed anyway.
-            Naming::ByLake(_)
-                if !ledgerline_bucket::off("share") && head.state.undecided().next().is_some() =>
-            {
+            Naming::ByLake(_) if head.state.undecided().next().is_some() => {
                 self.logs.with_verdicts(log, head, &*self.logs.lake().look().await?).await
             }
             _ => self.logs.with_latest_verdicts(log, head).await,

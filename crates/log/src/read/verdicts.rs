@@ -26,10 +26,7 @@ impl Logs {
         let has_transactions = |head: Arc<Head>| {
             head.tail.commits().iter().rev().take(64).any(|commit| commit.tables.len() > 1)
         };
-        if !ledgerline_bucket::off("following")
-            && lake.staleness() < FOLLOWING
-            && log.cached().is_some_and(has_transactions)
-        {
+        if lake.staleness() < FOLLOWING && log.cached().is_some_and(has_transactions) {
             // For one table the order of the two reads is free.
             let (head, lake) = futures::try_join!(log.read_head(need), lake.refresh())?;
             return self.with_verdicts(log, head, &lake).await;
@@ -187,9 +184,6 @@ async fn young_verdicts(lake: &Log, parts: &[Undecided]) -> Result<Option<Vec<Ve
     let Some(since) = parts.iter().map(|part| part.since).min() else {
         return Ok(Some(Vec::new()));
     };
-    if ledgerline_bucket::off("young") {
-        return Ok(None);
-    }
     // The segment at `since` holds no verdict of theirs, but says where to look for the floor.
     let first = since.max(1);
     let Probed { segments, ended } = lake.probe(first, YOUNG, Gaps::Ignore).await?;
