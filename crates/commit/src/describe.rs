@@ -39,7 +39,7 @@ impl Writer {
         let log = self.logs().log(table);
         let description = match self.route().describe(table).await {
             Some(description) => description,
-            None => self.logs().describe(&log, log.glance().await?).await?,
+            None => self.logs().describe(&log, log.skim().await?).await?,
         };
         log.note_definition(description.definition.clone());
         Ok(description)

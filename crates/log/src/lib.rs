@@ -8,7 +8,6 @@
 
 #![warn(clippy::disallowed_methods)]
 
-mod bases;
 mod log;
 mod logs;
 mod read;

@@ -13,13 +13,15 @@ use ledgerline_format::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::bases::Bases;
 use crate::read::{Floors, Head, Need, Observed, on_own_task, stopping};
 
-/// A process that is back within this time does better to follow the log than to skim it again.
-const RETURNING: Duration = Duration::from_secs(1);
+/// A process that skims a log a third time within this span does better to follow it. Twice is no
+/// sign of that: it takes one look to open a table and another to read it.
+const POLLING: Duration = Duration::from_secs(2);
 /// A log with a segment this young may well have another by now.
 const LIVELY: Duration = Duration::from_millis(250);
+/// How many checkpoints of a log stay cached.
+const MOST_BASES: usize = 16;
 
 /// What a reader needs of a checkpoint's root.
 #[derive(Debug, Default)]
@@ -48,16 +50,18 @@ pub struct Log {
     pub(crate) observed: Observed,
     /// The newest confirmed head, and when it was last known to be the newest.
     known: Mutex<Option<(Arc<Head>, Instant)>>,
-    /// The last abridged head, less its commits, and when it was read.
-    skimmed: Mutex<Option<(Arc<Head>, Instant)>>,
+    /// The last abridged head, less its commits.
+    skimmed: Mutex<Option<Arc<Head>>>,
     /// Held by the one reader who waits for a turn, or has it. The rest will share what it reads.
     first_reader: tokio::sync::Mutex<()>,
-    refreshing: tokio::sync::Mutex<()>,
+    /// Held while reading. It has when the last two abridged heads were read, the earlier first.
+    refreshing: tokio::sync::Mutex<[Option<Instant>; 2]>,
     refresh_calls: AtomicU64,
     /// How many of those calls the last refresh is fresh enough for.
     refreshed_for: AtomicU64,
     rechecking: tokio::sync::Mutex<()>,
-    bases: Mutex<Bases>,
+    /// The most recently used first.
+    bases: Mutex<Vec<Arc<Base>>>,
     told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
 }
@@ -113,33 +117,22 @@ impl Log {
     }
 
     /// As [`Self::refresh`], for a reader, who may have to wait its turn.
-    pub async fn look(&self) -> Result<Arc<Head>> {
+    pub async fn refresh_in_turn(&self) -> Result<Arc<Head>> {
         self.read_head(Need::Whole).await
     }
 
-    /// As [`Self::look`], but the head may be abridged: good for views, and for nothing else.
-    pub(crate) async fn skim(&self) -> Result<Arc<Head>> {
+    /// As [`Self::refresh_in_turn`], but the head may be abridged: good only for views and descriptions.
+    pub async fn skim(&self) -> Result<Arc<Head>> {
         self.read_head(Need::Summary).await
-    }
-
-    /// As [`Self::skim`], to learn a table's name and definition. A read usually follows at once,
-    /// which is no sign that the process will keep coming back.
-    pub async fn glance(&self) -> Result<Arc<Head>> {
-        let is_first = self.last_seen().is_none();
-        let head = self.skim().await?;
-        if let Some((_, at)) = self.skimmed.lock().as_mut().filter(|_| is_first) {
-            *at = at.checked_sub(RETURNING).unwrap_or(*at);
-        }
-        Ok(head)
     }
 
     /// The newest head seen so far, whole or abridged. Enough to find an older version by.
     pub(crate) fn last_seen(&self) -> Option<Arc<Head>> {
-        let skimmed = self.skimmed.lock().as_ref().map(|(head, _)| head.clone());
+        let skimmed = self.skimmed.lock().clone();
         skimmed.into_iter().chain(self.cached()).max_by_key(|head| head.state.position)
     }
 
-    pub(crate) async fn read_head(&self, need: Need) -> Result<Arc<Head>> {
+    async fn read_head(&self, need: Need) -> Result<Arc<Head>> {
         let call = self.refresh_calls.fetch_add(1, Ordering::SeqCst) + 1;
         let (log, asked) = (self.me.upgrade().ok_or_else(stopping)?, Instant::now());
         on_own_task(async move {
@@ -162,21 +155,22 @@ impl Log {
     }
 
     async fn refresh_for(&self, call: u64, need: Need, asked: Instant) -> Result<Arc<Head>> {
-        let _refreshing = self.refreshing.lock().await;
+        let mut skims = self.refreshing.lock().await;
         if let Some(head) = self.fresh_for(call) {
             return Ok(head);
         }
         let calls = self.refresh_calls.load(Ordering::SeqCst);
         let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
-        let is_back = self.skimmed.lock().as_ref().is_some_and(|(_, at)| asked < *at + RETURNING);
-        let need = if is_back && need == Need::Summary { Need::Whole } else { need };
+        let is_polling = skims[0].is_some_and(|at| asked < at + POLLING);
+        let need = if is_polling && need == Need::Summary { Need::Whole } else { need };
         // Boxed because nearly every future holds this one, some several times over.
         let head = Box::pin(self.read_confirmed(from, need)).await?;
         if head.is_abridged {
             self.observed.note(head.state.newest_time());
             let tail = Tail::new(head.state.table.mark.version);
             let kept = Head { state: head.state.clone(), tail, ..head };
-            *self.skimmed.lock() = Some((Arc::new(kept), Instant::now()));
+            *self.skimmed.lock() = Some(Arc::new(kept));
+            *skims = [skims[1], Some(Instant::now())];
             return Ok(Arc::new(head));
         }
         // In this order, or a caller could take the last head for this one.
@@ -260,8 +254,11 @@ impl Log {
         Ok(self.keep_base(checkpoint, &root))
     }
 
-    pub(crate) fn cached_base(&self, checkpoint: Checkpoint) -> Option<Arc<Base>> {
-        self.bases.lock().get(checkpoint)
+    fn cached_base(&self, checkpoint: Checkpoint) -> Option<Arc<Base>> {
+        let mut bases = self.bases.lock();
+        let place = bases.iter().position(|base| base.checkpoint == Some(checkpoint))?;
+        bases[..=place].rotate_right(1);
+        bases.first().cloned()
     }
 
     /// Caches what readers need of a root.
@@ -277,8 +274,11 @@ impl Log {
     }
 
     pub(crate) fn keep(&self, base: Base) -> Arc<Base> {
-        let mut bases = self.bases.lock();
-        let known = base.checkpoint.and_then(|checkpoint| bases.get(checkpoint));
-        known.unwrap_or_else(|| bases.keep(base))
+        base.checkpoint.and_then(|checkpoint| self.cached_base(checkpoint)).unwrap_or_else(|| {
+            let (base, mut bases) = (Arc::new(base), self.bases.lock());
+            bases.insert(0, base.clone());
+            bases.truncate(MOST_BASES);
+            base
+        })
     }
 }

@@ -42,7 +42,7 @@ pub struct Head {
     pub tail: Tail,
     /// The floors.
     pub floors: Floors,
-    /// Whether the state came from a summary. Such a head never leaves `read`, and is never shared.
+    /// Whether the state came from a summary. Only [`Log::skim`] gives such a head, and never shares it.
     pub(crate) is_abridged: bool,
 }
 
@@ -203,28 +203,26 @@ impl Log {
     }
 
     async fn open_above(&self, mut floors: Floors, need: Need) -> Result<Head> {
-        let lowest = floors.checkpoint();
-        // Most logs are short and have no hint, so their first segments are fetched meanwhile.
-        // But most reads are of the busy ones.
-        let first = if need != Need::Summary && lowest.is_none() { 6 } else { 0 };
         let summary =
             async { if need == Need::Summary { self.summary(floors).await } else { Ok(None) } };
-        let (hint, first, summary) =
-            futures::join!(self.hint(), self.probe(1, first, Gaps::Detect), summary);
+        let (hint, summary) = futures::join!(self.hint(), summary);
         let hint = hint?.filter(|hint| !floors.cover(hint.checkpoint.position));
         floors.note_reported(hint.map_or(0, |hint| hint.floors));
         let newest = hint.map_or(0, |hint| hint.checkpoint.position);
         let is_ahead = |at| at >= newest && !floors.cover(at);
-        if let Some(summary) = summary?.filter(|summary| is_ahead(summary.state.position)) {
-            return self.go_on_from_summary(summary, hint).await;
+        if let Some(mut summary) = summary?.filter(|summary| is_ahead(summary.state.position)) {
+            summary.floors.note_reported(floors.reported);
+            return self.walk(summary, NEAR_SUMMARY, Gaps::Detect).await;
         }
         let mut start = None;
         if let Some(hint) = hint {
             start = self.start_at(hint.checkpoint, self.width_after(hint), floors).await?;
         }
-        let (head, probed) = match (start, lowest) {
+        let (head, probed) = match (start, floors.checkpoint()) {
             (Some(start), _) => start,
-            (None, None) => (Head { floors, ..Head::default() }, first?),
+            (None, None) => {
+                return self.walk(Head { floors, ..Head::default() }, 20, Gaps::Detect).await;
+            }
             (None, Some(lowest)) => {
                 let start = self.start_at(lowest, NEAR, floors).await?;
                 start.ok_or_else(|| Error::missing(&self.root_key(lowest)))?
@@ -236,19 +234,6 @@ impl Log {
             return Err(self.missing_segment(head.state.position.saturating_add(1)));
         }
         if ended { Ok(head) } else { self.walk(head, 20, Gaps::Detect).await }
-    }
-
-    async fn go_on_from_summary(&self, mut head: Head, hint: Option<Hint>) -> Result<Head> {
-        let mut width = NEAR_SUMMARY;
-        if let Some(hint) = hint {
-            head.floors.note_reported(hint.floors);
-            // A log that has slowed down gets no more summaries.
-            if self.objects.now().since(head.state.time) > STALE {
-                let end = hint.checkpoint.position.saturating_add(self.width_after(hint));
-                width = width.max(end.saturating_sub(head.state.position));
-            }
-        }
-        self.walk(head, width, Gaps::Detect).await
     }
 
     pub(super) async fn hint(&self) -> Result<Option<Hint>> {

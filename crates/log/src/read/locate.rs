@@ -8,12 +8,9 @@ use ledgerline_format::{
 
 use super::names::may_be_redescribed;
 use super::pinned::only_pin;
-use super::{Head, Need, Replay, Target, View, dropped};
-use crate::bases::RECENT;
-use crate::{Base, Log, Logs};
+use super::{Head, Replay, Target, View, dropped};
+use crate::{Log, Logs};
 
-/// A cached checkpoint is used instead of a newer one, if no further behind than this.
-const REUSE_WITHIN_COMMITS: u64 = 2048;
 /// Commits do not come evenly, and a second round costs more than a few requests.
 const SPARE_POSITIONS: u64 = 6;
 
@@ -69,10 +66,6 @@ impl Logs {
             Some(known) => {
                 let (view, head) = futures::join!(self.assemble(log, &known, limit), log.skim());
                 (view.ok(), head?)
-            }
-            None if target == Target::Latest => {
-                let head = self.settled_to(log, Need::Summary).await?;
-                return Ok((self.view_in(log, head.clone(), target, limit.lake).await, head));
             }
             None => (None, log.skim().await?),
         };
@@ -134,11 +127,11 @@ impl Logs {
     /// Puts a view together from a checkpoint and the commits after it, expired or not.
     async fn assemble(&self, log: &Arc<Log>, head: &Head, limit: Limit) -> Result<View> {
         let (checkpoint, next) = log.checkpoints_around(head, |c| limit.includes(c.mark)).await?;
-        let (base, tail) = if version_of(checkpoint) >= head.tail.start() {
-            let base = cheapest_base(log, head, checkpoint).await?;
+        let covered = checkpoint.map_or(0, |checkpoint| checkpoint.mark.version);
+        let (base, tail) = if covered >= head.tail.start() {
+            let base = log.base(checkpoint).await?;
             let commits = head.tail.commits().iter().take_while(|c| limit.includes(c.mark));
-            let after =
-                base.checkpoint.map(|base| base.mark.version).filter(|_| base.definition.is_some());
+            let after = base.definition.is_some().then_some(covered);
             (base, commits.filter(|commit| Some(commit.mark.version) > after).cloned().collect())
         } else {
             let expected = checkpoint.zip(next).map(|(from, to)| limit.positions_between(from, to));
@@ -154,25 +147,6 @@ impl Logs {
         };
         definition.check_readable()?;
         Ok(View { logs: self.clone(), table, mark, definition, base, tail: tail.into() })
-    }
-}
-
-fn version_of(checkpoint: Option<Checkpoint>) -> Version {
-    checkpoint.map_or(0, |checkpoint| checkpoint.mark.version)
-}
-
-/// `newest`, or a slightly older checkpoint that needs no request, nor most likely do its pieces.
-async fn cheapest_base(log: &Log, head: &Head, newest: Option<Checkpoint>) -> Result<Arc<Base>> {
-    let lowest = version_of(newest).saturating_sub(REUSE_WITHIN_COMMITS).max(head.tail.start());
-    let usable = head.state.checkpoints.iter().rev().filter(|older| {
-        newest.is_some_and(|newest| older.number <= newest.number)
-            && older.mark.version >= lowest
-            && older.mark.version > head.state.fence.oldest
-    });
-    let cached = usable.take(RECENT).find_map(|older| log.cached_base(older));
-    match cached {
-        Some(base) => Ok(base),
-        None => log.base(newest).await,
     }
 }
 

@@ -37,7 +37,8 @@ impl Logs {
         {
             return view;
         }
-        let table = self.lake().look().await?.state.catalog.table_at(name, target.time())?;
+        let table =
+            self.lake().refresh_in_turn().await?.state.catalog.table_at(name, target.time())?;
         self.view_of_holder(table, target).await
     }
 
@@ -48,7 +49,11 @@ impl Logs {
         if head.state.table.named_at <= target.time() {
             return view;
         }
-        match self.lake().look().await?.state.catalog.predecessor(table, name, target.time())? {
+        match self.lake().refresh_in_turn().await?.state.catalog.predecessor(
+            table,
+            name,
+            target.time(),
+        )? {
             Some(earlier) => self.view_of_holder(earlier, target).await,
             None => view,
         }

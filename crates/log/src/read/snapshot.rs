@@ -47,7 +47,7 @@ impl Logs {
         {
             return Ok(views);
         }
-        let lake = self.lake().look().await?;
+        let lake = self.lake().refresh_in_turn().await?;
         let tables = select(&lake, names, as_of)?;
         let mut snapshot = Snapshot::new(self, tables, Naming::ByLake(names));
         let cut = snapshot.collect(Some(Reading::of_lake(&lake.state, false)), as_of).await?;
@@ -131,7 +131,7 @@ impl<'a> Snapshot<'a> {
                 if !is_lake_due {
                     return Ok(None);
                 }
-                let lake = self.logs.lake().look().await?;
+                let lake = self.logs.lake().refresh_in_turn().await?;
                 let tables = select(&lake, names, collect.cut())?;
                 Ok(Some((Reading::of_lake(&lake.state, tables != self.tables), tables)))
             };
@@ -188,7 +188,9 @@ impl<'a> Snapshot<'a> {
         match self.naming {
             // All the tables can share one read of a lake log that is being followed anyway.
             Naming::ByLake(_) if head.state.undecided().next().is_some() => {
-                self.logs.with_verdicts(log, head, &*self.logs.lake().look().await?).await
+                self.logs
+                    .with_verdicts(log, head, &*self.logs.lake().refresh_in_turn().await?)
+                    .await
             }
             _ => self.logs.with_latest_verdicts(log, head).await,
         }

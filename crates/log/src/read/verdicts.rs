@@ -1,37 +1,21 @@
 //! Learning the verdicts of parts that their table has not noted yet.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{Answer, Error, GENERATION, Record, Result, Ruling, Undecided, Verdict};
 
 use super::head::{Gaps, Probed};
-use super::{Floors, Head, Need};
+use super::{Floors, Head};
 use crate::{Log, Logs};
 
-/// A process that has read the lake log this lately can read it again for next to nothing.
-const FOLLOWING: Duration = Duration::from_millis(500);
 /// How many positions of a busy lake log pass while a transaction is undecided, with some to spare.
 const YOUNG: u64 = 10;
 
 impl Logs {
     /// A table's head with every commit acknowledged before this call, noted or not.
     pub async fn settled(&self, log: &Log) -> Result<Arc<Head>> {
-        self.settled_to(log, Need::Prompt).await
-    }
-
-    pub(super) async fn settled_to(&self, log: &Log, need: Need) -> Result<Arc<Head>> {
-        let lake = self.lake();
-        let has_transactions = |head: Arc<Head>| {
-            head.tail.commits().iter().rev().take(64).any(|commit| commit.tables.len() > 1)
-        };
-        if lake.staleness() < FOLLOWING && log.cached().is_some_and(has_transactions) {
-            // For one table the order of the two reads is free.
-            let (head, lake) = futures::try_join!(log.read_head(need), lake.refresh())?;
-            return self.with_verdicts(log, head, &lake).await;
-        }
-        self.with_latest_verdicts(log, log.read_head(need).await?).await
+        self.with_latest_verdicts(log, log.refresh().await?).await
     }
 
     pub(super) async fn with_latest_verdicts(

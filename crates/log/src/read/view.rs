@@ -147,7 +147,7 @@ impl Cut {
     /// One table. Asking later may bring more of its single-table commits, so keep the answer.
     pub async fn view(&self, table: TableId, target: Target) -> Result<View> {
         let log = self.logs.log(table);
-        let head = self.logs.with_verdicts(&log, log.look().await?, &self.lake).await?;
+        let head = self.logs.with_verdicts(&log, log.refresh_in_turn().await?, &self.lake).await?;
         self.logs.view_in(&log, head, target, self.lake.state.position).await
     }
 
@@ -161,6 +161,6 @@ impl Cut {
 impl Logs {
     /// Begins a consistent read of several tables.
     pub async fn cut(&self) -> Result<Cut> {
-        Ok(Cut { logs: self.clone(), lake: self.lake().look().await? })
+        Ok(Cut { logs: self.clone(), lake: self.lake().refresh_in_turn().await? })
     }
 }
