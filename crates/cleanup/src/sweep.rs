@@ -100,18 +100,14 @@ impl<'a> Sweep<'a> {
         Ok(outcome?.map(drop))
     }
 
-    /// Makes sure that the floor is at least this high (R1). Says how many floors there are,
-    /// if it added one.
-    pub async fn raise_floor(&self, mut known: Floors, floor: Floor) -> Result<Option<u64>> {
+    /// Makes sure that the floor is at least this high (R1).
+    pub async fn raise_floor(&self, mut known: Floors, floor: Floor) -> Result<()> {
         while !self.options.dry_run && !known.cover(floor.position()) {
             let key = layout::floor(self.log.id(), known.count);
             self.objects.claim(&key, codec::encode(&floor), Hedging::Normal).await?;
             known = self.log.floors(known, Hedging::Normal).await?;
-            if known.last == Some(floor) {
-                return Ok(Some(known.count));
-            }
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Deletes objects, given with their lengths.

@@ -4,13 +4,12 @@
 //! else is so old, and it finishes the work of any cleaner that died.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_bucket::{Hedging, Listed};
+use ledgerline_bucket::Listed;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Change, Checkpoint, Error, FileName, Floor, Hint, LogId, Position, Post, Result, Root, Segment,
+    Change, Checkpoint, Error, FileName, Floor, LogId, Position, Post, Result, Root, Segment,
     State, Time, codec,
 };
 use ledgerline_log::{Head, View};
@@ -60,14 +59,12 @@ impl Sweep<'_> {
     /// Raises the floor to a checkpoint that this cleaner's fence named, and deletes what is under it.
     pub async fn trim(&mut self, head: &Head, retained: &Retained, pins: &[View]) -> Result<()> {
         let (log, Retained { checkpoint, root }) = (self.log.id(), retained);
-        if let Some(floors) = self.raise_floor(head.floors, Floor::At(*checkpoint)).await? {
-            let newest = self.log.cached().and_then(|head| head.state.checkpoints.newest());
-            let hint = codec::encode(&Hint::new(
-                newest.unwrap_or(*checkpoint),
-                &head.state.checkpoints,
-                floors,
-            ));
-            self.objects.put(&layout::hint(log), hint, Hedging::Idle).await?;
+        self.raise_floor(head.floors, Floor::At(*checkpoint)).await?;
+        if !self.options.dry_run {
+            // It tells of the floor, and erases the summary, which would keep its commits for ever.
+            self.writer
+                .write_hint(&self.log, self.log.cached().as_deref().unwrap_or(head), false)
+                .await?;
         }
         let fate = |found: &Listed| match segment_at(log, &found.key) {
             Some(position) => trimmed(position, head.state.keeps(position)),
@@ -75,7 +72,6 @@ impl Sweep<'_> {
         };
         self.sweep_listed(Kind::Metadata, Listing::segments(log, checkpoint.position), fate)
             .await?;
-        self.delete_stale_summary(head.state.fence.stamp.max(checkpoint.root.stamp)).await?;
 
         // Whatever later checkpoints and pins use, they either made later or got from this one.
         let mut used = BTreeSet::from_iter(root.manifest.pieces());
@@ -91,23 +87,10 @@ impl Sweep<'_> {
         self.delete_older(Area::Sets, root.state.fence.stamp, &used).await
     }
 
-    /// Only a busy log gets new summaries, so the last would keep its commits for ever.
-    async fn delete_stale_summary(&mut self, before: Time) -> Result<()> {
-        let key = layout::summary(self.log.id());
-        let summary = self.objects.get(&key, Some(0..1), Hedging::Idle).await?;
-        let stale = summary.filter(|summary| !self.dates_since(before).contains(&summary.modified));
-        self.delete(Kind::Metadata, Vec::from_iter(stale.map(|_| (key, 0)))).await
-    }
-
-    /// The dates that spare a summary or a post. One in the future came from a wrong node, and would
-    /// keep erased values until that time. Nothing is lost if either object goes too soon.
-    fn dates_since(&self, start: Time) -> Range<Time> {
-        start..self.objects.now_or_later() + ABANDONED
-    }
-
     /// Finds the posts that the log does not lead to.
     pub async fn sweep_inbox(&mut self, head: &Head, retained: Option<&Retained>) -> Result<()> {
-        let recent = self.dates_since(self.now() - ABANDONED);
+        // A date in the future came from a wrong node, and would keep erased values until that time.
+        let recent = self.now() - ABANDONED..self.objects.now_or_later() + ABANDONED;
         let fate = |found: &Listed| {
             let lane = number(&found.key, 1).and_then(|lane| lane.try_into().ok());
             let Some((lane, slot)) = lane.zip(number(&found.key, 0)) else { return Fate::Stays };

@@ -7,8 +7,8 @@ use futures::TryFutureExt;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Checkpoint, Commit, Error, FileName, Hint, LogId, Manifest, Result, Root, SCRUB_AGE,
-    Stretch, TableId, codec,
+    Action, Checkpoint, Commit, Error, FileName, LogId, Manifest, Result, Root, SCRUB_AGE, Stretch,
+    TableId, codec,
 };
 use ledgerline_log::{Base, Head, Log};
 
@@ -70,9 +70,13 @@ impl Writer {
         }
         self.stats().checkpoints.fetch_add(1, Relaxed);
         log.keep_base(checkpoint, &root);
-        let floors = log.floors(head.floors, Hedging::Idle).await?.count;
-        let hint = Hint::new(checkpoint, &state.checkpoints, floors);
-        objects.put(&layout::hint(log.id()), codec::encode(&hint), Hedging::Idle).await?;
+        let later = match log.cached() {
+            Some(later) if later.state.checkpoints.next_number() > checkpoint.number => later,
+            _ => log.refresh().await?,
+        };
+        // The new hint replaces the last, so a busy log's must bring a summary too.
+        let is_busy = later.state.position > checkpoint.position + 2;
+        self.write_hint(log, &later, is_busy).await?;
         // Now and then, in case whoever named the table died before labelling it.
         if let (LogId::Table(table), Some(name)) = (log.id(), &state.table.name)
             && checkpoint.number.is_power_of_two()
@@ -80,6 +84,12 @@ impl Writer {
             self.logs().relabel(name, Some(&table)).await;
         }
         Ok(Some(checkpoint))
+    }
+
+    /// Overwrites a log's hint with one for a confirmed head, and with it any summary.
+    pub async fn write_hint(&self, log: &Log, head: &Head, with_summary: bool) -> Result<()> {
+        let Some(hint) = log.hint_of(head, with_summary).await? else { return Ok(()) };
+        self.objects().put(&layout::hint(log.id()), hint, Hedging::Idle).await
     }
 
     /// Writes all that a table's root names.

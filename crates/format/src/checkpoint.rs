@@ -54,14 +54,18 @@ pub struct Hint {
 }
 
 impl Hint {
-    /// A hint at a checkpoint that `index` holds, or that comes next in it.
-    pub fn new(checkpoint: Checkpoint, index: &Checkpoints, floors: u64) -> Self {
+    /// The length of its frame, which is padded so that it can be fetched without what follows it.
+    pub const BYTES: usize = 256;
+
+    /// A hint at the newest checkpoint of `index`.
+    pub fn new(index: &Checkpoints, floors: u64) -> Option<Self> {
+        let checkpoint = index.newest()?;
         let parent = index.iter().rfind(|earlier| earlier.number < checkpoint.number);
         let pace = parent.and_then(|parent| {
             let micros = checkpoint.root.stamp.0.checked_sub(parent.root.stamp.0)?;
             micros.unsigned_abs().checked_div(checkpoint.position.checked_sub(parent.position)?)
         });
-        Self { checkpoint, floors, pace: pace.unwrap_or(0) }
+        Some(Self { checkpoint, floors, pace: pace.unwrap_or(0) })
     }
 
     /// A guess at how many positions follow the checkpoint.

@@ -17,6 +17,7 @@ use zstd::zstd_safe::{DCtx, get_frame_content_size};
 pub const VERSION: u8 = 1;
 
 const MAGIC: &[u8; 4] = b"LDGL";
+const HEADER_BYTES: usize = 11;
 const PLAIN: u8 = 0;
 const ZSTD: u8 = 1;
 const PACK_FROM_BYTES: usize = 2048;
@@ -63,8 +64,14 @@ pub enum DecodeError {
 
 /// Frames a value.
 pub fn encode<T: Framed>(value: &T) -> Bytes {
+    encode_padded(value, 0)
+}
+
+/// Frames a small value, with zeros at the end of its body so that the frame has this length.
+pub fn encode_padded<T: Framed>(value: &T, length: usize) -> Bytes {
     #[allow(clippy::expect_used, reason = "our types always serialise, and a Vec takes any write")]
-    let plain = rmp_serde::to_vec_named(value).expect("metadata serialises");
+    let mut plain = rmp_serde::to_vec_named(value).expect("metadata serialises");
+    plain.resize(plain.len().max(length.saturating_sub(HEADER_BYTES)), 0);
     let packed = (plain.len() >= PACK_FROM_BYTES).then(|| zstd::bulk::compress(&plain, 1).ok());
     let (packing, body) = packed.flatten().map_or((PLAIN, plain), |packed| (ZSTD, packed));
     let header = [VERSION, T::KIND, packing];

@@ -64,11 +64,6 @@ pub fn hint(log: LogId) -> String {
     format!("{}/hint", home(log))
 }
 
-/// The summary.
-pub fn summary(log: LogId) -> String {
-    format!("{}/summary", home(log))
-}
-
 /// The label that says which table, or which pin, had this name.
 pub fn label(kind: &str, name: &str) -> String {
     let hash = xxhash_rust::xxh3::xxh3_64(name.as_bytes());

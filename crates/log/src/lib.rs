@@ -8,10 +8,10 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod hint;
 mod log;
 mod logs;
 mod read;
-mod summary;
 
 pub use log::{Base, Log};
 pub use logs::Logs;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join_all, pending};
 use ledgerline_bucket::testing::{Fault, Profile};
 use ledgerline_bucket::{Bucket, Lobby};
-use ledgerline_format::{Error, LogId, TableId, layout};
+use ledgerline_format::{Error, Hint, LogId, TableId, layout};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
 use ledgerline_scenarios::{Process, World};
@@ -55,16 +55,15 @@ async fn a_reader_that_the_log_outruns_still_ends() {
 #[tokio::test(start_paused = true)]
 async fn a_reader_with_old_advice_misses_nothing() {
     let (world, writer, table, stream) = busy().await;
-    let keys = [layout::hint(table.into()), layout::summary(table.into())];
-    let old = join_all(keys.iter().map(|key| world.memory.get(key, None))).await;
+    let key = layout::hint(table.into());
+    let old = world.memory.get(&key, None).await.unwrap().unwrap().bytes;
+    assert!(old.len() > Hint::BYTES, "it has no summary");
     drop(stream);
     for behind in 0..700 {
         let saved = writer.append(&[table]).await.unwrap().marks[0].version;
         if behind % 7 == 0 {
             sleep(Duration::from_secs(1)).await;
-            for (key, old) in keys.iter().zip(old.clone()) {
-                world.memory.put(key, old.unwrap().unwrap().bytes).await.unwrap();
-            }
+            world.memory.put(&key, old.clone()).await.unwrap();
             let reader = world.process(Via::Direct);
             let seen = reader.logs.view(table, Target::Latest).await.unwrap().mark.version;
             assert_eq!(seen, saved);

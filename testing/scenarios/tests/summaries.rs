@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_format::{Error, Filter, LogId, TableId, layout};
+use ledgerline_format::{Error, Filter, Hint, LogId, TableId, layout};
 use ledgerline_log::{Target, View};
 use ledgerline_relay::Via;
 use ledgerline_scenarios::{Process, World};
@@ -34,6 +34,10 @@ async fn busy() -> (World, Process, [TableId; 2]) {
     (world, writer, tables)
 }
 
+async fn hint(world: &World, table: TableId) -> bytes::Bytes {
+    world.memory.get(&layout::hint(table.into()), None).await.unwrap().unwrap().bytes
+}
+
 async fn contents(view: View) -> impl PartialEq + std::fmt::Debug {
     (view.mark, view.files(&Filter::ALL).await.unwrap())
 }
@@ -51,7 +55,8 @@ async fn a_summary_saves_requests_and_changes_nothing() {
     let latest = world.process(Via::Direct).logs.view(table, Target::Latest).await.unwrap().mark;
     let targets = [Target::Latest, Target::Version(latest.version - 9), Target::Version(3)];
     let with = futures::future::join_all(targets.map(read)).await;
-    world.memory.put(&layout::summary(table.into()), "damaged".into()).await.unwrap();
+    let damaged = [&hint(&world, table).await[..Hint::BYTES], b"damaged"].concat();
+    world.memory.put(&layout::hint(table.into()), damaged.into()).await.unwrap();
     let without = futures::future::join_all(targets.map(read)).await;
 
     for (with, without) in with.iter().zip(&without) {
@@ -64,8 +69,8 @@ async fn a_summary_saves_requests_and_changes_nothing() {
 #[tokio::test(start_paused = true)]
 async fn an_old_summary_hides_no_commit() {
     let (world, writer, [table, _]) = busy().await;
-    let key = layout::summary(table.into());
-    let old = world.memory.get(&key, None).await.unwrap().unwrap().bytes;
+    let (key, old) = (layout::hint(table.into()), hint(&world, table).await);
+    assert!(old.len() > Hint::BYTES, "it has no summary");
     for _ in 0..50 {
         let version = writer.append(&[table]).await.unwrap().marks[0].version;
         world.memory.put(&key, old.clone()).await.unwrap();
@@ -99,5 +104,16 @@ async fn a_quiet_log_gets_no_summary() {
         writer.append(&[table]).await.unwrap();
         sleep(Duration::from_millis(400)).await;
     }
-    assert!(world.memory.get(&layout::summary(table.into()), None).await.unwrap().is_none());
+    assert_eq!(hint(&world, table).await.len(), Hint::BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_committer_fetches_no_summary() {
+    let (world, _, [table, _]) = busy().await;
+    sleep(Duration::from_secs(1)).await;
+    let long = [&hint(&world, table).await[..], &[0; 1 << 20]].concat();
+    world.memory.put(&layout::hint(table.into()), long.into()).await.unwrap();
+    let committer = world.process(Via::Direct);
+    committer.logs.log(table).refresh().await.unwrap();
+    assert!(committer.bucket.take_counts().bytes_read < 1 << 20);
 }

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_bucket::Hedging;
-use ledgerline_format::{Position, Record, Segment, layout};
+use ledgerline_format::{Position, Record, Segment};
 use ledgerline_log::{Head, Log};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -47,7 +46,7 @@ impl Upkeep {
             let checkpoint = writer.clone().checkpoint_until_light(log.clone(), head.clone());
             self.checkpointing = Some(writer.spawn(checkpoint));
         }
-        if is_own && self.is_summary_due(head.state.position, every) && !head.is_heavy() {
+        if is_own && self.is_summary_due(head.state.position, every) {
             // Not even a process that is closing waits for it.
             tokio::spawn(write_summary(writer.clone(), log.clone(), head.clone()));
         }
@@ -73,11 +72,7 @@ fn checkpoint_lag(head: &Head) -> u64 {
 }
 
 async fn write_summary(writer: Writer, log: Arc<Log>, head: Arc<Head>) {
-    let write = async {
-        let Some(summary) = log.summary_of(&head).await? else { return Ok(()) };
-        writer.objects().put(&layout::summary(log.id()), summary, Hedging::Idle).await
-    };
-    if let Err(error) = write.await {
+    if let Err(error) = writer.write_hint(&log, &head, true).await {
         tracing::debug!(log = ?log.id(), %error, "a summary was not written");
     }
 }

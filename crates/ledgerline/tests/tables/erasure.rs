@@ -94,7 +94,7 @@ async fn erased(world: &World) -> Table {
     let log = table.lake().logs().log(table.id()).refresh().await.unwrap();
     assert!(!log.state.kept.is_empty());
     let everywhere =
-        ["checkpoints B", "checkpoints G", "checkpoints R", "data -", "summary J", "log S"];
+        ["checkpoints B", "checkpoints G", "checkpoints R", "data -", "hint H", "log S"];
     assert_eq!(Vec::from_iter(places(world).await), everywhere);
     table
 }

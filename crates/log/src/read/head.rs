@@ -203,16 +203,14 @@ impl Log {
     }
 
     async fn open_above(&self, mut floors: Floors, need: Need) -> Result<Head> {
-        let summary =
-            async { if need == Need::Summary { self.summary(floors).await } else { Ok(None) } };
-        let (hint, summary) = futures::join!(self.hint(), summary);
-        let hint = hint?.filter(|hint| !floors.cover(hint.checkpoint.position));
+        let (hint, summary) = match need {
+            Need::Summary => self.hint_and_summary().await?,
+            Need::Prompt | Need::Whole => (self.hint().await?, None),
+        };
+        let hint = hint.filter(|hint| !floors.cover(hint.checkpoint.position));
         floors.note_reported(hint.map_or(0, |hint| hint.floors));
-        let newest = hint.map_or(0, |hint| hint.checkpoint.position);
-        let is_ahead = |at| at >= newest && !floors.cover(at);
-        if let Some(mut summary) = summary?.filter(|summary| is_ahead(summary.state.position)) {
-            summary.floors.note_reported(floors.reported);
-            return self.walk(summary, NEAR_SUMMARY, Gaps::Detect).await;
+        if let Some(summary) = summary.filter(|summary| !floors.cover(summary.state.position)) {
+            return self.walk(Head { floors, ..summary }, NEAR_SUMMARY, Gaps::Detect).await;
         }
         let mut start = None;
         if let Some(hint) = hint {
@@ -234,10 +232,6 @@ impl Log {
             return Err(self.missing_segment(head.state.position.saturating_add(1)));
         }
         if ended { Ok(head) } else { self.walk(head, 20, Gaps::Detect).await }
-    }
-
-    pub(super) async fn hint(&self) -> Result<Option<Hint>> {
-        self.objects.read_advice(&layout::hint(self.id), Hedging::Copies(2)).await
     }
 
     /// How many positions to probe after a hint's checkpoint. A few too many save a round.

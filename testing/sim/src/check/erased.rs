@@ -3,7 +3,7 @@
 use ledgerline_bucket::Bucket;
 use ledgerline_format::codec::Framed;
 use ledgerline_format::{
-    Action, Manifest, Post, Record, Run, Segment, Stretch, TableId, Trace, codec, layout,
+    Action, Hint, Manifest, Post, Record, Run, Segment, Stretch, TableId, Trace, codec, layout,
 };
 use ledgerline_manifest::CommitColumns;
 use serde::{Deserialize, Serialize};
@@ -61,8 +61,8 @@ fn remains(bytes: &[u8]) -> Option<&'static str> {
         (codec::decode(bytes).is_ok_and(|it: Post| !it.requests.is_empty()), "a request"),
         (codec::decode::<Trace>(bytes).is_ok(), "a trace"),
     ]);
-    let summaries = [Summary::<b'R'>::remains, Summary::<b'J'>::remains, Summary::<b'P'>::remains];
-    whole.or_else(|| summaries.iter().find_map(|remains| remains(bytes)))
+    let roots = || Summary::<b'R'>::remains(bytes).or_else(|| Summary::<b'P'>::remains(bytes));
+    whole.or_else(roots).or_else(|| Summary::<b'J'>::remains(bytes.get(Hint::BYTES..)?))
 }
 
 fn first(findings: [(bool, &'static str); 3]) -> Option<&'static str> {

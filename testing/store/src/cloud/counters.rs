@@ -27,7 +27,7 @@ impl Kind {
             "log" => Some(Self::Log),
             "floor" => Some(Self::Floor),
             "inbox" => Some(Self::Inbox),
-            "hint" | "summary" => Some(Self::Hint),
+            "hint" => Some(Self::Hint),
             "checkpoints" => Some(Self::Checkpoints),
             "sets" => Some(Self::Sets),
             "data" => Some(Self::Data),

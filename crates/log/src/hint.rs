@@ -1,0 +1,110 @@
+//! The hint: a log's one overwritten object, which says where to start reading.
+//!
+//! It names a recent checkpoint in its first [`Hint::BYTES`], which is all that a committer fetches.
+//! On a busy log a summary follows: all that a reader needs, up to a recent position. A root holds an
+//! entry for every writer or every table, and dozens of segments follow it. A process that only wants
+//! one look has no use for the first, and no time for the second.
+//!
+//! A summary is made from a confirmed head, so it is true of its position however old it is. A reader
+//! goes on from it as from a root, and confirms the result by a floor.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledgerline_bucket::Hedging;
+use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::{
+    Checkpoint, Checkpoints, Definition, Hint, LogId, Manifest, Position, Result, State, Stretch,
+    Tail, layout,
+};
+use ledgerline_manifest::CommitColumns;
+use serde::{Deserialize, Serialize};
+
+use crate::{Base, Head, Log};
+
+const MOST_BYTES: usize = 2 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Summary {
+    log: LogId,
+    /// Abridged.
+    state: State,
+    /// These four are from the root of the state's newest checkpoint.
+    manifest: Arc<Manifest>,
+    definition: Option<Arc<Definition>>,
+    earlier: Checkpoints,
+    stretch: Option<Arc<Stretch>>,
+    /// The commits after that checkpoint.
+    commits: CommitColumns,
+}
+
+impl Framed for Summary {
+    const KIND: u8 = b'J';
+}
+
+impl Log {
+    /// The hint for a confirmed head, encoded, with a summary if that is wanted and can be made.
+    /// None before the first checkpoint.
+    pub async fn hint_of(&self, head: &Head, with_summary: bool) -> Result<Option<Bytes>> {
+        let Some(hint) = Hint::new(&head.state.checkpoints, self.known_floors().count) else {
+            return Ok(None);
+        };
+        let summary = if with_summary && !head.is_heavy() {
+            self.summary_of(head, hint.checkpoint).await?
+        } else {
+            None
+        };
+        Ok(Some(
+            [codec::encode_padded(&hint, Hint::BYTES), summary.unwrap_or_default()].concat().into(),
+        ))
+    }
+
+    async fn summary_of(&self, head: &Head, checkpoint: Checkpoint) -> Result<Option<Bytes>> {
+        let Some(commits) = head.tail.after(checkpoint.mark.version) else { return Ok(None) };
+        let base = self.base(Some(checkpoint)).await?;
+        if self.id != LogId::Lake && base.definition.is_none() {
+            // The checkpoint is from before the table's creation, so version 0 would be left out.
+            return Ok(None);
+        }
+        let summary = codec::encode(&Summary {
+            log: self.id,
+            state: head.state.abridged(),
+            manifest: base.manifest.clone(),
+            definition: base.definition.clone(),
+            earlier: base.earlier.clone(),
+            stretch: base.stretch.clone(),
+            commits: commits.iter().collect(),
+        });
+        Ok((summary.len() <= MOST_BYTES).then_some(summary))
+    }
+
+    /// The hint, without fetching any summary.
+    pub(crate) async fn hint(&self) -> Result<Option<Hint>> {
+        let (key, start) = (layout::hint(self.id), 0..Hint::BYTES as u64);
+        let found = self.objects.get(&key, Some(start), Hedging::Copies(2)).await?;
+        Ok(found.and_then(|found| codec::decode(&found.bytes).ok()))
+    }
+
+    /// The hint, and the abridged head that its summary holds. What is damaged counts as absent.
+    pub(crate) async fn hint_and_summary(&self) -> Result<(Option<Hint>, Option<Head>)> {
+        let found = self.objects.get(&layout::hint(self.id), None, Hedging::Prompt).await?;
+        let frames = found.as_ref().and_then(|found| found.bytes.split_at_checked(Hint::BYTES));
+        let (hint, summary) = frames.unwrap_or_default();
+        Ok((codec::decode(hint).ok(), codec::decode(summary).ok().and_then(|it| self.head_of(it))))
+    }
+
+    fn head_of(&self, summary: Summary) -> Option<Head> {
+        let Summary { log, state, manifest, definition, earlier, stretch, commits } = summary;
+        let (checkpoint, commits) = (state.checkpoints.newest()?, commits.into_commits()?);
+        let versions = (checkpoint.mark.version..=state.table.mark.version).skip(1);
+        let is_whole = commits.iter().map(|commit| commit.mark.version).eq(versions);
+        if log != self.id || !is_whole || state.position == Position::MAX {
+            return None;
+        }
+        let mut tail = Tail::new(checkpoint.mark.version);
+        tail.extend(commits);
+        let checkpoint = Some(checkpoint);
+        self.keep(Base { checkpoint, manifest, definition, earlier, pin: None, stretch });
+        Some(Head { state, tail, is_abridged: true, ..Head::default() })
+    }
+}
