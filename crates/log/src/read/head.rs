@@ -203,10 +203,18 @@ impl Log {
     }
 
     async fn open_above(&self, mut floors: Floors, need: Need) -> Result<Head> {
-        let (hint, summary) = match need {
-            Need::Summary => self.hint_and_summary().await?,
-            Need::Prompt | Need::Whole => (self.hint().await?, None),
+        let lowest = floors.checkpoint();
+        // Most logs are short and have no hint, so their first segments are fetched meanwhile.
+        // But most reads are of the busy ones.
+        let first = if need != Need::Summary && lowest.is_none() { 6 } else { 0 };
+        let hint = async {
+            match need {
+                Need::Summary => self.hint_and_summary().await,
+                Need::Prompt | Need::Whole => Ok((self.hint().await?, None)),
+            }
         };
+        let (hint, first) = futures::join!(hint, self.probe(1, first, Gaps::Detect));
+        let (hint, summary) = hint?;
         let hint = hint.filter(|hint| !floors.cover(hint.checkpoint.position));
         floors.note_reported(hint.map_or(0, |hint| hint.floors));
         if let Some(summary) = summary.filter(|summary| !floors.cover(summary.state.position)) {
@@ -216,11 +224,9 @@ impl Log {
         if let Some(hint) = hint {
             start = self.start_at(hint.checkpoint, self.width_after(hint), floors).await?;
         }
-        let (head, probed) = match (start, floors.checkpoint()) {
+        let (head, probed) = match (start, lowest) {
             (Some(start), _) => start,
-            (None, None) => {
-                return self.walk(Head { floors, ..Head::default() }, 20, Gaps::Detect).await;
-            }
+            (None, None) => (Head { floors, ..Head::default() }, first?),
             (None, Some(lowest)) => {
                 let start = self.start_at(lowest, NEAR, floors).await?;
                 start.ok_or_else(|| Error::missing(&self.root_key(lowest)))?
