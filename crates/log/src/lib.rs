@@ -8,6 +8,7 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod bases;
 mod hint;
 mod log;
 mod logs;

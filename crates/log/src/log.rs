@@ -13,6 +13,7 @@ use ledgerline_format::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::bases::Bases;
 use crate::read::{Floors, Head, Need, Observed, on_own_task, stopping};
 
 /// A process that skims a log a third time within this span does better to follow it. Twice is no
@@ -20,8 +21,6 @@ use crate::read::{Floors, Head, Need, Observed, on_own_task, stopping};
 const POLLING: Duration = Duration::from_secs(2);
 /// A log with a segment this young may well have another by now.
 const LIVELY: Duration = Duration::from_millis(250);
-/// How many checkpoints of a log stay cached.
-const MOST_BASES: usize = 16;
 
 /// What a reader needs of a checkpoint's root.
 #[derive(Debug, Default)]
@@ -60,8 +59,7 @@ pub struct Log {
     /// How many of those calls the last refresh is fresh enough for.
     refreshed_for: AtomicU64,
     rechecking: tokio::sync::Mutex<()>,
-    /// The most recently used first.
-    bases: Mutex<Vec<Arc<Base>>>,
+    bases: Mutex<Bases>,
     told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
 }
@@ -246,19 +244,12 @@ impl Log {
     /// What a reader needs of a checkpoint, or of the start of the log.
     pub async fn base(&self, checkpoint: Option<Checkpoint>) -> Result<Arc<Base>> {
         let Some(checkpoint) = checkpoint else { return Ok(Arc::default()) };
-        if let Some(base) = self.cached_base(checkpoint) {
+        if let Some(base) = self.bases.lock().get(checkpoint) {
             return Ok(base);
         }
         let root = self.root(checkpoint).await?;
         let root = root.ok_or_else(|| Error::missing(&self.root_key(checkpoint)))?;
         Ok(self.keep_base(checkpoint, &root))
-    }
-
-    fn cached_base(&self, checkpoint: Checkpoint) -> Option<Arc<Base>> {
-        let mut bases = self.bases.lock();
-        let place = bases.iter().position(|base| base.checkpoint == Some(checkpoint))?;
-        bases[..=place].rotate_right(1);
-        bases.first().cloned()
     }
 
     /// Caches what readers need of a root.
@@ -274,11 +265,8 @@ impl Log {
     }
 
     pub(crate) fn keep(&self, base: Base) -> Arc<Base> {
-        base.checkpoint.and_then(|checkpoint| self.cached_base(checkpoint)).unwrap_or_else(|| {
-            let (base, mut bases) = (Arc::new(base), self.bases.lock());
-            bases.insert(0, base.clone());
-            bases.truncate(MOST_BASES);
-            base
-        })
+        let mut bases = self.bases.lock();
+        let known = base.checkpoint.and_then(|checkpoint| bases.get(checkpoint));
+        known.unwrap_or_else(|| bases.keep(base))
     }
 }
