@@ -23,6 +23,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [name-lookups.md](name-lookups.md): labels against relays' lookups, and why the slower one stayed.
 - [opening.md](opening.md): five steps that cut the requests it takes to open a table.
 - [gists.md](gists.md): one overwritten object that halves the cost of a cold read of a busy table.
+- [removals-reading.md](removals-reading.md): what each short cut of reading buys, the four that went, and the summary moved into the hint.
 - [crowds.md](crowds.md): readers that chased the head for ever, and why one that was empty a while ago is far enough.
 - [late-merges.md](late-merges.md): checking a write against a million commits that it missed, without reading them.
 - [giant-commits.md](giant-commits.md): a commit of 300,000 files, and how long the table's other writers wait for it.
