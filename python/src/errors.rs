@@ -27,7 +27,8 @@ pub fn raise(error: Error) -> PyErr {
         Error::Expired(_) => ExpiredError::new_err(message),
         Error::NotFound(_) => NotFoundError::new_err(message),
         Error::AlreadyExists(_) => AlreadyExistsError::new_err(message),
-        Error::InvalidInput(_) => InvalidInputError::new_err(message),
+        // Here the address and the credentials are the caller's own.
+        Error::InvalidInput(_) | Error::Denied(_) => InvalidInputError::new_err(message),
         Error::Unsupported(_) => UnsupportedError::new_err(message),
         Error::Corrupt { key, .. } => CorruptError::new_err((message, key)),
     }

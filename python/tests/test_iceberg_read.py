@@ -255,3 +255,15 @@ def test_tokens(catalog):
         catalog.pyiceberg("guess")
     assert requests.get(f"{catalog.url}/v1/namespaces/default/tables/t").status_code == 401
     assert 'status="403"' in requests.get(f"{catalog.url}/metrics").text
+
+
+def test_an_engine_is_not_blamed_when_the_bucket_refuses_the_catalog(catalog, monkeypatch):
+    catalog.lake.create_table("shipments", SCHEMA)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "hunter2")
+    catalog.restart()
+    url = f"{catalog.url}/v1/namespaces/default/tables/shipments"
+    headers = {"Authorization": f"Bearer {TOKEN}"}
+    commit = {"requirements": [], "updates": [{"action": "set-properties", "updates": {"a": "b"}}]}
+    answers = requests.get(url, headers=headers), requests.post(url, json=commit, headers=headers)
+    for answer in answers:
+        assert (answer.status_code, "the bucket refused" in answer.text) == (503, True)

@@ -85,7 +85,7 @@ async fn a_refusal_that_passes_is_outlasted_and_one_that_lasts_is_soon_told() {
     }
     bucket.script(|_, _| Some(Fault::Rejected));
     let began = Instant::now();
-    assert!(matches!(objects.get("a", None, Hedging::Prompt).await, Err(Error::InvalidInput(_))));
+    assert!(matches!(objects.get("a", None, Hedging::Prompt).await, Err(Error::Denied(_))));
     assert!(began.elapsed() < SECOND * 4);
 }
 

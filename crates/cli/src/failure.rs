@@ -36,7 +36,7 @@ impl Failure {
                 return ExitCode::SUCCESS;
             }
             Self::Io(_) | Self::Store(_) | Self::Unprintable(_) => ("other", 1),
-            Self::Lake(Error::InvalidInput(_)) => ("invalid_input", 2),
+            Self::Lake(Error::InvalidInput(_) | Error::Denied(_)) => ("invalid_input", 2),
             Self::Lake(Error::Conflict { .. }) => ("conflict", 3),
             Self::Lake(Error::CommitUnknown(_)) => ("commit_unknown", 4),
             Self::Lake(Error::Corrupt { .. }) => ("corrupt", 5),

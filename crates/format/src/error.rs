@@ -45,6 +45,10 @@ pub enum Error {
     /// The call cannot work as given.
     #[error("{0}")]
     InvalidInput(String),
+    /// The bucket refuses this process. Fix its address, credentials or clock.
+    /// Whoever called a server that met this can only try again.
+    #[error("{0}")]
+    Denied(String),
     /// The lake needs a later release, or the bucket lacks put-if-absent.
     #[error("{0}")]
     Unsupported(String),

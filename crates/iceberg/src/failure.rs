@@ -86,7 +86,7 @@ impl Failure {
             Self::Lake(Error::Unsupported(_)) => {
                 (Is::NOT_ACCEPTABLE, "UnsupportedOperationException")
             }
-            Self::Lake(Error::Unavailable(_)) => {
+            Self::Lake(Error::Unavailable(_) | Error::Denied(_)) => {
                 (Is::SERVICE_UNAVAILABLE, "ServiceUnavailableException")
             }
             Self::Lake(Error::Corrupt { .. }) => (Is::INTERNAL_SERVER_ERROR, "InternalServerError"),

@@ -15,7 +15,7 @@ LAKE_FAULTS = "kill_node,lost_replies,freeze_client,kill_relay,kill_all_but_the_
 ZOMBIES = "--freeze 15 --zombies 4 --zombie-cases 8 --moments 5"
 FACES = "--sql 1 --engines 1 --movers 1 --maintainers 1 --retention 600"
 FACE_FAULTS = "kill_node,lost_replies,kill_client,kill_server,stop_server"
-MEDDLED = "--keepers 1 --cold 1 --couriers 1 --historians 1 --doubters 2"
+MEDDLED = "--keepers 1 --cold 1 --couriers 1 --historians 1 --doubters 2 --engines 1"
 RUNS = {
     "store": f"{QUICK} --processes 2 --faults {STORE_FAULTS}",
     "lake": f"{QUICK} {SMALL} --faults {LAKE_FAULTS} {ZOMBIES}",

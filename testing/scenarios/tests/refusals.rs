@@ -41,7 +41,7 @@ async fn only_a_relay_that_cannot_start_is_ended_by_refusals() {
 
     refuse(Some(Fault::Rejected));
     let ended = timeout(Duration::from_secs(5), relay.run()).await.unwrap();
-    assert!(matches!(ended, Error::InvalidInput(_)), "{ended}");
+    assert!(matches!(ended, Error::Denied(_)), "{ended}");
 
     let turns = async {
         for fault in [None, Some(Fault::Rejected), None] {

@@ -317,7 +317,7 @@ impl From<Failure> for Error {
         match failure {
             Failure::Transient(_) => Self::Unavailable(format!("{failure}; try again")),
             Failure::Rejected(_) => {
-                Self::InvalidInput(format!("{failure}; check the lake's address and credentials"))
+                Self::Denied(format!("{failure}; check the lake's address and credentials"))
             }
         }
     }

@@ -135,7 +135,7 @@ async fn refuse_enclosing_tables(folder: &Folder, Source { objects, key }: Sourc
             let name = key.strip_prefix(&prefix).and_then(|path| path.split('/').next());
             refuse_table(&format!("{root}{prefix}{}", name.unwrap_or_default()))
         }),
-        Err(Error::InvalidInput(_)) => Ok(()),
+        Err(Error::Denied(_) | Error::InvalidInput(_)) => Ok(()),
         Err(error) => Err(error),
     };
     try_join_all(Vec::from_iter(prefixes.map(look))).await.map(drop)

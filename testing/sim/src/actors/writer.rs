@@ -220,7 +220,7 @@ impl Client {
     /// None if it is too late to tell, which it may be only once cleanup has trimmed the log.
     async fn resolve(&self, id: CommitId) -> Result<Option<Option<Mark>>> {
         let error = match self.writer.resolve(id).await {
-            Err(error @ (Error::Unavailable(_) | Error::InvalidInput(_))) => return Err(error),
+            Err(error @ (Error::Unavailable(_) | Error::Denied(_))) => return Err(error),
             Err(error) => error,
             Ok(answer) => return Ok(Some(answer)),
         };
