@@ -110,7 +110,7 @@ check-newcomers: build
 
 check-meddling: build
 	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
-	.venv/bin/python -m testing.checks lake --keepers 2 --cold 2 --couriers 2 --historians 2 --doubters 4 --order-by-process \
+	.venv/bin/python -m testing.checks lake --keepers 2 --cold 2 --couriers 2 --historians 2 --doubters 4 \
 		--sql 1 --movers 1 --engines 1 --bulk 3000 --maintainers 1 --retention 45 --seconds 240 --faults meddling $(ARGS)
 
 check-crowds: build

@@ -42,7 +42,10 @@ So the last two faults are not shown to catch anything. Some rows also broke `or
 
 - The catalog answers 400 when the bucket refuses *the catalog* for over two seconds. The engine's request was good, and engines do not retry a 400.
 - Order holds for a handle, as the documents say, but not for a process, as was designed. With one client's clock ten minutes ahead, other processes had 12 violations between
-  their handles, and with a store node 2 s behind, 5. None was within one handle, or spanned 4 s. `--order-by-process` demands it.
+  their handles, and with a store node 2 s behind, 5. None was within one handle, or spanned 4 s.
+
+Both are mended. A refusal by the bucket is now an error of its own, `Denied`: invalid input to a caller whose credentials they are, and a 503 from the catalog.
+To call it `Unavailable` would have had a relay with wrong credentials wait for ever, and told users to try again. For order, see [the handles of a process](ordered.md#what-a-commit-carries).
 
 **What went wrong.**
 

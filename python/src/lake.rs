@@ -38,9 +38,14 @@ impl Lake {
         ledgerline_cli::log_if_asked();
         let (via, defaults) = (via.parse().map_err(raise)?, Options::default());
         let timeout = timeout.unwrap_or(defaults.timeout);
-        let options = Options { storage_options, allow_imports, via, timeout, hedge, ..defaults };
+        let mut options =
+            Options { storage_options, allow_imports, via, timeout, hedge, ..defaults };
+        let threads = Threads::get(py)?;
+        let _entered = threads.runtime.enter();
+        // With the GIL held, as it is during a fork, so that a child finds nothing locked.
+        options.share_with_handles_on(uri);
         let lake = run(py, async { ledgerline::Lake::open(uri, options) })?;
-        Ok(Self { lake: Local::new(lake), threads: Threads::get(py)? })
+        Ok(Self { lake: Local::new(lake), threads })
     }
 
     fn uri(&self) -> PyResult<&str> {

@@ -9,7 +9,7 @@ use ledgerline_bucket::{Bucket, Env, Lobby, Objects, Policy};
 use ledgerline_commit::Writer;
 use ledgerline_data::{Folder, Shape, Source, define};
 use ledgerline_format::Location;
-use ledgerline_log::Logs;
+use ledgerline_log::{Logs, Observed};
 use ledgerline_relay::{Network, Router};
 
 use crate::import::Outside;
@@ -43,6 +43,8 @@ pub struct Options {
     /// Where readers wait their turn. If none is given, [`Lake::open`] shares one with the other
     /// handles on its address, and [`Lake::new`] makes its own.
     pub lobby: Option<Lobby>,
+    /// What this handle's writes are dated after. If none is given, it is shared as the lobby is.
+    pub observed: Option<Observed>,
 }
 
 impl Default for Options {
@@ -58,14 +60,31 @@ impl Default for Options {
             manifest_shape: ledgerline_manifest::Shape::USUAL,
             network: None,
             lobby: None,
+            observed: None,
         }
     }
 }
 
 impl Options {
+    /// Fills in what the handles on one lake share, as [`Lake::open`] does.
+    ///
+    /// This takes locks of the whole process. One that forks must call it where no fork can begin.
+    pub fn share_with_handles_on(&mut self, uri: &str) {
+        let address = address(uri);
+        self.lobby.get_or_insert_with(|| Lobby::shared(&address));
+        self.observed.get_or_insert_with(|| Observed::shared(&address));
+    }
+
     fn policy(&self) -> Policy {
         Policy { patience: self.timeout.min(Policy::default().patience), hedge: self.hedge }
     }
+}
+
+/// A lake's URI or absolute path, ending in a slash.
+fn address(uri: &str) -> String {
+    let folder = std::path::absolute(uri).ok().filter(|_| !uri.contains("://"));
+    let uri = folder.map_or_else(|| uri.to_owned(), |folder| folder.display().to_string());
+    if uri.ends_with('/') { uri } else { uri + "/" }
 }
 
 /// A handle on a lake. Clones share caches and committers.
@@ -86,15 +105,12 @@ impl Lake {
     /// An empty place becomes a lake on the first write.
     pub fn open(uri: &str, mut options: Options) -> Result<Self> {
         let bucket = ledgerline_bucket::open(uri, &options.storage_options)?;
-        let folder = std::path::absolute(uri).ok().filter(|_| !uri.contains("://"));
-        let uri = folder.map_or_else(|| uri.to_owned(), |folder| folder.display().to_string());
-        let uri = if uri.ends_with('/') { uri } else { uri + "/" };
         let objects = Objects::new(bucket, Env::system(), options.policy());
-        options.lobby.get_or_insert_with(|| Lobby::shared(&uri));
+        options.share_with_handles_on(uri);
         if options.network.is_none() && !uri.starts_with("memory:") {
             options.network = Some(ledgerline_relay::http::Http::new(objects.clone()));
         }
-        Ok(Self::at(uri, objects, options))
+        Ok(Self::at(address(uri), objects, options))
     }
 
     /// A lake in any bucket, with time and chance from `env`. Makes no request.
@@ -105,11 +121,13 @@ impl Lake {
     fn at(uri: String, objects: Objects, options: Options) -> Self {
         let Options { via, timeout, checkpoint_every, manifest_shape, network, .. } = options;
         let objects = objects.sharing(options.lobby.unwrap_or_default());
+        let observed = options.observed.unwrap_or_default();
         let timeout = timeout.min(LONGEST_TIMEOUT);
         let outside = Outside::new(options.allow_imports, options.storage_options);
         let router = Router::new(objects.clone(), via, network);
         let options = ledgerline_commit::Options { timeout, checkpoint_every, is_server: false };
-        let writer = Writer::new(Logs::new(objects, manifest_shape), router.clone(), options);
+        let logs = Logs::with_observed(objects, manifest_shape, observed);
+        let writer = Writer::new(logs, router.clone(), options);
         Self(Arc::new(Shared { uri, writer, router, outside }))
     }
 

@@ -39,10 +39,15 @@ struct Open {
 impl Logs {
     /// Makes no request. `shape` is how large the pieces of new manifests are.
     pub fn new(objects: Objects, shape: Shape) -> Self {
+        Self::with_observed(objects, shape, Observed::default())
+    }
+
+    /// One of several handles on a lake, whose writes are to be in order with each other's.
+    pub fn with_observed(objects: Objects, shape: Shape, observed: Observed) -> Self {
         Self(Arc::new(Shared {
             manifests: Manifests::with_shape(objects.clone(), shape),
             objects,
-            observed: Observed::default(),
+            observed,
             labels: Mutex::default(),
             open: Mutex::new(Open { logs: BTreeMap::new(), pruned: Instant::now() }),
         }))

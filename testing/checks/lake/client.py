@@ -2,7 +2,7 @@
 
 import secrets
 from contextlib import contextmanager
-from functools import partial, reduce
+from functools import reduce
 from time import monotonic
 
 import ledgerline as ll
@@ -84,7 +84,7 @@ class Client:
         options = {key: place.keys[prefix + key] for key in ("access_key_id", "secret_access_key")}
         options |= {"endpoint": place.endpoints, "region": "us-east-1"}
         self.lake = ll.open(place.uri, options, via=via, timeout=timeout)
-        self.note = partial(recorder.note, handle=secrets.token_hex(4))
+        self.note = recorder.note
         self.via, self.role, self._tables = via, role, {}
 
     def table(self, name):

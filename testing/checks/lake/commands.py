@@ -82,7 +82,6 @@ def _clients(options, start, recorder):
     """The clients; the zombies; and the auditors, whom the rig never kills or freezes."""
     demands = {"rate": load.offered(options), "sustain": options.sustain}
     demands |= {"faces": load.faces(options), "notes": load.notes(options)}
-    demands |= {"order by process": options.order_by_process}
     recorder.note("load", site=options.site, **demands)
     clients = start("client", options.processes) + start("engine", options.engines)
     clients += start("crowd", bool(options.crowd))

@@ -71,7 +71,6 @@ def add_flags(parser):
     flag("--corvid", action="store_true", help="the full load, except for the sizes given")
     flag("--overload", action="store_true", help="far more than --corvid, with no --sustain")
     flag("--sustain", action="store_true", help="demand that the rate is saved, as --corvid does")
-    flag("--order-by-process", action="store_true", help="demand order across its handles too")
     for name, (small, full, meaning) in SIZES.items():
         explained = f"{meaning}: {small}, or {full} in full"
         flag(f"--{name.replace('_', '-')}", type=type(small), help=explained)

@@ -12,7 +12,7 @@ SHUT_SECONDS, SHUT_WRITES = 30, 10
 
 
 class _Party:
-    """What a handle, a process or everyone had committed or read when each write was sent."""
+    """What a process or everyone had committed or read when each write was sent."""
 
     def __init__(self, seen, sent):
         self._seen = {table: Highest(pairs) for table, pairs in seen.items()}
@@ -27,11 +27,10 @@ class _Party:
 
 
 def _parties(history):
-    """By handle, and by process if the load asks for that. None stands for everyone."""
-    by_process = any(load.get("order by process") for load in history.events["load"])
+    """By process. None stands for everyone."""
 
     def parties_to(event):
-        return {None, event.get("handle"), event.get("by") if by_process else None}
+        return {None, event.get("by")}
 
     seen, sent = (defaultdict(lambda: defaultdict(list)) for _ in range(2))
     known = [

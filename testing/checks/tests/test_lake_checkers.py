@@ -196,14 +196,14 @@ def unversioned_reply(record):
 
 
 def follow(gap, cut, writer="one", learnt_by="writing", how="latest"):
-    """A handle appends to "b", some time after "one" wrote or read version 3 of "a"."""
+    """A process appends to "b", some time after "one" wrote or read version 3 of "a"."""
 
     def doctor(record):
-        record.find("reply", attempt=APPEND)["handle"] = "one" if learnt_by == "writing" else "two"
+        record.find("reply", attempt=APPEND)["by"] = "one" if learnt_by == "writing" else "two"
         if learnt_by == "reading":
-            record.note("snapshot", 31, began=30, how="latest", versions={"a": 3}, handle="one")
+            record.note("snapshot", 31, began=30, how="latest", versions={"a": 3}, by="one")
         record.commit(31 + gap, 9, b=(3, ["append", 1, 2], record.batch(9)))
-        record.find("send", tag=9)["handle"] = writer
+        record.find("send", tag=9)["by"] = writer
         record.find("snapshot", how="last")["versions"]["b"] = 3
         record.note("snapshot", 39, began=29, how=how, versions=cut)
 
@@ -212,16 +212,6 @@ def follow(gap, cut, writer="one", learnt_by="writing", how="latest"):
 
 def under_a_wrong_clock(doctor):
     return lambda record: (doctor(record), record.note("fault", 1, name="wrong_client_clock"))
-
-
-def two_handles(order_by_process):
-    def doctor(record):
-        follow(0.01, TORN, writer="two")(record)
-        record.find("reply", attempt=APPEND)["by"] = record.find("send", tag=9)["by"] = "here/one"
-        demands = {"sustain": False, "order by process": order_by_process}
-        record.note("load", 5, site="here", rate=1, **demands)
-
-    return doctor
 
 
 def race_of_writes(*cuts):
@@ -419,13 +409,12 @@ DOCTORED = {
         "denied after the denials": deny(None, until=65),
     },
     "ordered": {
-        "without its handle's write": follow(0.01, TORN),
-        "without what its handle read": follow(0.01, TORN, learnt_by="reading"),
-        "without another handle's write": follow(CLOSE + 0.01, TORN, writer="two"),
+        "without its process's write": follow(0.01, TORN),
+        "without what its process read": follow(0.01, TORN, learnt_by="reading"),
+        "without another process's write": follow(CLOSE + 0.01, TORN, writer="two"),
         "even with a wrong clock": under_a_wrong_clock(follow(APART + 0.01, TORN, writer="two")),
         "its own, with a wrong clock": under_a_wrong_clock(follow(0.01, TORN)),
         "in a serializable transaction": follow(0.01, TORN, how="serializable"),
-        "across a process's handles": two_handles(order_by_process=True),
         "two orders": race_of_writes((3, 2), (2, 3)),
     },
     "repeatable": {"other rows": reread([99]), "an error": reread("NotFoundError()")},
@@ -469,7 +458,6 @@ HONEST = {
     "a snapshot with both writes": follow(0.01, {"a": 3, "b": 3}),
     "a snapshot with the first write": follow(0.01, {"a": 3, "b": 2}),
     "within the bound on clocks": under_a_wrong_clock(follow(1, TORN, writer="two")),
-    "two handles are two parties": two_handles(order_by_process=False),
     "either of two overlapping writes": race_of_writes((2, 3), (2, 2), (3, 3)),
     "the same rows again": reread([1]),
     "kept by the new retention": seek([1], RAISED),

@@ -73,8 +73,8 @@ pub struct Intent {
 #[derive(Debug)]
 pub struct Write {
     pub intents: Vec<Intent>,
-    /// The handle that sent it, and at what moment.
-    pub handle: u64,
+    /// The process that sent it, and at what moment.
+    pub process: u64,
     pub began: u64,
     pub sent: Time,
     /// Empty if its process died first. More follow if it is resolved.
@@ -180,10 +180,10 @@ pub struct NamedRead {
     pub found: Result<BTreeMap<String, TableId>, Error>,
 }
 
-/// A handle had committed or read this version by then.
+/// A process had committed or read this version by then.
 #[derive(Debug)]
 pub struct Observation {
-    pub handle: u64,
+    pub process: u64,
     pub moment: u64,
     pub time: Time,
     pub table: TableId,

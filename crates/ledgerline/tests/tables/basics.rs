@@ -4,6 +4,7 @@ use ledgerline::arrow::array::AsArray;
 use ledgerline::arrow::datatypes::{Int64Type, UInt64Type};
 use ledgerline::datafusion::prelude::SessionContext;
 use ledgerline::{Error, Isolation, Operation, Reason, ScanOptions, Staged, Target, Token};
+use ledgerline::{Lake, Options, TableOptions};
 
 use crate::{World, compact, latest, only, pairs, rows, set};
 
@@ -156,4 +157,21 @@ async fn a_deleted_row_shows_null_in_a_column_that_the_restore_brought_back() {
     let [gone] = batches.as_slice() else { panic!("{batches:?}") };
     assert_eq!(gone.column(0).as_primitive::<Int64Type>().values(), &[2]);
     assert!(gone.column(1).is_null(0));
+}
+
+#[tokio::test]
+async fn a_write_is_dated_after_what_any_handle_of_its_process_saw_of_that_lake() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [here, elsewhere] = folders.each_ref().map(|folder| folder.path().to_str().unwrap());
+    let open = |uri: &str| Lake::open(uri, Options::default()).unwrap();
+    let table =
+        open(here).create_table("t", &crate::schema(), &TableOptions::default()).await.unwrap();
+    // As if it had read a commit that a fast clock dated.
+    let seen = table.append(rows(&[])).await.unwrap().timestamp + std::time::Duration::from_secs(8);
+    table.lake().logs().observed().note(seen);
+    drop(table);
+
+    let table = open(&format!("{here}/")).table("t").await.unwrap();
+    assert!(table.append(rows(&[(1, 1)])).await.unwrap().timestamp > seen);
+    assert!(open(elsewhere).logs().observed().newest() < seen);
 }

@@ -1,15 +1,25 @@
 //! The newest commit that a process has made or read. Its next write is dated after that (R9).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use ledgerline_format::Time;
+use parking_lot::Mutex;
 
 /// Holds only times that some log holds, and never a reading of this process's clock.
 #[derive(Clone, Debug, Default)]
 pub struct Observed(Arc<AtomicI64>);
 
 impl Observed {
+    /// The one for all this process's handles on the lake at `address`, past and future.
+    ///
+    /// Other lakes have their own, so that one store's wrong clock does not reach another's commits.
+    pub fn shared(address: &str) -> Self {
+        static ALL: Mutex<BTreeMap<String, Observed>> = Mutex::new(BTreeMap::new());
+        ALL.lock().entry(address.to_owned()).or_default().clone()
+    }
+
     /// The process has made or read a commit of this time.
     pub fn note(&self, time: Time) {
         self.0.fetch_max(time.0, Ordering::SeqCst);

@@ -33,22 +33,21 @@ pub struct Client {
     pub logs: Logs,
     pub writer: Writer,
     pub router: Arc<Router>,
-    /// Tells it from other handles, the same process's too.
-    pub handle: u64,
 }
 
 impl Client {
     pub fn new(process: &Arc<Process>) -> Self {
         let (world, (writer, router)) = (process.world.clone(), process.open());
         let logs = writer.logs().clone();
-        Self { handle: world.next_number(), world, process: process.clone(), logs, writer, router }
+        Self { world, process: process.clone(), logs, writer, router }
     }
 
-    /// Writes down that this handle knows of a version.
+    /// Writes down that this process knows of a version.
     fn observe(&self, table: TableId, version: Version) {
-        let (handle, moment, time) = (self.handle, self.world.next_number(), self.world.now());
+        let (process, moment, time) =
+            (self.process.number, self.world.next_number(), self.world.now());
         self.world.history().observations.push(Observation {
-            handle,
+            process,
             moment,
             time,
             table,

@@ -163,10 +163,10 @@ impl Client {
         for intent in &intents {
             intent.basis.inspect(|version| self.observe(intent.table, *version));
         }
-        let (handle, began) = (self.handle, self.world.next_number());
+        let (process, began) = (self.process.number, self.world.next_number());
         self.world.history().writes.push(Write {
             intents,
-            handle,
+            process,
             began,
             sent,
             replies: Vec::new(),

@@ -38,7 +38,7 @@ pub fn snapshots(evidence: &Evidence) -> Finding {
         for number in commits.filter_map(|commit| commit.write) {
             let write = &history.writes[number];
             let came_before = |it: &&&Observation| {
-                it.handle == write.handle && it.moment < write.began
+                it.process == write.process && it.moment < write.began
                     || it.time + CLOCKS_APART < write.sent
             };
             let earlier = lacking.iter().find(came_before);

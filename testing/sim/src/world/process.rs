@@ -15,7 +15,7 @@ use ledgerline_bucket::testing::Verb;
 use ledgerline_bucket::{Bucket, Creation, Env, Failure, Listed, Object, Objects, Policy};
 use ledgerline_commit::{Options, Writer};
 use ledgerline_format::Time;
-use ledgerline_log::Logs;
+use ledgerline_log::{Logs, Observed};
 use ledgerline_manifest::Shape;
 use ledgerline_relay::{Member, Relay, Router, Via};
 use parking_lot::Mutex;
@@ -58,7 +58,8 @@ pub struct Process {
     pub(super) relay: OnceLock<Weak<Relay>>,
     /// Whether its relay has been ready when it was called.
     pub has_served: AtomicBool,
-    number: u64,
+    pub number: u64,
+    observed: Observed,
     /// Microseconds by which its wall clock is ahead.
     skew: AtomicI64,
     /// A far greater error of that clock, and one in the dates that the store tells it.
@@ -83,6 +84,7 @@ impl Process {
             relay: OnceLock::new(),
             has_served: AtomicBool::default(),
             number: world.next_number(),
+            observed: Observed::default(),
             skew: AtomicI64::default(),
             machine_error: ClockError::default(),
             replies_error: ClockError::default(),
@@ -121,7 +123,8 @@ impl Process {
             move || Time(me.world.now().0 + me.skew.load(Relaxed) + me.machine_error.micros());
         let policy = Policy { patience: settings.patience, hedge: settings.hedge };
         let env = Env::seeded(self.world.dice.bits(), clock);
-        Logs::new(Objects::new(self.clone(), env, policy), Shape::TINY)
+        let objects = Objects::new(self.clone(), env, policy);
+        Logs::with_observed(objects, Shape::TINY, self.observed.clone())
     }
 
     fn options(self: &Arc<Self>) -> Options {
