@@ -77,3 +77,9 @@ String views and filters from joins were not needed, and are not built.
 
 The bounds were first taken from a sample of 256 files, since they are marked as inexact. But DataFusion narrows them by a filter, and may take a column whose ends then meet for a constant.
 So they are of every file. No TPC-H table has enough files for that to change the figures.
+
+## Long statements
+
+In a debug build 1,000 `OR`ed pairs, 1,000 `AND`s, 1,000 `UNION ALL`s and 1,000 joins each crashed the process. The parser's runs were already balanced, which is why `where=` lived.
+But the optimizer chains them again, and neither `BinaryExpr::evaluate` nor `normalize_eq` watches the stack: the first overflowed a worker's 2 MB, and the second the main thread's 8 MB.
+A limit alone would have had to be a few hundred terms, and a larger stack alone only moves the crash. So there are both: limits that users will seldom meet, and stacks of 128 MB, which cost only address space.

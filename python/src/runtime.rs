@@ -51,8 +51,11 @@ impl Threads {
         if let Some(runtime) = self.queries.get() {
             return Ok(runtime.handle().clone());
         }
-        let runtime =
-            Builder::new_multi_thread().thread_name("ledgerline-sql").enable_all().build()?;
+        let runtime = Builder::new_multi_thread()
+            .thread_name("ledgerline-sql")
+            .thread_stack_size(ledgerline_sql::STACK_BYTES)
+            .enable_all()
+            .build()?;
         Ok(self.queries.get_or_init(|| runtime).handle().clone())
     }
 }

@@ -39,6 +39,10 @@ pub fn main() -> ExitCode {
     let runtime = match command {
         // A store node starts its own threads.
         commands::Command::Store(_) => Builder::new_current_thread().enable_all().build(),
+        commands::Command::Sql(_) => Builder::new_multi_thread()
+            .thread_stack_size(ledgerline_sql::STACK_BYTES)
+            .enable_all()
+            .build(),
         _ => Builder::new_multi_thread().enable_all().build(),
     };
     let result = runtime.map_err(Into::into).and_then(|runtime| {

@@ -10,6 +10,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Result};
 use ledgerline_data::language::unwound;
 
+use crate::stack::with_room;
 use crate::{failed, invalid};
 
 /// The rows of a query, or a report of a write that has been made.
@@ -46,11 +47,13 @@ impl Answer {
 
     /// Its rows.
     pub fn stream(&self) -> Batches {
-        let Some(frame) = self.query.as_deref().cloned() else {
+        let Some(frame) = with_room(|| self.query.as_deref().cloned()) else {
             return stream::iter(self.report.clone().map(Ok)).boxed();
         };
         let schema = self.schema.clone();
-        let batches = stream::once(frame.execute_stream()).try_flatten();
+        let mut batches = stream::once(frame.execute_stream()).try_flatten().boxed();
+        let batches =
+            stream::poll_fn(move |context| with_room(|| batches.poll_next_unpin(context)));
         let batches = AssertUnwindSafe(batches).catch_unwind().map(|it| it.map_err(unwound)?);
         batches.map(move |batch| conform(&batch.map_err(failed)?, &schema)).boxed()
     }

@@ -15,6 +15,7 @@ mod engine;
 mod session;
 mod set_operations;
 mod settle;
+mod stack;
 mod statement;
 mod sum;
 mod tables;
@@ -22,6 +23,7 @@ mod using;
 
 pub use answer::Answer;
 pub use session::Session;
+pub use stack::STACK_BYTES;
 pub use statement::{Statement, is_complete, parse};
 
 use datafusion::error::DataFusionError;

@@ -1,5 +1,7 @@
 //! Runs statements, and remembers the transaction that is open between them.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -11,6 +13,7 @@ use futures::TryStreamExt;
 use ledgerline::{Error, Isolation, Lake, Result, Rows, Snapshot, Transaction, TransactionTable};
 
 use crate::engine::Engine;
+use crate::stack::with_room;
 use crate::statement::{Kind, check_transactions};
 use crate::tables::{Scope, Wanted};
 use crate::{Answer, Statement, edits, invalid, parse, unsupported};
@@ -85,7 +88,12 @@ impl Session {
     }
 
     /// Runs one statement. A write is made, or in a transaction staged, before this returns.
-    pub async fn run(&mut self, Statement { kind, wanted }: Statement) -> Result<Answer> {
+    pub async fn run(&mut self, statement: Statement) -> Result<Answer> {
+        let mut work = pin!(self.run_in_place(statement));
+        poll_fn(|context| with_room(|| work.as_mut().poll(context))).await
+    }
+
+    async fn run_in_place(&mut self, Statement { kind, wanted }: Statement) -> Result<Answer> {
         let before = self.begun;
         self.spoil();
         kind.check_place(matches!(self.scope, Scope::Transaction(_)))?;

@@ -11,6 +11,7 @@ use ledgerline_data::language::{Ledgerline, tidy};
 use crate::alter::Alter;
 use crate::change::Change;
 use crate::create::Create;
+use crate::stack::{MOST_CONNECTIVES, with_room};
 use crate::tables::Wanted;
 use crate::{invalid, refuse, unsupported};
 
@@ -37,6 +38,10 @@ pub(crate) enum Kind {
 
 /// Parses statements that are separated by semicolons.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    with_room(|| parse_all(text))
+}
+
+fn parse_all(text: &str) -> Result<Vec<Statement>> {
     let mut parser = Parser::new(&Ledgerline).try_with_sql(text).map_err(invalid)?;
     let mut statements = Vec::new();
     loop {
@@ -45,7 +50,10 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
             return Ok(statements);
         }
         let mut statement = parser.parse_statement().map_err(invalid)?;
-        tidy(&mut statement)?;
+        if tidy(&mut statement)? > MOST_CONNECTIVES {
+            let problem = format!("it has more than {MOST_CONNECTIVES} ANDs and ORs");
+            return Err(invalid(format!("{problem}: use IN, or join to the values")));
+        }
         if parser.peek_token() != Token::EOF {
             parser.expect_token(&Token::SemiColon).map_err(invalid)?;
         }

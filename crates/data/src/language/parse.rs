@@ -14,6 +14,8 @@ use super::{Ledgerline, session, unwound};
 use crate::{Shape, invalid};
 
 const DEEPEST: usize = 128;
+/// Each of these puts a plan one level deeper: set operations, tables and named subqueries.
+const MOST_RELATIONS: usize = 500;
 
 /// Parses and plans an expression over a table's columns, whose names are case-sensitive.
 pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
@@ -31,18 +33,23 @@ pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
     planned.map_err(|error| bad(error.strip_backtrace()))
 }
 
-/// Readies freshly parsed SQL for planning, or refuses it as too deep.
-pub fn tidy(sql: &mut impl VisitMut) -> Result<()> {
+/// Readies freshly parsed SQL for planning, or refuses it as too deep. Counts its ANDs and ORs.
+pub fn tidy(sql: &mut impl VisitMut) -> Result<usize> {
     let mut tidy = Tidy::default();
     let _ = sql.visit(&mut tidy);
-    if tidy.cut_off.is_empty() {
-        return Ok(());
-    }
+    let problem = if tidy.relations > MOST_RELATIONS {
+        format!("it has more than {MOST_RELATIONS} set operations, tables and named subqueries")
+    } else if !tidy.cut_off.is_empty() {
+        format!("it nests more than {DEEPEST} deep")
+    } else {
+        return Ok(tidy.connectives);
+    };
     // Even dropping it whole could overflow the stack.
-    while let Some(mut rest) = tidy.cut_off.pop() {
-        let _ = rest.visit(&mut tidy);
+    while !(tidy.cut_off.is_empty() && tidy.cut_off_queries.is_empty()) {
+        let _ = tidy.cut_off.pop().visit(&mut tidy);
+        let _ = tidy.cut_off_queries.pop().visit(&mut tidy);
     }
-    Err(invalid(format!("it nests more than {DEEPEST} deep")))
+    Err(invalid(problem))
 }
 
 /// Balances long runs of AND or of OR, and cuts off whatever is still too deep. Also marks numbers
@@ -50,11 +57,39 @@ pub fn tidy(sql: &mut impl VisitMut) -> Result<()> {
 #[derive(Default)]
 struct Tidy {
     depth: usize,
+    relations: usize,
+    connectives: usize,
     cut_off: Vec<ast::Expr>,
+    cut_off_queries: Vec<ast::SetExpr>,
 }
 
 impl VisitorMut for Tidy {
     type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        self.relations += query.with.as_ref().map_or(0, |with| with.cte_tables.len());
+        let mut unseen = vec![&*query.body];
+        while let Some(body) = unseen.pop() {
+            if let ast::SetExpr::SetOperation { left, right, .. } = body {
+                self.relations += 1;
+                unseen.extend([&**left, &**right]);
+            }
+        }
+        while self.relations > MOST_RELATIONS
+            && let ast::SetExpr::SetOperation { left, right, .. } = &mut *query.body
+        {
+            let [left, right] =
+                [left, right].map(|side| std::mem::replace(&mut **side, no_table()));
+            self.cut_off_queries.push(right);
+            *query.body = left;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, _: &mut ast::TableFactor) -> ControlFlow<()> {
+        self.relations += 1;
+        ControlFlow::Continue(())
+    }
 
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
         let take = |expr: &mut _| std::mem::replace(expr, ast::Expr::value(ast::Value::Null));
@@ -67,6 +102,7 @@ impl VisitorMut for Tidy {
         } = expr
         {
             let op = op.clone();
+            self.connectives += 1;
             *expr = balance(take(expr), &op);
         }
         ControlFlow::Continue(())
@@ -86,6 +122,10 @@ impl VisitorMut for Tidy {
         self.depth -= 1;
         ControlFlow::Continue(())
     }
+}
+
+fn no_table() -> ast::SetExpr {
+    ast::SetExpr::Table(Box::new(ast::Table { table_name: None, schema_name: None }))
 }
 
 /// The same terms in the same order, as a tree of the least height.
