@@ -2,13 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::io::Read;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline::arrow::array::StringArray;
 use ledgerline::{CompactOptions, Effort, VacuumOptions, Via};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_format::{Action, ClientId, LogId, Post, Request, RequestId, Write, codec, layout};
+use ledgerline_format::{
+    Action, ClientId, LogId, Post, Request, RequestId, Run, Write, codec, layout,
+};
+use ledgerline_log::Base;
 use tokio::time::sleep;
 
 use super::*;
@@ -132,6 +136,48 @@ async fn a_table_that_is_too_busy_for_cleanup_to_checkpoint_scrubs_itself() {
     assert_eq!(places(&world).await, [].into());
 }
 
+/// A table with a run that lists one removed file, and a trace of the removal.
+async fn with_a_removal(world: &World) -> Table {
+    let id = people(world).await.id();
+    let options = Options { checkpoint_every: u64::MAX, via: Via::Direct, ..Options::default() };
+    let options = Options { manifest_shape: ledgerline_manifest::Shape::TINY, ..options };
+    let lake = Lake::new(world.bucket.clone(), world.env.clone(), options);
+    let table = lake.table_by_id(id, "people");
+    table.append(emails(&[SECRET])).await.unwrap();
+    append_quickly(&table, 12).await;
+    checkpoint_after(&table, Duration::ZERO).await;
+    table.overwrite(emails(&[]), only(&format!("email = '{SECRET}'"))).await.unwrap();
+    table
+}
+
+/// Commits nothing after a pause, and then makes a checkpoint.
+async fn checkpoint_after(table: &Table, pause: Duration) -> Arc<Base> {
+    sleep(pause).await;
+    table.append(emails(&[])).await.unwrap();
+    let log = table.lake().logs().log(table.id());
+    let checkpoint = table.lake().writer().checkpoint(&log, &log.refresh().await.unwrap()).await;
+    log.base(Some(checkpoint.unwrap().unwrap())).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_table_lists_a_removed_file_for_twelve_hours() {
+    let table = with_a_removal(&World::new(8)).await;
+    for hours in [1, 3, 5, 7, 9, 11, 13] {
+        let base = checkpoint_after(&table, HOUR * hours.min(2)).await;
+        assert_eq!(base.manifest.runs.iter().any(Run::has_removals), hours < 12, "{hours} hours");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_table_hands_on_a_stretch_for_twelve_hours() {
+    let table = with_a_removal(&World::new(9)).await;
+    for hours in [1, 3, 5, 7, 9, 11, 13] {
+        let base = checkpoint_after(&table, HOUR * hours.min(2)).await;
+        let has_traces = base.stretch.as_ref().is_some_and(|stretch| !stretch.traces.is_empty());
+        assert_eq!(has_traces, hours < 12, "{hours} hours");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_maintainer_vacuums_an_idle_table_often_enough() {
     let world = World::new(3);
@@ -172,7 +218,20 @@ async fn nor_does_a_dropped_table() {
 
 #[tokio::test(start_paused = true)]
 async fn a_post_that_nobody_took_is_emptied_by_the_weekly_sweep() {
-    let world = World::new(6);
+    leave_posts(World::new(6), &AtomicU32::new(0), 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_a_post_that_a_wrong_node_dated_in_the_future() {
+    let (mut world, days_ahead) = (World::new(7), Arc::new(AtomicU32::new(0)));
+    let (env, lead) = (world.env.clone(), days_ahead.clone());
+    let store = Memory::new(Env::seeded(0, move || env.now() + DAY * lead.load(Relaxed)));
+    world.bucket = Faulty::new(Arc::new(store), world.env.clone(), Faults::default());
+    leave_posts(world, &days_ahead, 365).await;
+}
+
+/// Posts the secret while the store's clock is `by` days ahead, and waits for it to go.
+async fn leave_posts(world: World, days_ahead: &AtomicU32, by: u32) {
     let table = people(&world).await;
     let add = table.stage(emails(&[SECRET])).await.unwrap().files.into();
     let action = Action::Change(Arc::new(Change { add, ..Change::default() }));
@@ -181,9 +240,11 @@ async fn a_post_that_nobody_took_is_emptied_by_the_weekly_sweep() {
         vec![Request::Write(Write { id, action, basis: None, part: None, after: id.stamp })];
     let post = codec::encode(&Post { requests, ..Post::default() });
     let slots = [LogId::Lake, table.id().into()].map(|log| layout::inbox_slot(log, 3, 0));
+    days_ahead.store(by, Relaxed);
     for slot in &slots {
         world.bucket.put(slot, post.clone()).await.unwrap();
     }
+    days_ahead.store(0, Relaxed);
     wait_out(&table, 9, u32::MAX).await;
     assert_eq!(places(&world).await, [].into());
     for slot in &slots {

@@ -2,9 +2,13 @@
 //! `connection`s a session.
 #![allow(clippy::unwrap_used, clippy::panic)]
 
+use std::sync::Arc;
+
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use futures::TryStreamExt;
 use ledgerline::{Error, Lake, Options};
+use ledgerline_bucket::testing::{Fault, Faults, Faulty};
+use ledgerline_bucket::{Env, Memory};
 use ledgerline_sql::{Session, is_complete, parse};
 use sqllogictest::{AsyncDB, DBOutput, DefaultColumnType, Runner};
 
@@ -61,4 +65,27 @@ fn a_semicolon_in_a_string_or_a_comment_ends_nothing() {
 fn a_very_deep_statement_is_refused() {
     let sum = format!("SELECT 1{}", " + 1".repeat(50_000));
     assert!(parse(&sum).unwrap_err().to_string().contains("deep"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_script_that_times_out_invites_a_retry_only_if_it_has_saved_nothing() {
+    let env = Env::simulated(1, tokio::time::Instant::now());
+    let bucket = Faulty::new(Arc::new(Memory::new(env.clone())), env.clone(), Faults::default());
+    let lake = Lake::new(bucket.clone(), env, Options::default());
+    let run = async |script: &str| Session::new(lake.clone()).run_script(script).await.map(drop);
+    run("CREATE TABLE near (id BIGINT); CREATE TABLE far (id BIGINT)").await.unwrap();
+    let far = lake.table("far").await.unwrap().id().to_string();
+    bucket.script(move |_, key| key.contains(&far).then_some(Fault::Error));
+
+    let (write, fails) = ("INSERT INTO near VALUES (1)", "SELECT * FROM far");
+    for before in ["SELECT * FROM near".to_owned(), format!("BEGIN; {write}; ROLLBACK")] {
+        let result = run(&format!("{before}; {fails}")).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{before}: {result:?}");
+    }
+    let result = run(&format!("BEGIN; {write}; {fails}; COMMIT")).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    for before in [write.to_owned(), format!("BEGIN; {write}; COMMIT")] {
+        let result = run(&format!("{before}; {fails}")).await;
+        assert!(matches!(result, Err(Error::Indeterminate(_))), "{before}: {result:?}");
+    }
 }
