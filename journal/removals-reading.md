@@ -59,3 +59,18 @@ All stay, since each answers a different shortage.
   1.3, 1.4 and 0.9 s on three seeds. Without the budget it was 36, 23 and 19 s, and commits timed out. With no limit on the store it changed nothing.
 - **A full lobby** is for a reader short of CPU, which simulated time cannot show. [Measured earlier](crowds.md#a-lobby), it took a read from 45 requests to 35, and the median wait after a freeze from 1.9 s to 0.23.
 - **Thrift** is for a relay short of CPU, which has no readers to fill a lobby. [It took](relay-overload.md#keeping-its-rate) a relay from 579 commits a second to 788, but together with another change, so its own share is not known.
+
+## All of it together
+
+Milliseconds and gets, before and after. Only the uneven table's readers lose.
+
+| Table | A cold read | A read every 3 s | A first commit | Following, from cold |
+|---|---|---|---|---|
+| busy | 180, 32 → 184, 30 | 160, 29 → 158, 27 | 240, 21 → 228, 19 | 114, 53 → 113, 53 |
+| uneven | 116, 32 → 134, 26 | 78, 23 → 106, 24 | 227, 25 → 224, 19 | 112, 45 → 112, 45 |
+| slow | 113, 39 → 110, 36 | 66, 11 → 64, 11 | 236, 42 → 232, 39 | 108, 44 → 108, 45 |
+| idle | 80, 25 → 77, 14 | 80, 24 → 76, 14 | 244, 37 → 240, 33 | 116, 70 → 116, 70 |
+| young | 86, 31 → 85, 28 | 46, 6 → 45, 6 | 235, 41 → 234, 39 | 82, 13 → 82, 13 |
+
+The tests of summaries, and of a reader that the log outruns, ran on 100 seeds each way. One failed once before, and none after.
+A mutant in which only cleanup left the summary passed 100 seeds of the simulation, probably because the last checkpoint's hint erases it too. One in which neither does fails on two of the first eight.
