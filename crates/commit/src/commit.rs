@@ -163,10 +163,7 @@ impl Writer {
         read: impl Future<Output = Result<T>>,
     ) -> Result<Result<T, Refusal>> {
         self.objects().prepare_to_stamp().await?;
-        // Only its stamp keeps its outcome in the log, so a slow clock must not make it look old.
-        let logged = self.logs().log(log).recent(Duration::from_hours(1)).await?.state.time;
-        let stamp = self.objects().now().max(logged);
-        let id = CommitId::of_record(log, self.0.clients.begin_at(stamp, self.objects()));
+        let id = CommitId::of_record(log, self.0.clients.begin(self.objects()));
         let (write, delivery) = (
             Write { id: id.request, action, basis: None, part: None, after: Time::default() },
             Delivery::default(),

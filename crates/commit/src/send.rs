@@ -17,7 +17,7 @@ use std::time::Duration;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
     Action, ClientId, CommitId, CommitKind, Ending, Error, LogId, Naming, Operation, Refusal,
-    Request, RequestId, Result, Time, Transaction, Write,
+    Request, RequestId, Result, Transaction, Write,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -122,10 +122,7 @@ pub(crate) struct Clients {
 
 impl Clients {
     pub fn begin(&self, objects: &Objects) -> RequestId {
-        self.begin_at(objects.now(), objects)
-    }
-
-    pub fn begin_at(&self, stamp: Time, objects: &Objects) -> RequestId {
+        let stamp = objects.request_stamp();
         match self.free.lock().pop() {
             Some(last) if last.stamp <= stamp => {
                 RequestId { stamp, client: last.client, sequence: last.sequence + 1 }

@@ -232,7 +232,7 @@ impl Relays {
     }
 
     /// Whether a relay can reach the bucket, unless it is silent.
-    async fn ask_health(&self, relay: &Member) -> Option<bool> {
+    pub(super) async fn ask_health(&self, relay: &Member) -> Option<bool> {
         Some(timeout(BUCKET_TIMEOUT, self.network.health(relay)).await.ok()??.is_up)
     }
 

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use ledgerline_commit::{Delivery, Options, Route, Writer};
 use ledgerline_format::{Answer, Error, Request, Result, Transaction, Write, codec};
 use ledgerline_log::Logs;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::intake::Intake;
 use super::pacer::Pacer;
@@ -82,14 +82,15 @@ impl Relay {
             || self.is_listed.load(Relaxed) && self.relays.reaches_bucket(PROBE_TIMEOUT).await
     }
 
-    /// Keeps itself on the roster and dead peers off it. Returns only if it cannot start, as with
-    /// wrong credentials. Once it has started it outlasts any trouble, which may well pass.
+    /// Keeps itself on the roster and dead peers off it. Returns if it cannot start, as with
+    /// wrong credentials, or if another relay has its address. It outlasts any other trouble.
     pub async fn run(&self) -> Error {
         let mut silent = BTreeMap::new();
         loop {
             match self.heartbeat(&mut silent).await {
                 Ok(()) => {}
                 Err(Error::Unavailable(why)) => tracing::warn!(why, "the bucket is out of reach"),
+                Err(error @ Error::AlreadyExists(_)) => return error,
                 Err(error) if !self.is_listed.load(Relaxed) => return error,
                 Err(error) => tracing::error!(%error, "the relay cannot use the bucket"),
             }
@@ -101,7 +102,18 @@ impl Relay {
         let objects = self.writer.objects();
         objects.prepare_to_write().await?;
         let listed = self.relays.read_roster().await?;
-        // An entry with this address and another key is that of an earlier start.
+        // An entry with this address and another key is that of an earlier start, unless it answers.
+        let address = &self.me.address;
+        for other in listed.relays.iter().filter(|it| it.address == *address && **it != self.me) {
+            if timeout(PROBE_TIMEOUT * 2, self.relays.ask_health(other))
+                .await
+                .is_ok_and(|it| it.is_some())
+            {
+                let why =
+                    format!("another relay is running at {address}: give each its own address");
+                return Err(Error::AlreadyExists(why));
+            }
+        }
         let is_kept = |peer: &&Member| {
             peer.address != self.me.address
                 && silent.get(peer).is_none_or(|at| at.elapsed() < STRIKE_AFTER)

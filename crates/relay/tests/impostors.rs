@@ -17,7 +17,7 @@ use ledgerline_bucket::{Env, Memory};
 use ledgerline_commit::Options;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Answer, Error, Mark, TableId};
-use ledgerline_relay::http::{Args, Http};
+use ledgerline_relay::http::{Args, Http, serve};
 use ledgerline_relay::{Health, Network, Via, roster};
 use ledgerline_serve::{Listen, Server};
 use parking_lot::Mutex;
@@ -225,4 +225,14 @@ async fn what_is_overheard_commits_nothing_new() {
     let args = Args { listen: Listen::loopback(), advertise: None };
     let other = start_with(relay.memory.clone(), args).await;
     assert_eq!(heard[0].clone().send_to(&other.member.address).await.0, StatusCode::UNAUTHORIZED);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_does_not_take_the_address_of_one_that_lives() {
+    let first = start().await;
+    let args = Args { listen: Listen::loopback(), advertise: Some(first.member.address.clone()) };
+    let second = serve(objects(first.memory.clone()), args, std::future::pending());
+    let ended = tokio::time::timeout(Duration::from_secs(20), second).await.unwrap();
+    assert!(matches!(ended, Err(Error::AlreadyExists(_))), "{ended:?}");
+    assert_eq!(roster(&objects(first.memory.clone())).await.unwrap(), [first.member]);
 }

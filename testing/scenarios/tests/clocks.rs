@@ -107,3 +107,14 @@ async fn a_claim_is_remembered_though_every_date_that_its_writer_reads_is_a_year
     let Err(Error::CommitUnknown(id)) = result else { panic!("{result:?}") };
     assert!(other.writer.resolve(id).await.unwrap().is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_writer_that_is_told_last_years_date_can_still_resolve_its_commits() {
+    let world = World::new(Profile::S3, 1);
+    let table = world.process(Via::Direct).create("t").await;
+    world.start_relay("a").await;
+    let writer = world.process(Via::Relay);
+    writer.bucket.script(|_, _| Some(Fault::Misdated(-365 * 86_400)));
+    let saved = writer.append(&[table]).await.unwrap();
+    assert!(saved.marks[0].time.since(saved.id.request.stamp) <= CLOSE);
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Profile, Verb};
-use ledgerline_format::TableId;
+use ledgerline_format::{Floor, TableId, codec, layout};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
 use ledgerline_scenarios::{Process, World};
@@ -95,4 +95,18 @@ async fn a_snapshot_of_tables_that_have_not_moved_reads_each_once() {
     reader.logs.snapshot(None, None).await.unwrap();
     // Two positions and the floor, of each table and of the lake.
     assert_eq!(reader.bucket.take_counts().gets, 4 * 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_is_not_refused_because_a_name_once_stood_for_a_purged_table() {
+    let world = World::new(Profile::S3, 1);
+    let (owner, reader) = (world.process(Via::Direct), world.process(Via::Direct));
+    let (old, names) = (create(&owner, 2).await[0], ["t000".to_owned(), "t001".to_owned()]);
+    reader.logs.lake().refresh().await.unwrap();
+    owner.writer.drop_table("t000").await.unwrap();
+    let new = owner.create("t000").await;
+    let floor = layout::floor(old.into(), 0);
+    owner.logs.objects().create(&floor, codec::encode(&Floor::Gone)).await.unwrap();
+
+    assert_eq!(reader.logs.snapshot(Some(&names), None).await.unwrap()["t000"].table, new);
 }

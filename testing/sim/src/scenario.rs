@@ -49,8 +49,12 @@ pub async fn play(world: &Arc<World>) {
     nemesis::unleash(world);
     let plan = &world.plan;
     // Now and then two relays believe that they have the same address.
-    let addresses = (0..plan.relays).map(|at| if world.dice.chance(0.1) { 0 } else { at });
-    let relays: Vec<_> = addresses.map(|at| spawn_local(keep_relay(world.clone(), at))).collect();
+    let address = |at| if world.dice.chance(0.1) { 0 } else { at };
+    let addresses = Vec::from_iter((0..plan.relays).map(address));
+    let relays = Vec::from_iter(addresses.iter().map(|&at| {
+        let is_shared = addresses.iter().filter(|other| **other == at).count() > 1;
+        spawn_local(keep_relay(world.clone(), at, is_shared))
+    }));
     let clients = (plan.writers.iter())
         .map(|&(via, callers)| (Role::Writer(via), Job::Write { callers }))
         .chain(plan.mergers.iter().map(|&via| (Role::Writer(via), Job::Merge)))
@@ -157,7 +161,7 @@ async fn insist<F: Future<Output = Result<()>>>(client: &Client, work: impl Fn()
     }
 }
 
-async fn keep_relay(world: Arc<World>, address: u64) {
+async fn keep_relay(world: Arc<World>, address: u64, is_shared: bool) {
     loop {
         let process = Process::start(&world, Role::Relay(address));
         let relay = process.open_relay(address);
@@ -166,7 +170,9 @@ async fn keep_relay(world: Arc<World>, address: u64) {
             biased;
             () = process.crashed.cancelled() => {}
             error = relay.run() => {
-                if process.has_served.load(Relaxed) {
+                // Only a relay that shares its address may make way for the other.
+                let makes_way = is_shared && matches!(error, Error::AlreadyExists(_));
+                if process.has_served.load(Relaxed) && !makes_way {
                     world.violate(Checker::Progress, format!("a relay was ended by {error}"));
                 }
                 process.stop();

@@ -124,6 +124,16 @@ impl Objects {
         self.clock.lock().map_or(wall, |clock| clock.now_or_later().max(wall))
     }
 
+    /// The stamp for a request. If neither clock can be believed, it is the later: a log refuses a
+    /// request from the future, but would take one from the past for one that it has forgotten.
+    pub fn request_stamp(&self) -> Time {
+        if self.has_rift() { self.now_or_later() } else { self.now() }
+    }
+
+    fn has_rift(&self) -> bool {
+        self.clock.lock().is_some_and(|clock| clock.rift().is_some())
+    }
+
     /// If `time` is well ahead, the next write first reads the store's clock again.
     pub fn hear_of(&self, time: Time) {
         if let Some(clock) = &mut *self.clock.lock() {
@@ -145,8 +155,7 @@ impl Objects {
     /// The same, with this and all later stamps after `earlier`, which a faster clock may have read.
     pub fn unique_name_after(&self, earlier: Time) -> FileName {
         // A stamp that was far ahead would hold all later ones there.
-        let is_unknown = self.clock.lock().is_some_and(|clock| clock.rift().is_some());
-        let now = if is_unknown { self.now_or_earlier() } else { self.now() };
+        let now = if self.has_rift() { self.now_or_earlier() } else { self.now() };
         let mut last = self.last_stamp.lock();
         *last = now.max(earlier.max(*last).next());
         FileName { stamp: *last, origin: self.env.random(), number: 0 }

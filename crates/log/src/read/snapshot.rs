@@ -157,7 +157,11 @@ impl<'a> Snapshot<'a> {
         });
         let reads = stream::iter(Vec::from_iter(known)).map(|(table, known)| async move {
             let (log, last) = (self.logs.log(table), self.heads.get(&table));
-            let head = self.read_table(&log, last).await.map_err(purged)?;
+            let head = self.read_table(&log, last).await.map_err(|error| match self.naming {
+                // A table that is gone only shows that the guess was out of date.
+                Naming::ByGuess => error,
+                Naming::ByLake(_) => purged(error),
+            })?;
             let known = known.as_ref().map(|known| &known.state);
             let reading = Reading::of_table(log.id, known, &head.state, &head.tail);
             Ok(((table, (head, Instant::now())), reading))
