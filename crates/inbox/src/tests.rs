@@ -209,3 +209,21 @@ async fn a_resignation_outlasts_a_late_copy_of_the_board_before_it() {
     assert_eq!(station.stored_board().await.polled_lanes, 0);
     assert!(station.is_idle());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_forgets_old_verdicts() {
+    let mut station = station().await;
+    for position in 1..=1000 {
+        let txn = station.new_txn();
+        let mut reply = station.ask_after_abort(txn);
+        let answers = vec![(Question::Outcome(txn.request, Some(0)), Answer::Aborted(0))];
+        let (time, polled_lanes) = (station.writer.objects().now(), NARROWEST);
+        let board = Board { position, number: 1, time, polled_lanes, answers, ..Board::default() };
+        station.board_was_read(Instant::now(), Ok(Some(board)));
+        station.step();
+        assert!(reply.take().is_some() && station.is_following());
+        sleep(Duration::from_secs(1)).await;
+    }
+    let kept = format!("{:?}", station.committer.machine()).matches("Verdict {").count();
+    assert!(kept <= 20, "{kept} verdicts");
+}

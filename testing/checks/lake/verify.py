@@ -329,7 +329,8 @@ def sound(history):
         allowed = PASSING_ERRORS | {"ExpiredError"}
         allowed |= {"NotFoundError"} if event["what"] in ("read", "unpin") else set()
         allowed |= {"ConflictError"} if event["what"] in ("namedstream", "zombie") else set()
-        allowed |= {"IndeterminateError"} if event["what"] in UNPINNERS else set()
+        is_unpin = event["what"] in UNPINNERS and "unpin it again" in event.get("message", "")
+        allowed |= {"IndeterminateError"} if is_unpin else set()
         allowed |= {"InvalidInputError"} if history.shut_out(event, event["began"]) else set()
         if event["what"] == "finish" or event["error"] not in allowed:
             yield str(event)

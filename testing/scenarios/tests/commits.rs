@@ -91,6 +91,13 @@ async fn a_quiet_writer_pays_one_put_and_an_idle_one_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_writer_that_cannot_reach_the_relay_is_not_starved_by_it() {
+    // While the relay is still warming up, the writer may win every position for itself.
+    commit_beside_a_relay(Duration::ZERO).await;
+    assert!(commit_beside_a_relay(Duration::from_secs(2)).await > 0);
+}
+
+/// Makes ten commits, so long after a crowd has begun. Returns how many posts the relay took.
+async fn commit_beside_a_relay(head_start: Duration) -> u64 {
     let world = World::new(Profile::S3, 4);
     let table = world.process(Via::Direct).create("t").await;
     let relay = world.start_relay("a").await;
@@ -98,14 +105,14 @@ async fn a_writer_that_cannot_reach_the_relay_is_not_starved_by_it() {
         .map(|_| world.process(Via::Relay))
         .map(|me| tokio::spawn(async move { while me.append(&[table]).await.is_ok() {} }));
     let _crowd: Vec<_> = crowd.collect();
-    sleep(Duration::from_secs(2)).await;
+    sleep(head_start).await;
     let loner = world.process(Via::Inbox);
     for _ in 0..10 {
         let began = Instant::now();
         loner.append(&[table]).await.unwrap();
         assert!(began.elapsed() < Duration::from_secs(3));
     }
-    assert!(relay.router().inbox().stats().taken.load(Relaxed) > 0);
+    relay.router().inbox().stats().taken.load(Relaxed)
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,6 +18,8 @@ pub struct History {
     pub banks: Vec<TableId>,
     /// Those that come and go.
     pub scratch: Vec<TableId>,
+    /// When the last cleanup began, which meets no fault and no rival.
+    pub last_cleanup: Time,
     pub writes: Vec<Write>,
     pub namings: Vec<Naming>,
     /// The write that is to bring each reserved table its first rows and its name.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use ledgerline_commit::Writer;
 use ledgerline_format::{Error, Result};
@@ -97,13 +98,14 @@ pub async fn play(world: &Arc<World>) {
 /// Lets every old version expire, cleans up, and looks at what is left.
 async fn erase(world: &Arc<World>) {
     let cleaner = Client::new(&Process::start(world, Role::Cleaner));
-    // A cleaner whose clock is slow is late by as much, on purpose.
-    cleaner.process.correct_clock();
     let options = ledgerline_cleanup::Options { dry_run: false, full: true };
+    world.history().last_cleanup = world.now();
     // The lake log is checkpointed by one run, and trimmed by a later one.
     for _ in 0..2 {
-        sleep(ERASURE_PAUSE).await;
-        insist(&cleaner, || cleaner.clean_lake(options)).await;
+        // A cleaner whose clock is slow is late by as much, and no more.
+        sleep(ERASURE_PAUSE + world.plan.hazards.skew).await;
+        let vacuum = || ledgerline_cleanup::vacuum_lake(&cleaner.writer, options, |_, _| {});
+        insist(&cleaner, || vacuum().map_ok(drop)).await;
     }
     cleaner.process.stop();
     erased(world, &cleaner.banks()).await;

@@ -83,6 +83,7 @@ async fn a_load_names_nothing_that_cleanup_takes_within_a_day() {
         let readable = mirror.history.iter().filter(|snapshot| snapshot.list_key.is_some());
         let days = Vec::from_iter(readable.map(|snapshot| snapshot.day).dedup());
         assert_eq!(days, [mirror.day - 1, mirror.day]);
+        assert_eq!(mirror.history.len(), 5);
     }
 }
 

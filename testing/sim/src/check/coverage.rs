@@ -60,7 +60,7 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
             } else {
                 "cleanup: trimmed a position of a table"
             };
-            world.add(log, u64::from(life.deleted.is_some()));
+            world.add(log, u64::from(life.deleted.is_some_and(|at| at < history.last_cleanup)));
         }
     }
 }

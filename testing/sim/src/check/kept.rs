@@ -24,6 +24,27 @@ impl Evidence<'_> {
         Some(next.or(self.truth.dropped(table))? + retention - CLOCK_ERROR)
     }
 
+    /// The definitions that were in force at some time from a version until `time`.
+    fn in_force(&self, table: TableId, version: Version, time: Time) -> Vec<&Definition> {
+        let is_later = |it: &&Commit| {
+            it.change.definition.is_some()
+                && it.mark.version > version
+                && it.mark.time > time + CLOCK_ERROR
+        };
+        let later = self.truth.commits_of(table).iter().filter(is_later).count();
+        let mut definitions = self.truth.definitions(table, version);
+        definitions.truncate(definitions.len() - later);
+        definitions
+    }
+
+    /// Whether a version could expire by `time`, under a retention that had been set by then.
+    fn is_due(&self, table: TableId, version: Version, time: Time) -> bool {
+        let next = self.truth.commit(table, version + 1).map(|next| next.mark.time);
+        let Some(since) = next.or(self.truth.dropped(table)) else { return false };
+        let definitions = self.in_force(table, version + 1, time);
+        definitions.iter().any(|it| since + it.retention - CLOCK_ERROR <= time)
+    }
+
     /// Whether a table was dropped, and its retention was over, by `time`.
     pub(super) fn may_purge(&self, table: TableId, time: Time) -> bool {
         let drop = self.truth.dropped(table).and(self.truth.commits_of(table).last());
@@ -112,7 +133,7 @@ pub fn files(evidence: &Evidence, past: &Past) -> Finding {
                 };
                 let is_fenced =
                     fences.iter().any(|&(at, oldest)| at <= deleted && oldest > version);
-                let is_due = evidence.may_expire(table, version).is_some_and(|due| due <= deleted);
+                let is_due = evidence.is_due(table, version, deleted);
                 let pin = evidence.pins_on((table, version), deleted).next();
                 require!(
                     (is_fenced || is_dropped) && is_due && pin.is_none(),
@@ -124,7 +145,8 @@ pub fn files(evidence: &Evidence, past: &Past) -> Finding {
     }
     for (table, key, began) in &history.uploads {
         let Some(deleted) = past.lives.get(key).and_then(|life| life.deleted) else { continue };
-        let grace = truth.definitions(*table, 0).iter().map(|definition| definition.grace).min();
+        let grace =
+            evidence.in_force(*table, 0, deleted).iter().map(|definition| definition.grace).min();
         require!(
             committed.contains(key.as_str())
                 || sets.contains(key)
@@ -144,7 +166,7 @@ pub fn versions(evidence: &Evidence) -> Finding {
             let Some(version) = evidence.oldest_fit(read, table) else { continue };
             let mut pins = evidence.pins_on((table, version), read.ended_at);
             let is_pinned = pins.any(|pin| pin.made < read.began);
-            let is_due = evidence.may_expire(table, version).is_some_and(|at| at <= read.ended_at);
+            let is_due = evidence.is_due(table, version, read.ended_at);
             require!(
                 !(is_pinned && read.target == Target::Version(version))
                     && (is_due || matches!(error, Error::NotFound(_))),

@@ -63,6 +63,7 @@ pub fn names(evidence: &Evidence, past: &Past) -> Finding {
                 meanings.iter().any(|names| names.len() < asked) || tables.any(may_be_purged)
             }
             Err(Error::Expired(_)) if *target != Target::Latest => tables.any(may_have_expired),
+            Err(Error::Expired(why)) if why.contains("was dropped") => tables.any(may_be_purged),
             Err(_) => true,
         };
         require!(is_right, "read {number} found {:x?}, and not one of {meanings:x?}", read.found);

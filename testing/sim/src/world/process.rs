@@ -136,10 +136,6 @@ impl Process {
         }
     }
 
-    pub fn correct_clock(&self) {
-        self.skew.store(0, Relaxed);
-    }
-
     /// Sets its wall clock to a new wrong time.
     pub fn set_clock(&self) {
         let most = self.world.plan.hazards.skew.as_micros() as u64;
