@@ -31,15 +31,15 @@ const REPLAYS_AT_ONCE: usize = 2;
 impl Writer {
     /// Fails unless what a transaction read of each table still holds. It then all held at once, just
     /// before this call, so a transaction that writes nothing is serializable with no record.
-    pub async fn confirm_reads(&self, mut edits: Vec<Edit>) -> Result<()> {
-        let confirm = async |edit: &mut Edit| {
+    pub async fn validate_reads(&self, mut edits: Vec<Edit>) -> Result<()> {
+        let validate = async |edit: &mut Edit| {
             let head = self.logs().settled(&self.logs().log(edit.table)).await?;
             if !head.state.table.exists() {
                 return Err(explain(&edit.name, Refusal::NoTable));
             }
             self.catch_up_to(&head, edit).await
         };
-        try_join_all(edits.iter_mut().map(confirm)).await.map(drop)
+        try_join_all(edits.iter_mut().map(validate)).await.map(drop)
     }
 
     /// Checks an edit against the commits since its basis, and moves its basis up to the head.

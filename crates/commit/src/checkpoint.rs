@@ -15,7 +15,7 @@ use ledgerline_log::{Base, Head, Log};
 use crate::Writer;
 
 impl Writer {
-    /// Checkpoints a log at `head`, which must come from [`Log::refresh`].
+    /// Checkpoints a log at `head`, which must be confirmed, with no verdict that the log has not noted.
     ///
     /// Returns None if another checkpoint came first, or there was nothing new to cover.
     pub async fn checkpoint(&self, log: &Log, head: &Head) -> Result<Option<Checkpoint>> {

@@ -19,7 +19,7 @@ use crate::{Delivery, Writer};
 const MOST_TABLES: usize = 100;
 /// A table's other writers wait while a commit's list of files is stored, and this much takes 0.5 s.
 const MOST_LISTED_BYTES: usize = 40 << 20;
-/// A commit that is saved does not wait longer for its label.
+/// A saved change of names waits this long for its *labels*, which speed up finding a table by name.
 const LABEL_WITHIN: Duration = Duration::from_secs(2);
 
 /// What a commit does to one table.
@@ -148,7 +148,7 @@ impl Writer {
         Ok(outcome)
     }
 
-    /// Appends a claim, a pin's name or an edit of a namespace, with the outcomes of a commit:
+    /// Appends a named writer's epoch, a pin's name or an edit of a namespace, with the outcomes of a commit:
     /// after any error but `CommitUnknown` it is not saved, and never will be.
     pub async fn commit_record(&self, log: LogId, action: Action) -> Result<Result<(), Refusal>> {
         self.commit_record_then(log, action, async { Ok(()) }).await
@@ -193,9 +193,9 @@ impl Writer {
         let deadline = Instant::now() + self.options().timeout;
         // Checking a large set of rows or keys for conflicts would hold up the committer. So the
         // writer checks against the commits so far, and leaves it only those that come meanwhile.
-        let mut is_behind = edits.iter().any(Edit::has_large_sets);
+        let mut must_catch_up = edits.iter().any(Edit::has_large_sets);
         loop {
-            if is_behind {
+            if must_catch_up {
                 try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
             }
             let (id, ending) = self.send(&edits, naming.clone(), deadline).await?;
@@ -205,7 +205,7 @@ impl Writer {
                     self.move_label(naming.as_ref()).await;
                     return Ok(Saved { id, marks, replayed: false });
                 }
-                Ending::Refused(_, Refusal::Behind) => is_behind = true,
+                Ending::Refused(_, Refusal::Behind) => must_catch_up = true,
                 Ending::Refused(index, refusal) => {
                     return self.refused(&edits, index, refusal).await;
                 }

@@ -11,9 +11,11 @@
 //!                 machine.rs
 //! ```
 //!
-//! Safety rests on the two ends alone. Start with [`machine`], which opens with the invariants and
-//! says why a commit is neither lost nor doubled. Then read `send.rs`, for what the caller is told.
-//! Everything between them may be wrong at no cost but time.
+//! Start with [`machine`], which opens with the invariants and says why a commit is neither lost nor
+//! doubled. Then read `send.rs`, for what the caller is told. The layers between them choose only
+//! where and when, and each states the one or two duties that it has to safety.
+//!
+//! `docs/glossary.md` has the words. R1, R2 and so on are the rules in `docs/format.md`.
 
 #![warn(clippy::disallowed_methods)]
 
@@ -36,5 +38,5 @@ pub use committer::{Committer, Orders, Setback, Stance, Tactics, write_time};
 pub use machine::Notice;
 pub use route::{Delivery, Local, Route};
 pub use transaction::COORDINATION_TIMEOUT;
-pub use worker::{Reply, Waiter, Worker, Workers};
+pub use worker::{Reply, Waiter, Worker};
 pub use writer::{Options, Stats, Writer};

@@ -5,7 +5,7 @@ use ledgerline_format::{Action, Record};
 /// A segment takes no more ordinary requests once it names this many files or requests.
 const FULL: usize = 8192;
 
-/// What a segment holds so far. It may have one giant commit, which leaves the room for others as it was.
+/// What a segment holds so far. Beside its ordinary records it may have one giant commit.
 #[derive(Default)]
 pub(crate) struct Load {
     weight: usize,
@@ -18,12 +18,14 @@ impl Load {
         if is_giant(record) {
             return !std::mem::replace(&mut self.has_giant, true);
         }
-        let has_room = self.weight < FULL;
+        if self.weight >= FULL {
+            return false;
+        }
         self.weight += match record {
             Record::Accepted { action: Action::Change(change), .. } => 1 + change.listed(),
             _ => 1,
         };
-        has_room
+        true
     }
 }
 

@@ -9,8 +9,13 @@
 //!
 //! # Invariants
 //!
+//! Cleanup *trims* a log: it publishes a *floor*, which is a position with a checkpoint of the state
+//! there, and only then deletes the segments up to it. It never trims the last segment. Floors are
+//! numbered objects that only rise, so "the floor" is the last of them.
+//!
 //! The machine has two views of the log. The *tip* is the furthest that it has read or written, and
-//! may be false. The *confirmed head* is known to be part of the one true log.
+//! may be false. The *confirmed head* is known to be part of the one true log, which consists of the
+//! first segment ever written at each position.
 //!
 //! 1. **A segment is built on the tip, and names it as its parent.** Each of its records is decided
 //!    by [`admit`] against the state that all earlier records give.
@@ -19,12 +24,14 @@
 //! 3. **Answers come from the confirmed head alone,** by [`State::answer`], and never from the result
 //!    of a put. It makes no difference which committer wrote the record.
 //! 4. **A tip is confirmed by a read of the floor that began after the tip was seen,** if that floor
-//!    is below it. Cleanup *trims* a log by publishing a floor and only then deleting the segments up
-//!    to it, so a position above the floor has never been emptied, and holds the first segment ever
-//!    written there. By 1, that segment's ancestors are true as well.
+//!    is below it. A position above the floor has never been emptied, so its segment is true. So is
+//!    its parent: a false segment lies at a trimmed position, the position after that was filled
+//!    before the trim, and so whatever is built on a false segment is false too. Readers confirm
+//!    their heads in this same way, and the machine adopts those of its own process.
 //! 5. **Or by a hold.** A segment may ask to *hold* the next position. If another process takes that
-//!    position, cleanup leaves it filled ([`State::kept`]). So if the holder's segment is confirmed,
-//!    and its first claim of the next position succeeds, it is the first to have written there.
+//!    position, cleanup leaves it filled until the holder has written again ([`State::kept`]). So if
+//!    the holder's segment is confirmed, and its first claim of the next position succeeds, it is
+//!    the first to have written there. This needs each process to have one machine for each log.
 //!
 //! # Why a commit is neither lost nor doubled
 //!
@@ -37,11 +44,12 @@
 //! did, and if that has the request it gets no second record (2), only its first answer (3).
 //!
 //! **The log is trimmed** during such a pause, so that the put finds the position empty again, and
-//! succeeds. Nobody will ever read that segment, since readers begin at the floor. The floor read
-//! then shows the position to be covered, so nothing is answered from it (4). The machine drops its
-//! tip and starts again from the floor's checkpoint, which has the state of 2. There the request is
+//! succeeds. The floor read then shows the position to be trimmed, so nothing is answered from that
+//! segment, by this committer or by any other that comes across it (4). The machine drops its tip
+//! and starts again from the floor's checkpoint, which has the state of 2. There the request is
 //! admitted if it never got in, and gets its first answer if it did. If it is too old to be
 //! remembered, the answer is [`Answer::Forgotten`], and its writer searches the table's history.
+//! A holder skips the floor read, but cannot meet this case: its position is still filled (5).
 //!
 //! # Transactions
 //!
@@ -88,7 +96,7 @@ pub enum Event {
     WasRead(Option<Box<Head>>),
     /// [`Action::Put`] found the position empty, or holding this very segment.
     Won,
-    /// [`Action::Put`] found another segment there. None if it could not be decoded.
+    /// [`Action::Put`] lost the race to this other segment. None if that could not be decoded.
     Lost(Option<Segment>),
     /// [`Action::Put`] failed. It may have landed, and may still land.
     PutFailed,
@@ -130,7 +138,7 @@ pub enum Start {
     Above(Floors),
 }
 
-/// What may be chosen freely about a segment. No choice can break an invariant.
+/// What the tactics choose about a segment. Given a new id, no choice can break an invariant.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     /// The segment's id, which must be new.
@@ -147,7 +155,8 @@ pub struct Plan {
     pub notice: Notice,
 }
 
-/// What a segment tells other writers of the log's inbox. The committer only carries it.
+/// What a segment tells other writers on behalf of a route: see the `inbox` crate. The committer
+/// only carries it.
 #[derive(Clone, Debug, Default)]
 pub struct Notice {
     /// See [`Segment::polled_lanes`].
@@ -158,7 +167,7 @@ pub struct Notice {
 
 /// The one read or claim that may be under way.
 #[derive(Clone, Debug)]
-enum Move {
+enum InFlight {
     Reading,
     Claiming {
         /// The tip, should the claim succeed.
@@ -171,14 +180,14 @@ enum Move {
 /// One committer's knowledge of one log, and the requests that wait for it.
 #[derive(Debug, Default)]
 pub struct Machine {
-    /// The random id of this process, by which the log keeps track of holds.
+    /// The random id by which the log keeps track of holds. No other machine of this log has it now.
     process: u64,
     /// None until the log is opened.
     tip: Option<Head>,
     confirmed: Option<Arc<Head>>,
     /// The former tips whose floor reads are under way, by the ids of their segments.
     confirming: BTreeMap<u64, Head>,
-    moving: Option<Move>,
+    in_flight: Option<InFlight>,
     /// The id of the last segment that it won.
     won: Option<u64>,
     /// The same, if that segment holds the next position and no claim of it has been made.
@@ -211,7 +220,7 @@ impl Machine {
             Event::WasRead(head) => self.was_read(head),
             Event::Won => self.win(),
             Event::Lost(winner) => self.lose(winner),
-            Event::PutFailed => drop(self.end_move()),
+            Event::PutFailed => drop(self.take_in_flight()),
             Event::FloorsRead(segment, floors) => self.floors_read(segment, floors),
         }
     }
@@ -238,7 +247,7 @@ impl Machine {
 
     /// Whether a read or a claim is under way.
     pub fn is_moving(&self) -> bool {
-        self.moving.is_some()
+        self.in_flight.is_some()
     }
 
     /// The tip's parts whose verdicts it does not know, each with the time of its segment.
@@ -260,7 +269,7 @@ impl Machine {
             self.learn(verdict.clone());
         }
         // Looking for answers takes a pass over all requests. A write nearly never has one when it
-        // comes, so it can wait for the pass that follows every move.
+        // comes, so it can wait for the pass that follows every read or claim.
         self.has_news |= !self.is_moving() || !matches!(*request, Request::Write(_));
         self.requests.insert(number, request);
     }
@@ -292,19 +301,19 @@ impl Machine {
     }
 
     fn start_read(&mut self, start: Start) {
-        self.moving = Some(Move::Reading);
+        self.in_flight = Some(InFlight::Reading);
         self.actions.push_back(Action::Read(start));
     }
 
     fn was_read(&mut self, head: Option<Box<Head>>) {
-        if let (Some(Move::Reading), Some(head)) = (self.end_move(), head) {
+        if let (Some(InFlight::Reading), Some(head)) = (self.take_in_flight(), head) {
             self.tip = Some(*head);
         }
     }
 
-    fn end_move(&mut self) -> Option<Move> {
+    fn take_in_flight(&mut self) -> Option<InFlight> {
         self.has_news = true;
-        self.moving.take()
+        self.in_flight.take()
     }
 
     // Claiming (invariants 1 and 2).
@@ -315,8 +324,8 @@ impl Machine {
             return self.actions.push_back(Action::Fail(error));
         }
         let mut next = NextSegment::on(tip, &plan, self.process);
-        // The lake log answers some requests by forgetting old verdicts as time passes. That takes
-        // no record, but counts only once a segment with the new time is in the log.
+        // The lake log drops old verdicts as its segments' times pass, and a request about one of those
+        // is then answered "forgotten". So a segment that drops any is worth writing, even if empty.
         let has_forgotten = next.head.state.catalog.horizon() > tip.state.catalog.horizon();
         for verdict in self.notes_for(&tip.state) {
             next.push(Record::Note(verdict.clone()));
@@ -329,10 +338,11 @@ impl Machine {
 
         let NextSegment { segment, head } = next;
         if plan.even_if_empty || has_forgotten || segment.records.len() > notes {
-            // A hold is good for one claim. If that claim's reply is lost, it may have landed and
-            // been trimmed: only a position that another process took is left filled.
+            // A hold is good for one claim only. If that one seems to fail it may still have landed,
+            // and cleanup does not keep a position that the holder itself filled. So a second claim
+            // could find the position trimmed and empty, win it, and be believed.
             let held_by = self.hold.take().filter(|hold| *hold == segment.parent);
-            self.moving = Some(Move::Claiming { next: Box::new(head), held_by });
+            self.in_flight = Some(InFlight::Claiming { next: Box::new(head), held_by });
             self.actions.push_back(Action::Put(segment, admitted));
         }
     }
@@ -359,8 +369,8 @@ impl Machine {
     }
 
     fn win(&mut self) {
-        let Some(Move::Claiming { mut next, held_by }) = self.end_move() else { return };
-        next.trim();
+        let Some(InFlight::Claiming { mut next, held_by }) = self.take_in_flight() else { return };
+        next.drop_old_commits();
         if let Some(parent) = &self.tip {
             next.floors = next.floors.or_later(parent.floors);
         }
@@ -378,7 +388,8 @@ impl Machine {
     }
 
     fn lose(&mut self, winner: Option<Segment>) {
-        let (Some(Move::Claiming { .. }), Some(mut head)) = (self.end_move(), self.tip.clone())
+        let (Some(InFlight::Claiming { .. }), Some(mut head)) =
+            (self.take_in_flight(), self.tip.clone())
         else {
             return;
         };
@@ -392,14 +403,14 @@ impl Machine {
     // Confirming (invariants 4 and 5).
 
     fn confirm(&mut self) {
-        let Some(tip) = self.unconfirmed_tip().cloned() else { return };
+        let Some(tip) = self.tip_to_confirm().cloned() else { return };
         self.actions.push_back(Action::ReadFloors(tip.state.segment, tip.floors));
         self.confirming.insert(tip.state.segment, tip);
     }
 
     /// A tip that another committer wrote is worth a floor read only if it would answer something.
     fn confirm_if_useful(&mut self) {
-        let Some(tip) = self.unconfirmed_tip() else { return };
+        let Some(tip) = self.tip_to_confirm() else { return };
         if self.confirmed().is_some_and(|confirmed| confirmed.state.segment == tip.state.segment) {
             return;
         }
@@ -410,7 +421,7 @@ impl Machine {
     }
 
     /// The tip, unless its floor read is under way or it is known to be trimmed.
-    fn unconfirmed_tip(&self) -> Option<&Head> {
+    fn tip_to_confirm(&self) -> Option<&Head> {
         self.tip()
             .filter(|tip| !is_trimmed(tip) && !self.confirming.contains_key(&tip.state.segment))
     }

@@ -1,9 +1,11 @@
 //! Finding out what became of a request after the fact (R3).
 //!
-//! A log's state remembers a request's outcome only until cleanup's fence passes its stamp. From then
-//! on the log refuses every copy, so the outcome can no longer change, and is found in the table's
-//! history. A *named writer*, such as a streaming job, numbers its batches so that it can send one
-//! again after a restart. Such a *replay* is refused, and the commit that first saved it is found here.
+//! A log's state remembers a request's outcome only until cleanup writes a *fence*: a record after
+//! which the log refuses whatever began before some time. That includes every copy of the request, so
+//! its outcome can no longer change, and is found in the table's history.
+//!
+//! A *named writer*, such as a streaming job, numbers its batches so that it can send one again after
+//! a restart. Such a *replay* is refused, and the commit that first saved it is found here.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -48,11 +50,11 @@ impl Writer {
         Ok(mark.inspect(|mark| self.logs().observed().note(mark.time)))
     }
 
-    /// Stops a request unless it is saved. A refusal by any one log is enough.
+    /// Stops a request unless it is saved. Asks all its logs, and a refusal by any one decides it.
     pub(crate) async fn withdraw(&self, request: RequestId, logs: &[LogId]) -> Option<Ending> {
         let ask = async |log: &LogId| {
             let answer = self.withdraw_from(*log, request);
-            // A table that does not answer decides nothing, and neither does an aborted attempt.
+            // An error decides nothing, so it stands here as the one answer that decides nothing.
             answer.await.unwrap_or(Answer::Aborted(0))
         };
         let answers = FuturesOrdered::from_iter(logs.iter().map(ask));
@@ -119,8 +121,9 @@ impl Writer {
         index: usize,
         last: Mark,
     ) -> Result<Saved> {
-        let edit = edits.get(index).ok_or_else(timed_out)?;
-        let token = edit.change.as_ref().and_then(|c| c.token.as_ref()).ok_or_else(timed_out)?;
+        let senseless = || Error::Unavailable("the committer's answer makes no sense".to_owned());
+        let edit = edits.get(index).ok_or_else(senseless)?;
+        let token = edit.change.as_ref().and_then(|c| c.token.as_ref()).ok_or_else(senseless)?;
         let others = edits.iter().filter(|other| other.table != edit.table);
         try_join_all(others.map(|other| self.check_replayed(other, &edit.name))).await?;
         let search = async {
@@ -207,7 +210,7 @@ async fn search_history(log: &Arc<Log>, head: &Head, id: CommitId) -> Result<Opt
         match state.answer(&Request::Withdraw(id.request)) {
             Some(Answer::Saved(mark)) => return Ok(Some(mark)),
             Some(Answer::Refused(_)) => return Ok(None),
-            // It was too old already, at a time before it could have been saved.
+            // This checkpoint refuses the request as too old, and yet predates it. So it never got in.
             Some(_) if time < id.request.stamp - CLOCK_LEAD => return Ok(None),
             Some(_) if Some(checkpoint) == floor => {
                 return Err(too_late(id, "that part of its table's history has expired"));
@@ -276,7 +279,8 @@ async fn batch_lies_after(log: &Log, head: &Head, token: &Token) -> Result<(Vers
         let Some(checkpoint) = log.checkpoint_where(head, |c| c.number <= number).await? else {
             break;
         };
-        let root = log.root(checkpoint).await?.ok_or_else(timed_out)?;
+        let retired = || Error::Unavailable("cleanup overtook the search; try again".to_owned());
+        let root = log.root(checkpoint).await?.ok_or_else(retired)?;
         let saved = root.state.table.streams.get(&token.name).and_then(|stream| stream.saved);
         if saved.is_none_or(|(sequence, _)| sequence < token.sequence) {
             return Ok((checkpoint.mark.version + 1, true));

@@ -8,12 +8,13 @@ use ledgerline_format::{Answer, LogId, Request, Result, TableId};
 use ledgerline_log::Description;
 use parking_lot::Mutex;
 
-use crate::{Committer, Workers, Writer};
+use crate::Writer;
 
 /// Hands requests to some committer, in this process or another, and brings back their answers.
 ///
 /// A route may lose a request, delay it, or deliver it any number of times to any committers. It has
-/// two duties: to give only answers that a committer gave, and to count its copies in `delivery`.
+/// two duties: to give only answers that a committer gave, and to count in `delivery`
+/// every copy that may arrive. If it missed one, a saved commit could be reported as unsaved.
 #[async_trait]
 pub trait Route: Debug + Send + Sync + 'static {
     /// Gets a request of `from` answered. The caller gives up by dropping the future.
@@ -40,7 +41,7 @@ pub trait Route: Debug + Send + Sync + 'static {
 
 /// The simplest route: to a committer in this process, however many others race with it.
 #[derive(Debug, Default)]
-pub struct Local(Workers);
+pub struct Local;
 
 #[async_trait]
 impl Route for Local {
@@ -51,7 +52,7 @@ impl Route for Local {
         request: Request,
         delivery: &Delivery,
     ) -> Result<Answer> {
-        self.0.submit(from, log, request, delivery, || Committer::new(from, log)).await
+        from.submit_here(log, request, delivery, |committer| committer).await
     }
 }
 

@@ -11,14 +11,14 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::{Delivery, Writer};
+use crate::{Committer, Delivery, Writer};
 
 /// How often a worker that is not idle looks at its timers.
 const TICK: Duration = Duration::from_millis(10);
-/// An idle worker makes no request. It stays this long for the sake of what it knows of its log.
+/// An idle worker does no I/O. It stays this long for the sake of what it knows of its log.
 const LINGER: Duration = Duration::from_secs(60);
 
-/// Answers the requests for one log: a [`Committer`](crate::Committer), or something that has one.
+/// Answers the requests for one log: a [`Committer`], or something that has one.
 pub trait Worker: Send + 'static {
     /// Takes in a request.
     fn enter(&mut self, waiter: Arc<Waiter>);
@@ -33,28 +33,29 @@ pub trait Worker: Send + 'static {
     fn is_idle(&self) -> bool;
 }
 
-/// The running workers of one route.
-#[derive(Clone, Debug, Default)]
-pub struct Workers(Arc<Mutex<BTreeMap<LogId, mpsc::UnboundedSender<Arc<Waiter>>>>>);
+/// The queues of a process's workers.
+#[derive(Debug, Default)]
+pub(crate) struct Workers(Mutex<BTreeMap<LogId, mpsc::UnboundedSender<Arc<Waiter>>>>);
 
-impl Workers {
-    /// Gets a request answered by its log's worker. If none is running, `start` makes one.
-    pub async fn submit<W: Worker>(
+impl Writer {
+    /// Gets a request answered by this process's worker for its log. If none is running, `start`
+    /// makes one around a new committer. So a process never has two committers for one log.
+    pub async fn submit_here<W: Worker>(
         &self,
-        from: &Writer,
         log: LogId,
         request: Request,
         delivery: &Delivery,
-        start: impl FnOnce() -> W,
+        start: impl FnOnce(Committer) -> W,
     ) -> Result<Answer> {
-        from.objects().prepare_to_date().await?;
-        from.objects().check_put_if_absent().await?;
+        self.objects().prepare_to_date().await?;
+        self.objects().check_put_if_absent().await?;
         let (waiter, reply) = Waiter::new(request, delivery.clone());
         {
-            let mut running = self.0.lock();
+            let mut running = self.0.workers.0.lock();
             if running.get(&log).is_none_or(|queue| queue.is_closed()) {
                 let (queue, arrivals) = mpsc::unbounded_channel();
-                from.spawn(self.clone().run(from.clone(), log, start(), arrivals));
+                let worker = start(Committer::with_id(self, log, self.process()));
+                self.spawn(self.clone().run(log, worker, arrivals));
                 running.insert(log, queue);
             }
             // It fails only if the process is stopping, which the reply then says.
@@ -65,7 +66,6 @@ impl Workers {
 
     async fn run(
         self,
-        writer: Writer,
         log: LogId,
         mut worker: impl Worker,
         mut arrivals: mpsc::UnboundedReceiver<Arc<Waiter>>,
@@ -77,8 +77,8 @@ impl Workers {
                 () = worker.complete() => {}
                 Some(waiter) = arrivals.recv() => worker.enter(waiter),
                 () = sleep(TICK), if !is_idle => {}
-                _ = timeout(LINGER, writer.closing()), if is_idle => {
-                    let mut running = self.0.lock();
+                _ = timeout(LINGER, self.closing()), if is_idle => {
+                    let mut running = self.0.workers.0.lock();
                     if arrivals.is_empty() {
                         running.remove(&log);
                         return;

@@ -15,9 +15,11 @@ use tokio_util::task::TaskTracker;
 
 use crate::send::Clients;
 use crate::transaction::Turns;
+use crate::worker::Workers;
 use crate::{Delivery, Route};
 
-/// A table remembers the numbers of an origin's files until it falls silent, so none lasts for ever.
+/// A data file's name has a random *origin* and a number. A table remembers which numbers of an origin
+/// it has committed until that origin falls silent, so a writer takes a new one after this many.
 const NAMES_PER_ORIGIN: u32 = 1 << 16;
 
 /// How to commit.
@@ -62,6 +64,7 @@ pub struct Writer(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub clients: Clients,
     pub turns: Turns,
+    pub workers: Workers,
     process: u64,
     logs: Logs,
     route: Arc<dyn Route>,
@@ -74,11 +77,12 @@ pub(crate) struct Shared {
 }
 
 impl Writer {
-    /// Makes no request.
+    /// Does no I/O.
     pub fn new(logs: Logs, route: Arc<dyn Route>, options: Options) -> Self {
         Self(Arc::new(Shared {
             clients: Clients::default(),
             turns: Turns::default(),
+            workers: Workers::default(),
             process: logs.objects().env().random(),
             logs,
             route,

@@ -28,7 +28,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use async_trait::async_trait;
-use ledgerline_commit::{Delivery, Route, Workers, Writer};
+use ledgerline_commit::{Delivery, Route, Writer};
 use ledgerline_format::{Answer, LogId, Request, Result};
 
 use self::station::Station;
@@ -37,7 +37,6 @@ use self::station::Station;
 /// leader's on a busy one.
 #[derive(Debug)]
 pub struct Inbox {
-    stations: Workers,
     shared: Arc<Shared>,
 }
 
@@ -73,11 +72,11 @@ struct Shared {
 }
 
 impl Inbox {
-    /// Makes no request.
+    /// Does no I/O.
     pub fn new(usage: Use) -> Self {
         let (is_coordinator, is_candidate) = Default::default();
         let shared = Shared { usage, stats: Stats::default(), is_coordinator, is_candidate };
-        Self { stations: Workers::default(), shared: Arc::new(shared) }
+        Self { shared: Arc::new(shared) }
     }
 
     /// What this process has done with inboxes.
@@ -101,7 +100,7 @@ impl Route for Inbox {
         {
             return Ok(Answer::Coordinated(None));
         }
-        let start = || Station::new(from, log, self.shared.clone());
-        self.stations.submit(from, log, request, delivery, start).await
+        let start = |committer| Station::new(from, log, committer, self.shared.clone());
+        from.submit_here(log, request, delivery, start).await
     }
 }

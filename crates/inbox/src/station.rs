@@ -80,7 +80,7 @@ impl Worker for Station {
         tokio::select! {
             biased;
             setback = self.committer.next() => match setback {
-                Some(Setback::Lost(winner, was_race)) => self.lost(winner.as_deref(), was_race),
+                Some(Setback::Lost { winner, was_race }) => self.lost(winner.as_deref(), was_race),
                 Some(Setback::Failed(error)) => self.failed(&error),
                 None => {}
             },
@@ -122,13 +122,13 @@ impl Worker for Station {
 }
 
 impl Station {
-    pub fn new(writer: &Writer, log: LogId, shared: Arc<Shared>) -> Self {
+    pub fn new(writer: &Writer, log: LogId, committer: Committer, shared: Arc<Shared>) -> Self {
         let deeds = writer.stats().won.load(Relaxed) + shared.stats.posted.load(Relaxed);
         Self {
             writer: writer.clone(),
             log,
             shared,
-            committer: Committer::new(writer, log),
+            committer,
             follower: Follower::new(writer.objects().clone(), log),
             leader: Leader::default(),
             publisher: Publisher::default(),

@@ -16,8 +16,8 @@ async fn station() -> Station {
     let objects = Objects::new(Arc::new(Memory::new(env.clone())), env, Policy::default());
     objects.prepare_to_write().await.unwrap();
     let logs = Logs::new(objects, Shape::USUAL);
-    let writer = Writer::new(logs, Arc::new(Local::default()), Options::default());
-    Station::new(&writer, TABLE, Inbox::new(Use::Freely).shared)
+    let writer = Writer::new(logs, Arc::new(Local), Options::default());
+    Station::new(&writer, TABLE, Committer::new(&writer, TABLE), Inbox::new(Use::Freely).shared)
 }
 
 impl Station {

@@ -114,7 +114,7 @@ impl Route for Router {
 }
 
 impl Router {
-    /// Makes no request. With no `network`, relays are never looked for.
+    /// Does no I/O. With no `network`, relays are never looked for.
     pub fn new(objects: Objects, via: Via, network: Option<Arc<dyn Network>>) -> Arc<Self> {
         let network = network.filter(|_| matches!(via, Via::Auto | Via::Relay));
         let relays = network.map(|network| Relays::new(objects.clone(), network, None));

@@ -61,20 +61,28 @@ enum Done {
 /// What a committer's owner may want to act on.
 #[derive(Debug)]
 pub enum Setback {
-    /// It lost a position to this segment. False if it had only claimed on an old tip, which is no
-    /// sign of a race.
-    Lost(Option<Box<Segment>>, bool),
+    /// It lost a position.
+    Lost {
+        /// The segment that is there, if it can be decoded.
+        winner: Option<Box<Segment>>,
+        /// False if it had claimed on an old tip, so that losing is no sign of contention.
+        was_race: bool,
+    },
     /// The bucket failed it.
     Failed(Error),
 }
 
 impl Committer {
-    /// Makes no request.
+    /// A committer apart from the writer's own workers. The log takes it for another process.
     pub fn new(writer: &Writer, log: LogId) -> Self {
+        Self::with_id(writer, log, writer.objects().env().random())
+    }
+
+    pub(crate) fn with_id(writer: &Writer, log: LogId, process: u64) -> Self {
         Self {
             writer: writer.clone(),
             log: writer.logs().log(log),
-            machine: Machine::new(writer.process()),
+            machine: Machine::new(process),
             tactics: Tactics::new(writer.objects().clone(), writer.options().is_server),
             watchdog: Watchdog::new(writer),
             upkeep: Upkeep::default(),
@@ -137,7 +145,7 @@ impl Committer {
             Move::Read => self.tell(Event::Read),
             Move::Claim => {
                 self.claim(notice);
-                return true;
+                return self.machine.is_moving();
             }
         }
         false
@@ -311,7 +319,7 @@ impl Committer {
         let winner = codec::decode::<Segment>(winner).ok();
         let was_race = self.tactics.lost();
         self.tell(Event::Lost(winner.clone()));
-        Setback::Lost(winner.map(Box::new), was_race)
+        Setback::Lost { winner: winner.map(Box::new), was_race }
     }
 
     fn learn(&mut self, verdicts: Vec<Verdict>) {

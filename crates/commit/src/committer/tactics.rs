@@ -166,7 +166,7 @@ impl Tactics {
             let patience = self.write_time() * if self.wrote(&tip.state) { 6 } else { 1 };
             return if self.staleness() > patience { Move::Read } else { Move::Wait };
         }
-        let may_be_behind = self.is_shared || self.is_behind();
+        let may_be_behind = self.is_shared || self.has_heard_of_more();
         let reads_first = is_wanted && may_be_behind && self.staleness() >= self.write_time();
         if reads_first { Move::Read } else { Move::Claim }
     }
@@ -215,7 +215,7 @@ impl Tactics {
             Stance::Standby => false,
             Stance::Leader => true,
         };
-        is_needed && (self.wrote_tip(machine) || !self.is_behind())
+        is_needed && (self.wrote_tip(machine) || !self.has_heard_of_more())
     }
 
     /// How to send the floor read for this segment.
@@ -280,7 +280,7 @@ impl Tactics {
     pub(super) fn read(&mut self, state: &State) -> bool {
         let is_stuck = state.position == self.position;
         self.saw(state, Duration::ZERO);
-        is_stuck && self.is_behind()
+        is_stuck && self.has_heard_of_more()
     }
 
     pub(super) fn won(&mut self, segment: &Segment) {
@@ -332,7 +332,7 @@ impl Tactics {
         self.won.is_some_and(|(won, _)| won == segment)
     }
 
-    fn is_behind(&self) -> bool {
+    fn has_heard_of_more(&self) -> bool {
         self.orders.heard_of > self.position
     }
 

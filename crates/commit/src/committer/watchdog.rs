@@ -12,7 +12,8 @@ use crate::Writer;
 
 /// A first attempt that has no verdict after this long is taken for dead, unless most are slow.
 const PATIENCE: Duration = Duration::from_millis(800);
-/// A hub is usually told verdicts by their coordinators. It looks for itself only after this long.
+/// A process that commits for many (a *hub*) is usually told verdicts by their coordinators. It looks
+/// for itself only after this long.
 const HUB_LOOKS_AFTER: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_millis(60);
 /// How far the log's times may be from this process's.

@@ -27,7 +27,7 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
         // One table is read at one version, and so at one instant.
         if let [first, _, ..] = drafts.as_slice() {
             let edits = drafts.iter().map(Draft::edit).try_collect()?;
-            first.table.lake.writer().confirm_reads(edits).await?;
+            first.table.lake.writer().validate_reads(edits).await?;
         }
         return Ok(Vec::new());
     };

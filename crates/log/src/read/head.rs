@@ -62,11 +62,11 @@ impl Head {
     pub fn apply(&mut self, segment: &Segment) {
         self.state.apply(segment, &mut self.tail);
         self.floors.note_reported(segment.floors);
-        self.trim();
+        self.drop_old_commits();
     }
 
     /// Drops the commits that a checkpoint covers, but for some recent ones.
-    pub fn trim(&mut self) {
+    pub fn drop_old_commits(&mut self) {
         if let Some(newest) = self.state.checkpoints.newest() {
             self.tail.trim(newest.mark.version, self.state.time - SPARE_TIME, SPARE_COMMITS);
         }

@@ -88,7 +88,7 @@ impl Client {
             read.tables.push((table, self.see(Ok(view), &read.keys).await));
             sleep(self.world.dice.span(seconds(1))).await;
         }
-        let confirmed = self.writer.confirm_reads(edits).await;
+        let confirmed = self.writer.validate_reads(edits).await;
         match confirmed {
             Ok(()) => read.way = Way::Serializable,
             Err(Error::Conflict { .. }) => self.world.count("read: serializable, and refused"),
