@@ -65,7 +65,9 @@ pub fn extent(set: &IdSet) -> Option<Ids> {
 
 /// The stretches of consecutive members within `ids`, ascending.
 pub fn stretches(set: &IdSet, ids: Ids) -> impl Iterator<Item = Ids> {
-    set.bitmaps().flat_map(move |(high, bitmap)| {
+    let (first, last) = (ids.start() >> 32, ids.end() >> 32);
+    let bitmaps = set.bitmaps().skip_while(move |(high, _)| u64::from(*high) < first);
+    bitmaps.take_while(move |(high, _)| u64::from(*high) <= last).flat_map(move |(high, bitmap)| {
         let base = u64::from(high) << 32;
         let low = ids.start().saturating_sub(base);
         let within = ids.end().checked_sub(base).zip(u32::try_from(low).ok());
