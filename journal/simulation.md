@@ -112,5 +112,5 @@ But traces were still read. The likelier cause, from reading the code, is that a
 That leaves only the true race: the version is retained when the writer looks, and cleanup deletes the trace before the writer reads it. So some seeds now freeze mergers at that point.
 
 The first 240 seeds with that found another fault. A new process read every date a year behind, and so stamped a claim a year ago. The log took it for long forgotten, and `resolve` could not tell its outcome.
-Such a process dates no commit, but it may still use a relay. A record is now stamped no earlier than the head of its log, which can never be too late for that log.
-A first try used only a head that the writer happened to hold, and the seed still failed: this one had read none. So now it reads one if it must.
+Such a process dates no commit, but it may still use a relay. The first cure stamped a record no earlier than the head of its log, which could cost a read.
+Using only a head that the writer happened to hold had left the seed failing. Now a process that can believe neither clock stamps every request by the later, which costs nothing.
