@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use ledgerline::{Lake, Options};
-use ledgerline_bucket::{Bucket, Env, Lobby, Objects, Policy};
+use ledgerline_bucket::{Bucket, Env, Objects, Policy, ReadLimiter};
 use serde::{Deserialize, Serialize};
 
 use crate::workload::Workload;
@@ -76,8 +76,8 @@ impl Plan {
         let network = ledgerline_relay::http::Http::new(self.objects(bucket.clone()));
         let (via, hedge) = (commit.via.parse()?, commit.hedging);
         // As `Lake::open` has it.
-        let lobby = Some(Lobby::shared(&self.lake));
-        let options = Options { via, hedge, network: Some(network), lobby, ..Options::default() };
+        let limiter = Some(ReadLimiter::shared(&self.lake));
+        let options = Options { via, hedge, network: Some(network), limiter, ..Options::default() };
         Ok(Lake::new(bucket, Env::system(), options))
     }
 }

@@ -10,7 +10,7 @@ use ledgerline_bucket::Hedging;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Layers, LiveFile, LogId,
-    Manifest, Mark, Position, Record, Result, Root, Segment, State, TableId, Trace,
+    Manifest, Mark, Position, Record, Result, Root, Segment, State, TableId, WriteSet,
 };
 use ledgerline_log::{Head, Log, Logs};
 use ledgerline_manifest::{Manifests, fetch};
@@ -217,10 +217,11 @@ impl<'a, 'f> Check<'a, 'f> {
         let root = self.log.root(checkpoint).await?;
         let root = root.ok_or_else(|| Error::missing(&self.log.root_key(checkpoint)))?;
         self.pieces(&root.manifest).await?;
-        let traces = root.stretch.iter().flat_map(|stretch| &stretch.traces);
-        if let Some(own) = traces.last().filter(|last| last.name.stamp == checkpoint.root.stamp) {
+        let write_sets = root.stretch.iter().flat_map(|stretch| &stretch.write_sets);
+        if let Some(own) = write_sets.last().filter(|last| last.name.stamp == checkpoint.root.stamp)
+        {
             let key = layout::file(self.log.id(), Area::Checkpoints, own.name);
-            self.logs.objects().read_named::<Trace>(&key).await?;
+            self.logs.objects().read_named::<WriteSet>(&key).await?;
         }
         self.verified.checkpoints += 1;
         Ok(root)

@@ -26,7 +26,7 @@ async fn every_object_that_is_altered_or_lost_is_named() {
 
     let mut keys = world.keys(table, "").await;
     keys.retain(|key| !key.ends_with("hint"));
-    // The loss of the very last segment leaves no trace.
+    // The loss of the very last segment leaves no write set.
     let last = ledgerline_format::layout::segment(table.into(), sound.segments);
     for key in &keys {
         let whole = world.bucket.get(key, None).await.unwrap().unwrap().bytes;

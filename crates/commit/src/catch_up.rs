@@ -1,6 +1,6 @@
 //! The writer's own check of a write for conflicts, when it has missed more commits than a committer keeps.
 //!
-//! Recent commits are in the head. For older ones the checkpoints' traces stand in, and the log
+//! Recent commits are in the head. For older ones the checkpoints' write sets stand in, and the log
 //! itself is read only where they cannot tell.
 
 use std::ops::RangeInclusive;
@@ -12,8 +12,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::conflict::{self, Unfetched};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Change, Checkpoint, Error, FileName, Filter, LogId, Refusal, Result, STRETCH, Trace, Version,
-    check_write,
+    Change, Checkpoint, Error, FileName, Filter, LogId, Refusal, Result, STRETCH, Version,
+    WriteSet, check_write,
 };
 use ledgerline_log::{Head, Log};
 use ledgerline_manifest::fetch;
@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use crate::{Edit, Writer, explain};
 
 const STRETCHES_AT_ONCE: usize = 8;
-const TRACES_AT_ONCE: usize = 128;
+const WRITE_SETS_AT_ONCE: usize = 128;
 /// One set may be the million keys of another merge.
 const SETS_AT_ONCE: usize = 32;
 /// One replay of the log has hundreds of requests under way.
@@ -63,7 +63,7 @@ impl Writer {
             name: &edit.name,
             mine: edit.change.as_ref(),
             read: basis.read.as_ref(),
-            traces: Semaphore::new(TRACES_AT_ONCE),
+            write_sets: Semaphore::new(WRITE_SETS_AT_ONCE),
             sets: Semaphore::new(SETS_AT_ONCE),
             replays: Semaphore::new(REPLAYS_AT_ONCE),
         };
@@ -114,7 +114,7 @@ struct Check<'a> {
     name: &'a str,
     mine: Option<&'a Arc<Change>>,
     read: Option<&'a Filter>,
-    traces: Semaphore,
+    write_sets: Semaphore,
     sets: Semaphore,
     replays: Semaphore,
 }
@@ -146,18 +146,18 @@ impl Check<'_> {
         let (opening, ending) = futures::try_join!(self.numbered(opens), self.numbered(ends))?;
         let [after, through] = [opening, ending].map(|at| at.map_or(0, |at| at.mark.version));
         let versions = (after + 1).max(*wanted.start())..=through.min(*wanted.end());
-        let by_traces = async {
+        let by_write_sets = async {
             let stretch = self.log.base(ending).await?.stretch.clone();
             let mine = self.mine.map(Arc::as_ref);
             let suspects = stretch.and_then(|sum| sum.suspects(&versions, mine, self.read));
             let Some(suspects) = suspects else { return Ok(false) };
-            let checks = Vec::from_iter(suspects.into_iter().map(|n| self.trace(n, &versions)));
-            stream::iter(checks).buffer_unordered(TRACES_AT_ONCE).try_collect::<()>().await?;
+            let checks = Vec::from_iter(suspects.into_iter().map(|n| self.write_set(n, &versions)));
+            stream::iter(checks).buffer_unordered(WRITE_SETS_AT_ONCE).try_collect::<()>().await?;
             Ok(true)
         };
-        match by_traces.await {
+        match by_write_sets.await {
             Ok(true) => Ok(()),
-            // The trace is missing or damaged, but the log has the same commits.
+            // The write set is missing or damaged, but the log has the same commits.
             Ok(false) | Err(Error::Corrupt { .. }) => self.replay(versions).await,
             Err(error) => Err(error),
         }
@@ -179,10 +179,10 @@ impl Check<'_> {
         }
     }
 
-    async fn trace(&self, name: FileName, versions: &RangeInclusive<Version>) -> Result<()> {
-        let _place = self.traces.acquire().await;
+    async fn write_set(&self, name: FileName, versions: &RangeInclusive<Version>) -> Result<()> {
+        let _place = self.write_sets.acquire().await;
         let key = layout::file(self.log.id(), Area::Checkpoints, name);
-        let Trace(mut changes) = self.writer.objects().read_named(&key).await?;
+        let WriteSet(mut changes) = self.writer.objects().read_named(&key).await?;
         changes.retain(|(version, _)| versions.contains(version));
         self.changes(changes).await
     }

@@ -106,13 +106,13 @@ impl Writer {
             let mut stretch = Stretch::following(base.checkpoint, base.stretch.as_deref());
             // With its root's stamp, cleanup takes it when it takes the root.
             let name = FileName { number: root.number + 1, ..root };
-            let trace = stretch.extend(commits, name);
+            let write_set = stretch.extend(commits, name);
             if stretch.began.is_some_and(|began| began < root.stamp - SCRUB_AGE) {
                 return Ok(None);
             }
-            if let Some(trace) = trace {
+            if let Some(write_set) = write_set {
                 let key = layout::file(table.into(), Area::Checkpoints, name);
-                self.objects().put(&key, codec::encode(&trace), Hedging::Idle).await?;
+                self.objects().put(&key, codec::encode(&write_set), Hedging::Idle).await?;
             }
             Ok(Some(Arc::new(stretch)))
         };

@@ -147,7 +147,7 @@ macro_rules! kinds {
 kinds! {
     b'S' => crate::Segment,
     b'R' => crate::Root,
-    b'G' => crate::Trace,
+    b'G' => crate::WriteSet,
     b'F' => crate::Floor,
     b'H' => crate::Hint,
     b'Q' => crate::Post,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use ledgerline_bucket::{Bucket, Env, Lobby, Objects, Policy};
+use ledgerline_bucket::{Bucket, Env, Objects, Policy, ReadLimiter};
 use ledgerline_commit::Writer;
 use ledgerline_data::{Folder, Shape, Source, define};
 use ledgerline_format::Location;
@@ -42,8 +42,8 @@ pub struct Options {
     pub network: Option<Arc<dyn Network>>,
     /// Where readers wait their turn. If none is given, [`Lake::open`] shares one with the other
     /// handles on its address, and [`Lake::new`] makes its own.
-    pub lobby: Option<Lobby>,
-    /// What this handle's writes are dated after. If none is given, it is shared as the lobby is.
+    pub limiter: Option<ReadLimiter>,
+    /// What this handle's writes are dated after. If none is given, it is shared as the limiter is.
     pub observed: Option<Observed>,
 }
 
@@ -59,7 +59,7 @@ impl Default for Options {
             checkpoint_every: commit.checkpoint_every,
             manifest_shape: ledgerline_manifest::Shape::USUAL,
             network: None,
-            lobby: None,
+            limiter: None,
             observed: None,
         }
     }
@@ -71,7 +71,7 @@ impl Options {
     /// This takes locks of the whole process. One that forks must call it where no fork can begin.
     pub fn share_with_handles_on(&mut self, uri: &str) {
         let address = address(uri);
-        self.lobby.get_or_insert_with(|| Lobby::shared(&address));
+        self.limiter.get_or_insert_with(|| ReadLimiter::shared(&address));
         self.observed.get_or_insert_with(|| Observed::shared(&address));
     }
 
@@ -120,7 +120,7 @@ impl Lake {
 
     fn at(uri: String, objects: Objects, options: Options) -> Self {
         let Options { via, timeout, checkpoint_every, manifest_shape, network, .. } = options;
-        let objects = objects.sharing(options.lobby.unwrap_or_default());
+        let objects = objects.sharing(options.limiter.unwrap_or_default());
         let observed = options.observed.unwrap_or_default();
         let timeout = timeout.min(LONGEST_TIMEOUT);
         let outside = Outside::new(options.allow_imports, options.storage_options);

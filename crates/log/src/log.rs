@@ -35,7 +35,7 @@ pub struct Base {
     pub earlier: Checkpoints,
     /// Present if this is the snapshot of a pin, and no checkpoint.
     pub pin: Option<Pin>,
-    /// The traces of its commits, and of those shortly before.
+    /// The write sets of its commits, and of those shortly before.
     pub stretch: Option<Arc<Stretch>>,
 }
 

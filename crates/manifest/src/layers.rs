@@ -13,7 +13,7 @@ use crate::bridge::{Chunk, bridge};
 use crate::gaps::Stored;
 use crate::pieces::{PieceBuilder, Pieces, Span};
 use crate::plan::absorbs;
-use crate::ranges::{Ids, Ranges, extent, stretches};
+use crate::ranges::{Ids, Ranges, extent, intervals};
 
 /// Every reader of a layer fetches its index, so the chunks of a large one grow instead.
 const MOST_CHUNKS: usize = 8192;
@@ -128,9 +128,9 @@ impl Pieces<'_> {
 
     async fn write_layer(self, edit: &SetEdit) -> Result<Option<Layer>> {
         let Some(ids) = reach(edit) else { return Ok(None) };
-        let starts = |set| stretches(set, ids.clone()).map(|stretch| *stretch.start());
+        let starts = |set| intervals(set, ids.clone()).map(|interval| *interval.start());
         let starts = || starts(&edit.cleared).merge(starts(&edit.added));
-        let step = self.shared.shape.chunk_stretches.max(starts().count().div_ceil(MOST_CHUNKS));
+        let step = self.shared.shape.chunk_intervals.max(starts().count().div_ceil(MOST_CHUNKS));
         let cuts = Vec::from_iter(starts().step_by(step).dedup());
         let ends = cuts.iter().skip(1).map(|next| next - 1).chain([*ids.end()]);
         let ranges = Vec::from_iter(cuts.iter().zip(ends).map(|(start, end)| *start..=end));

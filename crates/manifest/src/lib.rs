@@ -54,8 +54,8 @@ pub struct Shape {
     loose_cells: usize,
     /// The root holds the newest edit of a set until it is this long.
     top_bytes: u64,
-    /// How many stretches of consecutive ids go into one frame of a layer, at least.
-    chunk_stretches: usize,
+    /// How many intervals of consecutive ids go into one frame of a layer, at least.
+    chunk_intervals: usize,
 }
 
 impl Shape {
@@ -65,12 +65,12 @@ impl Shape {
         run_files: 256 << 10,
         loose_cells: 512,
         top_bytes: 8 << 10,
-        chunk_stretches: 1024,
+        chunk_intervals: 1024,
     };
 
     /// For tests: a few dozen files make every kind of piece.
     pub const TINY: Self =
-        Self { block_files: 2, run_files: 24, loose_cells: 8, top_bytes: 48, chunk_stretches: 3 };
+        Self { block_files: 2, run_files: 24, loose_cells: 8, top_bytes: 48, chunk_intervals: 3 };
 }
 
 /// Reads and writes the manifests of a lake's tables. Clones share one cache.

@@ -47,10 +47,10 @@ impl Ranges {
             if ids.contains(extent.start()) && ids.contains(extent.end()) {
                 return set.clone();
             }
-            for stretch in stretches(set, ids.clone()) {
-                match stretch.start() == stretch.end() {
-                    true => selected.extend(stretch),
-                    false => drop(selected.insert_range(stretch)),
+            for interval in intervals(set, ids.clone()) {
+                match interval.start() == interval.end() {
+                    true => selected.extend(interval),
+                    false => drop(selected.insert_range(interval)),
                 }
             }
         }
@@ -63,8 +63,8 @@ pub fn extent(set: &IdSet) -> Option<Ids> {
     Some(set.min()?..=set.max()?)
 }
 
-/// The stretches of consecutive members within `ids`, ascending.
-pub fn stretches(set: &IdSet, ids: Ids) -> impl Iterator<Item = Ids> {
+/// The intervals of consecutive members within `ids`, ascending.
+pub fn intervals(set: &IdSet, ids: Ids) -> impl Iterator<Item = Ids> {
     let (first, last) = (ids.start() >> 32, ids.end() >> 32);
     let bitmaps = set.bitmaps().skip_while(move |(high, _)| u64::from(*high) < first);
     bitmaps.take_while(move |(high, _)| u64::from(*high) <= last).flat_map(move |(high, bitmap)| {

@@ -1,13 +1,13 @@
-//! A write that began long ago, and checks the commits that it missed through traces (P3).
+//! A write that began long ago, and checks the commits that it missed through write sets (P3).
 //!
 //! Rivals commit in any order, with checkpoints anywhere between them. The shipped [`Stretch`]
-//! makes the traces and chooses among them. The walk from one stretch to the next is restated here.
+//! makes the write sets and chooses among them. The walk from one stretch to the next is restated here.
 
 use std::ops::RangeInclusive;
 
 use ledgerline_format::{
-    Action, Answer, Change, Checkpoint, FileName, Refusal, Request, STRETCH, Stretch, Time, Trace,
-    Version, Write, check_write, conflict,
+    Action, Answer, Change, Checkpoint, FileName, Refusal, Request, STRETCH, Stretch, Time,
+    Version, Write, WriteSet, check_write, conflict,
 };
 use serde::Serialize;
 
@@ -40,7 +40,7 @@ pub struct World {
 struct Root {
     checkpoint: Checkpoint,
     stretch: Stretch,
-    trace: Option<Trace>,
+    write_set: Option<WriteSet>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,7 +57,7 @@ pub enum Step {
     Rival(usize),
     Checkpoint,
     Begin(Work),
-    CatchUp { are_traces_gone: bool },
+    CatchUp { are_write_sets_gone: bool },
     Send { is_cold: bool },
 }
 
@@ -83,10 +83,10 @@ impl World {
         let root = FileName { stamp: Time(0), origin: number, number: 0 };
         let mut stretch =
             Stretch::following(parent.map(|it| it.checkpoint), parent.map(|it| &it.stretch));
-        let trace = stretch.extend(&self.table.commits[covered as usize + 1..], root);
+        let write_set = stretch.extend(&self.table.commits[covered as usize + 1..], root);
         let mark = self.table.state.table.mark;
         let checkpoint = Checkpoint { number, position: 0, mark, root };
-        self.roots.push(Digested::new(Root { checkpoint, stretch, trace }));
+        self.roots.push(Digested::new(Root { checkpoint, stretch, write_set }));
     }
 
     fn logged(&self, versions: RangeInclusive<Version>) -> Vec<&Change> {
@@ -96,7 +96,8 @@ impl World {
 
     fn traced(&self, names: &[FileName], versions: &RangeInclusive<Version>) -> Vec<&Change> {
         let roots = self.roots.iter().filter(|root| names.contains(&root.checkpoint.root));
-        let all = roots.filter_map(|root| root.trace.as_ref()).flat_map(|Trace(changes)| changes);
+        let all =
+            roots.filter_map(|root| root.write_set.as_ref()).flat_map(|WriteSet(changes)| changes);
         all.filter(|(version, _)| versions.contains(version)).map(|(_, it)| &**it).collect()
     }
 }
@@ -123,11 +124,11 @@ impl Merges {
             remarks.reach_if(!is_newest, "a write has missed the end of a stretch");
             missed.extend(match self.blindfold(&root.stretch).suspects(&versions, mine, read) {
                 Some(names) if !are_gone => {
-                    remarks.reach_if(!names.is_empty(), "a trace is read");
-                    remarks.reach_if(names.is_empty(), "every trace is passed over");
+                    remarks.reach_if(!names.is_empty(), "a write set is read");
+                    remarks.reach_if(names.is_empty(), "every write set is passed over");
                     world.traced(&names, &versions)
                 }
-                Some(_) if self.rules.lacks(Rule::LogWhenTraceIsGone) => Vec::new(),
+                Some(_) if self.rules.lacks(Rule::LogWhenWriteSetIsGone) => Vec::new(),
                 _ => world.logged(versions),
             });
         }
@@ -140,7 +141,7 @@ impl Merges {
     fn blindfold(&self, stretch: &Stretch) -> Stretch {
         let mut stretch = stretch.clone();
         stretch.appended.take_if(|_| self.rules.lacks(Rule::LogWhenAppendsMatter));
-        stretch.traces.retain(|it| it.changes_rows || self.rules.has(Rule::TraceCompactions));
+        stretch.write_sets.retain(|it| it.changes_rows || self.rules.has(Rule::CheckCompactions));
         stretch
     }
 
@@ -192,7 +193,8 @@ impl Protocol for Merges {
             steps.extend(self.late.iter().copied().map(Step::Begin));
             return steps;
         }
-        steps.extend([false, true].map(|are_traces_gone| Step::CatchUp { are_traces_gone }));
+        steps
+            .extend([false, true].map(|are_write_sets_gone| Step::CatchUp { are_write_sets_gone }));
         steps.extend([false, true].map(|is_cold| Step::Send { is_cold }));
         steps
     }
@@ -208,9 +210,9 @@ impl Protocol for Merges {
             (Step::Begin(work), _) => {
                 world.merge = Some(Merge { work, saw: now, basis: now, tries: 0 });
             }
-            (Step::CatchUp { are_traces_gone }, Some(merge)) => {
+            (Step::CatchUp { are_write_sets_gone }, Some(merge)) => {
                 let mine = write(merge.work, MERGER, merge.tries, merge.basis);
-                world.is_over = self.catch_up(world, &mine, are_traces_gone, remarks);
+                world.is_over = self.catch_up(world, &mine, are_write_sets_gone, remarks);
                 remarks.require(Promise::Progress, !world.is_over || self.is_barred(world, merge));
                 world.merge = Some(Merge { basis: now, ..merge });
             }

@@ -177,12 +177,12 @@ rules! {
         CheckEveryStretch,
         /// It also checks the commits after the newest checkpoint.
         CheckPastCheckpoint,
-        /// It reads the log where a trace is gone.
-        LogWhenTraceIsGone,
+        /// It reads the log where a write set is gone.
+        LogWhenWriteSetIsGone,
         /// A serializable write reads the log where an append may meet what it read.
         LogWhenAppendsMatter,
-        /// A write that removes files also reads the traces that hold only compactions.
-        TraceCompactions,
+        /// A write that removes files also reads the write sets that hold only compactions.
+        CheckCompactions,
     }
 }
 

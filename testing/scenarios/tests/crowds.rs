@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, pending};
 use ledgerline_bucket::testing::{Fault, Profile};
-use ledgerline_bucket::{Bucket, Lobby};
+use ledgerline_bucket::{Bucket, ReadLimiter};
 use ledgerline_format::{Error, Hint, LogId, TableId, layout};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
@@ -27,9 +27,9 @@ async fn busy() -> (World, Process, TableId, AbortOnDropHandle<()>) {
     (world, writer, table, stream)
 }
 
-fn in_lobby(world: &World, lobby: &Lobby) -> Process {
+fn in_limiter(world: &World, limiter: &ReadLimiter) -> Process {
     let process = world.process(Via::Direct);
-    let objects = process.logs.objects().clone().sharing(lobby.clone());
+    let objects = process.logs.objects().clone().sharing(limiter.clone());
     Process::new(objects, process.bucket, Via::Direct, None)
 }
 
@@ -74,8 +74,8 @@ async fn a_reader_with_old_advice_misses_nothing() {
 #[tokio::test(start_paused = true)]
 async fn an_outage_keeps_a_crowd_waiting_in_the_process() {
     let (world, _, _, _stream) = busy().await;
-    let (lobby, outage) = (Lobby::default(), Duration::from_secs(20));
-    let crowd = Vec::from_iter((0..1000).map(|_| in_lobby(&world, &lobby)));
+    let (limiter, outage) = (ReadLimiter::default(), Duration::from_secs(20));
+    let crowd = Vec::from_iter((0..1000).map(|_| in_limiter(&world, &limiter)));
     let thaw = Instant::now() + outage;
     for reader in &crowd {
         reader.bucket.script(move |_, _| Some(Fault::Stall(thaw - Instant::now())));
@@ -91,11 +91,11 @@ async fn an_outage_keeps_a_crowd_waiting_in_the_process() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_lobby_refuses_readers_and_lets_commits_by() {
+async fn a_full_limiter_refuses_readers_and_lets_commits_by() {
     let (world, _, table, stream) = busy().await;
     drop(stream);
-    let lobby = Lobby::default();
-    let (process, others) = (in_lobby(&world, &lobby), in_lobby(&world, &lobby));
+    let limiter = ReadLimiter::default();
+    let (process, others) = (in_limiter(&world, &limiter), in_limiter(&world, &limiter));
     let hold = async || {
         let _turn = others.logs.objects().turn_to_read(Instant::now()).await;
         pending::<()>().await;

@@ -57,7 +57,7 @@ async fn lost_to(me: &Process, edit: Edit) -> Option<(u64, Reason)> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn traces_find_every_conflict_and_no_other() {
+async fn write_sets_find_every_conflict_and_no_other() {
     let (world, table) = history().await;
     let me = world.process(Via::Direct);
     let overwrite = |file, basis| removal(table, Operation::Overwrite, file, basis);
@@ -83,7 +83,7 @@ async fn traces_find_every_conflict_and_no_other() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_late_merge_reads_traces_and_can_do_without_them() {
+async fn a_late_merge_reads_write_sets_and_can_do_without_them() {
     let (world, table) = history().await;
     let me = world.process(Via::Direct);
     let mut merge = me.upsert(table, 0..5000, 0).await;
@@ -97,9 +97,9 @@ async fn a_late_merge_reads_traces_and_can_do_without_them() {
     let log = me.logs.log(table);
     let head = log.refresh().await.unwrap();
     let first = head.state.checkpoints.iter().find(|checkpoint| checkpoint.number == 64);
-    let trace = log.base(first).await.unwrap().stretch.as_ref().unwrap().traces[0];
-    let name = layout::file(table.into(), Area::Checkpoints, trace.name);
+    let write_set = log.base(first).await.unwrap().stretch.as_ref().unwrap().write_sets[0];
+    let name = layout::file(table.into(), Area::Checkpoints, write_set.name);
     me.logs.objects().delete(&[name]).await.unwrap();
-    let late = me.upsert(table, key(trace.first)..key(trace.first) + 1, 0).await;
-    assert_eq!(lost_to(&me, late).await, Some((trace.first, Reason::SameRow)));
+    let late = me.upsert(table, key(write_set.first)..key(write_set.first) + 1, 0).await;
+    assert_eq!(lost_to(&me, late).await, Some((write_set.first, Reason::SameRow)));
 }

@@ -107,8 +107,8 @@ pub struct Hazards {
     pub crashes: f64,
     pub freezes: f64,
     pub stalls: f64,
-    /// The rate at which a writer freezes for the longest time just before it reads a trace.
-    pub freezes_at_traces: f64,
+    /// The rate at which a writer freezes for the longest time just before it reads a write set.
+    pub freezes_at_write_sets: f64,
     pub rejections: f64,
     /// The rate at which a request is refused after it has had its effect, as if it had been sent twice
     /// and a token had expired in between. All of that process's requests are then refused for a while.
@@ -224,7 +224,7 @@ impl Plan {
         }
     }
 
-    /// Adds a burst that takes one table past its 64th checkpoint, where a stretch of traces ends.
+    /// Adds a burst that takes one table past its 64th checkpoint, where a stretch of write sets ends.
     fn lengthen(&mut self, dice: &Dice) {
         self.rounds.push((seconds(45), seconds(0)));
         self.writers.truncate(2);
@@ -235,14 +235,14 @@ impl Plan {
         self.settings.retention = seconds(dice.one_of([10, 60]));
     }
 
-    /// Adds a burst in which cleanup may delete a trace that a frozen merger is about to read.
+    /// Adds a burst in which cleanup may delete a write set that a frozen merger is about to read.
     ///
     /// The merger's version must be retained when it looks, and it must still be waiting when it thaws.
     fn outrun_mergers(&mut self) {
         self.rounds.push((seconds(30), seconds(0)));
         self.writers.truncate(2);
         (self.tables, self.readers, self.cleaners, self.think) = (1, 1, 2, millis(1500));
-        (self.hazards.longest, self.hazards.freezes_at_traces) = (seconds(15), 0.5);
+        (self.hazards.longest, self.hazards.freezes_at_write_sets) = (seconds(15), 0.5);
         self.settings.checkpoint_every = 2;
         (self.settings.retention, self.settings.grace) = (seconds(4), seconds(5));
         (self.settings.patience, self.settings.timeout) = (seconds(30), seconds(60));
@@ -292,7 +292,7 @@ impl Hazards {
             crashes: rate(0.03),
             freezes: rate(0.04),
             stalls: rate(0.08),
-            freezes_at_traces: 0.0,
+            freezes_at_write_sets: 0.0,
             rejections: if dice.chance(0.15) { rate(0.05) } else { 0.0 },
             expiries: 0.0,
             bad_calls: rate(0.15),

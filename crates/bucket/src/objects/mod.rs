@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::clock::Clock;
 use crate::race::{Budget, Plan, race};
-use crate::{Bucket, Creation, Env, Failure, Latency, Listed, Lobby, Object};
+use crate::{Bucket, Creation, Env, Failure, Latency, Listed, Object, ReadLimiter};
 
 /// Without hedging, a request is still sent again after this long, in case its server froze.
 const STUCK: Duration = Duration::from_millis(800);
@@ -78,7 +78,7 @@ pub struct Objects {
     budget: Arc<Budget>,
     thrifty_until: Arc<Mutex<Option<Instant>>>,
     places: Arc<Semaphore>,
-    lobby: Lobby,
+    limiter: ReadLimiter,
     clock: Arc<Mutex<Option<Clock>>>,
     setting_clock: Arc<tokio::sync::Mutex<()>>,
     honours_conditions: Arc<OnceCell<()>>,
@@ -98,7 +98,7 @@ impl Objects {
             budget: Budget::new(),
             thrifty_until: Arc::default(),
             places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
-            lobby: Lobby::default(),
+            limiter: ReadLimiter::default(),
             clock: Arc::default(),
             setting_clock: Arc::default(),
             honours_conditions: Arc::default(),
@@ -107,15 +107,15 @@ impl Objects {
     }
 
     /// The same, but its readers take turns with those of other handles.
-    pub fn sharing(self, lobby: Lobby) -> Self {
-        Self { lobby, ..self }
+    pub fn sharing(self, limiter: ReadLimiter) -> Self {
+        Self { limiter, ..self }
     }
 
     /// Waits for the turn of a read that was asked for at `asked`. Hold it only on a task of its
     /// own, or a caller that stopped being polled would hold up other readers.
     pub async fn turn_to_read(&self, asked: Instant) -> Result<SemaphorePermit<'_>> {
         let crowded = || Error::Unavailable("too many reads are waiting; try again".to_owned());
-        self.lobby.enter(asked + self.policy.patience).await.ok_or_else(crowded)
+        self.limiter.enter(asked + self.policy.patience).await.ok_or_else(crowded)
     }
 
     /// The bucket itself.
@@ -168,7 +168,7 @@ impl Objects {
     ) -> Result<Option<Object>> {
         let bytes = range.as_ref().map_or(0, |range| range.end.saturating_sub(range.start));
         // With readers waiting their turn, a copy gains one read less than it costs the others.
-        let hedging = if self.lobby.is_full() { Hedging::Idle } else { hedging };
+        let hedging = if self.limiter.is_full() { Hedging::Idle } else { hedging };
         let attempt = || {
             let (bucket, key, range) = (self.bucket.clone(), key.to_owned(), range.clone());
             async move { bucket.get(&key, range).await }

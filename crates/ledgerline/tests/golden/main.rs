@@ -22,7 +22,7 @@ use ledgerline::{
 use ledgerline_bucket::{Bucket, Env, Memory};
 use ledgerline_format::codec::decode;
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Action, Location, Record, Root, Segment, Trace};
+use ledgerline_format::{Action, Location, Record, Root, Segment, WriteSet};
 use tokio::time::Instant;
 
 /// 2026-01-01, when the lakes were written by their own clocks.
@@ -156,7 +156,7 @@ async fn every_golden_lake_reads_as_it_did_and_can_be_carried_on() {
 
 /// A reader passes over both, so no transcript would show that they had become unreadable.
 #[test]
-fn the_lake_holds_a_reservation_and_traces() {
+fn the_lake_holds_a_reservation_and_write_sets() {
     let objects = load(&root().join("0.2/lake"), "");
     let roots = Vec::from_iter(objects.values().filter_map(|bytes| decode::<Root>(bytes).ok()));
     let reserved = roots.iter().flat_map(|root| root.state.table.reserved.in_force(WRITTEN));
@@ -164,11 +164,11 @@ fn the_lake_holds_a_reservation_and_traces() {
 
     let mut traced = 0;
     for root in &roots {
-        for named in root.stretch.iter().flat_map(|stretch| &stretch.traces) {
-            // Cleanup takes a trace along with the retired root that wrote it.
+        for named in root.stretch.iter().flat_map(|stretch| &stretch.write_sets) {
+            // Cleanup takes a write set along with the retired root that wrote it.
             let key = layout::file(root.log, Area::Checkpoints, named.name);
             let Some(bytes) = objects.get(&key) else { continue };
-            let Trace(changes) = decode(bytes).unwrap();
+            let WriteSet(changes) = decode(bytes).unwrap();
             assert_eq!((changes[0].0, changes[changes.len() - 1].0), (named.first, named.last));
             traced += 1;
         }

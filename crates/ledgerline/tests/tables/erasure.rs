@@ -136,7 +136,7 @@ async fn a_table_that_is_too_busy_for_cleanup_to_checkpoint_scrubs_itself() {
     assert_eq!(places(&world).await, [].into());
 }
 
-/// A table with a run that lists one removed file, and a trace of the removal.
+/// A table with a run that lists one removed file, and a write set of the removal.
 async fn with_a_removal(world: &World) -> Table {
     let id = people(world).await.id();
     let options = Options { checkpoint_every: u64::MAX, via: Via::Direct, ..Options::default() };
@@ -173,8 +173,9 @@ async fn a_busy_table_hands_on_a_stretch_for_twelve_hours() {
     let table = with_a_removal(&World::new(9)).await;
     for hours in [1, 3, 5, 7, 9, 11, 13] {
         let base = checkpoint_after(&table, HOUR * hours.min(2)).await;
-        let has_traces = base.stretch.as_ref().is_some_and(|stretch| !stretch.traces.is_empty());
-        assert_eq!(has_traces, hours < 12, "{hours} hours");
+        let has_write_sets =
+            base.stretch.as_ref().is_some_and(|stretch| !stretch.write_sets.is_empty());
+        assert_eq!(has_write_sets, hours < 12, "{hours} hours");
     }
 }
 

@@ -43,7 +43,7 @@ async fn three_maintainers_leave_a_new_table_compact_and_clean() {
     assert_eq!(latest(&table).await, Vec::from_iter((0..100).map(|id| (id, id + 200))));
     assert!(objects(&table, "data").await < 6);
     assert!(objects(&table, "log").await < 30);
-    assert!(objects(&table, "checkpoints").await < 12, "traces go with their checkpoints");
+    assert!(objects(&table, "checkpoints").await < 12, "write sets go with their checkpoints");
     table.verify().await.unwrap();
 }
 
@@ -102,7 +102,7 @@ async fn one_broken_table_holds_up_no_other() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_write_that_began_before_the_oldest_trace_has_expired() {
+async fn a_write_that_began_before_the_oldest_write_set_has_expired() {
     let world = World::new(4);
     let table = short_lived(&world, "t").await;
     table.append(rows(&[(1, 1), (2, 2)])).await.unwrap();

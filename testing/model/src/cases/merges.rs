@@ -5,8 +5,8 @@ use crate::work::Work::{self, Append, Compact, Delete, Read, Reserve, Upsert};
 
 const LATE: &[Work] = &[Delete(1), Upsert(1), Compact(1), Read];
 const BRANCHES: &[&str] = &[
-    "a trace is read",
-    "every trace is passed over",
+    "a write set is read",
+    "every write set is passed over",
     "a write has missed the end of a stretch",
     "a write falls behind again",
     "a reserved file is rewritten",
@@ -14,7 +14,7 @@ const BRANCHES: &[&str] = &[
 
 pub const CASES: &[Case] = &[
     Case {
-        name: "merges/traces",
+        name: "merges/write-sets",
         is_short: true,
         setup: Setup::Merges { rivals: &[Append, Upsert(1), Compact(1), Reserve(1)], late: LATE },
         branches: BRANCHES,

@@ -66,9 +66,9 @@ impl Rule {
             Self::VerdictAfterSince => ("transactions/forgetting", Exact),
             Self::CheckEveryStretch
             | Self::CheckPastCheckpoint
-            | Self::LogWhenTraceIsGone
+            | Self::LogWhenWriteSetIsGone
             | Self::LogWhenAppendsMatter
-            | Self::TraceCompactions => ("merges/traces", Conflicts),
+            | Self::CheckCompactions => ("merges/write-sets", Conflicts),
             Self::DateAfterObserved
             | Self::CutAtOneTime
             | Self::ReadAgain

@@ -8,7 +8,7 @@ use ledgerline_log::Target;
 use tokio::time::sleep;
 
 use super::Client;
-use super::draft::Draft;
+use super::draft::Planned;
 use crate::check::Checker;
 use crate::history::{Declaring, Reply};
 use crate::rows::{EVERY_KEY, GOODS};
@@ -53,7 +53,7 @@ impl Client {
 
     async fn create_filled(&self, name: &str) -> Result<()> {
         let table = self.writer.reserve_table().await?;
-        let mut draft = Draft::blind(table, Operation::Append);
+        let mut draft = Planned::blind(table, Operation::Append);
         draft.intent.inserted = self.new_rows(GOODS);
         let rows = Vec::from_iter(draft.intent.inserted.iter().map(|row| (0, *row)));
         let files = vec![self.upload_at(table, 0, &rows).await?];

@@ -19,12 +19,12 @@ use crate::history::Intent;
 use crate::rows::{self, GOODS, Row};
 
 #[derive(Clone, Debug)]
-pub struct Draft {
+pub struct Planned {
     pub intent: Intent,
     pub change: Change,
 }
 
-impl Draft {
+impl Planned {
     /// One that depends on nothing.
     pub fn blind(table: TableId, operation: Operation) -> Self {
         let intent = Intent {
@@ -95,7 +95,7 @@ impl Client {
     }
 
     /// Writes new rows to one file or to several.
-    pub(super) async fn insert(&self, draft: &mut Draft, rows: Vec<Row>) -> Result<()> {
+    pub(super) async fn insert(&self, draft: &mut Planned, rows: Vec<Row>) -> Result<()> {
         for some in rows.chunks(self.world.dice.one_of([2, 3, 3])) {
             let some: Vec<_> = some.iter().map(|row| (0, *row)).collect();
             let file = self.upload(draft.intent.table, &some).await?;
@@ -105,7 +105,7 @@ impl Client {
         Ok(())
     }
 
-    pub(super) async fn kill(&self, draft: &mut Draft, doomed: Vec<(RowId, Row)>) -> Result<()> {
+    pub(super) async fn kill(&self, draft: &mut Planned, doomed: Vec<(RowId, Row)>) -> Result<()> {
         let (ids, rows) = doomed.into_iter().unzip::<_, _, Vec<_>, _>();
         draft.take_rows(rows);
         draft.change.kill = self.attach_ids(draft.intent.table, ids.into_iter().collect()).await?;

@@ -8,7 +8,7 @@ use ledgerline_format::{Definition, Filter, IdSet, Operation, Result, TableId};
 use ledgerline_log::{Target, View};
 
 use super::Client;
-use super::draft::Draft;
+use super::draft::Planned;
 use crate::plan::seconds;
 use crate::rows::{self, ACCOUNTS, EVERY_KEY, GOODS, Row, Scan};
 
@@ -19,41 +19,41 @@ impl Client {
         view: &View,
         operation: Operation,
         keys: Range<i64>,
-    ) -> Result<(Draft, Scan)> {
+    ) -> Result<(Planned, Scan)> {
         let read = self.world.dice.chance(self.world.plan.serializable).then(|| keys.clone());
-        Ok((Draft::after(view, operation, read), Scan::read(&self.world, view, keys).await?))
+        Ok((Planned::after(view, operation, read), Scan::read(&self.world, view, keys).await?))
     }
 
-    pub(super) async fn append(&self, table: TableId) -> Result<Draft> {
+    pub(super) async fn append(&self, table: TableId) -> Result<Planned> {
         self.append_within(table, GOODS).await
     }
 
-    pub(super) async fn append_within(&self, table: TableId, keys: Range<i64>) -> Result<Draft> {
-        let mut draft = Draft::blind(table, Operation::Append);
+    pub(super) async fn append_within(&self, table: TableId, keys: Range<i64>) -> Result<Planned> {
+        let mut draft = Planned::blind(table, Operation::Append);
         self.insert(&mut draft, self.new_rows(keys)).await?;
         Ok(draft)
     }
 
-    pub(super) async fn open_accounts(&self, table: TableId) -> Result<Draft> {
-        let mut draft = Draft::blind(table, Operation::Append);
+    pub(super) async fn open_accounts(&self, table: TableId) -> Result<Planned> {
+        let mut draft = Planned::blind(table, Operation::Append);
         self.insert(&mut draft, ACCOUNTS.map(|key| self.new_row(key, 0)).collect()).await?;
         Ok(draft)
     }
 
-    pub(super) async fn upsert(&self, view: &View, keys: Range<i64>) -> Result<Draft> {
+    pub(super) async fn upsert(&self, view: &View, keys: Range<i64>) -> Result<Planned> {
         let (draft, scan) = self.begin(view, Operation::Upsert, keys).await?;
         self.put_rows(draft, &scan, self.new_rows(scan.keys.clone())).await
     }
 
     /// Adds `amount` to one account.
-    pub(super) async fn pay(&self, view: &View, amount: i64) -> Result<Draft> {
+    pub(super) async fn pay(&self, view: &View, amount: i64) -> Result<Planned> {
         let key = ACCOUNTS.start + self.world.dice.within(0..ACCOUNTS.count() as u64) as i64;
         let (draft, scan) = self.begin(view, Operation::Upsert, key..key + 1).await?;
         let balance: i64 = scan.live().map(|(_, row)| row.value).sum();
         self.put_rows(draft, &scan, vec![self.new_row(key, balance + amount)]).await
     }
 
-    async fn put_rows(&self, draft: Draft, scan: &Scan, rows: Vec<Row>) -> Result<Draft> {
+    async fn put_rows(&self, draft: Planned, scan: &Scan, rows: Vec<Row>) -> Result<Planned> {
         let keys = rows.iter().map(|row| row.key).collect();
         let mut draft = self.change_keys(draft, scan, keys).await?;
         self.insert(&mut draft, rows).await?;
@@ -61,7 +61,12 @@ impl Client {
     }
 
     /// Kills whatever rows have these keys, and claims them all.
-    async fn change_keys(&self, mut draft: Draft, scan: &Scan, keys: Vec<i64>) -> Result<Draft> {
+    async fn change_keys(
+        &self,
+        mut draft: Planned,
+        scan: &Scan,
+        keys: Vec<i64>,
+    ) -> Result<Planned> {
         self.kill(&mut draft, scan.live().filter(|(_, old)| keys.contains(&old.key)).collect())
             .await?;
         let hashes = keys.iter().map(|key| key.cast_unsigned()).collect();
@@ -70,7 +75,7 @@ impl Client {
         Ok(draft)
     }
 
-    pub(super) async fn delete(&self, view: &View, keys: Range<i64>) -> Result<Draft> {
+    pub(super) async fn delete(&self, view: &View, keys: Range<i64>) -> Result<Planned> {
         let (mut draft, scan) = self.begin(view, Operation::Delete, keys).await?;
         if self.world.dice.chance(0.5) {
             self.kill(&mut draft, self.world.dice.some(scan.live().collect(), 3)).await?;
@@ -81,14 +86,14 @@ impl Client {
     }
 
     /// A serializable transaction's part in a table that it only read.
-    pub(super) fn only_read(&self, view: &View) -> Draft {
-        let mut draft = Draft::after(view, Operation::Append, Some(self.some_goods()));
+    pub(super) fn only_read(&self, view: &View) -> Planned {
+        let mut draft = Planned::after(view, Operation::Append, Some(self.some_goods()));
         draft.intent.operation = None;
         draft
     }
 
     /// Removes the files that lie wholly in a range, and kills the range's other rows.
-    pub(super) async fn overwrite(&self, view: &View, keys: Range<i64>) -> Result<Draft> {
+    pub(super) async fn overwrite(&self, view: &View, keys: Range<i64>) -> Result<Planned> {
         let (mut draft, mut scan) = self.begin(view, Operation::Overwrite, keys).await?;
         let (keys, dead) = (scan.keys.clone(), scan.dead.clone());
         let is_inside = |rows: &[(_, Row)]| rows.iter().all(|(_, row)| keys.contains(&row.key));
@@ -104,7 +109,7 @@ impl Client {
         Ok(draft)
     }
 
-    pub(super) async fn compact(&self, view: &View) -> Result<Draft> {
+    pub(super) async fn compact(&self, view: &View) -> Result<Planned> {
         self.rewrite(view, &self.some_files(Scan::read(&self.world, view, EVERY_KEY).await?)).await
     }
 
@@ -113,8 +118,8 @@ impl Client {
     }
 
     /// Puts the live rows of these files into one.
-    pub(super) async fn rewrite(&self, view: &View, scan: &Scan) -> Result<Draft> {
-        let mut draft = Draft::after(view, Operation::Compact, None);
+    pub(super) async fn rewrite(&self, view: &View, scan: &Scan) -> Result<Planned> {
+        let mut draft = Planned::after(view, Operation::Compact, None);
         scan.files.iter().for_each(|(live, _)| draft.remove_file(live.id));
         draft.change.retire = self.attach_ids(view.table, scan.dead_in_files()).await?;
         let mut kept: Vec<_> = scan.live().collect();
@@ -127,7 +132,7 @@ impl Client {
         Ok(draft)
     }
 
-    pub(super) async fn restore(&self, view: &View) -> Result<Draft> {
+    pub(super) async fn restore(&self, view: &View) -> Result<Planned> {
         let back = self.world.dice.within(1..self.world.dice.one_of([3, 20]));
         let pinned = self
             .some_pinned_version()
@@ -137,8 +142,8 @@ impl Client {
         self.restore_to(view, &self.logs.view(view.table, target).await?).await
     }
 
-    pub(super) async fn restore_to(&self, view: &View, past: &View) -> Result<Draft> {
-        let mut draft = Draft::after(view, Operation::Restore(past.mark.version), None);
+    pub(super) async fn restore_to(&self, view: &View, past: &View) -> Result<Planned> {
+        let mut draft = Planned::after(view, Operation::Restore(past.mark.version), None);
         let now = Scan::read(&self.world, view, EVERY_KEY).await?;
         let then = Scan::read(&self.world, past, EVERY_KEY).await?;
         let ids = |scan: &Scan| scan.files.iter().map(|(live, _)| live.id).collect::<IdSet>();
@@ -157,8 +162,8 @@ impl Client {
         Ok(draft)
     }
 
-    pub(super) fn alter(&self, view: &View) -> Draft {
-        let mut draft = Draft::after(view, Operation::Alter, None);
+    pub(super) fn alter(&self, view: &View) -> Planned {
+        let mut draft = Planned::after(view, Operation::Alter, None);
         let revision = view.definition.revision + 1;
         let mut definition = Definition { revision, ..Definition::clone(&view.definition) };
         let (dice, settings) = (&self.world.dice, &self.world.plan.settings);

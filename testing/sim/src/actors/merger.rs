@@ -8,7 +8,7 @@ use ledgerline_log::{Target, View};
 use tokio::time::Instant;
 
 use super::Client;
-use super::draft::Draft;
+use super::draft::Planned;
 use crate::rows::ARCHIVE;
 
 impl Client {
@@ -34,14 +34,14 @@ impl Client {
         if dice.chance(0.4) {
             return self.commit(&drafts).await;
         }
-        // A new handle holds no commit from before the newest checkpoint, so it needs the traces.
+        // A new handle holds no commit from before the newest checkpoint, so it needs the write sets.
         let cold = Self::new(&self.process);
         let result = cold.commit(&drafts).await;
         cold.writer.close().await;
         result
     }
 
-    async fn merge_into(&self, view: &View) -> Result<Draft> {
+    async fn merge_into(&self, view: &View) -> Result<Planned> {
         let keys = self.some_of(ARCHIVE);
         match self.world.dice.within(0..12) {
             0..6 => self.upsert(view, keys).await,

@@ -5,7 +5,7 @@ use ledgerline_format::conflict::Reason;
 use ledgerline_format::{Action, Error, Operation, Result, TableId, Token};
 
 use super::Client;
-use super::draft::Draft;
+use super::draft::Planned;
 use crate::rows::{GOODS, Row};
 
 /// One instance of a named writer.
@@ -28,7 +28,7 @@ impl Client {
         let tag = (instance.number + 1) * 1_000_000 + token.sequence;
         let mut drafts = Vec::new();
         for &table in &instance.tables {
-            let mut draft = Draft::blind(table, Operation::Append);
+            let mut draft = Planned::blind(table, Operation::Append);
             self.insert(&mut draft, vec![Row { tag, key: GOODS.start, value: 0 }]).await?;
             drafts.push(draft);
         }

@@ -6,7 +6,7 @@ use ledgerline_log::{Target, View};
 use tokio::time::sleep;
 
 use super::Client;
-use super::draft::Draft;
+use super::draft::Planned;
 use crate::check::Checker;
 use crate::history::{Reply, Write};
 use crate::plan::Work;
@@ -83,7 +83,7 @@ impl Client {
         false
     }
 
-    async fn prepare(&self, work: Work) -> Result<Vec<Draft>> {
+    async fn prepare(&self, work: Work) -> Result<Vec<Planned>> {
         let dice = &self.world.dice;
         let tables = match work {
             Work::Transfer => dice.some(self.banks(), dice.within(2..4)),
@@ -120,7 +120,7 @@ impl Client {
         Ok(drafts)
     }
 
-    async fn draft(&self, work: Work, view: &View) -> Result<Draft> {
+    async fn draft(&self, work: Work, view: &View) -> Result<Planned> {
         match work {
             Work::Upsert => self.upsert(view, self.some_goods()).await,
             Work::Delete => self.delete(view, self.some_goods()).await,
@@ -132,7 +132,7 @@ impl Client {
         }
     }
 
-    pub(super) async fn commit(&self, drafts: &[Draft]) -> Result<()> {
+    pub(super) async fn commit(&self, drafts: &[Planned]) -> Result<()> {
         let write = self.announce(drafts);
         let result =
             self.writer.commit(drafts.iter().map(|draft| draft.edit(write)).collect()).await;
@@ -156,7 +156,7 @@ impl Client {
     }
 
     /// Writes down what is about to be sent, and gives it a number.
-    pub(super) fn announce(&self, drafts: &[Draft]) -> usize {
+    pub(super) fn announce(&self, drafts: &[Planned]) -> usize {
         let intents: Vec<_> = drafts.iter().map(|draft| draft.intent.clone()).collect();
         let (write, sent) = (self.world.history().writes.len(), self.world.now());
         self.process.trace(format_args!("sends write {write}: {intents:?}"));

@@ -90,7 +90,7 @@ fn record(record: &Record) -> Option<&'static str> {
     Some(match record {
         Record::Accepted { action: Action::Nothing, .. } => "log: part that changes nothing",
         Record::Accepted { action: Action::Checkpoint(checkpoint), .. } => {
-            return (checkpoint.number % STRETCH == 0).then_some("trace: a stretch ended");
+            return (checkpoint.number % STRETCH == 0).then_some("write set: a stretch ended");
         }
         Record::Accepted { .. } | Record::Note(_) => return None,
         Record::Refused { refusal: why, .. } => return refusal(why),

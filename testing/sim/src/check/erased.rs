@@ -3,7 +3,7 @@
 use ledgerline_bucket::Bucket;
 use ledgerline_format::codec::Framed;
 use ledgerline_format::{
-    Action, Hint, Manifest, Post, Record, Run, Segment, Stretch, TableId, Trace, codec, layout,
+    Action, Hint, Manifest, Post, Record, Run, Segment, Stretch, TableId, WriteSet, codec, layout,
 };
 use ledgerline_manifest::CommitColumns;
 use serde::{Deserialize, Serialize};
@@ -59,7 +59,7 @@ fn remains(bytes: &[u8]) -> Option<&'static str> {
             "a change",
         ),
         (codec::decode(bytes).is_ok_and(|it: Post| !it.requests.is_empty()), "a request"),
-        (codec::decode::<Trace>(bytes).is_ok(), "a trace"),
+        (codec::decode::<WriteSet>(bytes).is_ok(), "a write set"),
     ]);
     let roots = || Summary::<b'R'>::remains(bytes).or_else(|| Summary::<b'P'>::remains(bytes));
     whole.or_else(roots).or_else(|| Summary::<b'J'>::remains(bytes.get(Hint::BYTES..)?))

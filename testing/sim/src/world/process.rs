@@ -267,18 +267,21 @@ impl Process {
 #[async_trait]
 impl Bucket for Process {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
-        // Of all that lies beside the roots, only a trace has the number 1.
-        let is_trace = matches!(self.role, Role::Writer(_))
+        // Of all that lies beside the roots, only a write set has the number 1.
+        let is_write_set = matches!(self.role, Role::Writer(_))
             && key.contains("/checkpoints/")
             && key.ends_with("-1");
         let hazards = &self.world.plan.hazards;
-        if is_trace && self.thaws_at().is_none() && self.world.strikes(hazards.freezes_at_traces) {
+        if is_write_set
+            && self.thaws_at().is_none()
+            && self.world.strikes(hazards.freezes_at_write_sets)
+        {
             self.freeze(hazards.longest);
         }
         let mut found = self.pass(Verb::Get, key, self.world.bucket.get(key, range)).await?;
         found.iter_mut().for_each(|object| object.modified.0 += self.reply_error());
-        if is_trace {
-            self.world.count(if found.is_some() { "trace: read" } else { "trace: gone" });
+        if is_write_set {
+            self.world.count(if found.is_some() { "write set: read" } else { "write set: gone" });
         }
         Ok(found)
     }

@@ -1,7 +1,7 @@
 //! What a conflict check needs of old commits, so that a long job need not read the log it missed.
 //!
-//! A checkpoint that covers any commit that is not blind writes a [`Trace`] of those commits. Its
-//! root lists the traces of its *stretch*: the checkpoints since the last multiple of
+//! A checkpoint that covers any commit that is not blind writes a [`WriteSet`] of those commits. Its
+//! root lists the write sets of its *stretch*: the checkpoints since the last multiple of
 //! [`STRETCH`]. The roots that end stretches are the ones that the index keeps longest.
 
 use std::ops::RangeInclusive;
@@ -18,11 +18,11 @@ pub const STRETCH: u64 = FAN_OUT;
 /// The [`conflict::footprint`]s of the commits between two checkpoints, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Trace(pub Vec<(Version, Arc<Change>)>);
+pub struct WriteSet(pub Vec<(Version, Arc<Change>)>);
 
-/// Names a trace, and says enough to pass over it unread.
+/// Names a write set, and says enough to pass over it unread.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct TraceName {
+pub struct WriteSetName {
     /// Its name in [`crate::layout::Area::Checkpoints`].
     pub name: FileName,
     /// Its first commit.
@@ -42,8 +42,8 @@ pub struct Stretch {
     #[serde(default)]
     pub began: Option<Time>,
     /// Oldest first.
-    pub traces: Vec<TraceName>,
-    /// Covers the rows of the commits that are in no trace, if they have any.
+    pub write_sets: Vec<WriteSetName>,
+    /// Covers the rows of the commits that are in no write set, if they have any.
     pub appended: Option<Bounds>,
 }
 
@@ -55,20 +55,20 @@ impl Stretch {
         open.unwrap_or(Self { after: parent.mark.version, ..Self::default() })
     }
 
-    /// Takes in a checkpoint's commits. Gives the trace to write under `name`, if they need one.
-    pub fn extend(&mut self, commits: &[Commit], name: FileName) -> Option<Trace> {
-        let mut trace = Vec::new();
+    /// Takes in a checkpoint's commits. Gives the write set to write under `name`, if they need one.
+    pub fn extend(&mut self, commits: &[Commit], name: FileName) -> Option<WriteSet> {
+        let mut write_set = Vec::new();
         for Commit { mark, change, .. } in commits {
             self.began.get_or_insert(mark.time);
             match conflict::footprint(change) {
-                Some(footprint) => trace.push((mark.version, Arc::new(footprint))),
+                Some(footprint) => write_set.push((mark.version, Arc::new(footprint))),
                 None => conflict::rows_touched(change).for_each(|bounds| self.cover(bounds)),
             }
         }
-        let (first, last) = (trace.first()?.0, trace.last()?.0);
-        let changes_rows = trace.iter().any(|(_, change)| change.changes_rows());
-        self.traces.push(TraceName { name, first, last, changes_rows });
-        Some(Trace(trace))
+        let (first, last) = (write_set.first()?.0, write_set.last()?.0);
+        let changes_rows = write_set.iter().any(|(_, change)| change.changes_rows());
+        self.write_sets.push(WriteSetName { name, first, last, changes_rows });
+        Some(WriteSet(write_set))
     }
 
     fn cover(&mut self, bounds: &Bounds) {
@@ -76,7 +76,7 @@ impl Stretch {
         self.appended = Some(wider.unwrap_or_else(|| bounds.clone()));
     }
 
-    /// The traces that hold every commit within `versions` that may conflict with a write.
+    /// The write sets that hold every commit within `versions` that may conflict with a write.
     /// None if it takes the commits themselves to tell.
     pub fn suspects(
         &self,
@@ -88,11 +88,11 @@ impl Stretch {
         if *versions.start() <= self.after || appended.is_some_and(|(r, rows)| r.may_match(rows)) {
             return None;
         }
-        let suspects = self.traces.iter().filter(|trace| {
-            trace.first <= *versions.end()
-                && trace.last >= *versions.start()
-                && (trace.changes_rows || mine.is_some_and(conflict::minds_compaction))
+        let suspects = self.write_sets.iter().filter(|write_set| {
+            write_set.first <= *versions.end()
+                && write_set.last >= *versions.start()
+                && (write_set.changes_rows || mine.is_some_and(conflict::minds_compaction))
         });
-        Some(suspects.map(|trace| trace.name).collect())
+        Some(suspects.map(|write_set| write_set.name).collect())
     }
 }

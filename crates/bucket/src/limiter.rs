@@ -1,4 +1,4 @@
-//! Where readers wait their turn.
+//! Admission control for readers: a few read at a time, and the rest wait their turn.
 //!
 //! A thread that starts a thousand reads at once makes each so slow that the log outruns it, and
 //! then each costs many times more. A few at a time cost what they always do.
@@ -19,9 +19,9 @@ type Places = OnceLock<Semaphore>;
 
 /// Lets a few reads run at once, in the order that they came. Clones share their places.
 #[derive(Clone, Debug, Default)]
-pub struct Lobby(Arc<Places>);
+pub struct ReadLimiter(Arc<Places>);
 
-impl Lobby {
+impl ReadLimiter {
     /// The one for all handles on the lake at `address` that share the current runtime's threads.
     ///
     /// Other lakes have their own, so one that is out of reach holds up no reader of another.
@@ -55,11 +55,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_handles_on_one_lake_share_places() {
-        let (crowded, mut places) = (Lobby::shared("s3://a/"), Vec::new());
+        let (crowded, mut places) = (ReadLimiter::shared("s3://a/"), Vec::new());
         while let Some(place) = crowded.enter(Instant::now()).await {
             places.push(place);
         }
-        assert!(Lobby::shared("s3://a/").is_full());
-        assert!(Lobby::shared("s3://b/").enter(Instant::now()).await.is_some());
+        assert!(ReadLimiter::shared("s3://a/").is_full());
+        assert!(ReadLimiter::shared("s3://b/").enter(Instant::now()).await.is_some());
     }
 }
