@@ -20,7 +20,7 @@ build:
 
 ## Half a minute of the main job on a small cluster, which loses a relay and a store node.
 demo: $(BENCH)
-	$(BENCH) run demo --brief --console
+	$(BENCH) run demo --brief --console --allow-misses
 
 ## Runs a workload of bench/workloads: make bench WORKLOAD=corvid ARGS="--hedging false"
 bench: $(BENCH)

@@ -38,7 +38,7 @@ def against_load(axes, runs: list[Path]) -> None:
         top = axes.get_xaxis_transform()
         axes.plot(endless, [0.98] * len(endless), "x", color=color, transform=top)
     axes.set(xscale="log", xlabel="commits offered per second")
-    axes.set_title("Append wait: p99 solid, p50 dotted, crosses where over 1% never finished")
+    axes.set_title("The whole call: p99 solid, p50 dotted, crosses where over 1% never finished")
     axes.xaxis.set_major_formatter(ScalarFormatter())
 
 
@@ -49,7 +49,7 @@ def over_time(axes, runs: list[Path]) -> None:
             ((kind, record),) = json.loads(line).items()
             records[kind].append(record)
     saved = {end["tag"]: end["at"] for end in records["ended"] if "saved" in end["outcome"]}
-    due = {end["tag"]: end["due"] for end in records["ended"]}
+    due = {began["tag"]: began["scheduled"] for began in records["began"]}
     for kind, size in [("append", 2), ("multi_table", 5)]:
         tags = [b["tag"] for b in records["began"] if b["kind"] == kind and b["tag"] in saved]
         waits = [(saved[tag] - due[tag]) * 1000 for tag in tags]

@@ -10,7 +10,7 @@ use ledgerline_log::Logs;
 use ledgerline_serve::Listen;
 
 use crate::plan::{PLAN_FILE, Plan, connect, wall_clock};
-use crate::preload::{dawn, preload};
+use crate::preload::{begin_expiry, dawn, preload};
 use crate::record::{Records, files_named};
 use crate::report::Report;
 use crate::stage::{Store, drive, myself};
@@ -19,6 +19,7 @@ use crate::workload::Workload;
 /// Time for the processes to start, and for the relays to find each other.
 const CURTAIN_S: f64 = 3.0;
 const VOID: u8 = 3;
+const MISSED: u8 = 4;
 
 /// A workload, and changes to it.
 #[derive(Debug, clap::Args)]
@@ -31,6 +32,9 @@ pub struct Choice {
     /// Short for --set streams.rate=…
     #[arg(long)]
     rate: Option<f64>,
+    /// Short for --set streams.rows=…
+    #[arg(long)]
+    rows: Option<u64>,
     /// Short for --set duration_s=…
     #[arg(long)]
     duration: Option<f64>,
@@ -52,6 +56,17 @@ pub struct Choice {
     /// Repeats a run's schedule. [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
+}
+
+/// How a run is reported.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Reporting {
+    /// Print only the waits, the stalls and the verdict.
+    #[arg(long)]
+    brief: bool,
+    /// Exit with 0 though a limit was missed, as on a small or busy machine.
+    #[arg(long)]
+    allow_misses: bool,
 }
 
 /// One machine's place in a run.
@@ -83,6 +98,7 @@ impl Choice {
         }
         let short = [
             set("streams.rate", self.rate),
+            set("streams.rows", self.rows),
             set("duration_s", self.duration),
             set("store.profile", self.profile.as_ref()),
             set("store.nodes", self.nodes),
@@ -99,7 +115,7 @@ pub async fn run(
     choice: Choice,
     lake: Option<String>,
     out: Option<PathBuf>,
-    brief: bool,
+    reporting: Reporting,
     console: bool,
 ) -> Result<ExitCode> {
     let (workload, settings) = choice.load()?;
@@ -112,6 +128,7 @@ pub async fn run(
         None => Store::start(&workload.store)?,
     };
     let dawn = preload(&workload, store.connect()?).await?;
+    begin_expiry(&workload, store.connect()?, dawn, wall_clock() + CURTAIN_S).await?;
     store.slow_down(&workload.store).await?;
     if console {
         eprintln!("Watch it at {}", start_console(&store).await?);
@@ -127,7 +144,9 @@ pub async fn run(
     eprintln!("Every writer and relay is gone. Checking the lake against {}", out.display());
     store.speed_up().await;
     let mut check = myself()?;
-    check.envs(store.environment()).arg("check").arg(&out).args(brief.then_some("--brief"));
+    check.envs(store.environment()).arg("check").arg(&out);
+    check.args(reporting.brief.then_some("--brief"));
+    check.args(reporting.allow_misses.then_some("--allow-misses"));
     Ok(exit_code(check.status()?))
 }
 
@@ -160,13 +179,14 @@ pub async fn work(choice: Choice, share: Share) -> Result<()> {
     make_empty(&out)?;
     let mut store = Store::found(&lake)?;
     if machine == 0 {
+        begin_expiry(&workload, store.connect()?, dawn, start).await?;
         store.slow_down(&workload.store).await?;
     }
     let plan = Plan { workload, settings, seed, lake, start, dawn, machine, machines, host };
     drive(&plan, &out, &mut store).await
 }
 
-pub async fn check(folders: &[PathBuf], skew_ms: f64, brief: bool) -> Result<ExitCode> {
+pub async fn check(folders: &[PathBuf], skew_ms: f64, reporting: Reporting) -> Result<ExitCode> {
     let plans = files_named(folders, PLAN_FILE)?;
     let plans = plans.iter().map(|file| Plan::read(file)).collect::<Result<Vec<_>>>()?;
     let plan = plans.first().context("these folders hold no run")?;
@@ -182,12 +202,18 @@ pub async fn check(folders: &[PathBuf], skew_ms: f64, brief: bool) -> Result<Exi
     let verdict = crate::check::check(plan, &records, skew_ms / 1e3).await?;
     let report = Report::new(plan, &records, &verdict);
     std::fs::write(folders[0].join("result.json"), report.json().to_string())?;
-    if brief {
+    if reporting.brief {
         print!("{report}")
     } else {
         println!("{report:#}\n{}", report.json())
     }
-    Ok(if verdict.wrongs.is_empty() { ExitCode::SUCCESS } else { VOID.into() })
+    Ok(if !verdict.wrongs.is_empty() {
+        VOID.into()
+    } else if report.misses().is_empty() || reporting.allow_misses {
+        ExitCode::SUCCESS
+    } else {
+        MISSED.into()
+    })
 }
 
 pub async fn with_store(settings: &[String], command: &[String]) -> Result<ExitCode> {

@@ -29,7 +29,7 @@ use clap::Parser;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::actors::{Part, Role};
-use crate::commands::{Choice, Share};
+use crate::commands::{Choice, Reporting, Share};
 use crate::plan::{PLAN_FILE, Plan};
 
 /// As in the shipped command, whose relays and store nodes this program stands in for.
@@ -49,9 +49,8 @@ enum Command {
         /// Keep the records here. [default: a new folder under target/bench]
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
-        /// Print only the waits, the stalls and the verdict.
-        #[arg(long)]
-        brief: bool,
+        #[command(flatten)]
+        reporting: Reporting,
         /// Serve the console meanwhile. Its reads count among the store's requests.
         #[arg(long)]
         console: bool,
@@ -78,9 +77,8 @@ enum Command {
         /// How far apart the machines' clocks may be.
         #[arg(long, default_value_t = 0.0)]
         skew_ms: f64,
-        /// Print only the waits, the stalls and the verdict.
-        #[arg(long)]
-        brief: bool,
+        #[command(flatten)]
+        reporting: Reporting,
     },
     /// Measure what long histories, many files and many tables cost.
     Scale(scale::Args),
@@ -160,11 +158,11 @@ fn runtime_for(role: Role, folder: &Path) -> Result<Runtime> {
 impl Command {
     async fn execute(self) -> Result<ExitCode> {
         match self {
-            Self::Run { choice, lake, out, brief, console } => {
-                return commands::run(choice, lake, out, brief, console).await;
+            Self::Run { choice, lake, out, reporting, console } => {
+                return commands::run(choice, lake, out, reporting, console).await;
             }
-            Self::Check { folders, skew_ms, brief } => {
-                return commands::check(&folders, skew_ms, brief).await;
+            Self::Check { folders, skew_ms, reporting } => {
+                return commands::check(&folders, skew_ms, reporting).await;
             }
             Self::WithStore { settings, command } => {
                 return commands::with_store(&settings, &command).await;

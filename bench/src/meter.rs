@@ -1,5 +1,6 @@
 //! Counts a process's requests, so that the store's totals can be split by who made them and why.
 
+use std::collections::BTreeMap;
 use std::ops::{Add, Range};
 use std::sync::Arc;
 
@@ -8,6 +9,8 @@ use bytes::Bytes;
 use ledgerline_bucket::{Bucket, Creation, Failure, Listed, Object};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use crate::plan::wall_clock;
 
 /// Requests, split as the bill is. Deletes are free.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -45,13 +48,50 @@ pub struct Requests {
     pub bytes_received: u64,
 }
 
+impl Requests {
+    pub fn bill(&self) -> Bill {
+        self.data + self.metadata
+    }
+}
+
+/// When each of one writer's Parquet files reached the bucket. This splits a call's time into the
+/// upload and the commit wait, with no help from the code that is being timed.
+#[derive(Clone, Debug, Default)]
+pub struct Uploads(Arc<Mutex<BTreeMap<String, f64>>>);
+
+impl Uploads {
+    pub fn forget(&self) {
+        self.0.lock().clear();
+    }
+
+    /// When the last file arrived, in seconds since 1970.
+    pub fn last(&self) -> Option<f64> {
+        self.0.lock().values().copied().reduce(f64::max)
+    }
+
+    /// Of a hedged upload's copies, the first to arrive counts.
+    fn note(&self, key: &str) {
+        self.0.lock().entry(key.to_owned()).or_insert_with(wall_clock);
+    }
+}
+
+fn is_data(key: &str) -> bool {
+    key.ends_with(".parquet")
+}
+
 /// The running total of all the buckets that it wraps.
 #[derive(Clone, Debug, Default)]
 pub struct Meter(Arc<Mutex<Requests>>);
 
 impl Meter {
     pub fn wrap(&self, inner: Arc<dyn Bucket>) -> Arc<dyn Bucket> {
-        Arc::new(Metered { inner, meter: self.clone() })
+        Arc::new(Metered { inner, meter: self.clone(), uploads: None })
+    }
+
+    /// The same, for the bucket of a writer whose calls are timed.
+    pub fn wrap_writer(&self, inner: Arc<dyn Bucket>) -> (Arc<dyn Bucket>, Uploads) {
+        let uploads = Uploads::default();
+        (Arc::new(Metered { inner, meter: self.clone(), uploads: Some(uploads.clone()) }), uploads)
     }
 
     pub fn total(&self) -> Requests {
@@ -60,7 +100,7 @@ impl Meter {
 
     fn count(&self, key: &str, request: Bill, bytes_sent: usize) {
         let mut total = self.0.lock();
-        if key.ends_with(".parquet") {
+        if is_data(key) {
             total.data = total.data + request;
         } else {
             total.metadata = total.metadata + request;
@@ -76,6 +116,15 @@ const WRITE: Bill = Bill { writes: 1, reads: 0 };
 struct Metered {
     inner: Arc<dyn Bucket>,
     meter: Meter,
+    uploads: Option<Uploads>,
+}
+
+impl Metered {
+    fn note_upload(&self, key: &str) {
+        if let Some(uploads) = self.uploads.as_ref().filter(|_| is_data(key)) {
+            uploads.note(key);
+        }
+    }
 }
 
 #[async_trait]
@@ -89,12 +138,12 @@ impl Bucket for Metered {
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, Failure> {
         self.meter.count(key, WRITE, bytes.len());
-        self.inner.create(key, bytes).await
+        self.inner.create(key, bytes).await.inspect(|_| self.note_upload(key))
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
         self.meter.count(key, WRITE, bytes.len());
-        self.inner.put(key, bytes).await
+        self.inner.put(key, bytes).await.inspect(|()| self.note_upload(key))
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {

@@ -2,6 +2,9 @@
 //!
 //! History passes in ticks. In a tick a table has some spells: a run of appends, and then a
 //! compaction of them. The hot tables end with one commit of real rows, for merges to update.
+//!
+//! Ticks are spread evenly over the history's days, except that the first few may be dense: they
+//! pass at the pace of the run, so that they expire during it as fast as it makes new versions.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,8 +17,8 @@ pub const TICKS: u64 = 1000;
 /// The hot tables are pinned as they were at the end of this tick.
 pub const PINNED_TICK: u64 = TICKS / 2;
 pub const PIN: &str = "month-end";
-/// Analysts of last month read the end of one of these ticks.
-pub const OLD_TICKS: Range<u64> = 0..TICKS / 5;
+const OLD_TICKS: u64 = TICKS / 5;
+const MOST_DENSE_TICKS: u64 = TICKS / 4;
 /// The rows that each append claims to have.
 pub const ROWS: u64 = 1000;
 const UNCOMPACTED_SPELL: u64 = 1000;
@@ -28,15 +31,24 @@ pub struct Past {
     pub spell: u64,
     pub compacts: bool,
     pub tick: Duration,
+    dense_ticks: u64,
+    dense_tick: Duration,
     commits: u64,
     hot_tables: usize,
     loaded_blocks: u64,
 }
 
 impl Past {
-    pub fn of(Workload { lake, history, merges, .. }: &Workload) -> Self {
+    pub fn of(workload: &Workload) -> Self {
+        let Workload { lake, history, merges, streams, .. } = workload;
+        let tables = Zipf::with_first_share(lake.tables, lake.hottest_share);
+        let dense_s = history.commits as f64 / TICKS as f64 / (streams.rate * tables.share(0));
+        let dense_tick = Duration::try_from_secs_f64(dense_s).ok().filter(|_| history.expires);
+        let to_outlast_run = |_| (workload.duration_s / dense_s).ceil() as u64;
         Self {
-            tables: Zipf::with_first_share(lake.tables, lake.hottest_share),
+            tables,
+            dense_ticks: dense_tick.map_or(0, to_outlast_run).min(MOST_DENSE_TICKS),
+            dense_tick: dense_tick.unwrap_or_default(),
             spell: if history.compact_every > 0 {
                 history.compact_every
             } else {
@@ -48,6 +60,17 @@ impl Past {
             hot_tables: lake.hot_tables,
             loaded_blocks: if merges.jobs > 0 { merges.loaded_keys / BLOCK } else { 0 },
         }
+    }
+
+    /// How long this many ticks take.
+    pub fn span(&self, ticks: u64) -> Duration {
+        let dense = ticks.min(self.dense_ticks);
+        self.dense_tick * dense as u32 + self.tick * (ticks - dense) as u32
+    }
+
+    /// Analysts of last month read the end of one of these ticks, which outlive the run.
+    pub fn old_ticks(&self) -> Range<u64> {
+        self.dense_ticks..self.dense_ticks + OLD_TICKS
     }
 
     /// The spells that a table has had after this many ticks.
@@ -68,7 +91,21 @@ impl Past {
 
     /// The real rows that a table gets after the last tick.
     pub fn loaded(&self, table: usize) -> Option<Lot> {
-        let lot = Lot { table, blocks: 0..self.loaded_blocks, rows: BLOCK };
+        let lot = Lot::whole(table, 0..self.loaded_blocks);
         (table < self.hot_tables && self.loaded_blocks > 0).then_some(lot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_oldest_versions_are_as_close_together_as_the_storms() -> anyhow::Result<()> {
+        let past = Past::of(&Workload::load("storm", &[])?);
+        let first_minute = (0..).take_while(|ticks| past.span(*ticks).as_secs() <= 60).last();
+        assert_eq!(first_minute.map(|ticks| past.version(0, ticks)), Some(18 * 1001));
+        assert!(past.span(past.old_ticks().start + 1) > Duration::from_mins(30));
+        Ok(())
     }
 }

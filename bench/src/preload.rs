@@ -4,6 +4,7 @@
 //! usual size. It does so in memory and under a clock that runs through last month, and the result
 //! is copied to the store. The data files that those commits name were never written.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -51,7 +52,7 @@ fn direct(bucket: Arc<dyn Bucket>, env: Env) -> Lake {
 pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time> {
     ensure!(dawn(store.clone()).await?.is_none(), "this lake has been used: give a new one");
     let (past, began) = (Past::of(workload), Instant::now());
-    let behind = Arc::new(Mutex::new(past.tick * TICKS as u32));
+    let behind = Arc::new(Mutex::new(past.span(TICKS)));
     let (wall, lag) = (Env::system(), behind.clone());
     let env = Env::seeded(rand::random(), move || wall.now() - *lag.lock());
     let (dawn, memory) = (env.now(), Arc::new(Memory::new(env.clone())));
@@ -62,7 +63,9 @@ pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time
         if !past.tick.is_zero() {
             // A checkpoint may be reading the clock, and a leap meanwhile would leave it behind.
             lake.logs().objects().prepare_to_stamp().await?;
-            *behind.lock() = Env::system().now().since(dawn + past.tick * tick as u32);
+            // A dense tick may take longer to write than it lasts, and the clock must not go back.
+            let mut behind = behind.lock();
+            *behind = Env::system().now().since(dawn + past.span(tick)).min(*behind);
         }
         let spells = |rank| past.spells(rank, tick)..past.spells(rank, tick + 1);
         let busy = tables.iter().enumerate().take_while(|(rank, _)| past.spells(*rank, TICKS) > 0);
@@ -99,6 +102,29 @@ pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time
         copied.elapsed()
     );
     Ok(dawn)
+}
+
+/// Shortens the hot tables' retention, so that their history begins to expire at `start`.
+///
+/// This is a step of its own, since nobody knows beforehand how long the loading will take.
+pub async fn begin_expiry(
+    workload: &Workload,
+    store: Arc<dyn Bucket>,
+    dawn: Time,
+    start: f64,
+) -> Result<()> {
+    if !workload.history.expires {
+        return Ok(());
+    }
+    let lake = direct(store, Env::system());
+    let start = Time(0) + Duration::from_secs_f64(start);
+    let shorten = async |rank| {
+        let table = lake.table(&table_name(rank)).await?;
+        table.configure(Some(start.since(dawn)), None, None, BTreeMap::new()).await
+    };
+    try_join_all((0..workload.lake.hot_tables).map(shorten)).await?;
+    lake.close().await;
+    Ok(())
 }
 
 async fn create_tables(lake: &Lake, workload: &Workload) -> Result<Vec<Table>> {

@@ -54,7 +54,7 @@ pub enum Kind {
     Herd,
 }
 
-/// Written before anything of a commit is sent.
+/// Written before anything of a commit is sent. A stream writes all of its own before the run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Began {
     pub tag: Tag,
@@ -69,9 +69,9 @@ pub struct Began {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ended {
     pub tag: Tag,
-    /// Its scheduled time, or the end of its upload if that is later.
+    /// Where its commit wait begins: its scheduled time, plus the time that the call took to upload.
     pub due: f64,
-    /// How long the harness took to send it, once it was due and its writer was free.
+    /// How long the harness took to make the call, once it was scheduled and its writer was free.
     pub lag: f64,
     pub at: f64,
     /// The version that a merge read.
@@ -151,6 +151,7 @@ pub struct Chore {
     pub at: f64,
     /// Files rewritten or deleted.
     pub files: u64,
+    pub versions_expired: u64,
     pub commits: u64,
     /// Commits that lost their files to another compaction.
     pub conflicts: u64,

@@ -1,7 +1,7 @@
 //! The rows that writers write. Each says which commit wrote it, and its values follow from that.
 //!
 //! Keys come in blocks. A merge writes whole blocks among the low keys, which merges share. An
-//! append writes the start of a block that is its own.
+//! append writes blocks that are its own, or the start of one.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 /// Keys in a block.
 pub const BLOCK: u64 = 10_000;
+/// The most blocks that one append may write.
+pub const APPEND_BLOCKS: u64 = 100;
 const FIRST_APPEND_BLOCK: u64 = 1 << 32;
 const BLOCKS_PER_DAY: u64 = 20;
 const DEPOTS: [&str; 6] = ["Antwerp", "Busan", "Durban", "Gdansk", "Santos", "Tacoma"];
@@ -46,8 +48,14 @@ pub struct Lot {
 }
 
 impl Lot {
+    pub fn whole(table: usize, blocks: Range<u64>) -> Self {
+        Self { table, blocks, rows: BLOCK }
+    }
+
+    /// More rows than a block's must fill whole blocks.
     pub fn appended(table: usize, tag: Tag, rows: u64) -> Self {
-        Self { table, blocks: FIRST_APPEND_BLOCK + tag..FIRST_APPEND_BLOCK + tag + 1, rows }
+        let first = FIRST_APPEND_BLOCK + tag * APPEND_BLOCKS;
+        Self { rows: rows.min(BLOCK), ..Self::whole(table, first..first + rows.div_ceil(BLOCK)) }
     }
 
     pub fn overlaps(&self, other: &Self) -> bool {
@@ -93,8 +101,10 @@ fn grams(id: u64, tag: Tag) -> i64 {
     (scramble(id ^ tag) % 40_000) as i64
 }
 
-fn depot(id: u64, tag: Tag) -> &'static str {
-    DEPOTS[grams(id, tag) as usize % DEPOTS.len()]
+/// A town and a code. The code does not compress, so that a thousand rows make 20 to 32 KB.
+fn depot(id: u64, tag: Tag) -> String {
+    let town = DEPOTS[grams(id, tag) as usize % DEPOTS.len()];
+    format!("{town} {:012x}", scramble(!id ^ tag) >> 16)
 }
 
 /// Tells one set of keys from any other, in whatever order they come.
@@ -137,8 +147,33 @@ impl Tally {
             let digest = self.blocks.entry((id / BLOCK, tag)).or_default();
             *digest = digest.with(id);
             self.garbled +=
-                u64::from((weights[row], place) != (grams(id, tag), Some(depot(id, tag))));
+                u64::from((weights[row], place) != (grams(id, tag), Some(&*depot(id, tag))));
         }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline::{Lake, Options, TableOptions};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_thousand_rows_make_a_file_of_20_to_32_kb() -> Result<()> {
+        let lake = Lake::open("memory://", Options::default())?;
+        let options = TableOptions { key: vec!["id".to_owned()], ..TableOptions::default() };
+        let table = lake.create_table("t", &SCHEMA, &options).await?;
+        let staged = table.stage(Lot::appended(0, tag(7, 7), 1000).on_day(tag(7, 7), 0)?).await?;
+        assert!((20_000..=32_000).contains(&staged.files[0].bytes), "{}", staged.files[0].bytes);
+        Ok(())
+    }
+
+    #[test]
+    fn large_appends_have_all_their_rows_and_share_no_key() -> Result<()> {
+        let [one, next] = [1, 2].map(|tag| Lot::appended(0, tag, 100_000));
+        assert_eq!(one.on_day(1, 0)?.num_rows(), 100_000);
+        assert!(!one.overlaps(&next));
         Ok(())
     }
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
-use crate::rows::BLOCK;
+use crate::rows::{APPEND_BLOCKS, BLOCK};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -69,6 +69,7 @@ pub struct History {
     pub upsert_every: u64,
     pub per_segment: usize,
     pub days: u64,
+    pub expires: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -183,7 +184,9 @@ impl Workload {
             let parsed = setting.parse().or_else(|_| format!("{key} = {value:?}").parse());
             overlay(&mut table, parsed.with_context(|| format!("cannot read {setting:?}"))?);
         }
-        let workload: Self = table.try_into().with_context(|| format!("in {}", path.display()))?;
+        let mut workload: Self =
+            table.try_into().with_context(|| format!("in {}", path.display()))?;
+        workload.limits.retain(|_, most| most.is_finite());
         workload.validate()?;
         Ok(workload)
     }
@@ -192,7 +195,12 @@ impl Workload {
         let Self { lake, streams, merges, analysts, .. } = self;
         self.commit.via.parse::<ledgerline_relay::Via>()?;
         ensure!((1..=lake.tables).contains(&lake.hot_tables), "hot_tables must be 1 to tables");
-        ensure!((1..=BLOCK).contains(&streams.rows), "streams.rows must be 1 to {BLOCK}");
+        let most = APPEND_BLOCKS * BLOCK;
+        ensure!(
+            (1..=most).contains(&streams.rows)
+                && (streams.rows < BLOCK || streams.rows % BLOCK == 0),
+            "streams.rows must be 1 to {BLOCK}, or a multiple of that up to {most}"
+        );
         ensure!(streams.writers == 0 || streams.rate > 0.0, "writers need a rate");
         ensure!(analysts.people == 0 || analysts.rate > 0.0, "analysts need a rate");
         ensure!(

@@ -6,7 +6,8 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use serde_json::Value;
 
-const SMALL: [&str; 9] = [
+const SMALL: [&str; 10] = [
+    r#"limits."append.count"=0"#,
     "limits.misspelt=1",
     "duration_s=4",
     "drain_s=120",
@@ -30,13 +31,18 @@ fn bench(folder: &Path, arguments: &[&str]) -> Result<(Option<i32>, Value)> {
 #[test]
 fn a_run_checks_out_until_a_commit_is_claimed_that_the_lake_lacks() -> Result<()> {
     let folder = tempfile::tempdir()?;
-    let mut arguments = vec!["run", "corvid", "--lake", "lake", "--out", "records"];
+    let mut arguments =
+        vec!["run", "corvid", "--lake", "lake", "--out", "records", "--allow-misses"];
     arguments.extend(SMALL.iter().flat_map(|setting| ["--set", setting]));
     let (code, result) = bench(folder.path(), &arguments)?;
     assert_eq!((code, &result["void"]), (Some(0), &Value::Bool(false)));
     assert!(result["figures"]["append.count"].as_f64() > Some(5.0));
     let unmeasured = result["unmeasured"].as_array().context("no list of what was not measured")?;
     assert!(unmeasured.contains(&"misspelt".into()) && !unmeasured.contains(&"append.p99".into()));
+    let figure = |name: &str| result["figures"][name].as_f64().context(name.to_owned());
+    assert!(figure("append.commit_wait.p50")? < figure("append.p50")?, "the upload is left out");
+    assert!(figure("cost.without_data")? + 4.9 < figure("cost.dollars_per_million")?);
+    assert_eq!(bench(folder.path(), &["check", "records"])?.0, Some(4), "a limit was missed");
 
     let file = folder.path().join("records/writers-0.jsonl");
     let claimed = std::fs::read_to_string(&file)?.replacen(r#""saved":["#, r#""saved":[9"#, 1);

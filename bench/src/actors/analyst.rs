@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use super::{Process, together};
-use crate::past::{OLD_TICKS, PIN};
+use crate::past::PIN;
 use crate::plan::connect;
 use crate::record::{Read, Record, Seen, Sought, Warmth};
 use crate::rows::table_name;
@@ -54,7 +54,7 @@ fn choose(process: &Process, chance: &mut StdRng) -> (Sought, Vec<usize>) {
     if point < analysts.pinned_share {
         (Sought::Pinned, vec![tables.pick_below(workload.lake.hot_tables, chance)])
     } else if point < analysts.pinned_share + analysts.old_share && !process.past.tick.is_zero() {
-        (Sought::Old(chance.random_range(OLD_TICKS)), vec![tables.pick(chance)])
+        (Sought::Old(chance.random_range(process.past.old_ticks())), vec![tables.pick(chance)])
     } else if point >= 1.0 - analysts.snapshot_share && workload.lake.tables > 1 {
         (Sought::Snapshot, tables.pick_two(chance))
     } else {
@@ -95,7 +95,7 @@ async fn open(
     let snapshot = match sought {
         Sought::Latest | Sought::Snapshot => lake.snapshot(Some(&names), None).await?,
         Sought::Old(tick) => {
-            let late_in_tick = process.past.tick.mul_f64(tick as f64 + 0.9);
+            let late_in_tick = process.past.span(tick) + process.past.tick.mul_f64(0.9);
             lake.snapshot(Some(&names), Some(process.plan.dawn + late_in_tick)).await?
         }
         Sought::Pinned => lake.pinned(PIN, Some(&names)).await?,

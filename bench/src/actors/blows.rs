@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 
 use super::Process;
-use crate::record::{Began, Kind, Record, Struck};
+use crate::record::{Began, Record, Struck};
 use crate::stage::signal;
 use crate::workload::{Blow, Fault, Victim};
 
@@ -75,25 +75,27 @@ impl Blows {
         Ok(())
     }
 
-    pub async fn strike_during(
+    /// Runs a transaction's commit, and deals a blow in the middle of it if one is due.
+    pub async fn strike_during<T>(
         &self,
         began: &Began,
-        commit: impl Future<Output = ()>,
-    ) -> Result<()> {
-        let is_target = began.kind == Kind::MultiTable && began.lots.iter().any(|l| l.table == 0);
-        if !is_target {
-            commit.await;
-            return Ok(());
+        commit: impl Future<Output = T>,
+    ) -> Result<T> {
+        if began.lots.iter().all(|lot| lot.table != 0) {
+            return Ok(commit.await);
         }
         let (mut commit, start) = (std::pin::pin!(commit), self.process.plan.now());
         let midway = self.last_transaction.lock().mul_f64(rand::random_range(MID_TRANSACTION));
-        if tokio::time::timeout(midway, &mut commit).await.is_err() {
-            let now = self.process.plan.now();
-            let due = self.waiting.lock().extract_if(.., |fault| fault.at_s <= now).next();
-            due.map(|fault| self.process.suffer(fault)).transpose()?;
-            commit.await;
-        }
+        let ended = match tokio::time::timeout(midway, &mut commit).await {
+            Ok(ended) => ended,
+            Err(_) => {
+                let now = self.process.plan.now();
+                let due = self.waiting.lock().extract_if(.., |fault| fault.at_s <= now).next();
+                due.map(|fault| self.process.suffer(fault)).transpose()?;
+                commit.await
+            }
+        };
         *self.last_transaction.lock() = Duration::from_secs_f64(self.process.plan.now() - start);
-        Ok(())
+        Ok(ended)
     }
 }

@@ -34,7 +34,7 @@ async fn merge_now_and_then(process: Arc<Process>, job: usize) -> Result<()> {
         let blocks = (merges.least_keys as f64 * spread.powf(chance.random())) as u64 / BLOCK;
         let first = starts.pick(&mut chance) as u64;
         let rank = process.past.tables.pick_below(workload.lake.hot_tables, &mut chance);
-        let lot = Lot { table: rank, blocks: first..first + blocks, rows: BLOCK };
+        let lot = Lot::whole(rank, first..first + blocks);
         plan.sleep_until(time).await;
         for tag in tags.by_ref() {
             let lost = matches!(merge(&process, &lake, &lot, tag).await?, Outcome::Conflict(_));
@@ -54,7 +54,7 @@ async fn merge(process: &Process, lake: &Lake, lot: &Lot, tag: Tag) -> Result<Ou
     let began = Began { tag, kind: Kind::Merge, process: name, scheduled, is_first: true, lots };
     process.recorder.write(&Record::Began(began));
     let block =
-        |block| Lot { blocks: block..block + 1, ..*lot }.by_key(tag, plan.workload.lake.days);
+        |block| Lot::whole(lot.table, block..block + 1).by_key(tag, plan.workload.lake.days);
     let rows = Rows::from(lot.blocks.clone().map(block).collect::<Result<Vec<_>>>()?);
 
     let (mut basis, mut due) = (None, scheduled);

@@ -91,7 +91,8 @@ async fn clean(
     let Some(chore) = begin(process, time, rank).await else { return };
     let chore = match process.in_time(vacuum).await {
         Ok(done) => {
-            Chore { files: done.data_files + done.orphan_files + done.metadata_files, ..chore }
+            let files = done.data_files + done.orphan_files + done.metadata_files;
+            Chore { files, versions_expired: done.versions_expired, ..chore }
         }
         Err(failure) => Chore { failure: Some(failure), ..chore },
     };

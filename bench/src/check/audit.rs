@@ -12,7 +12,7 @@ use crate::rows::{Digest, Lot, Tag, Tally};
 pub struct Found {
     /// The log no longer has the commits up to this version.
     pub expired: u64,
-    /// Each later commit of the run, with the tag of its rows. A compaction has none.
+    /// Each later commit of the run, with the tag of its rows. Upkeep has none.
     pub commits: Vec<(u64, Option<Tag>)>,
     /// The real rows of the last of them.
     pub tally: Tally,

@@ -15,7 +15,7 @@ impl Run {
     /// An append, a transaction, two merges of the same keys in turn, and a snapshot.
     fn new() -> Self {
         let mut run = Self { records: Records::default(), found: vec![Found::default(); 2] };
-        let merged = Lot { table: 0, blocks: 0..1, rows: BLOCK };
+        let merged = Lot::whole(0, 0..1);
         run.commit(1, vec![Lot::appended(0, 1, 10)], None);
         run.commit(2, vec![Lot::appended(0, 2, 10), Lot::appended(1, 2, 10)], None);
         run.commit(3, vec![merged.clone()], Some(2));

@@ -50,7 +50,7 @@ async fn inspect(view: &TableView, base: u64) -> Result<Found> {
 
 /// The tag that all the rows of a commit have, which the bounds of its files give away.
 fn tag_of(view: &TableView, change: &Change) -> Result<Option<Tag>> {
-    if change.operation == Operation::Compact {
+    if matches!(change.operation, Operation::Compact | Operation::Alter) {
         return Ok(None);
     }
     let column = view.definition().fields.iter().find(|field| field.name == "tag");

@@ -1,9 +1,9 @@
-//! What the metadata of a commit costs in requests.
+//! What a commit costs in requests: those of everyone but readers.
 
 use std::collections::BTreeMap;
 
 use super::guards::{Figures, mean};
-use crate::meter::Bill;
+use crate::meter::{Bill, Requests};
 use crate::record::Records;
 
 /// The processes whose requests are not the price of committing, by how their names begin.
@@ -20,14 +20,19 @@ const SPENDERS: [(&str, &[&str]); 5] = [
 struct Period<'a> {
     records: &'a Records,
     from: f64,
+    /// Whether the requests for Parquet files count.
+    with_data: bool,
 }
 
 impl Figures {
     pub(super) fn add_costs(&mut self, records: &Records, start_s: f64) {
-        let (all, later) = (Period { records, from: f64::MIN }, Period { records, from: start_s });
+        let all = Period { records, from: f64::MIN, with_data: true };
+        let (later, metadata) =
+            (Period { from: start_s, ..all }, Period { with_data: false, ..all });
         let (bill, commits) = (all.bill(), all.commits());
         self.set("cost.dollars_per_million", all.per_million(bill));
         self.set("cost.after_start", later.per_million(later.bill()));
+        self.set("cost.without_data", metadata.per_million(metadata.bill()));
         self.set("cost.writes_per_commit", bill.writes as f64 / commits);
         self.set("cost.reads_per_commit", bill.reads as f64 / commits);
         for (name, prefixes) in SPENDERS {
@@ -42,17 +47,16 @@ impl Figures {
         let requests = bills.map(|bill| (bill.writes + bill.reads) as f64);
         self.set("herd.requests_mean", mean(requests.clone()));
         self.set("herd.requests_max", requests.reduce(f64::max));
-        let (gets, reads) = (all.spent(&ONLOOKERS[..2]).reads, records.reads.len());
+        let (gets, reads) = (metadata.spent(&ONLOOKERS[..2]).reads, records.reads.len());
         self.set("read.requests_mean", (reads > 0).then_some(gets as f64 / reads as f64));
     }
 }
 
 impl<'a> Period<'a> {
+    /// The writers' commits. Those of upkeep are part of their price.
     fn commits(&self) -> f64 {
         let saved = self.records.attempts.values().filter_map(|attempt| attempt.saved());
-        let chores = self.records.chores.iter().filter(|chore| chore.at >= self.from);
-        let compactions: u64 = chores.map(|chore| chore.commits).sum();
-        (saved.filter(|(ended, _)| ended.at >= self.from).count() as u64 + compactions) as f64
+        saved.filter(|(ended, _)| ended.at >= self.from).count() as f64
     }
 
     fn per_million(&self, bill: Bill) -> f64 {
@@ -65,8 +69,9 @@ impl<'a> Period<'a> {
         for ((verb, kind), count) in self.served() {
             match verb {
                 "list" => bill.writes += count,
-                "put" if kind != "data" => bill.writes += count,
-                "get" | "head" if kind != "data" => bill.reads += count,
+                _ if kind == "data" && !self.with_data => {}
+                "put" => bill.writes += count,
+                "get" | "head" => bill.reads += count,
                 _ => {}
             }
         }
@@ -74,12 +79,13 @@ impl<'a> Period<'a> {
         bill.less(self.spent(&ONLOOKERS))
     }
 
-    /// The metadata requests of the processes whose names begin so.
+    /// The requests of the processes whose names begin so.
     fn spent(&self, prefixes: &[&str]) -> Bill {
         let is_named = |process: &str| prefixes.iter().any(|prefix| process.starts_with(prefix));
         let spent = self.records.spent.iter().filter(|(process, _)| is_named(process));
+        let bill = |spent: &Requests| if self.with_data { spent.bill() } else { spent.metadata };
         let bills = spent.map(|(_, series)| {
-            let by = |time| latest(series, time).map_or(Bill::default(), |spent| spent.metadata);
+            let by = |time| latest(series, time).map_or(Bill::default(), bill);
             by(f64::MAX).less(by(self.from))
         });
         bills.fold(Bill::default(), |sum, bill| sum + bill)
@@ -107,4 +113,35 @@ impl<'a> Period<'a> {
 /// The reading of the second that `time` begins, or else the last one before it.
 fn latest<T>(series: &[(f64, T)], time: f64) -> Option<&T> {
     series.iter().rfind(|(at, _)| *at < time + 0.5).map(|(_, reading)| reading)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::{Began, Chore, Ended, Kind, Outcome, Record};
+
+    #[test]
+    fn the_bill_has_every_request_but_the_readers() -> anyhow::Result<()> {
+        let (mut records, tag, at) = (Records::default(), 1, 1.0);
+        let (kind, process, lots) = (Kind::Append, String::new(), Vec::new());
+        let began = Began { tag, kind, process, scheduled: at, is_first: false, lots };
+        let outcome = Outcome::Saved(vec![1]);
+        records.add(Record::Began(began));
+        records.add(Record::Ended(Ended { tag, due: at, lag: 0.0, at, basis: None, outcome }));
+        records.add(Record::Chore(Chore { is_compaction: true, commits: 1, ..Chore::default() }));
+        let counts = serde_json::from_str(
+            r#"{"put": {"data": 2, "log": 1}, "get": {"data": 110, "log": 25}, "list": {"data": 1}}"#,
+        )?;
+        records.add(Record::Served { at: -1.0, node: 0, counts: BTreeMap::new() });
+        records.add(Record::Served { at, node: 0, counts });
+        let [data, metadata] = [100, 20].map(|reads| Bill { writes: 0, reads });
+        let requests = Requests { data, metadata, ..Requests::default() };
+        records.add(Record::Spent { process: "analysts-0".to_owned(), at, requests });
+
+        let mut figures = Figures::default();
+        figures.add_costs(&records, 0.0);
+        assert_eq!(figures.0["cost.dollars_per_million"].round(), 4.0 * 5.0 + 15.0 * 0.4);
+        assert_eq!(figures.0["cost.without_data"].round(), 2.0 * 5.0 + 5.0 * 0.4);
+        Ok(())
+    }
 }

@@ -48,9 +48,6 @@ impl Figures {
         let struck = records.attempts.len() - counted(records).count();
         self.set("load.of_struck_writers", (struck > 0).then_some(struck as f64));
 
-        let warm = streams.filter(|attempt| !attempt.began.is_first);
-        let late = warm.filter_map(|a| Some(a.ended.as_ref()?.due > a.began.scheduled));
-        self.set("harness.late_uploads_percent", mean(late.map(|late| f64::from(late) * 100.0)));
         let lags = Waits::of_seconds(ends.map(|(ended, _)| ended.lag));
         self.set("harness.lag_p99_ms", lags.quantile(0.99));
     }
@@ -76,7 +73,11 @@ impl Figures {
         self.set("compaction.needless_refusals_percent", 100.0 * refused / (landed + refused));
         self.set("vacuum.runs", vacuums.len() as f64);
         self.set("vacuum.failed", vacuums.iter().filter(|c| c.failure.is_some()).count() as f64);
-        self.set("vacuum.files", sum(&mut vacuums.iter().map(|chore| chore.files)));
+        let deleted = sum(&mut vacuums.iter().map(|chore| chore.files));
+        let expired = sum(&mut vacuums.iter().map(|chore| chore.versions_expired));
+        self.set("vacuum.files", deleted);
+        self.set("vacuum.versions_expired", expired);
+        self.set("vacuum.did_nothing", f64::from(deleted == 0.0 || expired == 0.0));
     }
 
     /// Gaps are those of the hottest table, which every blow is aimed at.
@@ -132,8 +133,7 @@ impl Figures {
             self.set(format!("store.{verb}_p50_ms"), waits.quantile(0.5));
             self.set(format!("store.{verb}_p99_ms"), waits.quantile(0.99));
         }
-        let yardstick = put.quantile(0.5) + get.quantile(0.5);
-        self.set("append.p50_over_put_and_get", self.0.get("append.p50").map(|p| p / yardstick));
+        self.set("append.p50_over_put", self.0.get("append.p50").map(|p| p / put.quantile(0.5)));
     }
 
     fn usage(&mut self, workload: &Workload, records: &Records) {

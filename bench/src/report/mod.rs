@@ -61,6 +61,7 @@ impl<'a> Report<'a> {
     pub fn json(&self) -> Value {
         let workload = &self.plan.workload;
         let figures = self.figures.0.iter().map(|(name, value)| (name.clone(), number(*value)));
+        let figure = |name| self.figures.0.get(name).copied().map(number);
         json!({
             "figures": Value::Object(figures.collect()),
             "workload": workload.name,
@@ -70,7 +71,8 @@ impl<'a> Report<'a> {
             "missed": self.misses(),
             "unmeasured": self.unmeasured(),
             "void": !self.verdict.wrongs.is_empty(),
-            "p99_ms": self.figures.0.get("append.p99").copied().map(number),
+            "p99_ms": figure("append.commit_wait.p99"),
+            "whole_call_p99_ms": figure("append.p99"),
         })
     }
 

@@ -34,12 +34,12 @@ impl Waits {
     }
 }
 
-/// From the moment that its files were uploaded and it was due.
-pub fn wait(attempt: &Attempt) -> f64 {
+/// The whole call, less the time until its files were uploaded.
+fn commit_wait(attempt: &Attempt) -> f64 {
     attempt.saved().map_or(f64::INFINITY, |(ended, _)| ended.at - ended.due)
 }
 
-/// With opening the table and the upload.
+/// The whole call, from its scheduled time: with opening the table, the upload and the commit.
 pub fn whole_wait(attempt: &Attempt) -> f64 {
     attempt.saved().map_or(f64::INFINITY, |(ended, _)| ended.at - attempt.began.scheduled)
 }
@@ -75,12 +75,14 @@ pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
     let (warm, first) = (|a: &&Attempt| !a.began.is_first, |a: &&Attempt| a.began.is_first);
     let later = |attempt: &&Attempt| attempt.began.scheduled >= start_s;
     let mut classes = vec![
-        ("append", Waits::of_seconds(of(Kind::Append).map(wait))),
-        ("append.warm", Waits::of_seconds(of(Kind::Append).filter(warm).map(wait))),
-        ("append.after_start", Waits::of_seconds(of(Kind::Append).filter(later).map(wait))),
+        ("append", Waits::of_seconds(of(Kind::Append).map(whole_wait))),
+        ("append.commit_wait", Waits::of_seconds(of(Kind::Append).map(commit_wait))),
+        ("append.warm", Waits::of_seconds(of(Kind::Append).filter(warm).map(whole_wait))),
+        ("append.after_start", Waits::of_seconds(of(Kind::Append).filter(later).map(whole_wait))),
         ("append.worst_table", worst_table(of(Kind::Append))),
-        ("multi_table", Waits::of_seconds(of(Kind::MultiTable).map(wait))),
-        ("merge", Waits::of_seconds(of(Kind::Merge).filter(|a| !lost(a)).map(wait))),
+        ("multi_table", Waits::of_seconds(of(Kind::MultiTable).map(whole_wait))),
+        ("multi_table.commit_wait", Waits::of_seconds(of(Kind::MultiTable).map(commit_wait))),
+        ("merge", Waits::of_seconds(of(Kind::Merge).filter(|a| !lost(a)).map(commit_wait))),
         (
             "commit.first_to_table",
             Waits::of_seconds(streamed(records).filter(first).map(whole_wait)),
@@ -101,7 +103,7 @@ pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
 fn worst_table<'a>(appends: impl Iterator<Item = &'a Attempt>) -> Waits {
     let mut tables = BTreeMap::<_, Vec<_>>::new();
     for attempt in appends {
-        tables.entry(attempt.began.lots[0].table).or_default().push(wait(attempt));
+        tables.entry(attempt.began.lots[0].table).or_default().push(whole_wait(attempt));
     }
     let busy = tables.into_values().filter(|waits| waits.len() >= COMMITS_FOR_A_P99);
     let by_p99 = |a: &Waits, b: &Waits| a.quantile(0.99).total_cmp(&b.quantile(0.99));

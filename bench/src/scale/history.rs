@@ -34,7 +34,7 @@ pub async fn history(Args { versions, repeats }: Args, settings: &[String]) -> R
     let began = wall_clock();
 
     let past = Past::of(&site.workload);
-    let (last, age) = (past.version(0, TICKS), past.tick * TICKS as u32);
+    let (last, age) = (past.version(0, TICKS), past.span(TICKS));
     let plan = |version: Option<u64>, as_of| {
         let row = rand::random_range(0..past.rows(version.unwrap_or(last)).max(1));
         Job::Plan { filter: format!("id = {}", FIRST_ID + row as i64), version, as_of }

@@ -94,7 +94,7 @@ async fn giant(lake: &Lake, meter: &Meter, files: u64) -> Result<Committed> {
 /// The clock starts once the rows are uploaded, and covers the upload of the keys.
 async fn merge(lake: &Lake, meter: &Meter, keys: u64, basis: Version) -> Result<Committed> {
     let table = lake.table(&table_name(0)).await?;
-    let lot = Lot { table: 0, blocks: 0..keys.div_ceil(BLOCK), rows: BLOCK };
+    let lot = Lot::whole(0, 0..keys.div_ceil(BLOCK));
     let staged = table.stage(lot.by_key(0, 8)?).await?;
     let commit = async {
         let (objects, id) = (lake.logs().objects(), table.id());

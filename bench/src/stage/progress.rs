@@ -7,11 +7,14 @@ use std::path::Path;
 
 use crate::record::{Ended, Outcome, Record};
 use crate::report::waits::Waits;
+use crate::rows::Tag;
 
 #[derive(Debug, Default)]
 pub struct Progress {
     /// Each file, and the part of a line that was last read from it.
     files: BTreeMap<String, (BufReader<File>, String)>,
+    /// When each commit that is not yet saved was to be called.
+    scheduled: BTreeMap<Tag, f64>,
     saved: usize,
 }
 
@@ -30,8 +33,11 @@ impl Progress {
         for (file, line) in self.files.values_mut() {
             while file.read_line(line).is_ok() && line.ends_with('\n') {
                 match serde_json::from_str(&std::mem::take(line)) {
-                    Ok(Record::Ended(Ended { due, at, outcome: Outcome::Saved(_), .. })) => {
-                        waits.push(at - due);
+                    Ok(Record::Began(began)) => {
+                        self.scheduled.insert(began.tag, began.scheduled);
+                    }
+                    Ok(Record::Ended(Ended { tag, at, outcome: Outcome::Saved(_), .. })) => {
+                        waits.extend(self.scheduled.remove(&tag).map(|time| at - time));
                     }
                     Ok(Record::Struck(struck)) => {
                         let (blow, process) = (struck.fault.blow.name(), struck.process);
