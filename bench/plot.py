@@ -24,9 +24,9 @@ def against_load(axes, runs: list[Path]) -> None:
         result = json.loads((run / "result.json").read_text())
         settings = [s for s in result["settings"] if not s.startswith(LOAD_SETTINGS)]
         figures = result["figures"]
-        point = [
-            float(figures[name]) for name in ("load.offered_per_s", "append.p50", "append.p99")
-        ]
+        kind = "change" if "change.p99" in figures else "append"
+        names = ("load.offered_per_s", f"{kind}.p50", f"{kind}.p99")
+        point = [float(figures[name]) for name in names]
         if not result["void"]:
             lines[" ".join([result["workload"], *settings])].append(point)
     for label, points in lines.items():
@@ -50,7 +50,7 @@ def over_time(axes, runs: list[Path]) -> None:
             records[kind].append(record)
     saved = {end["tag"]: end["at"] for end in records["ended"] if "saved" in end["outcome"]}
     due = {began["tag"]: began["scheduled"] for began in records["began"]}
-    for kind, size in [("append", 2), ("multi_table", 5)]:
+    for kind, size in [("append", 2), ("change", 2), ("multi_table", 5)]:
         tags = [b["tag"] for b in records["began"] if b["kind"] == kind and b["tag"] in saved]
         waits = [(saved[tag] - due[tag]) * 1000 for tag in tags]
         if tags:

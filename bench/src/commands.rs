@@ -75,7 +75,7 @@ pub struct Share {
     /// The lake that `prepare` loaded.
     #[arg(long, value_name = "URI")]
     lake: String,
-    /// In seconds since 1970, and at least 3 s from now.
+    /// In seconds since 1970, and at least 3 s from now, after any `changes.rest_s`.
     #[arg(long)]
     start: f64,
     /// Which machine this is, from 0.
@@ -128,14 +128,14 @@ pub async fn run(
         None => Store::start(&workload.store)?,
     };
     let dawn = preload(&workload, store.connect()?).await?;
-    begin_expiry(&workload, store.connect()?, dawn, wall_clock() + CURTAIN_S).await?;
+    begin_expiry(&workload, store.connect()?, dawn, wall_clock() + curtain(&workload)).await?;
     store.slow_down(&workload.store).await?;
     if console {
         eprintln!("Watch it at {}", start_console(&store).await?);
     }
 
     let (lake, host) = (store.lake().to_owned(), "127.0.0.1".to_owned());
-    let start = wall_clock() + CURTAIN_S;
+    let start = wall_clock() + curtain(&workload);
     let plan = Plan { workload, settings, seed, lake, start, dawn, machine: 0, machines: 1, host };
     let driven = drive(&plan, &out, &mut store).await;
     store.keep_logs(&out)?;
@@ -175,7 +175,8 @@ pub async fn work(choice: Choice, share: Share) -> Result<()> {
     let ((workload, settings), seed) = (choice.load()?, choice.seed.context("give a --seed")?);
     ensure!(machine < machines, "--machine counts from 0, and must be below --machines");
     let dawn = dawn(connect(&lake)?).await?.context("run `prepare` on this lake first")?;
-    ensure!(wall_clock() + CURTAIN_S <= start, "--start must be at least {CURTAIN_S} s from now");
+    let curtain = curtain(&workload);
+    ensure!(wall_clock() + curtain <= start, "--start must be at least {curtain} s from now");
     make_empty(&out)?;
     let mut store = Store::found(&lake)?;
     if machine == 0 {
@@ -224,6 +225,11 @@ pub async fn with_store(settings: &[String], command: &[String]) -> Result<ExitC
     let mut command = std::process::Command::new(program);
     command.args(arguments).envs(store.environment()).env("LEDGERLINE_LAKE", store.lake());
     Ok(exit_code(command.status().with_context(|| format!("cannot run {program}"))?))
+}
+
+/// How long before the start of a run its processes are started.
+fn curtain(workload: &Workload) -> f64 {
+    CURTAIN_S + workload.changes.rest_s
 }
 
 fn make_empty(folder: &Path) -> Result<()> {

@@ -9,6 +9,7 @@
 mod actors;
 mod check;
 mod commands;
+mod keyed;
 mod meter;
 mod past;
 mod plan;
@@ -141,7 +142,7 @@ fn runtime_for(role: Role, folder: &Path) -> Result<Runtime> {
             let threads = Plan::read(&folder.join(PLAN_FILE))?.workload.commit.relay_threads;
             Builder::new_multi_thread().worker_threads(threads.max(1)).enable_all().build()
         }
-        Role::Merges | Role::Upkeep => {
+        Role::Merges | Role::Upkeep | Role::Scanner => {
             // In earnest these have machines of their own.
             rustix::process::nice(10)?;
             Builder::new_multi_thread()

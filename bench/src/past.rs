@@ -1,7 +1,7 @@
 //! The shape of the preloaded history, as arithmetic that the loader and the checker share.
 //!
 //! History passes in ticks. In a tick a table has some spells: a run of appends, and then a
-//! compaction of them. The hot tables end with one commit of real rows, for merges to update.
+//! compaction of them. The hot tables end with one commit of real rows, for merges or streams to update.
 //!
 //! Ticks are spread evenly over the history's days, except that the first few may be dense: they
 //! pass at the pace of the run, so that they expire during it as fast as it makes new versions.
@@ -40,7 +40,9 @@ pub struct Past {
 
 impl Past {
     pub fn of(workload: &Workload) -> Self {
-        let Workload { lake, history, merges, streams, .. } = workload;
+        let Workload { lake, history, changes, merges, streams, .. } = workload;
+        let for_merges = if merges.jobs > 0 { merges.loaded_keys } else { 0 };
+        let loaded_keys = if workload.changes_by_key() { changes.rows } else { for_merges };
         let tables = Zipf::with_first_share(lake.tables, lake.hottest_share);
         let dense_s = history.commits as f64 / TICKS as f64 / (streams.rate * tables.share(0));
         let dense_tick = Duration::try_from_secs_f64(dense_s).ok().filter(|_| history.expires);
@@ -58,7 +60,7 @@ impl Past {
             tick: Duration::from_secs(history.days * 86_400) / TICKS as u32,
             commits: history.commits,
             hot_tables: lake.hot_tables,
-            loaded_blocks: if merges.jobs > 0 { merges.loaded_keys / BLOCK } else { 0 },
+            loaded_blocks: loaded_keys / BLOCK,
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline::{Lake, Options, Table, TableOptions, Time, VacuumOptions, Via};
+use ledgerline::{Error, Lake, Options, Rows, Table, TableOptions, Time, VacuumOptions, Via};
 use ledgerline_bucket::{Bucket, Env, Hedging, Memory, Objects, Policy};
 use ledgerline_commit::Edit;
 use ledgerline_format::{
@@ -20,8 +20,9 @@ use ledgerline_format::{
 };
 use parking_lot::Mutex;
 
+use crate::keyed;
 use crate::past::{PIN, PINNED_TICK, Past, ROWS, TICKS};
-use crate::rows::{SCHEMA, table_name};
+use crate::rows::{BLOCK, SCHEMA, table_name};
 use crate::workload::{History, Workload};
 
 /// Holds the time of the first tick, and marks the lake as ready.
@@ -34,6 +35,8 @@ const SMALL_BYTES: u64 = 12_000;
 const LARGE_BYTES: u64 = 256 << 20;
 const UPSERT_KEYS: u64 = 100;
 const AT_ONCE: usize = 512;
+const LEAST_ROWS_PER_LOADER: u64 = 10_000_000;
+const MOST_LOADERS: u64 = 16;
 
 /// When a prepared lake's history began.
 pub async fn dawn(bucket: Arc<dyn Bucket>) -> Result<Option<Time>> {
@@ -81,7 +84,9 @@ pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time
         }
     }
     *behind.lock() = Duration::ZERO;
-    load_rows(&past, &tables, workload.lake.days).await?;
+    if !workload.changes_by_key() {
+        load_rows(&past, &tables, workload.lake.days).await?;
+    }
     // Or the first cleanup of the run would have a month's work to do.
     try_join_all(
         tables[..workload.lake.hot_tables].iter().map(|it| it.vacuum(VacuumOptions::default())),
@@ -91,16 +96,19 @@ pub async fn preload(workload: &Workload, store: Arc<dyn Bucket>) -> Result<Time
     lake.close().await;
     let written = began.elapsed();
 
-    let (store, copied) = (plain(store), Instant::now());
-    let objects = copy(&memory, &store).await?;
-    store.put(DAWN, dawn.0.to_string().into(), Hedging::Idle).await?;
+    let (objects, copied) = (plain(store.clone()), Instant::now());
+    let count = copy(&memory, &objects).await?;
     eprintln!(
         "Loaded {} tables, the hottest with {} commits: {written:.1?} to write, {:.1?} to copy \
-         {objects} objects",
+         {count} objects",
         tables.len(),
         past.version(0, TICKS),
         copied.elapsed()
     );
+    if workload.changes_by_key() {
+        load_keyed_rows(store, workload.changes.rows).await?;
+    }
+    objects.put(DAWN, dawn.0.to_string().into(), Hedging::Idle).await?;
     Ok(dawn)
 }
 
@@ -128,14 +136,18 @@ pub async fn begin_expiry(
 }
 
 async fn create_tables(lake: &Lake, workload: &Workload) -> Result<Vec<Table>> {
+    let (schema, partition_by) = match workload.changes_by_key() {
+        true => (&keyed::SCHEMA, Vec::new()),
+        false => (&SCHEMA, vec!["day".to_owned()]),
+    };
     let options = TableOptions {
-        partition_by: vec!["day".to_owned()],
+        partition_by,
         key: vec!["id".to_owned()],
         retention: Duration::from_secs(workload.lake.retention_s),
         grace: Duration::from_secs(workload.lake.grace_s),
         ..TableOptions::default()
     };
-    let create = async |rank| lake.create_table(&table_name(rank), &SCHEMA, &options).await;
+    let create = async |rank| lake.create_table(&table_name(rank), schema, &options).await;
     Ok(stream::iter(0..workload.lake.tables).map(create).buffered(32).try_collect().await?)
 }
 
@@ -152,6 +164,25 @@ async fn load_rows(past: &Past, tables: &[Table], days: usize) -> Result<()> {
         anyhow::Ok(table.append(lot.by_key(0, days)?).await?)
     };
     try_join_all(loaded.map(load)).await.map(drop)
+}
+
+/// Writes straight to the store, in parallel streams that each fill several files, as one commit.
+async fn load_keyed_rows(store: Arc<dyn Bucket>, rows: u64) -> Result<()> {
+    let (lake, began, blocks) = (direct(store, Env::system()), Instant::now(), rows / BLOCK);
+    let table = lake.table(&table_name(0)).await?;
+    let streams = rows.div_ceil(LEAST_ROWS_PER_LOADER).min(MOST_LOADERS);
+    let stages = (0..streams).map(|number| {
+        let block =
+            |block| keyed::block(block, 0).map_err(|it| Error::InvalidInput(it.to_string()));
+        let own = blocks * number / streams..blocks * (number + 1) / streams;
+        let (table, rows) = (table.clone(), Rows::stream(stream::iter(own).map(block)));
+        tokio::spawn(async move { table.stage(rows).await })
+    });
+    let staged = try_join_all(stages).await?.into_iter().collect::<Result<Vec<_>, _>>()?;
+    table.commit(staged).await?;
+    lake.close().await;
+    eprintln!("Loaded {rows} rows in {:.1?}", began.elapsed());
+    Ok(())
 }
 
 async fn copy(memory: &Memory, store: &Objects) -> Result<usize> {

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::meter::Requests;
-use crate::rows::{Lot, Tag};
+use crate::rows::{Digest, Lot, Tag};
 use crate::stage::Counts;
 use crate::workload::Fault;
 
@@ -25,6 +25,8 @@ pub enum Record {
     Gauge(Gauge),
     Usage(Usage),
     Struck(Struck),
+    /// Versions of the hottest table with their tags, as the log had them before they expired.
+    Logged(Vec<(u64, Option<Tag>)>),
     /// The running total of a process's requests.
     Spent {
         process: String,
@@ -48,6 +50,8 @@ pub enum Record {
 pub enum Kind {
     Append,
     MultiTable,
+    /// Upserts and deletes by key.
+    Change,
     Merge,
     NewProcess,
     /// One of the new processes that all start at one instant.
@@ -103,6 +107,8 @@ pub enum Sought {
     Latest,
     /// The latest, of two tables at one cut.
     Snapshot,
+    /// Every row of the latest.
+    Scan,
     Pinned,
     /// As of the end of this tick of the history.
     Old(u64),
@@ -123,7 +129,7 @@ pub struct Read {
     pub warmth: Warmth,
     pub due: f64,
     pub began: f64,
-    /// When it had its list of files.
+    /// When it had its list of files, or a scan its last row.
     pub at: f64,
     pub seen: Result<Vec<Seen>, Failure>,
 }
@@ -133,6 +139,8 @@ pub struct Seen {
     pub table: usize,
     pub version: u64,
     pub rows: u64,
+    /// Of the rows themselves, if it read them.
+    pub digest: Option<Digest>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -230,6 +238,7 @@ pub struct Records {
     pub gauges: Vec<Gauge>,
     pub usage: Vec<Usage>,
     pub struck: Vec<Struck>,
+    pub logged: BTreeMap<u64, Option<Tag>>,
     /// Each process's requests over time.
     pub spent: BTreeMap<String, Vec<(f64, Requests)>>,
     /// Each node's counts over time.
@@ -271,6 +280,7 @@ impl Records {
             Record::Gauge(gauge) => self.gauges.push(gauge),
             Record::Usage(usage) => self.usage.push(usage),
             Record::Struck(struck) => self.struck.push(struck),
+            Record::Logged(commits) => self.logged.extend(commits),
             Record::Spent { process, at, requests } => {
                 self.spent.entry(process).or_default().push((at, requests))
             }

@@ -4,7 +4,7 @@
 //! append writes blocks that are its own, or the start of one.
 
 use std::collections::HashMap;
-use std::ops::Range;
+use std::ops::{Add, Range, Sub};
 use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result};
@@ -45,11 +45,18 @@ pub struct Lot {
     pub blocks: Range<u64>,
     /// How many keys it writes, from the start of each block.
     pub rows: u64,
+    /// For changes by key, which have no blocks: the seed from which [`crate::keyed::Keys`] draws them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_seed: Option<u64>,
 }
 
 impl Lot {
+    pub fn scattered(table: usize, seed: u64) -> Self {
+        Self { key_seed: Some(seed), ..Self::whole(table, 0..0) }
+    }
+
     pub fn whole(table: usize, blocks: Range<u64>) -> Self {
-        Self { table, blocks, rows: BLOCK }
+        Self { table, blocks, rows: BLOCK, key_seed: None }
     }
 
     /// More rows than a block's must fill whole blocks.
@@ -97,7 +104,7 @@ fn scramble(number: u64) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes())
 }
 
-fn grams(id: u64, tag: Tag) -> i64 {
+pub fn grams(id: u64, tag: Tag) -> i64 {
     (scramble(id ^ tag) % 40_000) as i64
 }
 
@@ -107,8 +114,8 @@ fn depot(id: u64, tag: Tag) -> String {
     format!("{town} {:012x}", scramble(!id ^ tag) >> 16)
 }
 
-/// Tells one set of keys from any other, in whatever order they come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// Tells one set of rows from any other, in whatever order they come. Sums and differences wrap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub rows: u64,
     sum: u64,
@@ -119,8 +126,29 @@ impl Digest {
         keys(block, rows).fold(Self::default(), Self::with)
     }
 
+    /// Of one key, as one commit wrote it.
+    pub fn of_row(key: u64, tag: Tag) -> Self {
+        Self::default().with(key ^ scramble(tag))
+    }
+
     fn with(self, id: u64) -> Self {
-        Self { rows: self.rows + 1, sum: self.sum.wrapping_add(scramble(id)) }
+        self + Self { rows: 1, sum: scramble(id) }
+    }
+}
+
+impl Add for Digest {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { rows: self.rows.wrapping_add(other.rows), sum: self.sum.wrapping_add(other.sum) }
+    }
+}
+
+impl Sub for Digest {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self { rows: self.rows.wrapping_sub(other.rows), sum: self.sum.wrapping_sub(other.sum) }
     }
 }
 

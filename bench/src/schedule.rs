@@ -3,7 +3,7 @@
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::workload::Streams;
+use crate::workload::{Streams, Surge};
 
 /// The source of chance of one actor, which is the same in whichever process it runs.
 pub fn chance(seed: u64, purpose: &str, index: u64) -> StdRng {
@@ -88,6 +88,12 @@ pub fn stream(streams: &Streams, end: f64, chance: &mut StdRng) -> Vec<f64> {
             *time = burst;
         }
     }
+    if let Some(Surge { at_s, for_s, times: factor, .. }) = streams.surge {
+        let period = streams.writers as f64 / streams.rate / factor;
+        times.retain(|time| !(at_s..at_s + for_s).contains(time));
+        times.extend(periodic(period, for_s.min(end - at_s), chance).iter().map(|it| at_s + it));
+        times.sort_by(f64::total_cmp);
+    }
     times
 }
 
@@ -112,6 +118,15 @@ mod tests {
         assert!((17_850..18_150).contains(&times.len()), "{}", times.len());
         assert!((270..330).contains(&times.iter().filter(|time| **time < 1.0).count()));
         assert!((75..125).contains(&times.iter().filter(|time| **time == 15.0).count()));
+        Ok(())
+    }
+
+    #[test]
+    fn a_surge_has_five_times_the_rate() -> anyhow::Result<()> {
+        let streams = Workload::load("changes-surge", &[])?.streams;
+        let times =
+            (0..400).flat_map(|writer| stream(&streams, 60.0, &mut chance(1, "test", writer)));
+        assert!((7400..7600).contains(&times.filter(|time| (20.0..25.0).contains(time)).count()));
         Ok(())
     }
 }

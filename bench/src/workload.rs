@@ -23,6 +23,7 @@ pub struct Workload {
     pub lake: Lake,
     pub history: History,
     pub streams: Streams,
+    pub changes: Changes,
     pub merges: Merges,
     pub upkeep: Upkeep,
     pub analysts: Analysts,
@@ -81,6 +82,30 @@ pub struct Streams {
     pub multi_table_share: f64,
     pub burst_every_s: f64,
     pub burst_share: f64,
+    pub surge: Option<Surge>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Surge {
+    pub at_s: f64,
+    pub for_s: f64,
+    pub times: f64,
+    pub normal_ms: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Changes {
+    pub rows: u64,
+    pub least_keys: u64,
+    pub median_keys: u64,
+    pub most_keys: u64,
+    pub delete_share: f64,
+    pub hot_keys: usize,
+    pub hot_share: f64,
+    pub rest_s: f64,
+    pub scan_every_s: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,6 +123,7 @@ pub struct Merges {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Upkeep {
+    pub maintainer: bool,
     pub compactors: usize,
     pub compact_every_s: f64,
     pub vacuum_every_s: f64,
@@ -191,6 +217,11 @@ impl Workload {
         Ok(workload)
     }
 
+    /// Whether the streams change rows by key. If not, they append.
+    pub fn changes_by_key(&self) -> bool {
+        self.changes.rows > 0
+    }
+
     fn validate(&self) -> Result<()> {
         let Self { lake, streams, merges, analysts, .. } = self;
         self.commit.via.parse::<ledgerline_relay::Via>()?;
@@ -211,6 +242,23 @@ impl Workload {
         );
         let counts = [self.processes, analysts.processes, lake.days, self.history.per_segment];
         ensure!(!counts.contains(&0), "processes, lake.days and per_segment cannot be 0");
+        if self.changes_by_key() { self.validate_changes() } else { Ok(()) }
+    }
+
+    fn validate_changes(&self) -> Result<()> {
+        let Self { changes, lake, history, merges, .. } = self;
+        ensure!(lake.tables == 1 && history.commits == 0, "changes need one table with no history");
+        ensure!(changes.rows % BLOCK == 0, "changes.rows must be a multiple of {BLOCK}");
+        let free = changes.rows.saturating_sub(if merges.jobs > 0 { merges.key_space } else { 0 });
+        ensure!(
+            [1, changes.least_keys, changes.median_keys, changes.most_keys, free].is_sorted(),
+            "changes need 1 <= least_keys <= median_keys <= most_keys <= rows - merges.key_space"
+        );
+        let shares = [changes.delete_share, changes.hot_share];
+        ensure!(
+            shares.iter().all(|share| (0.0..1.0).contains(share)) && changes.hot_keys > 0,
+            "changes need some hot_keys, and shares from 0 to less than 1"
+        );
         Ok(())
     }
 }

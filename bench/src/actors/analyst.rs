@@ -77,7 +77,7 @@ async fn read(
         let plans = try_join_all(views.iter().map(|view| view.plan(&all))).await?;
         let seen = tables.iter().zip(views).zip(plans).map(|((table, view), plan)| {
             let rows = plan.files.iter().map(|live| live.file.rows).sum::<u64>() - plan.dead.len();
-            Seen { table: *table, version: view.version(), rows }
+            Seen { table: *table, version: view.version(), rows, digest: None }
         });
         Ok(seen.collect())
     };
@@ -93,7 +93,9 @@ async fn open(
 ) -> ledgerline::Result<Vec<TableView>> {
     let names: Vec<_> = tables.iter().copied().map(table_name).collect();
     let snapshot = match sought {
-        Sought::Latest | Sought::Snapshot => lake.snapshot(Some(&names), None).await?,
+        Sought::Latest | Sought::Snapshot | Sought::Scan => {
+            lake.snapshot(Some(&names), None).await?
+        }
         Sought::Old(tick) => {
             let late_in_tick = process.past.span(tick) + process.past.tick.mul_f64(0.9);
             lake.snapshot(Some(&names), Some(process.plan.dawn + late_in_tick)).await?

@@ -13,6 +13,7 @@ pub enum Role {
     Relay,
     Writers,
     Analysts,
+    Scanner,
     Merges,
     Upkeep,
     Observer,
@@ -28,6 +29,7 @@ impl Role {
             Self::Relay => "relays",
             Self::Writers => "writers",
             Self::Analysts => "analysts",
+            Self::Scanner => "scanner",
             Self::Merges => "merges",
             Self::Upkeep => "upkeep",
             Self::Observer => "observer",
@@ -79,6 +81,7 @@ pub fn cast(Plan { workload, seed, .. }: &Plan) -> Vec<Part> {
         (Role::Observer, 1),
         (Role::Writers, workload.processes.min(workload.streams.writers)),
         (Role::Analysts, workload.analysts.processes.min(workload.analysts.people)),
+        (Role::Scanner, workload.changes_by_key().into()),
         (Role::Merges, BATCH_PROCESSES.min(workload.merges.jobs)),
         (Role::Upkeep, BATCH_PROCESSES.min(workload.upkeep.compactors).max(1)),
     ];

@@ -7,6 +7,7 @@ use ledgerline::{Isolation, Lake, Rows};
 use rand::Rng;
 
 use super::{Process, outcome, together};
+use crate::keyed;
 use crate::record::{Began, Ended, Kind, Outcome, Record};
 use crate::rows::{BLOCK, Lot, Tag, table_name, tag};
 use crate::schedule::{Zipf, chance};
@@ -53,8 +54,10 @@ async fn merge(process: &Process, lake: &Lake, lot: &Lot, tag: Tag) -> Result<Ou
     let (name, lots) = (process.part.name(), vec![lot.clone()]);
     let began = Began { tag, kind: Kind::Merge, process: name, scheduled, is_first: true, lots };
     process.recorder.write(&Record::Began(began));
-    let block =
-        |block| Lot::whole(lot.table, block..block + 1).by_key(tag, plan.workload.lake.days);
+    let block = |block| match process.keys {
+        Some(_) => keyed::block(block, tag),
+        None => Lot::whole(lot.table, block..block + 1).by_key(tag, plan.workload.lake.days),
+    };
     let rows = Rows::from(lot.blocks.clone().map(block).collect::<Result<Vec<_>>>()?);
 
     let (mut basis, mut due) = (None, scheduled);

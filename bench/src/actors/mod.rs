@@ -6,6 +6,7 @@ mod cast;
 mod merge;
 mod observer;
 mod relay;
+mod scanner;
 mod stream;
 mod upkeep;
 
@@ -19,6 +20,7 @@ use ledgerline_bucket::Bucket;
 use tokio::task::JoinSet;
 
 pub use self::cast::{Part, Role, cast};
+use crate::keyed::Keys;
 use crate::meter::Meter;
 use crate::past::Past;
 use crate::plan::{PLAN_FILE, Plan, connect};
@@ -28,6 +30,8 @@ use crate::record::{Failure, Gauge, Outcome, Record, Recorder};
 pub struct Process {
     plan: Plan,
     past: Past,
+    /// Present if the streams change rows by key.
+    keys: Option<Keys>,
     part: Part,
     meter: Meter,
     recorder: Recorder,
@@ -37,7 +41,8 @@ pub struct Process {
 pub async fn act(folder: &Path, part: Part) -> Result<()> {
     let plan = Plan::read(&folder.join(PLAN_FILE))?;
     let (past, recorder) = (Past::of(&plan.workload), Recorder::create(folder, &part.name())?);
-    let process = Arc::new(Process { plan, past, part, meter: Meter::default(), recorder });
+    let keys = Keys::of(&plan.workload);
+    let process = Arc::new(Process { plan, past, keys, part, meter: Meter::default(), recorder });
     let play = async {
         match part.role {
             Role::Relay => relay::serve(&process).await,
@@ -45,6 +50,7 @@ pub async fn act(folder: &Path, part: Part) -> Result<()> {
             Role::NewWriter | Role::Herd => stream::newcomer(&process).await,
             Role::Analysts => analyst::analysts(&process).await,
             Role::NewReader => analyst::newcomer(&process).await,
+            Role::Scanner => scanner::scan_now_and_then(&process).await,
             Role::Merges => merge::merges(&process).await,
             Role::Upkeep => upkeep::upkeep(&process).await,
             Role::Observer => observer::observe(&process).await,

@@ -1,5 +1,8 @@
 //! Watches the hottest table for work that is piling up, and times the store's own requests.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -9,6 +12,9 @@ use ledgerline_format::layout::{self, Area, SHARDS};
 use ledgerline_format::{Filter, LogId};
 
 use super::Process;
+use crate::check::tags_after;
+use crate::past::TICKS;
+use crate::record::Record;
 use crate::rows::table_name;
 
 const YARDSTICKS_PER_SECOND: f64 = 10.0;
@@ -22,6 +28,7 @@ pub async fn observe(process: &Process) -> Result<()> {
         every(process, 1.0 / YARDSTICKS_PER_SECOND, async || yardstick(process, &*bucket).await),
         every(process, 1.0, async || backlog(process, &table).await),
         every(process, upkeep.census_every_s, async || census(process, &table).await),
+        follow_log(process, &table),
     );
     Ok(())
 }
@@ -53,6 +60,21 @@ async fn backlog(process: &Process, table: &Table) -> Result<()> {
     let lag = head.state.position - covered;
     process.gauge([("checkpoint_lag", lag as f64), ("small_files", small as f64)]);
     Ok(())
+}
+
+/// If the run's own versions will expire, writes down whose each is while the log still says so.
+async fn follow_log(process: &Process, table: &Table) {
+    if process.plan.workload.lake.retention_s as f64 > process.plan.deadline() {
+        return;
+    }
+    let last = AtomicU64::new(process.past.version(0, TICKS));
+    let follow = async || {
+        let view = table.view(Target::Latest).await?;
+        let commits = tags_after(&view, last.swap(view.version(), Relaxed)).await?;
+        process.recorder.write(&Record::Logged(commits));
+        Ok(())
+    };
+    every(process, 1.0, follow).await;
 }
 
 /// Garbage is every data file that the latest version does without, whether or not it is due to go.

@@ -8,14 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::{filter, filter_record_batch, not};
 use futures::future::{join_all, try_join_all};
-use ledgerline::{Isolation, Lake, Table};
+use ledgerline::datafusion::common::ScalarValue;
+use ledgerline::datafusion::prelude::{col, lit};
+use ledgerline::{Commit, Error, Isolation, Lake, Table};
 use rand::Rng;
 use rand::rngs::StdRng;
 
 use super::blows::Blows;
 use super::{Process, Role, outcome, together};
+use crate::keyed::IS_GONE;
 use crate::meter::Uploads;
 use crate::plan::connect;
 use crate::record::{Began, Ended, Kind, Record};
@@ -106,7 +110,11 @@ impl Writer {
                 true => tables.pick_two(&mut self.chance),
                 false => vec![tables.pick(&mut self.chance)],
             };
-            let kind = if tables.len() > 1 { Kind::MultiTable } else { Kind::Append };
+            let kind = match tables.len() {
+                1 if workload.changes_by_key() => Kind::Change,
+                1 => Kind::Append,
+                _ => Kind::MultiTable,
+            };
             self.intend(tag(number, sequence), kind, &tables, time)
         });
         commits.collect()
@@ -115,7 +123,11 @@ impl Writer {
     /// Plans a commit, and writes it down.
     fn intend(&mut self, tag: Tag, kind: Kind, tables: &[usize], scheduled: f64) -> Began {
         let rows = self.process.plan.workload.streams.rows;
-        let lots = tables.iter().map(|table| Lot::appended(*table, tag, rows)).collect();
+        let lot = |table: &usize| match self.process.keys {
+            Some(_) => Lot::scattered(*table, self.chance.random()),
+            None => Lot::appended(*table, tag, rows),
+        };
+        let lots = tables.iter().map(lot).collect();
         let is_first = !tables.iter().all(|table| self.planned.contains(table));
         self.planned.extend(tables);
         let began =
@@ -135,14 +147,19 @@ impl Writer {
     async fn commit(&mut self, began: &Began) -> Result<()> {
         let process = self.process.clone();
         let (plan, free) = (&process.plan, process.plan.now());
-        let rows =
-            began.lots.iter().map(|it| it.on_day(began.tag, self.days.pick(&mut self.chance)));
+        let rows = began.lots.iter().map(|lot| match &process.keys {
+            Some(keys) => keys.batch(lot, began.tag),
+            None => lot.on_day(began.tag, self.days.pick(&mut self.chance)),
+        });
         let rows = rows.collect::<Result<Vec<_>>>()?;
         plan.sleep_until(began.scheduled).await;
 
         let called = plan.now();
         self.uploads.forget();
         let versions = match self.open_tables(began).await {
+            Ok(tables) if process.keys.is_some() => {
+                apply(&tables[0], &rows[0]).await.map(|commit| vec![commit.version])
+            }
             Ok(tables) => self.append(began, &tables, rows).await?,
             Err(error) => Err(error),
         };
@@ -188,4 +205,25 @@ impl Writer {
             tables.iter().filter_map(|table| Some(commits.get(table.name())?.version)).collect()
         }))
     }
+}
+
+/// Saves a batch of changes by key as one commit. A refusal is reported, and not tried again.
+async fn apply(table: &Table, changes: &RecordBatch) -> ledgerline::Result<Commit> {
+    let split = || {
+        let mut rows = changes.clone();
+        let is_gone = rows.remove_column(rows.schema().index_of(IS_GONE)?);
+        let gone = filter(&rows["id"], is_gone.as_boolean())?;
+        let gone = (0..gone.len()).map(|row| ScalarValue::try_from_array(&gone, row).map(lit));
+        let kept = filter_record_batch(&rows, &not(is_gone.as_boolean())?)?;
+        anyhow::Ok((kept, gone.collect::<Result<Vec<_>, _>>()?))
+    };
+    let (kept, gone) = split().map_err(|error| Error::InvalidInput(error.to_string()))?;
+    if gone.is_empty() {
+        return table.upsert(kept).await;
+    }
+    let transaction = table.lake().transaction(Isolation::default());
+    let joined = transaction.join(table)?;
+    joined.upsert(kept).await?;
+    joined.delete(col("id").in_list(gone, false)).await?;
+    Ok(transaction.commit().await?[table.name()])
 }

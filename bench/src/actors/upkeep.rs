@@ -1,10 +1,12 @@
-//! Compactors and cleaners, each with a lake of its own.
+//! Compactors, cleaners and the shipped maintainer, each with a lake of its own.
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use futures::FutureExt;
-use ledgerline::{CompactOptions, Lake, VacuumOptions, VacuumReport};
+use ledgerline::{
+    CompactOptions, CompactReport, Lake, MaintainReport, VacuumOptions, VacuumReport,
+};
 
 use super::{Process, together};
 use crate::record::{Chore, Record};
@@ -18,7 +20,32 @@ pub async fn upkeep(process: &Arc<Process>) -> Result<()> {
     let cleaners = part.share(workload.lake.hot_tables);
     let cleaners = cleaners.map(|rank| clean_hot_table(process.clone(), rank).boxed());
     let rest = (part.index == 0).then(|| clean_the_rest(process.clone()).boxed());
-    together(compactors.chain(cleaners).chain(rest)).await
+    let is_maintainer = part.index == 0 && workload.upkeep.maintainer;
+    let maintainer = is_maintainer.then(|| maintain(process.clone()).boxed());
+    together(compactors.chain(cleaners).chain(rest).chain(maintainer)).await
+}
+
+/// All that it did is written down at the end, as one compaction and one cleanup.
+async fn maintain(process: Arc<Process>) -> Result<()> {
+    let (plan, maintainer) = (&process.plan, process.lake()?.maintainer());
+    let (began, end) = (plan.now(), plan.sleep_until(plan.workload.duration_s));
+    let failure = process.in_time(maintainer.run(end)).await.err();
+    let MaintainReport { compaction, vacuum, failures, .. } = maintainer.report();
+    let chore = Chore { began, at: plan.now(), ..Chore::default() };
+    process.recorder.write(&Record::Chore(compacted(chore.clone(), compaction)));
+    process.recorder.write(&Record::Chore(cleaned(Chore { failure, ..chore }, vacuum)));
+    process.gauge([("maintainer_failures", failures as f64)]);
+    Ok(())
+}
+
+fn compacted(chore: Chore, done: CompactReport) -> Chore {
+    let CompactReport { files_removed: files, commits, conflicts, .. } = done;
+    Chore { is_compaction: true, files, commits, conflicts, ..chore }
+}
+
+fn cleaned(chore: Chore, done: VacuumReport) -> Chore {
+    let files = done.data_files + done.orphan_files + done.metadata_files;
+    Chore { files, versions_expired: done.versions_expired, ..chore }
 }
 
 /// Every hot table has a compactor, and the others go where the load is.
@@ -32,15 +59,10 @@ async fn compact(process: Arc<Process>, number: usize) -> Result<()> {
     for time in periodic(workload.upkeep.compact_every_s, workload.duration_s, &mut chance) {
         let Some(chore) = begin(&process, time, rank).await else { break };
         let chore = match process.in_time(compactor.run(|_, _| ())).await {
-            Ok(done) => {
-                let (files, commits, conflicts) =
-                    (done.files_removed, done.commits, done.conflicts);
-                Chore { files, commits, conflicts, ..chore }
-            }
-            Err(failure) => Chore { failure: Some(failure), ..chore },
+            Ok(done) => compacted(chore, done),
+            Err(failure) => Chore { is_compaction: true, failure: Some(failure), ..chore },
         };
-        let chore = Chore { is_compaction: true, at: plan.now(), ..chore };
-        process.recorder.write(&Record::Chore(chore));
+        process.recorder.write(&Record::Chore(Chore { at: plan.now(), ..chore }));
     }
     lake.close().await;
     Ok(())
@@ -90,10 +112,7 @@ async fn clean(
 ) {
     let Some(chore) = begin(process, time, rank).await else { return };
     let chore = match process.in_time(vacuum).await {
-        Ok(done) => {
-            let files = done.data_files + done.orphan_files + done.metadata_files;
-            Chore { files, versions_expired: done.versions_expired, ..chore }
-        }
+        Ok(done) => cleaned(chore, done),
         Err(failure) => Chore { failure: Some(failure), ..chore },
     };
     process.recorder.write(&Record::Chore(Chore { at: process.plan.now(), ..chore }));

@@ -1,8 +1,8 @@
 //! Holds what the lake says against what writers and readers wrote down. No I/O.
 
 use std::collections::{BTreeMap, HashMap};
-use std::ops::RangeInclusive;
 
+use super::replay::Replayed;
 use crate::past::{PINNED_TICK, Past, TICKS};
 use crate::record::{Attempt, Outcome, Read, Records, Seen, Sought};
 use crate::rows::{Digest, Lot, Tag, Tally};
@@ -16,6 +16,8 @@ pub struct Found {
     pub commits: Vec<(u64, Option<Tag>)>,
     /// The real rows of the last of them.
     pub tally: Tally,
+    /// In place of a tally, if the table is changed by key.
+    pub replayed: Option<Replayed>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -38,6 +40,8 @@ struct Model<'a> {
     lots: BTreeMap<u64, &'a Lot>,
     /// The live rows of each version from `base` on.
     rows: Vec<u64>,
+    /// Their digests, if the table is changed by key.
+    digests: Vec<Digest>,
     /// By time: each acknowledgement, with the highest version acknowledged so far.
     acknowledged: Vec<(f64, u64)>,
 }
@@ -65,6 +69,42 @@ pub fn audit(past: &Past, records: &Records, found: &[Found], skew: f64) -> Verd
     audit.verdict
 }
 
+/// Each version of the run with its tag. An expired one is as the observer saw it in the log, or
+/// failing that as it was acknowledged, and only the rows that it left behind can confirm it.
+fn history(past: &Past, records: &Records, table: usize, found: &Found) -> Vec<(u64, Option<Tag>)> {
+    let expired = past.version(table, TICKS) + 1..=found.expired;
+    if expired.is_empty() {
+        return found.commits.clone();
+    }
+    let mut tags = HashMap::<_, _>::from_iter(past.loaded(table).map(|_| (*expired.start(), 0)));
+    for attempt in records.attempts.values() {
+        let told = attempt.saved().map_or(&[][..], |(_, told)| told);
+        let here = attempt.began.lots.iter().zip(told).filter(|(lot, _)| lot.table == table);
+        tags.extend(here.map(|(_, version)| (*version, attempt.began.tag)));
+    }
+    let tag = |version| match records.logged.get(&version) {
+        Some(logged) if table == 0 => *logged,
+        _ => tags.get(&version).copied(),
+    };
+    expired.map(|version| (version, tag(version))).chain(found.commits.iter().copied()).collect()
+}
+
+fn sent(records: &Records, table: usize, tag: Tag) -> Option<&Lot> {
+    records.attempts.get(&tag)?.began.lots.iter().find(|lot| lot.table == table)
+}
+
+/// What each version of the run wrote, by its writer's own record.
+pub fn writes(
+    past: &Past,
+    records: &Records,
+    table: usize,
+    found: &Found,
+) -> Vec<Option<(Tag, Lot)>> {
+    let lot = |tag| if tag == 0 { past.loaded(table) } else { sent(records, table, tag).cloned() };
+    let tags = history(past, records, table, found).into_iter().map(|(_, tag)| tag);
+    tags.map(|tag| tag.zip(tag.and_then(lot))).collect()
+}
+
 impl<'a> Audit<'a> {
     fn wrong(&mut self, what: String) {
         self.verdict.wrongs.push(what);
@@ -76,14 +116,13 @@ impl<'a> Audit<'a> {
         let mut rows = self.past.rows(base);
         let mut model = Model { base, rows: vec![rows], ..Model::default() };
         let mut blocks = HashMap::new();
-        let commits = self.as_acknowledged(table, base + 1..=found.expired);
-        for (&(version, tag), due) in commits.iter().chain(&found.commits).zip(base + 1..) {
+        let commits = history(self.past, self.records, table, found);
+        for ((version, tag), due) in commits.into_iter().zip(base + 1..) {
             if version != due {
                 self.wrong(format!("t{table} has version {version} where {due} belongs"));
             }
             if let Some(tag) = tag {
-                let lots = self.records.attempts.get(&tag).map(|attempt| &attempt.began.lots);
-                let sent = lots.and_then(|lots| lots.iter().find(|lot| lot.table == table));
+                let sent = sent(self.records, table, tag);
                 model.lots.extend(sent.map(|lot| (version, lot)));
                 if model.versions.insert(tag, version).is_some() {
                     self.wrong(format!("t{table} has commit {tag} twice"));
@@ -102,27 +141,23 @@ impl<'a> Audit<'a> {
         if loaded.is_some() && model.versions.get(&0) != Some(&(base + 1)) {
             self.wrong(format!("t{table} has lost the rows that it was loaded with"));
         }
-        self.compare_rows(table, &blocks, &found.tally);
+        match &found.replayed {
+            Some(replayed) => self.adopt(table, replayed, &mut model),
+            None => self.compare_rows(table, &blocks, &found.tally),
+        }
         self.tables.push(model);
     }
 
-    /// Expired versions, which only the rows that they left behind can confirm.
-    fn as_acknowledged(
-        &self,
-        table: usize,
-        versions: RangeInclusive<u64>,
-    ) -> Vec<(u64, Option<Tag>)> {
-        if versions.is_empty() {
-            return Vec::new();
-        }
-        let mut tags =
-            HashMap::<_, _>::from_iter(self.past.loaded(table).map(|_| (*versions.start(), 0)));
-        for attempt in self.records.attempts.values() {
-            let told = attempt.saved().map_or(&[][..], |(_, told)| told);
-            let here = attempt.began.lots.iter().zip(told).filter(|(lot, _)| lot.table == table);
-            tags.extend(here.map(|(_, version)| (*version, attempt.began.tag)));
-        }
-        versions.map(|version| (version, tags.get(&version).copied())).collect()
+    /// Takes the rows of a table that is changed by key from its replay.
+    fn adopt(&mut self, table: usize, replayed: &Replayed, model: &mut Model) {
+        let sums = replayed.steps.iter().scan(Digest::default(), |sum, step| {
+            *sum = *sum + *step;
+            Some(*sum)
+        });
+        model.digests = [Digest::default()].into_iter().chain(sums).collect();
+        model.rows = model.digests.iter().map(|digest| digest.rows).collect();
+        self.verdict.rows += model.rows.last().unwrap_or(&0);
+        replayed.wrongs().for_each(|wrong| self.wrong(format!("t{table} has {wrong}")));
     }
 
     fn compare_rows(&mut self, table: usize, blocks: &HashMap<u64, (Tag, u64)>, tally: &Tally) {
@@ -195,12 +230,12 @@ impl<'a> Audit<'a> {
             Err(_) => return,
         };
         self.verdict.reads += 1;
-        for &Seen { table, version, rows } in seen {
+        for &Seen { table, version, rows, digest } in seen {
             let model = &self.tables[table];
             let earlier = model.acknowledged.partition_point(|(at, _)| *at < read.began - skew);
             let newest = model.acknowledged[..earlier].last().map_or(model.base, |(_, v)| *v);
             let is_right = match read.sought {
-                Sought::Latest | Sought::Snapshot => version >= newest,
+                Sought::Latest | Sought::Snapshot | Sought::Scan => version >= newest,
                 Sought::Pinned => version == self.past.version(table, PINNED_TICK + 1),
                 Sought::Old(tick) => version == self.past.version(table, tick + 1),
             };
@@ -208,6 +243,11 @@ impl<'a> Audit<'a> {
                 Some(since) => model.rows.get(since as usize).copied(),
                 None => Some(self.past.rows(version)),
             };
+            let since = version.checked_sub(model.base);
+            let due_digest = since.and_then(|since| model.digests.get(since as usize)).copied();
+            if digest.is_some() && digest != due_digest {
+                self.wrong(format!("a scan of version {version} of t{table} gave the wrong rows"));
+            }
             if !is_right {
                 let (sought, at) = (read.sought, read.began);
                 self.wrong(format!("at {at:.3} s, {sought:?} of t{table} was version {version}"));

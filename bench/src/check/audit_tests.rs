@@ -21,8 +21,10 @@ impl Run {
         run.commit(3, vec![merged.clone()], Some(2));
         run.commit(4, vec![merged], Some(3));
         run.found[0].tally.blocks.remove(&(0, 3));
-        let seen =
-            vec![Seen { table: 0, version: 2, rows: 20 }, Seen { table: 1, version: 1, rows: 10 }];
+        let seen = vec![
+            Seen { table: 0, version: 2, rows: 20, digest: None },
+            Seen { table: 1, version: 1, rows: 10, digest: None },
+        ];
         let (sought, warmth) = (Sought::Snapshot, Warmth::Warm);
         run.records.reads.push(Read {
             sought,
@@ -80,9 +82,20 @@ fn expired_versions_are_still_held_to_their_rows() {
 }
 
 #[test]
+fn an_expired_version_is_as_the_observer_saw_it() {
+    let mut run = Run::new();
+    run.found[0].expired = 3;
+    run.records.logged.extend(run.found[0].commits.drain(..3));
+    run.ended(1).outcome = Outcome::Unknown;
+    assert_eq!(run.verdict().wrongs, [""; 0]);
+    run.ended(1).outcome = Outcome::Saved(vec![3]);
+    assert_eq!(run.verdict().wrongs, ["commit 1 was saved as [3], but is at [Some(1)]"]);
+}
+
+#[test]
 fn each_wrong_answer_is_named() {
     type Damage = fn(&mut Run);
-    let cases: [(&str, Damage); 14] = [
+    let cases: [(&str, Damage); 15] = [
         ("was saved as [9]", |run| run.ended(1).outcome = Outcome::Saved(vec![9])),
         ("was saved as [4], but is at [None]", |run| run.found[0].commits.truncate(3)),
         ("commit 1 twice", |run| run.found[0].commits.push((5, Some(1)))),
@@ -98,7 +111,10 @@ fn each_wrong_answer_is_named() {
         ("and should not", |run| run.found[0].tally.blocks.extend([((0, 3), Digest::of(0, 1))])),
         ("Snapshot of t0 was version 2", |run| run.records.reads[0].began = 3.5),
         ("had 19 rows", |run| run.seen()[0].rows = 19),
-        ("has half of 2", |run| run.seen()[1] = Seen { table: 1, version: 0, rows: 0 }),
+        ("gave the wrong rows", |run| run.seen()[0].digest = Some(Digest::of(0, 20))),
+        ("has half of 2", |run| {
+            run.seen()[1] = Seen { table: 1, version: 0, rows: 0, digest: None }
+        }),
         ("did not finish", |run| run.records.processes.extend([("writers-0".to_owned(), false)])),
     ];
     for (complaint, damage) in cases {

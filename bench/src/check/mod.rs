@@ -1,32 +1,44 @@
 //! Reads the lake afresh after a run, and holds it against the records.
 
 mod audit;
+mod replay;
 
 use std::pin::pin;
 
 use anyhow::{Context, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline::{Operation, TableView, Target};
+use ledgerline::{Lake, Operation, TableView, Target};
 use ledgerline_format::{Change, Value};
+use ledgerline_log::Cut;
 
 pub use self::audit::Verdict;
-use self::audit::{Found, audit};
+use self::audit::{Found, audit, writes};
+use self::replay::{Replay, Replayed};
+use crate::keyed::Keys;
 use crate::past::{Past, TICKS};
 use crate::plan::{Plan, connect};
 use crate::record::Records;
 use crate::rows::{Tag, Tally, table_name};
 
 const TABLES_AT_ONCE: usize = 128;
+/// A replay of this many keys takes 256 MB.
+const KEYS_AT_ONCE: u64 = 1 << 26;
 
 pub async fn check(plan: &Plan, records: &Records, skew: f64) -> Result<Verdict> {
     let (past, lake) = (Past::of(&plan.workload), plan.open(connect(&plan.lake)?)?);
     let cut = lake.logs().cut().await?;
+    if let Some(keys) = Keys::of(&plan.workload) {
+        let view = latest(&lake, &cut, 0).await?;
+        let mut found = read_log(&view, 0).await?;
+        let replay = Replay::new(&keys, writes(&past, records, 0, &found));
+        found.replayed = Some(compare(&view, replay, keys.end()).await?);
+        return Ok(audit(&past, records, &[found], skew));
+    }
     let inspections = (0..plan.workload.lake.tables).map(|rank| {
         let (lake, cut, base) = (lake.clone(), cut.clone(), past.version(rank, TICKS));
         let inspection = tokio::spawn(async move {
-            let table = lake.table_in(&cut, &table_name(rank))?;
-            let view = TableView::new(table.clone(), cut.view(table.id(), Target::Latest).await?);
-            inspect(&view, base).await
+            let view = latest(&lake, &cut, rank).await?;
+            anyhow::Ok(Found { tally: tally(&view).await?, ..read_log(&view, base).await? })
         });
         async move { inspection.await?.with_context(|| format!("cannot read table t{rank}")) }
     });
@@ -34,18 +46,26 @@ pub async fn check(plan: &Plan, records: &Records, skew: f64) -> Result<Verdict>
     Ok(audit(&past, records, &found, skew))
 }
 
-async fn inspect(view: &TableView, base: u64) -> Result<Found> {
+async fn latest(lake: &Lake, cut: &Cut, rank: usize) -> Result<TableView> {
+    let table = lake.table_in(cut, &table_name(rank))?;
+    Ok(TableView::new(table.clone(), cut.view(table.id(), Target::Latest).await?))
+}
+
+async fn read_log(view: &TableView, base: u64) -> Result<Found> {
     let logs = view.table().lake().logs();
-    let log = logs.log(view.table().id());
-    let head = logs.settled(&log).await?;
-    let (expired, mut commits) = (head.state.fence.oldest, Vec::new());
-    let mut batches = pin!(log.commits(&head, base.max(expired) + 1..=view.version()));
+    let expired = logs.settled(&logs.log(view.table().id())).await?.state.fence.oldest;
+    Ok(Found { expired, commits: tags_after(view, base.max(expired)).await?, ..Found::default() })
+}
+
+/// Each version after this one and up to the view's, with the tag of its rows.
+pub async fn tags_after(view: &TableView, version: u64) -> Result<Vec<(u64, Option<Tag>)>> {
+    let (mut batches, mut tags) = (pin!(view.log_view().commits_after(version).await?), Vec::new());
     while let Some(batch) = batches.try_next().await? {
         for commit in batch {
-            commits.push((commit.mark.version, tag_of(view, &commit.change)?));
+            tags.push((commit.mark.version, tag_of(view, &commit.change)?));
         }
     }
-    Ok(Found { expired, commits, tally: tally(view).await? })
+    Ok(tags)
 }
 
 /// The tag that all the rows of a commit have, which the bounds of its files give away.
@@ -71,4 +91,18 @@ async fn tally(view: &TableView) -> Result<Tally> {
         tally.add(&batch)?;
     }
     Ok(tally)
+}
+
+/// The first and the last slice also take any row whose number is out of range.
+async fn compare(view: &TableView, mut replay: Replay<'_>, end: u64) -> Result<Replayed> {
+    while let Some(slice) = replay.next_slice(KEYS_AT_ONCE) {
+        let low = (slice.start > 0).then(|| format!("number >= {}", slice.start));
+        let high = (slice.end < end).then(|| format!("number < {}", slice.end));
+        let filter = low.into_iter().chain(high).reduce(|low, high| format!("{low} AND {high}"));
+        let mut batches = view.scan(None, filter.map(Into::into))?.stream();
+        while let Some(batch) = batches.try_next().await? {
+            replay.compare(&batch)?;
+        }
+    }
+    Ok(replay.finish())
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use super::guards::{Figures, mean};
 use crate::meter::{Bill, Requests};
-use crate::record::Records;
+use crate::record::{Records, Sought};
+use crate::workload::Workload;
 
 /// The processes whose requests are not the price of committing, by how their names begin.
-const ONLOOKERS: [&str; 3] = ["analysts", "new-reader", "observer"];
+const ONLOOKERS: [&str; 4] = ["analysts", "new-reader", "scanner", "observer"];
 const SPENDERS: [(&str, &[&str]); 5] = [
     ("writers", &["writers"]),
     ("relays", &["relays"]),
@@ -25,10 +26,12 @@ struct Period<'a> {
 }
 
 impl Figures {
-    pub(super) fn add_costs(&mut self, records: &Records, start_s: f64) {
-        let all = Period { records, from: f64::MIN, with_data: true };
+    pub(super) fn add_costs(&mut self, workload: &Workload, records: &Records) {
+        // What a maintainer does for a table at rest, before the run, is part of loading it.
+        let from = if workload.changes.rest_s > 0.0 { 0.0 } else { f64::MIN };
+        let all = Period { records, from, with_data: true };
         let (later, metadata) =
-            (Period { from: start_s, ..all }, Period { with_data: false, ..all });
+            (Period { from: workload.start_s, ..all }, Period { with_data: false, ..all });
         let (bill, commits) = (all.bill(), all.commits());
         self.set("cost.dollars_per_million", all.per_million(bill));
         self.set("cost.after_start", later.per_million(later.bill()));
@@ -47,7 +50,8 @@ impl Figures {
         let requests = bills.map(|bill| (bill.writes + bill.reads) as f64);
         self.set("herd.requests_mean", mean(requests.clone()));
         self.set("herd.requests_max", requests.reduce(f64::max));
-        let (gets, reads) = (metadata.spent(&ONLOOKERS[..2]).reads, records.reads.len());
+        let reads = records.reads.iter().filter(|read| read.sought != Sought::Scan).count();
+        let gets = metadata.spent(&ONLOOKERS[..2]).reads;
         self.set("read.requests_mean", (reads > 0).then_some(gets as f64 / reads as f64));
     }
 }
@@ -139,7 +143,7 @@ mod tests {
         records.add(Record::Spent { process: "analysts-0".to_owned(), at, requests });
 
         let mut figures = Figures::default();
-        figures.add_costs(&records, 0.0);
+        figures.add_costs(&Workload::load("base", &[])?, &records);
         assert_eq!(figures.0["cost.dollars_per_million"].round(), 4.0 * 5.0 + 15.0 * 0.4);
         assert_eq!(figures.0["cost.without_data"].round(), 2.0 * 5.0 + 5.0 * 0.4);
         Ok(())

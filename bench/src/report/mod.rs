@@ -61,7 +61,8 @@ impl<'a> Report<'a> {
     pub fn json(&self) -> Value {
         let workload = &self.plan.workload;
         let figures = self.figures.0.iter().map(|(name, value)| (name.clone(), number(*value)));
-        let figure = |name| self.figures.0.get(name).copied().map(number);
+        let class = if workload.changes_by_key() { "change" } else { "append" };
+        let figure = |name| self.figures.0.get(&format!("{class}.{name}")).copied().map(number);
         json!({
             "figures": Value::Object(figures.collect()),
             "workload": workload.name,
@@ -71,8 +72,8 @@ impl<'a> Report<'a> {
             "missed": self.misses(),
             "unmeasured": self.unmeasured(),
             "void": !self.verdict.wrongs.is_empty(),
-            "p99_ms": figure("append.commit_wait.p99"),
-            "whole_call_p99_ms": figure("append.p99"),
+            "p99_ms": figure("commit_wait.p99"),
+            "whole_call_p99_ms": figure("p99"),
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::record::{Attempt, Kind, Outcome, Records, Sought, Struck, Warmth};
+use crate::record::{Attempt, Kind, Outcome, Read, Records, Sought, Struck, Warmth};
 use crate::workload::Blow;
 
 /// A table with fewer commits has no p99 to speak of. Its slowest still counts in its class.
@@ -44,6 +44,10 @@ pub fn whole_wait(attempt: &Attempt) -> f64 {
     attempt.saved().map_or(f64::INFINITY, |(ended, _)| ended.at - attempt.began.scheduled)
 }
 
+fn read_wait(read: &Read) -> f64 {
+    if read.seen.is_ok() { read.at - read.due } else { f64::INFINITY }
+}
+
 /// The commits of the run, less those that a blow to their own process cut short or held up.
 pub fn counted(records: &Records) -> impl Iterator<Item = &Attempt> + Clone {
     let hit = |Attempt { began, ended }: &Attempt, struck: &Struck| {
@@ -60,7 +64,9 @@ pub fn counted(records: &Records) -> impl Iterator<Item = &Attempt> + Clone {
 
 /// The counted commits of the streams.
 pub fn streamed(records: &Records) -> impl Iterator<Item = &Attempt> + Clone {
-    counted(records).filter(|attempt| matches!(attempt.began.kind, Kind::Append | Kind::MultiTable))
+    counted(records).filter(|attempt| {
+        matches!(attempt.began.kind, Kind::Append | Kind::MultiTable | Kind::Change)
+    })
 }
 
 pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
@@ -70,7 +76,11 @@ pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
     };
     let reads = |warmth: Warmth, sought: fn(Sought) -> bool| {
         let reads = records.reads.iter().filter(|r| r.warmth == warmth && sought(r.sought));
-        Waits::of_seconds(reads.map(|r| if r.seen.is_ok() { r.at - r.due } else { f64::INFINITY }))
+        Waits::of_seconds(reads.map(read_wait))
+    };
+    let scans = |when: fn(&&Read) -> bool| {
+        let scans = records.reads.iter().filter(|read| read.sought == Sought::Scan);
+        Waits::of_seconds(scans.filter(when).map(read_wait))
     };
     let (warm, first) = (|a: &&Attempt| !a.began.is_first, |a: &&Attempt| a.began.is_first);
     let later = |attempt: &&Attempt| attempt.began.scheduled >= start_s;
@@ -82,6 +92,9 @@ pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
         ("append.worst_table", worst_table(of(Kind::Append))),
         ("multi_table", Waits::of_seconds(of(Kind::MultiTable).map(whole_wait))),
         ("multi_table.commit_wait", Waits::of_seconds(of(Kind::MultiTable).map(commit_wait))),
+        ("change", Waits::of_seconds(of(Kind::Change).map(whole_wait))),
+        ("change.commit_wait", Waits::of_seconds(of(Kind::Change).map(commit_wait))),
+        ("change.after_start", Waits::of_seconds(of(Kind::Change).filter(later).map(whole_wait))),
         ("merge", Waits::of_seconds(of(Kind::Merge).filter(|a| !lost(a)).map(commit_wait))),
         (
             "commit.first_to_table",
@@ -95,6 +108,8 @@ pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
         ("read.old", reads(Warmth::Warm, |sought| matches!(sought, Sought::Old(_)))),
         ("read.first", reads(Warmth::First, |_| true)),
         ("read.new_process", reads(Warmth::NewProcess, |_| true)),
+        ("scan.at_rest", scans(|scan| scan.at < 0.0)),
+        ("scan.under_load", scans(|scan| scan.began >= 0.0)),
     ];
     classes.retain(|(_, waits)| waits.count() > 0);
     classes
