@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 const SMALL: [&str; 10] = [
     r#"limits."append.count"=0"#,
@@ -49,5 +49,55 @@ fn a_run_checks_out_until_a_commit_is_claimed_that_the_lake_lacks() -> Result<()
     std::fs::write(file, claimed)?;
     let (code, result) = bench(folder.path(), &["check", "records"])?;
     assert_eq!((code, &result["void"]), (Some(3), &Value::Bool(true)));
+    Ok(())
+}
+
+/// One writer, so that no commit conflicts with another.
+const FEW_CHANGES: [&str; 9] = [
+    "duration_s=4",
+    "drain_s=120",
+    "commit.relays=0",
+    "streams={writers=1, rate=2}",
+    "changes={rows=30000, rest_s=0, scan_every_s=1}",
+    "merges={jobs=1, work_s=1, most_keys=10000, key_space=20000}",
+    "lake={retention_s=120, grace_s=120}",
+    "analysts={people=2, rate=2}",
+    "newcomers.writers_per_s=0",
+];
+
+#[test]
+fn changes_check_out_until_their_records_are_doctored() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let mut arguments = vec!["run", "changes", "--lake", "lake", "--out", "records"];
+    arguments.extend(FEW_CHANGES.iter().flat_map(|setting| ["--set", setting]));
+    let (_, result) = bench(folder.path(), &arguments)?;
+    assert_eq!((&result["void"], &result["figures"]["load.unsaved"]), (&false.into(), &0.0.into()));
+
+    // The writer's file has all its commits, and then their ends in the same order.
+    let file = folder.path().join("records/writers-0.jsonl");
+    let text = std::fs::read_to_string(&file)?;
+    let records: Vec<Value> = text.lines().map(serde_json::from_str).collect::<Result<_, _>>()?;
+    let first_two = |kind: &str, field: &str| {
+        let places = records.iter().enumerate().filter(|(_, record)| record.get(kind).is_some());
+        places.map(|(line, _)| format!("/{line}/{kind}/{field}")).take(2).collect::<Vec<_>>()
+    };
+    let (keys, outcomes) = (first_two("began", "lots/0/key_seed"), first_two("ended", "outcome"));
+    let records = Value::from(records.clone());
+    let at = |place: &String| records.pointer(place).cloned().unwrap_or_default();
+    let doctorings = [
+        ("lost", vec![(&keys[0], json!(7))]),
+        ("doubled", vec![(&keys[1], at(&keys[0]))]),
+        ("misordered", vec![(&outcomes[0], at(&outcomes[1])), (&outcomes[1], at(&outcomes[0]))]),
+        ("refused", vec![(&outcomes[0], json!({ "conflict": 1 }))]),
+    ];
+    for (fault, edits) in doctorings {
+        let mut doctored = records.clone();
+        for (place, value) in edits {
+            *doctored.pointer_mut(place).context("no such field")? = value;
+        }
+        let lines = doctored.as_array().into_iter().flatten().map(|record| format!("{record}\n"));
+        std::fs::write(&file, lines.collect::<String>())?;
+        assert_eq!(bench(folder.path(), &["check", "records"])?.0, Some(3), "a {fault} change");
+    }
     Ok(())
 }

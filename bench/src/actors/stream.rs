@@ -25,7 +25,10 @@ use crate::plan::connect;
 use crate::record::{Began, Ended, Kind, Record};
 use crate::rows::{Lot, Tag, table_name, tag};
 use crate::schedule::{self, Zipf, chance};
-use crate::stage::resident_megabytes;
+use crate::stage::{free_memory_share, resident_megabytes};
+
+/// The share of the machine's memory below which writers give up.
+const LEAST_FREE_MEMORY: f64 = 0.05;
 
 struct Writer {
     process: Arc<Process>,
@@ -53,22 +56,25 @@ pub async fn streams(process: &Arc<Process>) -> Result<()> {
     let played = async { tokio::try_join!(together(streams), blows.strike_sweeper(&lakes)) };
     tokio::select! {
         biased;
-        () = watch_memory(process, lakes.len()) => {}
+        () = watch_memory(process, lakes.len()) => return Ok(()),
         played = played => drop(played?),
     }
     join_all(lakes.iter().map(Lake::close)).await;
     Ok(())
 }
 
-/// Notes each second what the process has grown by, for each of its writers. Never ends.
+/// Notes each second what the process has grown by, for each of its writers.
+///
+/// Ends if the machine is about to run out, so that a collapse still leaves a run to check.
 async fn watch_memory(process: &Process, writers: usize) {
     let idle = resident_megabytes(std::process::id());
-    loop {
+    while free_memory_share().is_none_or(|share| share > LEAST_FREE_MEMORY) {
         tokio::time::sleep(Duration::from_secs(1)).await;
         if let Some((busy, idle)) = resident_megabytes(std::process::id()).zip(idle) {
             process.gauge([("writer_mb", (busy - idle) / writers as f64)]);
         }
     }
+    process.gauge([("out_of_memory", 1.0)]);
 }
 
 pub async fn newcomer(process: &Arc<Process>) -> Result<()> {

@@ -132,6 +132,7 @@ impl Figures {
             self.set(format!("growth.{name}"), growth(workload, series(name)));
         }
         self.set("harness.sockets_max", series("sockets").map(|(_, v)| v).reduce(f64::max));
+        self.set("harness.out_of_memory", series("out_of_memory").count() as f64);
         self.set("maintainer.failures", series("maintainer_failures").map(|(_, v)| v).next());
         self.set("memory.writer_mb", series("writer_mb").map(|(_, v)| v).reduce(f64::max));
         let [put, get] =

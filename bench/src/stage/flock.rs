@@ -120,16 +120,21 @@ pub fn my_cpu_seconds() -> f64 {
 
 /// A process's own memory, without the program's code.
 pub fn resident_megabytes(process: u32) -> Option<f64> {
-    megabytes(process, "RssAnon:")
+    megabytes(&format!("/proc/{process}/status"), "RssAnon:")
 }
 
 /// The most memory that this process has held, with the program's code.
 pub fn peak_megabytes() -> Option<f64> {
-    megabytes(std::process::id(), "VmHWM:")
+    megabytes("/proc/self/status", "VmHWM:")
 }
 
-fn megabytes(process: u32, field: &str) -> Option<f64> {
-    let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+/// The share of the machine's memory that is still to be had.
+pub fn free_memory_share() -> Option<f64> {
+    Some(megabytes("/proc/meminfo", "MemAvailable:")? / megabytes("/proc/meminfo", "MemTotal:")?)
+}
+
+fn megabytes(path: &str, field: &str) -> Option<f64> {
+    let status = std::fs::read_to_string(path).ok()?;
     let line = status.lines().find_map(|line| line.strip_prefix(field))?;
     Some(line.split_whitespace().next()?.parse::<f64>().ok()? / 1024.0)
 }
