@@ -156,7 +156,7 @@ pub struct Fault {
     pub at_s: f64,
     #[serde(flatten)]
     pub blow: Blow,
-    /// How long a freeze lasts.
+    /// How long a freeze lasts, or how long after a relay is killed another starts. 0 is never.
     #[serde(default)]
     pub for_s: f64,
 }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::plan::Plan;
 use crate::schedule::{chance, poisson};
+use crate::workload::{Blow, Victim};
 
 /// Merges and upkeep are each spread over this many.
 const BATCH_PROCESSES: usize = 4;
@@ -45,7 +46,7 @@ pub struct Part {
     /// Which of the role's processes it is. Newcomers are numbered together.
     pub index: usize,
     pub of: usize,
-    /// When a newcomer's wait begins.
+    /// When a newcomer's wait begins, or a relay takes the place of one that was killed.
     pub due: f64,
 }
 
@@ -64,6 +65,7 @@ impl Part {
     pub fn starts(&self) -> f64 {
         match self.role {
             Role::NewWriter | Role::NewReader => self.due,
+            Role::Relay if self.due > 0.0 => self.due,
             Role::Herd => self.due - 2.0,
             _ => f64::MIN,
         }
@@ -89,6 +91,11 @@ pub fn cast(Plan { workload, seed, .. }: &Plan) -> Vec<Part> {
         .into_iter()
         .flat_map(|(role, of)| (0..of).map(move |index| Part { role, index, of, due: 0.0 }));
 
+    let kills = workload.faults.iter().filter(|it| it.blow == Blow::Kill(Victim::Relay));
+    let restarts = kills.filter(|kill| kill.for_s > 0.0).map(|kill| kill.at_s + kill.for_s);
+    let successors = restarts.zip(workload.commit.relays..);
+    let successors = successors.map(|(due, index)| Part { role: Role::Relay, index, of: 1, due });
+
     let (new, mut chance) = (&workload.newcomers, chance(*seed, "newcomers", 0));
     let mut arrivals = Vec::new();
     for (role, rate) in [(Role::NewWriter, new.writers_per_s), (Role::NewReader, new.readers_per_s)]
@@ -99,6 +106,7 @@ pub fn cast(Plan { workload, seed, .. }: &Plan) -> Vec<Part> {
     arrivals.extend(new.herds_at_s.iter().flat_map(|due| vec![(Role::Herd, *due); new.herd]));
     let newcomers = arrivals.into_iter().zip(0..);
     residents
+        .chain(successors)
         .chain(newcomers.map(|((role, due), index)| Part { role, index, of: 1, due }))
         .collect()
 }

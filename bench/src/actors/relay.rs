@@ -24,7 +24,8 @@ pub async fn serve(process: &Process) -> Result<()> {
 }
 
 async fn await_blows(process: &Process, address: &str) -> Result<()> {
-    for fault in process.faults(&[Victim::Relay, Victim::Relays]) {
+    let faults = process.faults(&[Victim::Relay, Victim::Relays]);
+    for fault in faults.filter(|fault| fault.at_s >= process.part.due) {
         process.plan.sleep_until(fault.at_s - 1.0).await;
         let lake = process.lake()?;
         let hottest = lake.table(&table_name(0)).await?.id().into();
