@@ -213,6 +213,9 @@ pub async fn check(folders: &[PathBuf], skew_ms: f64, reporting: Reporting) -> R
     } else if report.misses().is_empty() || reporting.allow_misses {
         ExitCode::SUCCESS
     } else {
+        if reporting.brief {
+            println!("Limits missed: {}", report.misses().join(", "));
+        }
         MISSED.into()
     })
 }
