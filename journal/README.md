@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options and their figures, and what went wrong.
 [docs/](../docs/) says what the system does. This says why. The *starting design*, which some entries mention, is the sketch that was
-made before any code. Its rules, as corrected since, are R1 to R11 of [the format](../docs/format.md#writing).
+made before any code. Its rules, as corrected since, are R1 to R12 of [the format](../docs/format.md#writing).
 
 Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, a *driver* a coordinator, a *trace* a write set and a *parcel* a chunk.
 
@@ -33,6 +33,7 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [manifest.md](manifest.md): listing ten million files, with checkpoints that write only what changed.
 - [data-path.md](data-path.md): rows to Parquet and back, and the damage that Parquet's decoder does not notice.
 - [row-changes.md](row-changes.md): deletes, upserts and overwrites by row id.
+- [changes-by-key.md](changes-by-key.md): upserts that read nothing, and what it takes to keep every reader exact until they are resolved.
 - [named-keys.md](named-keys.md): a delete that missed an upsert of its key, and which stale files a reused name refuses.
 - [compaction.md](compaction.md): forty compactors share a table with no coordinator.
 - [soak.md](soak.md): why half an hour of merges and compaction filled sixteen cores, and now takes one.

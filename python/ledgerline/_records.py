@@ -25,10 +25,11 @@ class Commit:
     """Whether its named writer had saved it before, so that this call added nothing."""
     rows_added: int
     """How many rows this call wrote. An update counts here and in `rows_removed`."""
-    rows_removed: int
+    rows_removed: int | None
+    """How many it deleted or replaced. None for a change by key that read nothing."""
 
     @classmethod
-    def _of(cls, fields: tuple[int, int, str, bool, int, int]) -> Commit:
+    def _of(cls, fields: tuple[int, int, str, bool, int, int | None]) -> Commit:
         return cls(fields[0], _convert.time(fields[1]), *fields[2:])
 
 
@@ -55,7 +56,7 @@ class HistoryEntry:
     timestamp: datetime
     id: str
     operation: str
-    """Such as `"create"`, `"append"`, `"upsert"`, `"delete"`, `"alter"` or `"compact"`."""
+    """Such as `"create"`, `"append"`, `"upsert"`, `"delete"`, `"resolve"` or `"compact"`."""
     files_added: int
     files_removed: int
     rows_added: int

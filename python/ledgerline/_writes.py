@@ -9,6 +9,7 @@ from typing import Any, Generic, TypeVar
 from . import _convert, _native
 from ._convert import Assignments, Rows
 from ._records import Staged, encode_staged
+from .errors import InvalidInputError
 
 Outcome = TypeVar("Outcome")
 
@@ -34,18 +35,64 @@ class RowWrites(ABC, Generic[Outcome]):
         return self._outcome(self._writer(writer, sequence, epoch).commit(encode_staged(staged)))
 
     def upsert(
-        self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
+        self,
+        rows: Rows,
+        *,
+        since: int | None = None,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
     ) -> Outcome:
-        """Writes rows in place of those with the same keys. No key may be given twice."""
-        return self._outcome(self._writer(writer, sequence, epoch).upsert(_convert.streams(rows)))
+        """Writes rows in place of those with the same keys. No key may be given twice.
+
+        It reads nothing, and of two that race the later version wins. With `since`, it is refused
+        if any of its keys has changed after that version.
+        """
+        to = _since(self._writer(writer, sequence, epoch), since)
+        return self._outcome(to.upsert(_convert.streams(rows)))
 
     def delete(
-        self, where: str, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
+        self,
+        where: str | None = None,
+        *,
+        keys: Rows | None = None,
+        since: int | None = None,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
     ) -> Outcome:
-        """Deletes the rows that meet a SQL condition."""
-        return self._outcome(
-            self._writer(writer, sequence, epoch).delete(_convert.condition(where))
-        )
+        """Deletes the rows that meet a SQL condition, or else those with some keys.
+
+        `keys` has the key's columns. Such a delete reads nothing, and takes `since`, like `upsert`.
+        """
+        to = _since(self._writer(writer, sequence, epoch), since)
+        if where is None and keys is not None:
+            return self._outcome(to.delete_keys(_convert.streams(keys)))
+        if where is None or keys is not None:
+            raise InvalidInputError('a delete needs either a condition, such as "kg > 50", or keys')
+        if since is not None:
+            raise InvalidInputError("since goes with keys, and not with a condition")
+        return self._outcome(to.delete(_convert.condition(where)))
+
+    def apply(
+        self,
+        rows: Rows,
+        deleted: str | None = None,
+        *,
+        since: int | None = None,
+        writer: str | None = None,
+        sequence: int | None = None,
+        epoch: int = 0,
+    ) -> Outcome:
+        """Applies a batch of changes by key as one commit. A key's last row wins.
+
+        `deleted` names a boolean column beside the table's. A row in which it is true deletes its
+        key, and needs no other value. The rest are upserted.
+        """
+        if not isinstance(deleted, str | None):
+            raise InvalidInputError(f"deleted must be a column's name, not {deleted!r}")
+        to = _since(self._writer(writer, sequence, epoch), since)
+        return self._outcome(to.apply(_convert.streams(rows), deleted))
 
     def update(
         self,
@@ -81,3 +128,7 @@ class RowWrites(ABC, Generic[Outcome]):
 
     @abstractmethod
     def _outcome(self, saved: Any) -> Outcome: ...
+
+
+def _since(writer: _native.Writer, version: int | None) -> _native.Writer:
+    return writer if version is None else writer.since(_convert.whole("since", version))

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use crate::errors::invalid;
 
 /// The fields of `ledgerline.Commit`, in order.
-pub type Commit = (u64, i64, String, bool, u64, u64);
+pub type Commit = (u64, i64, String, bool, u64, Option<u64>);
 /// A named writer, its epoch and its sequence.
 pub type Token = Option<(String, u64, u64)>;
 

@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::ffi_stream::RecordBatchStreamReader;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline::datafusion::common::ScalarValue;
-use ledgerline::{Batches, Error, Expression, Rows, Staged, Table, TransactionTable};
+use ledgerline::{Batches, Error, Expression, Rows, Staged, Table, TransactionTable, Version};
 use pyo3::prelude::*;
 use pyo3::types::PyIterator;
 
@@ -65,6 +65,27 @@ impl Writer {
     fn upsert(&self, streams: Bound<'_, PyIterator>) -> PyResult<Option<Commit>> {
         let to = self.0.get()?;
         feed(streams, |rows| either!(to.upsert(rows)))
+    }
+
+    fn delete_keys(&self, streams: Bound<'_, PyIterator>) -> PyResult<Option<Commit>> {
+        let to = self.0.get()?;
+        feed(streams, |keys| either!(to.delete_keys(keys)))
+    }
+
+    fn apply(
+        &self,
+        streams: Bound<'_, PyIterator>,
+        deleted: Option<&str>,
+    ) -> PyResult<Option<Commit>> {
+        let to = self.0.get()?;
+        feed(streams, |rows| either!(to.apply(rows, deleted)))
+    }
+
+    fn since(&self, version: Version) -> PyResult<Self> {
+        Ok(match self.0.get()? {
+            Destination::Table(table) => table.since(version).into(),
+            Destination::Transaction(table) => table.since(version).into(),
+        })
     }
 
     fn delete(&self, py: Python<'_>, filter: String) -> PyResult<Option<Commit>> {

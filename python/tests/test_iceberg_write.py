@@ -218,13 +218,13 @@ def test_a_table_can_have_upserts_that_match_nothing_claim_their_keys(catalog, c
         assert (statuses, ids(native.scan())) == ([204] * 4, [1, 2, 2, 3, 3, 4])
 
 
-def test_an_overwrite_passes_appends_and_stops_a_later_upsert(catalog):
+def test_an_overwrite_passes_appends_and_stops_a_stale_upsert(catalog):
     native = catalog.lake.create_table("t", SCHEMA, key=["id"])
     native.append(rows(1, 2))
     overwrite = prepare(catalog, "t", lambda t: t.overwrite(rows(3)))
     append = prepare(catalog, "t", lambda t: t.append(rows(3)))
     with pytest.raises(ll.ConflictError), catalog.lake.transaction() as transaction:
-        transaction.table("t").upsert(rows(6))
+        transaction.table("t").upsert(rows(6), since=1)
         native.append(rows(4))
         statuses = send(catalog, overwrite), send(catalog, append)
     assert (statuses, ids(native.scan())) == ((204, 204), [3, 3, 4])

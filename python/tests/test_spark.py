@@ -126,7 +126,7 @@ def check_overwrite(spark, lake):
     merge = """MERGE INTO lake.default.days t USING (SELECT 9000L id, 'bern' depot, 1D kg) s
                ON t.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT *"""
     with pytest.raises(ll.ConflictError), lake.transaction() as transaction:
-        transaction.table("days").upsert(rows(9000))
+        transaction.table("days").upsert(rows(9000), since=table.version())
         spark.sql(merge)
 
 

@@ -70,7 +70,7 @@ pub async fn tags_after(view: &TableView, version: u64) -> Result<Vec<(u64, Opti
 
 /// The tag that all the rows of a commit have, which the bounds of its files give away.
 fn tag_of(view: &TableView, change: &Change) -> Result<Option<Tag>> {
-    if matches!(change.operation, Operation::Compact | Operation::Alter) {
+    if change.operation.keeps_rows() || change.operation == Operation::Alter {
         return Ok(None);
     }
     let column = view.definition().fields.iter().find(|field| field.name == "tag");

@@ -10,7 +10,7 @@ use ledgerline_bucket::Hedging;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Layers, LiveFile, LogId,
-    Manifest, Mark, Position, Record, Result, Root, Segment, State, TableId, WriteSet,
+    Manifest, Mark, Position, Record, Result, Root, Segment, State, TableId, Version, WriteSet,
 };
 use ledgerline_log::{Head, Log, Logs};
 use ledgerline_manifest::{Manifests, fetch};
@@ -98,6 +98,8 @@ struct Check<'a, 'f> {
     state: State,
     live: IdSet,
     dead: IdSet,
+    /// The versions of the changes by key that are not resolved.
+    unresolved: Vec<Version>,
     expected: BTreeMap<Position, Expected>,
     seen_pieces: BTreeSet<FileName>,
     seen_files: IdSet,
@@ -120,6 +122,7 @@ impl<'a, 'f> Check<'a, 'f> {
             state: State::default(),
             live: IdSet::new(),
             dead: IdSet::new(),
+            unresolved: Vec::new(),
             expected: BTreeMap::new(),
             seen_pieces: BTreeSet::new(),
             seen_files: IdSet::new(),
@@ -138,7 +141,7 @@ impl<'a, 'f> Check<'a, 'f> {
         let start = self.log.checkpoint_where(self.head, |c| c.number <= retained).await?;
         if let Some(start) = start {
             let root = self.root(start).await?;
-            (self.live, self.dead) = self.contents(&root.manifest).await?;
+            (self.live, self.dead, self.unresolved) = self.contents(&root.manifest).await?;
             self.state = root.state;
         }
         let mut replay = self.log.replay(self.head, start);
@@ -165,8 +168,8 @@ impl<'a, 'f> Check<'a, 'f> {
             && newest.position == segment.position
         {
             let manifest = self.log.base(Some(newest)).await?.manifest.clone();
-            let (live, dead) = self.contents(&manifest).await?;
-            if live != self.live || dead != self.dead {
+            let (live, dead, unresolved) = self.contents(&manifest).await?;
+            if live != self.live || dead != self.dead || unresolved != self.unresolved {
                 return Err(self.disagrees(newest));
             }
         }
@@ -196,6 +199,13 @@ impl<'a, 'f> Check<'a, 'f> {
         }
         if let Some(keys) = &change.keys {
             fetch(objects, table, keys).await?;
+        }
+        if let Some(by_key) = &change.by_key {
+            fetch(objects, table, &by_key.keys).await?;
+            self.unresolved.push(commit.mark.version);
+        }
+        if let Some(resolved) = commit.resolves() {
+            self.unresolved.retain(|version| *version > resolved);
         }
         self.verified.commits += 1;
         Ok(())
@@ -234,13 +244,16 @@ impl<'a, 'f> Check<'a, 'f> {
         for Layers { layers, .. } in [&mut unseen.removed, &mut unseen.dead, &mut unseen.imported] {
             layers.retain(|layer| !self.seen_pieces.contains(&layer.piece.name));
         }
+        unseen.unresolved.retain(|listed| !self.seen_pieces.contains(&listed.piece.name));
         self.seen_pieces = manifest.pieces().collect();
         self.manifests.check(self.table(), &unseen).await
     }
 
-    async fn contents(&self, manifest: &Manifest) -> Result<(IdSet, IdSet)> {
+    async fn contents(&self, manifest: &Manifest) -> Result<(IdSet, IdSet, Vec<Version>)> {
         let dead = self.manifests.dead_rows(self.table(), manifest, &[], &[0..=u64::MAX]).await?;
-        Ok((self.manifests.ids(self.table(), manifest, &[]).await?, dead))
+        let unresolved = self.manifests.unresolved(self.table(), manifest, &[]).await?;
+        let unresolved = unresolved.iter().map(|change| change.version).collect();
+        Ok((self.manifests.ids(self.table(), manifest, &[]).await?, dead, unresolved))
     }
 
     fn disagrees(&self, checkpoint: Checkpoint) -> Error {

@@ -88,7 +88,11 @@ impl Writer {
         let objects = self.objects();
         let kills = changes.iter().flat_map(|c| &c.kill).map(|set| fetch(objects, table, set));
         let keys = changes.iter().flat_map(|c| &c.keys).map(|set| fetch(objects, table, set));
-        let Err(error) = futures::try_join!(try_join_all(kills), try_join_all(keys)) else {
+        let by_key =
+            changes.iter().flat_map(|c| &c.by_key).map(|it| fetch(objects, table, &it.keys));
+        let Err(error) =
+            futures::try_join!(try_join_all(kills), try_join_all(keys), try_join_all(by_key))
+        else {
             return Ok(());
         };
         if matches!(error, Error::Corrupt { .. }) {

@@ -31,7 +31,7 @@ pub struct Edit {
     pub name: String,
     /// None for a table that was only read.
     pub change: Option<Arc<Change>>,
-    /// What was seen of the table. Only a blind change needs none.
+    /// What was seen of the table. A blind change needs none, and nor does a change by key.
     pub basis: Option<Basis>,
 }
 

@@ -176,12 +176,12 @@ function drawHistory({ commits, has_older }) {
     panels.history.restart();
   };
   const change = (added, removed) =>
-    [added && `+${count(added)}`, removed === null ? "−many" : removed && `−${count(removed)}`].filter(Boolean).join(" ");
+    [added && `+${count(added)}`, removed === null ? "−?" : removed && `−${count(removed)}`].filter(Boolean).join(" ");
   const sibling = (name) => (name === null ? h("span.tag", "dropped") : h("a.tag", { href: href(name) }, name));
   const row = (commit) => [
     count(commit.version), h("span.faint", date(commit.time)), spell(commit.operation),
     h("span", { title: commit.author }, commit.author),
-    commit.operation === "compact" ? "" : change(commit.rows_added, commit.rows_deleted),
+    ["compact", "resolve"].includes(commit.operation) ? "" : change(commit.rows_added, commit.rows_deleted),
     change(commit.files_added, commit.files_removed), h("div.tags", commit.siblings.map(sibling)),
   ];
   fill("history", title("History", state.until === null ? "live" : `up to version ${count(state.until)}`),

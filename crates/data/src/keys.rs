@@ -1,20 +1,22 @@
 //! The keys of an upsert, in 16 bytes each however long they are.
 //!
-//! Rows match by a 128-bit hash. Its low half goes in the commit, where a collision can only
-//! cause a needless conflict.
+//! Rows match by a 128-bit hash.
 
 use std::collections::BTreeSet;
 use std::hash::Hasher;
 use std::ops::Bound::Included;
+use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::util::display::array_value_to_string;
-use ledgerline_format::{ColumnId, Field, Filter, Result, Transform, Value};
+use ledgerline_format::{
+    Bounds, ColumnId, Field, Filter, LiveFile, Result, RowId, Transform, Unresolved, Value,
+};
 use siphasher::sip128::{Hasher128, SipHasher13};
 
 use crate::value::{Cell, for_each};
-use crate::{Shape, invalid, partition};
+use crate::{Shape, batch_bounds, invalid, partition};
 
 /// More ranges skip more files, and take longer to test against each.
 pub const MOST_RANGES: usize = 128;
@@ -62,6 +64,7 @@ pub struct KeyCollector {
     /// For each key column, ascending and disjoint ranges that cover its values.
     ranges: Vec<Vec<(Value, Value)>>,
     buckets: BTreeSet<(ColumnId, i64)>,
+    bounds: Option<Bounds>,
     /// Where to look for a repeated key to name.
     sample: Option<RecordBatch>,
 }
@@ -71,13 +74,14 @@ impl KeyCollector {
     pub fn new(shape: &Shape) -> Result<Self> {
         let ranges: Vec<_> = shape.key().map(|_| Vec::new()).collect();
         if ranges.is_empty() {
-            return Err(invalid("an upsert needs a table that was created with a key"));
+            return Err(invalid("a change by key needs a table that was created with a key"));
         }
         Ok(Self {
             shape: shape.clone(),
             hashes: Vec::new(),
             ranges,
             buckets: BTreeSet::new(),
+            bounds: None,
             sample: None,
         })
     }
@@ -87,6 +91,9 @@ impl KeyCollector {
         self.shape = shape.clone();
         self.sample.get_or_insert_with(|| batch.clone());
         self.hashes.extend(key_hashes(&self.shape, batch)?);
+        let bounds = batch_bounds(shape, &shape.conform_key(batch)?);
+        self.bounds =
+            Some(self.bounds.as_ref().map(|known| known.union(&bounds)).unwrap_or(bounds));
         for (field, ranges) in self.shape.key().zip(&mut self.ranges) {
             let mut cells = Vec::with_capacity(batch.num_rows());
             for_each(column(batch, field)?, |_, cell| cells.push(cell));
@@ -106,6 +113,11 @@ impl KeyCollector {
         Ok(())
     }
 
+    /// The revision of the shape that it began with, or was last given rows in.
+    pub fn revision(&self) -> u32 {
+        self.shape.definition().revision
+    }
+
     /// Fails if two rows had the same key.
     pub fn finish(mut self) -> Result<Keys> {
         self.hashes.sort_unstable();
@@ -118,6 +130,13 @@ impl KeyCollector {
                 "{count} of the keys to upsert are in more than one row{example}: keep one row of each"
             )));
         }
+        Ok(self.distinct())
+    }
+
+    /// The keys, however many rows had each.
+    pub fn distinct(mut self) -> Keys {
+        self.hashes.sort_unstable();
+        self.hashes.dedup();
         let ends =
             |all: &Vec<(Value, Value)>| Some((all.first()?.0.clone(), all.last()?.1.clone()));
         let span = self.ranges.first().and_then(ends);
@@ -135,7 +154,7 @@ impl KeyCollector {
                 )
             });
         let filter = Filter::And(columns.chain(buckets).collect());
-        Ok(Keys::new(self.hashes, filter, span))
+        Keys { span, bounds: self.bounds.unwrap_or_default(), ..Keys::new(self.hashes, filter) }
     }
 
     fn name_one(&self, batch: &RecordBatch, repeats: &BTreeSet<u128>) -> Option<String> {
@@ -191,12 +210,14 @@ pub struct Keys {
     starts: Vec<usize>,
     prefix_bits: u32,
     filter: Filter,
+    bounds: Bounds,
     /// The lowest and highest values of the key's first column.
     span: Option<(Value, Value)>,
 }
 
 impl Keys {
-    fn new(hashes: Vec<u128>, filter: Filter, span: Option<(Value, Value)>) -> Self {
+    /// `hashes` must ascend, and every row with one of them must meet `filter`.
+    pub fn new(hashes: Vec<u128>, filter: Filter) -> Self {
         let prefix_bits = (hashes.len() / 4).max(2).ilog2();
         let mut starts = vec![0; (1 << prefix_bits) + 1];
         for hash in &hashes {
@@ -205,12 +226,17 @@ impl Keys {
         for prefix in 1..starts.len() {
             starts[prefix] += starts[prefix - 1];
         }
-        Self { hashes, starts, prefix_bits, filter, span }
+        Self { hashes, starts, prefix_bits, filter, bounds: Bounds::default(), span: None }
     }
 
     /// A filter that every row with one of these keys meets.
     pub fn filter(&self) -> &Filter {
         &self.filter
+    }
+
+    /// What the key's columns hold in those rows, as far as it is known.
+    pub fn bounds(&self) -> &Bounds {
+        &self.bounds
     }
 
     /// Their hashes, ascending.
@@ -232,10 +258,64 @@ impl Keys {
 
     /// Which rows have one of these keys.
     pub fn find(&self, shape: &Shape, batch: &RecordBatch) -> Result<BooleanArray> {
-        let contains = |hash: &u128| {
-            let prefix = (hash >> (128 - self.prefix_bits)) as usize;
-            self.hashes[self.starts[prefix]..self.starts[prefix + 1]].contains(hash)
-        };
-        Ok(key_hashes(shape, batch)?.iter().map(contains).collect::<Vec<_>>().into())
+        let contains = |hash| self.position(hash).is_some();
+        Ok(key_hashes(shape, batch)?.into_iter().map(contains).collect::<Vec<_>>().into())
+    }
+
+    fn position(&self, hash: u128) -> Option<usize> {
+        let prefix = (hash >> (128 - self.prefix_bits)) as usize;
+        (self.starts[prefix]..self.starts[prefix + 1]).find(|at| self.hashes[*at] == hash)
+    }
+}
+
+/// The rows that unresolved changes by key have taken away.
+#[derive(Debug)]
+pub struct Superseded {
+    keys: Arc<Keys>,
+    /// For each key, the id below which its rows are gone.
+    below: Vec<RowId>,
+    highest: RowId,
+}
+
+impl Superseded {
+    /// Those of these changes.
+    pub fn new(changes: &[Unresolved]) -> Self {
+        let mut pairs = Vec::new();
+        for Unresolved { keys, below, .. } in changes {
+            pairs.extend(keys.as_slice().iter().map(|hash| (*hash, *below)));
+        }
+        pairs.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.cmp(&a.1)));
+        pairs.dedup_by_key(|(hash, _)| *hash);
+        let (hashes, below) = pairs.into_iter().unzip();
+        let bounds = Vec::from_iter(changes.iter().map(|change| change.bounds.clone()));
+        let filter = Filter::within(&Bounds::at_most(MOST_RANGES, &bounds));
+        let highest = changes.iter().map(|change| change.below).max().unwrap_or_default();
+        Self { keys: Arc::new(Keys::new(hashes, filter)), below, highest }
+    }
+
+    /// The keys of all those changes.
+    pub fn keys(&self) -> &Arc<Keys> {
+        &self.keys
+    }
+
+    /// Whether a row is among them, given its key's hash and its id.
+    pub fn holds(&self, hash: u128, id: RowId) -> bool {
+        self.keys.position(hash).is_some_and(|at| id < self.below[at])
+    }
+
+    /// Whether a file may hold any of them.
+    pub fn may_be_in(&self, live: &LiveFile) -> bool {
+        live.first_row < self.highest && self.keys.filter.may_match(&live.file.bounds)
+    }
+
+    /// Which of some rows are not among them.
+    pub(crate) fn spares(
+        &self,
+        shape: &Shape,
+        keys: &RecordBatch,
+        ids: &[i64],
+    ) -> Result<BooleanBuffer> {
+        let rows = key_hashes(shape, keys)?.into_iter().zip(ids);
+        Ok(rows.map(|(hash, id)| !self.holds(hash, id.cast_unsigned())).collect())
     }
 }

@@ -34,7 +34,7 @@ pub use define::{TableOptions, define};
 pub use expr::{Assignments, Predicate, constant};
 pub use footer::{Source, check_file, describe, file_schema, has_field_ids};
 pub use ids::{gather_ids, row_ids};
-pub use keys::{KeyCollector, Keys, key_hashes};
+pub use keys::{KeyCollector, Keys, Superseded, key_hashes};
 pub use language::parse;
 pub use local::read_local;
 pub use named::NamedKeys;

@@ -22,7 +22,7 @@ use crate::ids::members;
 use crate::shape::{ROW_ID_FIELD, plain_schema};
 use crate::types::Form;
 use crate::work::{Task, compute, decode, parallelism};
-use crate::{Keys, Predicate, ROW_ID, Shape, expr, invalid};
+use crate::{Keys, Predicate, ROW_ID, Shape, Superseded, expr, invalid};
 
 const BATCH_ROWS: usize = 64 << 10;
 /// So many rows of a few columns stay in a core's cache.
@@ -54,6 +54,7 @@ pub struct Reader {
     predicate: Option<Arc<dyn PhysicalExpr>>,
     filter: Filter,
     dead: Arc<IdSet>,
+    superseded: Option<Arc<Superseded>>,
     only: Option<Arc<IdSet>>,
     keys: Option<Arc<Keys>>,
     /// It reads the row groups whose numbers leave the first when divided by the second.
@@ -86,6 +87,7 @@ impl Reader {
             working_schema,
             filter: predicate.map_or(Filter::ALL, |predicate| predicate.filter().clone()),
             dead: Arc::default(),
+            superseded: None,
             only: None,
             keys: None,
             share: (0, 1),
@@ -98,6 +100,11 @@ impl Reader {
     /// Leaves out the rows with these ids.
     pub fn without(self, dead: Arc<IdSet>) -> Self {
         Self { dead, ..self }
+    }
+
+    /// Leaves out these rows too. It reads the key's columns of the files that may hold any.
+    pub fn without_superseded(self, superseded: Arc<Superseded>) -> Self {
+        Self { superseded: Some(superseded), ..self }
     }
 
     /// Leaves out all rows but those with these ids.
@@ -184,12 +191,23 @@ impl Reader {
             bounds.iter_mut().zip(columns).for_each(|(group, column)| group.0.push(column));
         }
         let has_dead = self.dead.range_cardinality(file.row_range()) > 0;
-        let needs_ids = has_dead || self.only.is_some() || self.gives_ids();
+        let superseded = self.superseded.clone().filter(|rows| rows.may_be_in(&file));
+        let needs_ids = has_dead || superseded.is_some() || self.only.is_some() || self.gives_ids();
         let stores_ids = needs_ids && matches!(file.row_ids(), RowIds::Stored(_));
         let wanted = self.fields.iter().chain(stores_ids.then_some(&*ROW_ID_FIELD));
+        let key = self.shape.key().filter(|it| superseded.is_some() && !self.fields.contains(it));
+        let wanted = wanted.chain(key);
         let roots = wanted.filter_map(|field| origin.find(footer.fields(), 0, field)).collect();
         let mut next_row = file.first_row;
-        let open = Arc::new(OpenFile { reader: self, file, footer, roots, has_dead, needs_ids });
+        let open = Arc::new(OpenFile {
+            reader: self,
+            file,
+            footer,
+            roots,
+            has_dead,
+            superseded,
+            needs_ids,
+        });
         let groups = open.footer.group_rows().enumerate().filter_map(|(index, rows)| {
             let ids = next_row..next_row.saturating_add(rows);
             next_row = ids.end;
@@ -235,6 +253,8 @@ struct OpenFile {
     /// The file's top-level columns that are read.
     roots: Vec<usize>,
     has_dead: bool,
+    /// None if the file holds no such row.
+    superseded: Option<Arc<Superseded>>,
     needs_ids: bool,
 }
 
@@ -327,7 +347,7 @@ impl Group {
 
     /// Turns what the file stores into what was asked for.
     fn refine(&self, stored: &RecordBatch) -> Result<RecordBatch> {
-        let OpenFile { reader, file, footer, has_dead, needs_ids, .. } = &*self.open;
+        let OpenFile { reader, file, footer, has_dead, superseded, needs_ids, .. } = &*self.open;
         let corrupt = |error: Error| Error::corrupt(&footer.source.key, error);
         let conform = Conform { origin: reader.origin(file), form: Form::Plain };
         let shaped =
@@ -344,9 +364,16 @@ impl Group {
         // Dead rows go first: a predicate must not fail on a row that is no longer there.
         let ids = ids.as_ref().map(Int64Array::values);
         let live = ids.filter(|_| *has_dead).map(|ids| !&members(ids, &reader.dead));
+        let current = ids.zip(superseded.as_ref()).map(|(ids, superseded)| {
+            let key = Vec::from_iter(reader.shape.key().cloned());
+            let keys = conform.batch(stored, &key, &plain_schema(&key)).map_err(corrupt)?;
+            superseded.spares(&reader.shape, &keys, ids)
+        });
         let chosen = ids.zip(reader.only.as_ref()).map(|(ids, only)| members(ids, only));
         let near = reader.keys.as_ref().map(|keys| keys.near(&reader.shape, &batch)).transpose()?;
-        if let Some(keep) = [live, chosen, near].into_iter().flatten().reduce(|a, b| &a & &b) {
+        if let Some(keep) =
+            [live, current.transpose()?, chosen, near].into_iter().flatten().reduce(|a, b| &a & &b)
+        {
             batch = filter_record_batch(&batch, &keep.into()).map_err(invalid)?;
         }
         if let Some(keys) = &reader.keys {

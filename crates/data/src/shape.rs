@@ -68,6 +68,26 @@ impl Shape {
         self.definition.key.iter().filter_map(|id| self.column_by_id(*id))
     }
 
+    /// The names of the key's columns.
+    pub fn key_names(&self) -> Vec<String> {
+        self.key().map(|field| field.name.clone()).collect()
+    }
+
+    /// The key's columns of a user's rows, in this shape's types. Other columns are ignored.
+    pub fn conform_key(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let required = |field: &Field| Field { nullable: false, ..field.clone() };
+        let fields = Vec::from_iter(self.key().map(required));
+        if let Some(field) = fields.iter().find(|it| batch.column_by_name(&it.name).is_none()) {
+            return Err(invalid(format!("the key column {:?} is missing", field.name)));
+        }
+        let is_key = |at: &usize| {
+            fields.iter().any(|field| field.name == *batch.schema_ref().field(*at).name())
+        };
+        let given = batch.project(&Vec::from_iter((0..batch.num_columns()).filter(is_key)));
+        let conform = Conform { origin: Origin::User, form: Form::Plain };
+        conform.batch(&given.map_err(invalid)?, &fields, &plain_schema(&fields))
+    }
+
     /// Puts a user's rows in this shape, or says why they do not fit.
     ///
     /// Columns are matched by name, missing ones are null, and values are cast if nothing is lost.

@@ -120,10 +120,11 @@ pub fn check_write(
     basis: Option<&Basis>,
 ) -> Result<RangeInclusive<Version>, Refusal> {
     if let Some(change) = change {
-        require(change.is_blind() || basis.is_some(), Refusal::Malformed)?;
+        require(!change.needs_basis() || basis.is_some(), Refusal::Malformed)?;
         if let (Operation::Restore(version), Some(basis)) = (change.operation, basis) {
             require(version <= basis.version, Refusal::Malformed)?;
         }
+        require(change.resolves <= basis.map(|basis| basis.version), Refusal::Malformed)?;
         check_change(state, change)?;
     }
     require(basis.is_none() || state.table.exists(), Refusal::NoTable)?;
@@ -149,11 +150,12 @@ fn check_queue(
     basis: Option<&Basis>,
 ) -> Result<(), Obstacle> {
     let read = basis.and_then(|basis| basis.read.as_ref());
+    // A change with no basis has seen nothing, so it may follow anything.
+    let dependent = basis.and(mine).map(Arc::as_ref);
     for (entry, theirs) in queued_changes(state) {
-        let conflict =
-            conflict::check(mine.map(Arc::as_ref), read, theirs).map_err(|Unfetched| {
-                Obstacle::Fetch(mine.into_iter().chain([theirs]).cloned().collect())
-            })?;
+        let conflict = conflict::check(dependent, read, theirs).map_err(|Unfetched| {
+            Obstacle::Fetch(mine.into_iter().chain([theirs]).cloned().collect())
+        })?;
         let redefines = theirs.definition.is_some() || theirs.operation == Operation::Drop;
         if conflict.is_some() || redefines || mine.is_some_and(|mine| may_repeat(mine, theirs)) {
             return Err(Obstacle::Blocked(entry.undecided()));
@@ -196,10 +198,16 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     if let Operation::Restore(version) = change.operation {
         require(is_readable(state, version), Refusal::NotRetained(version))?;
     }
+    if let Some(version) = change.resolves {
+        // The rows that another has marked since may be compacted away, and must not die twice.
+        let outrun = Refusal::Conflict(table.last_resolve, Reason::SameRow);
+        require(table.last_resolve <= version, outrun)?;
+    }
     let follows =
         |next: &Arc<Definition>| next.revision.checked_sub(1) == Some(definition.revision);
     let fits = change.definition.as_ref().is_none_or(follows)
-        && change.add.iter().all(|file| definition.accepts(file));
+        && change.add.iter().all(|file| definition.accepts(file))
+        && change.by_key.as_ref().is_none_or(|by_key| definition.accepts_keys(by_key.revision));
     require(fits, Refusal::Conflict(table.defined_at, Reason::Definition))
 }
 

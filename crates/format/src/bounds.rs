@@ -105,6 +105,12 @@ impl Bounds {
     pub fn union(&self, other: &Self) -> Self {
         Self(self.0.iter().filter_map(|mine| Some(mine.union(other.get(mine.column)?))).collect())
     }
+
+    /// At most `most` bounds that together cover all of these. Neighbours are united.
+    pub fn at_most(most: usize, all: &[Self]) -> Vec<Self> {
+        let unite = |some: &[Self]| some.iter().cloned().reduce(|a, b| a.union(&b));
+        all.chunks(all.len().div_ceil(most).max(1)).filter_map(unite).collect()
+    }
 }
 
 /// A condition that every row of interest meets. Other rows may meet it too.
@@ -130,6 +136,19 @@ impl Filter {
     /// The column equals a value.
     pub fn equals(column: ColumnId, value: Value) -> Self {
         Self::Between(column, Bound::Included(value.clone()), Bound::Included(value))
+    }
+
+    /// A filter that every row within any of these bounds meets. With none, any row may be meant.
+    pub fn within(bounds: &[Bounds]) -> Self {
+        let column = |column: &ColumnBounds| {
+            let [low, high] = [&column.min, &column.max]
+                .map(|end| end.clone().map_or(Bound::Unbounded, Bound::Included));
+            let nulls = column.nulls.then_some(Self::Null(column.column));
+            let values = column.values.then_some(Self::Between(column.column, low, high));
+            Self::Or(nulls.into_iter().chain(values).collect())
+        };
+        let each = |bounds: &Bounds| Self::And(bounds.0.iter().map(column).collect());
+        if bounds.is_empty() { Self::ALL } else { Self::Or(bounds.iter().map(each).collect()) }
     }
 
     /// Whether any row within `bounds` could meet this.

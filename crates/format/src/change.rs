@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{self, Area};
 use crate::{
-    Attached, Bounds, Definition, FileId, FileName, Filter, IdSet, KeySet, List, Position,
+    Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, IdSet, KeySet, List, Position,
     RequestId, RowId, SetEdit, TableId, Time, Version,
 };
 
@@ -138,6 +138,15 @@ pub enum Operation {
     Restore(Version),
     /// Moves rows between files and changes none.
     Compact,
+    /// Marks as dead the rows that changes by key have superseded, and so changes none.
+    Resolve,
+}
+
+impl Operation {
+    /// Whether it is upkeep, after which the table shows the same rows.
+    pub fn keeps_rows(self) -> bool {
+        matches!(self, Self::Compact | Self::Resolve)
+    }
 }
 
 /// A named writer's claim that this is its batch number `sequence`.
@@ -175,10 +184,20 @@ pub struct Change {
     /// How a restore makes [`crate::Manifest::imported`] what it was.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub imported: Option<Attached<SetEdit>>,
-    /// The keys that it claims: those that it wrote by key, and those that its condition named.
+    /// The keys that it claims: those that it wrote by key or took away, and those that its
+    /// condition named.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keys: Option<Attached<KeySet>>,
-    /// Together these cover every row that it takes away, by `kill` or by `remove`.
+    /// Whether `keys` has the key of every row that it takes away. If not, `taken` stands in for them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub claims_taken: bool,
+    /// Makes it a change by key, which takes rows away in no other way. It claims these keys.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub by_key: Option<ByKey>,
+    /// For [`Operation::Resolve`]: `kill` has all that changes by key up to this version superseded.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub resolves: Option<Version>,
+    /// Together these cover every row that it takes away, by `kill`, by `remove` or by key.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub taken: Vec<Bounds>,
     /// The rows that an overwrite replaces. A restore replaces [`Filter::ALL`].
@@ -205,17 +224,23 @@ impl From<Vec<DataFile>> for Change {
 impl Change {
     /// Whether it leaves every existing row and file alone, and so depends on none.
     pub fn is_blind(&self) -> bool {
-        self.remove.is_empty()
+        self.by_key.is_none() && !self.needs_basis()
+    }
+
+    /// Whether it was worked out from the rows and files of some version.
+    pub fn needs_basis(&self) -> bool {
+        !(self.remove.is_empty()
             && self.revive.is_empty()
             && self.kill.is_none()
             && self.retire.is_none()
             && self.keys.is_none()
-            && self.replaces.is_none()
+            && self.resolves.is_none()
+            && self.replaces.is_none())
     }
 
     /// Whether it kills, replaces or upserts rows.
     pub fn changes_rows(&self) -> bool {
-        !self.is_blind() && self.operation != Operation::Compact
+        !self.is_blind() && !self.operation.keeps_rows()
     }
 
     /// How many files it lists.
@@ -227,7 +252,8 @@ impl Change {
     pub fn set_files(&self) -> impl Iterator<Item = FileName> {
         let ids = [&self.kill, &self.retire].into_iter().flatten().filter_map(Attached::file);
         let keys = self.keys.iter().filter_map(Attached::file);
-        ids.chain(keys).chain(self.imported.iter().filter_map(Attached::file))
+        let by_key = self.by_key.iter().filter_map(|by_key| by_key.keys.file());
+        ids.chain(keys).chain(by_key).chain(self.imported.iter().filter_map(Attached::file))
     }
 
     /// The names by which a table remembers its new data files, so that none is committed twice:
@@ -269,6 +295,9 @@ impl Change {
                 && seen.insert(&file.location)
         }) && (self.revive.is_empty() || matches!(self.operation, Operation::Restore(_)))
             && (self.definition.is_some() || self.operation != Operation::Create)
+            && self.resolves.is_some() == (self.operation == Operation::Resolve)
+            && (self.resolves.is_none() || self.add.is_empty() && self.remove.is_empty())
+            && (self.by_key.is_none() || !self.needs_basis() && !self.operation.keeps_rows())
     }
 }
 
@@ -301,6 +330,14 @@ pub struct Commit {
 }
 
 impl Commit {
+    /// It leaves no change by key unresolved up to this version. A restore says which rows are dead.
+    pub fn resolves(&self) -> Option<Version> {
+        match self.change.operation {
+            Operation::Restore(_) => Some(self.mark.version),
+            _ => self.change.resolves,
+        }
+    }
+
     /// The files that it added, with their ids. Revived files are in the change.
     pub fn added(&self) -> impl Iterator<Item = LiveFile> {
         self.added_if(|_| true)

@@ -156,6 +156,7 @@ kinds! {
     b'N' => crate::NamedPin,
     b'I' => crate::IdSet,
     b'K' => crate::KeySet,
+    b'V' => crate::KeyHashes,
     b'U' => crate::SetEdit,
     b'P' => crate::Pinned,
 }

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attached, Basis, Bounds, Change, Filter, IdSet, KeySet, Operation, Table, Version};
+use crate::{
+    Attached, Basis, Bounds, Change, Filter, IdSet, KeyHashes, KeySet, Operation, Table, Version,
+};
 
 /// Why two commits cannot both succeed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -35,6 +37,8 @@ pub struct Unfetched;
 pub(crate) fn last_suspect(change: Option<&Change>, basis: &Basis, table: &Table) -> Version {
     match change {
         _ if basis.read.is_some() => table.mark.version,
+        // The state alone tells what a resolve conflicts with.
+        Some(change) if is_resolve(change) => 0,
         Some(change) if minds_compaction(change) => table.last_rewrite,
         Some(change) if !change.is_blind() => table.last_row_change,
         _ => 0,
@@ -53,13 +57,26 @@ pub fn check(
     let Some(mine) = mine.filter(|mine| !mine.is_blind() && !theirs.is_blind()) else {
         return Ok(None);
     };
-    Ok(if replaces(mine, theirs) || replaces(theirs, mine) {
+    let is_replaced = match &mine.replaces {
+        // Which old rows a change by key took, its keys tell better than its bounds.
+        Some(range) if theirs.by_key.is_some() && !is_restore(mine) => {
+            theirs.add.iter().any(|file| range.may_match(&file.bounds))
+        }
+        _ => replaces(mine, theirs) || replaces(theirs, mine),
+    };
+    Ok(if is_replaced {
         Some(Reason::Replaced)
+    } else if is_resolve(mine) || is_resolve(theirs) {
+        // Whoever else kills a superseded row conflicts with the change that superseded it.
+        (is_resolve(mine) && is_resolve(theirs)).then_some(Reason::SameRow)
     } else if !mine.remove.is_disjoint(&theirs.remove) {
         Some(Reason::SameFile)
-    } else if overlap(&mine.kill, &theirs.kill, IdSet::is_disjoint)? {
+    } else if overlap(kills(mine), kills(theirs), IdSet::is_disjoint)? {
         Some(Reason::SameRow)
-    } else if overlap(&mine.keys, &theirs.keys, KeySet::is_disjoint)? {
+    } else if may_take_unclaimed(mine, theirs)
+        || may_take_unclaimed(theirs, mine)
+        || overlap(claims(mine), claims(theirs), KeySet::is_disjoint)?
+    {
         Some(Reason::SameKey)
     } else {
         None
@@ -83,6 +100,9 @@ pub(crate) fn footprint(change: &Change) -> Option<Change> {
     if change.operation == Operation::Compact {
         footprint.add.clear();
     }
+    if is_resolve(change) {
+        footprint.kill = None;
+    }
     if !change.remove.is_empty() {
         footprint.retire = None;
     }
@@ -103,11 +123,15 @@ fn is_restore(change: &Change) -> bool {
     matches!(change.operation, Operation::Restore(_))
 }
 
+fn is_resolve(change: &Change) -> bool {
+    change.operation == Operation::Resolve
+}
+
 /// Whether `change` may add or take away a row that meets `filter`.
 fn touches(change: &Change, filter: &Filter) -> bool {
     let mut rows = rows_touched(change);
     is_restore(change)
-        || change.operation != Operation::Compact && rows.any(|bounds| filter.may_match(bounds))
+        || !change.operation.keeps_rows() && rows.any(|bounds| filter.may_match(bounds))
 }
 
 fn replaces(replacer: &Change, other: &Change) -> bool {
@@ -118,11 +142,38 @@ fn replaces(replacer: &Change, other: &Change) -> bool {
         })
 }
 
+/// Whether `taker` may take away a row that `other` names by key, without claiming that key.
+fn may_take_unclaimed(taker: &Change, other: &Change) -> bool {
+    let takes_rows = taker.changes_rows() && (taker.kill.is_some() || !taker.remove.is_empty());
+    other.by_key.is_some()
+        && takes_rows
+        && !taker.claims_taken
+        && Filter::within(&taker.taken).may_overlap(&Filter::within(&other.taken))
+}
+
+/// A set that a change may lack, and that may not have been fetched.
+type Set<'a, T> = Option<Result<&'a T, Unfetched>>;
+
+fn kills(change: &Change) -> Set<'_, IdSet> {
+    change.kill.as_ref().map(fetched)
+}
+
+fn claims(change: &Change) -> Set<'_, KeySet> {
+    match &change.by_key {
+        Some(by_key) => Some(fetched(&by_key.keys).map(KeyHashes::claims)),
+        None => change.keys.as_ref().map(fetched),
+    }
+}
+
+fn fetched<T>(set: &Attached<T>) -> Result<&T, Unfetched> {
+    set.get().ok_or(Unfetched)
+}
+
 fn overlap<T>(
-    a: &Option<Attached<T>>,
-    b: &Option<Attached<T>>,
+    a: Set<'_, T>,
+    b: Set<'_, T>,
     is_disjoint: impl Fn(&T, &T) -> bool,
 ) -> Result<bool, Unfetched> {
     let (Some(a), Some(b)) = (a, b) else { return Ok(false) };
-    Ok(!is_disjoint(a.get().ok_or(Unfetched)?, b.get().ok_or(Unfetched)?))
+    Ok(!is_disjoint(a?, b?))
 }

@@ -99,6 +99,17 @@ impl Definition {
         file.revision >= self.reverted_at && !self.former_names.iter().any(is_misread)
     }
 
+    /// Whether the names that the key's columns had at a revision mean no other fields now.
+    pub fn accepts_keys(&self, revision: u32) -> bool {
+        let is_misread = |former: &FormerName| {
+            self.key.contains(&former.id)
+                && named(&self.fields, 0, former).is_some_and(|field| field.id != former.id)
+                && self.held_at(former, revision)
+        };
+        revision >= self.reads_from_revision
+            || revision >= self.reverted_at && !self.former_names.iter().any(is_misread)
+    }
+
     /// Whether a field had this former name at a revision.
     fn held_at(&self, former: &FormerName, revision: u32) -> bool {
         let mut names = self.former_names.iter();

@@ -23,7 +23,7 @@ pub struct Digest {
     pub rows_added: u64,
     /// How long its new files are.
     pub bytes_added: u64,
-    /// How many rows it marked dead, unless they lie in a file of their own.
+    /// How many rows it marked dead, unless it named them by key or in a file of their own.
     pub rows_killed: Option<u64>,
     /// Its named writer and batch.
     pub token: Option<Token>,
@@ -42,7 +42,7 @@ impl From<&Commit> for Digest {
             rows_added: change.add.iter().map(|file| file.rows).fold(0, u64::saturating_add),
             bytes_added: change.add.iter().map(|file| file.bytes).fold(0, u64::saturating_add),
             rows_killed: match &change.kill {
-                None => Some(0),
+                None => change.by_key.is_none().then_some(0),
                 Some(Attached::Inline(ids)) => Some(ids.len()),
                 Some(Attached::File { .. }) => None,
             },

@@ -10,6 +10,7 @@
 
 mod admit;
 mod bounds;
+mod by_key;
 mod catalog;
 mod change;
 mod checkpoint;
@@ -38,6 +39,7 @@ mod write_set;
 
 pub use admit::{Admission, CLOCK_LEAD, ORDER_LEAD, admit, check_write};
 pub use bounds::{Bounds, ColumnBounds, Filter, Value};
+pub use by_key::{ByKey, KeyHashes, Unresolved, UnresolvedPiece, backlog_weight};
 pub use catalog::{
     Catalog, GENERATION, NamedPin, NamespaceEdit, Naming, Proposal, Ruling, Verdict,
 };

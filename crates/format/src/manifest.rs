@@ -4,7 +4,7 @@ use std::ops::{Add, RangeInclusive, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, ColumnId, Digest, FileId, FileName, IdSet, LiveFile};
+use crate::{Bounds, ColumnId, Digest, FileId, FileName, IdSet, LiveFile, UnresolvedPiece};
 
 /// Names every piece that a version needs, and holds what is too small to deserve one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Manifest {
     /// The [hash](crate::Location::import_hash) of every file ever imported, live or not.
     #[serde(default, skip_serializing_if = "Layers::is_empty")]
     pub imported: Layers,
+    /// The changes by key whose old rows are not among the dead yet, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unresolved: Vec<UnresolvedPiece>,
     /// The commit that made this version, which stays in history when its segment is trimmed.
     #[serde(default)]
     pub last: Option<Digest>,
@@ -32,7 +35,9 @@ impl Manifest {
     pub fn pieces(&self) -> impl Iterator<Item = FileName> {
         let layers =
             [&self.removed, &self.dead, &self.imported].into_iter().flat_map(|it| &it.layers);
-        self.runs.iter().map(|run| run.piece.name).chain(layers.map(|layer| layer.piece.name))
+        let runs = self.runs.iter().map(|run| run.piece);
+        let unresolved = self.unresolved.iter().map(|listed| listed.piece);
+        runs.chain(layers.map(|layer| layer.piece)).chain(unresolved).map(|piece| piece.name)
     }
 }
 

@@ -58,6 +58,11 @@ impl PartialEq for KeySet {
 impl Eq for KeySet {}
 
 impl KeySet {
+    /// The half of a key's hash that it holds. A collision can only cause a needless conflict.
+    pub fn claim(hash: u128) -> u64 {
+        hash as u64
+    }
+
     /// How many hashes it holds.
     pub fn len(&self) -> usize {
         self.hashes.len()

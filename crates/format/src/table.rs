@@ -51,6 +51,9 @@ pub struct Table {
     pub last_row_change: Version,
     /// The last commit that was not blind.
     pub last_rewrite: Version,
+    /// The last commit that resolved changes by key, which a restore does too.
+    #[serde(default)]
+    pub last_resolve: Version,
     /// The commits that are restores, from [`Swept::oldest`] on.
     pub restores: OrdSet<Version>,
     /// The named writers.
@@ -152,6 +155,9 @@ impl Table {
         }
         if change.changes_rows() {
             self.last_row_change = version;
+        }
+        if matches!(change.operation, Operation::Resolve | Operation::Restore(_)) {
+            self.last_resolve = version;
         }
         if let Operation::Restore(_) = change.operation {
             self.restores.insert(version);

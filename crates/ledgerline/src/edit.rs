@@ -9,6 +9,7 @@ use crate::Operation;
 pub struct Edit {
     /// The `_row_id` of each row to take away, as the transaction's view gave it. Any columns
     /// beside it must hold those rows' values, and spare the commit needless conflicts.
+    /// The key's columns should be among them.
     pub removed: RecordBatch,
     /// Whole rows to write.
     pub added: Option<RecordBatch>,

@@ -27,7 +27,7 @@ pub struct HistoryEntry {
     pub rows_added: u64,
     /// How long its new files are.
     pub bytes_added: u64,
-    /// How many rows it marked dead, unless they are so many that they lie in a file of their own.
+    /// How many rows it marked dead, unless it named them by key, or they fill a file of their own.
     pub rows_deleted: Option<u64>,
     /// Its named writer and batch.
     pub writer: Option<Token>,

@@ -196,7 +196,7 @@ impl Lake {
 
     /// A handle on a table whose id is known. Makes no request. `name` is used in errors.
     pub fn table_by_id(&self, id: TableId, name: &str) -> Table {
-        Table { lake: self.clone(), id, name: name.into(), token: None }
+        Table { lake: self.clone(), id, name: name.into(), token: None, since: None }
     }
 
     /// All the tables, by name.

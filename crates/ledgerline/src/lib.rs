@@ -25,6 +25,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod alter;
+mod by_key;
 mod changes;
 mod compact;
 mod draft;

@@ -24,6 +24,10 @@ impl Table {
         let now = self.view(Target::Latest).await?;
         let ((mut files_then, dead_then, imported_then), (files_now, dead_now, imported_now)) =
             futures::try_join!(contents(then), contents(&now))?;
+        // A restore resolves: the rows that are superseded at its target are dead after it.
+        let (superseded_then, superseded_now) =
+            futures::try_join!(then.superseded_rows(), now.superseded_rows())?;
+        let dead_then = dead_then | superseded_then;
         let ids = |files: &[LiveFile]| files.iter().map(|live| live.id).collect::<IdSet>();
         let (ids_then, ids_now) = (ids(&files_then), ids(&files_now));
         files_then.retain(|live| !ids_now.contains(live.id));
@@ -31,7 +35,7 @@ impl Table {
         let objects = self.lake.logs().objects();
         let (kill, retire, imported) = futures::try_join!(
             attach_ids(objects, self.id, &dead_then - &dead_now),
-            attach_ids(objects, self.id, &dead_now - &dead_then),
+            attach_ids(objects, self.id, (&dead_now | superseded_now) - &dead_then),
             attach_edit(objects, self.id, &imported_now, &imported_then),
         )?;
         let mut change = Change {

@@ -106,8 +106,8 @@ impl Scan {
     pub fn stream(&self) -> Batches {
         let scan = self.clone();
         let batches = async move {
-            let plan = scan.plan().await?;
-            Result::<_>::Ok(scan.view.read(scan.reader, plan))
+            let (reader, plan) = scan.view.plan_to_read(&scan.filter, scan.reader).await?;
+            Result::<_>::Ok(scan.view.read(reader, plan))
         };
         stream::once(batches).try_flatten().boxed()
     }

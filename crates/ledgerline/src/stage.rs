@@ -88,6 +88,16 @@ impl Stager {
         Ok(Staged { table: self.table.id, files })
     }
 
+    /// The key's columns of a user's rows, in the table's types.
+    pub async fn keys_of(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let keys = self.shape.conform_key(batch);
+        if keys.is_err() && std::mem::take(&mut self.may_be_stale) {
+            self.shape = Shape::new(self.table.definition().await?);
+            return self.shape.conform_key(batch);
+        }
+        keys
+    }
+
     pub fn writer(&self) -> Result<Writer> {
         let options = WriteOptions::of(self.shape.definition())?;
         Writer::new(self.folder.clone(), self.shape.clone(), options)

@@ -7,7 +7,7 @@ use ledgerline_data::Shape;
 use ledgerline_format::Mark;
 use ledgerline_log::Head;
 
-use crate::draft::{self, Draft};
+use crate::draft::{self, Draft, Keyed};
 use crate::stage::Stager;
 use crate::{
     CommitId, Definition, Error, Expression, Lake, Result, Rows, Scan, ScanOptions, Staged,
@@ -27,14 +27,14 @@ pub struct Commit {
     pub replayed: bool,
     /// How many rows this call wrote. An update counts here and in `rows_removed`.
     pub rows_added: u64,
-    /// How many rows this call deleted or replaced.
-    pub rows_removed: u64,
+    /// How many rows this call deleted or replaced. None for a change by key that read nothing.
+    pub rows_removed: Option<u64>,
 }
 
 impl Commit {
     pub(crate) fn at(id: CommitId, mark: Mark) -> Self {
         let (version, timestamp) = (mark.version, mark.time);
-        Self { version, timestamp, id, replayed: false, rows_added: 0, rows_removed: 0 }
+        Self { version, timestamp, id, replayed: false, rows_added: 0, rows_removed: Some(0) }
     }
 }
 
@@ -45,6 +45,7 @@ pub struct Table {
     pub(crate) id: TableId,
     pub(crate) name: Arc<str>,
     pub(crate) token: Option<Token>,
+    pub(crate) since: Option<Version>,
 }
 
 impl Table {
@@ -96,6 +97,11 @@ impl Table {
         Self { token: Some(token), ..self.clone() }
     }
 
+    /// A handle whose changes by key are refused if any of their keys has changed after `version`.
+    pub fn since(&self, version: Version) -> Self {
+        Self { since: Some(version), ..self.clone() }
+    }
+
     /// Adds rows. This reads nothing, and conflicts with no change of rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<Commit> {
         rows.into().write(|rows| async { self.commit([self.stage(rows).await?]).await }).await
@@ -114,13 +120,31 @@ impl Table {
     }
 
     /// Writes rows in place of those with the same keys. No key may be given twice.
+    ///
+    /// This reads nothing, and no change of rows refuses it: of two that race, the later version wins.
     pub async fn upsert(&self, rows: impl Into<Rows>) -> Result<Commit> {
-        let upsert = |rows| async {
+        self.change_by_key(Keyed::Upsert, rows.into()).await
+    }
+
+    /// Deletes the rows with these keys, in the same way. Columns other than the key's are ignored.
+    pub async fn delete_keys(&self, keys: impl Into<Rows>) -> Result<Commit> {
+        self.change_by_key(Keyed::Delete, keys.into()).await
+    }
+
+    /// Upserts rows and deletes keys as one commit. A key's last row wins.
+    ///
+    /// `deleted` names a boolean column beside the table's, which is true in the rows that delete.
+    pub async fn apply(&self, rows: impl Into<Rows>, deleted: Option<&str>) -> Result<Commit> {
+        self.change_by_key(Keyed::Apply { deleted }, rows.into()).await
+    }
+
+    async fn change_by_key(&self, how: Keyed<'_>, rows: Rows) -> Result<Commit> {
+        let change = |rows| async move {
             let mut draft = Draft::alone(self);
-            draft.upsert(rows).await?;
+            draft.change_by_key(how, rows, self.since).await?;
             draft::commit_one(draft).await
         };
-        rows.into().write(upsert).await
+        rows.write(change).await
     }
 
     /// Deletes the rows for which a condition is true.

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 
-use crate::draft::{self, Draft, SharedCut};
+use crate::draft::{self, Draft, Keyed, SharedCut};
 use crate::{
     Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Staged, Table,
-    TableId, TableView, Token, invalid,
+    TableId, TableView, Token, Version, invalid,
 };
 
 /// Empty once the transaction has ended.
@@ -53,12 +54,13 @@ impl Transaction {
         if table.lake.uri() != self.lake.uri() {
             return Err(invalid("a transaction cannot span two lakes"));
         }
-        let (token, table) = (table.token.clone(), self.lake.table_by_id(table.id, table.name()));
+        let (token, since) = (table.token.clone(), table.since);
+        let table = self.lake.table_by_id(table.id, table.name());
         let draft = || Some(Draft::new(&table, Some(self.cut.clone()), self.isolation));
         let mut tables = self.tables.lock();
         let slot = tables.as_mut().ok_or_else(ended)?.entry(table.id);
         let slot = slot.or_insert_with(|| Arc::new(draft().into())).clone();
-        Ok(TransactionTable { table, slot, token })
+        Ok(TransactionTable { table, slot, token, since })
     }
 
     /// Saves every write or none, and ends the transaction either way.
@@ -95,6 +97,7 @@ pub struct TransactionTable {
     table: Table,
     slot: Slot,
     token: Option<Token>,
+    since: Option<Version>,
 }
 
 impl TransactionTable {
@@ -106,6 +109,17 @@ impl TransactionTable {
     /// A handle whose writes make the whole transaction apply exactly once.
     pub fn once(&self, token: Token) -> Self {
         Self { token: Some(token), ..self.clone() }
+    }
+
+    /// A handle whose changes by key have the transaction refused if what it writes to this table
+    /// has changed after `version`.
+    pub fn since(&self, version: Version) -> Self {
+        Self { since: Some(version), ..self.clone() }
+    }
+
+    /// The columns that its writes go by. Unlike [`Self::view`], this is no read of the table.
+    pub async fn schema(&self) -> Result<SchemaRef> {
+        self.draft().await?.schema().await
     }
 
     /// The table with the transaction's writes so far.
@@ -136,9 +150,26 @@ impl TransactionTable {
     }
 
     /// Writes rows in place of those with the same keys.
+    ///
+    /// It conflicts with other changes of those keys only if the transaction reads this table.
     pub async fn upsert(&self, rows: impl Into<Rows>) -> Result<()> {
+        self.change_by_key(Keyed::Upsert, rows.into()).await
+    }
+
+    /// Deletes the rows with these keys.
+    pub async fn delete_keys(&self, keys: impl Into<Rows>) -> Result<()> {
+        self.change_by_key(Keyed::Delete, keys.into()).await
+    }
+
+    /// Upserts rows, and deletes the keys of those in which the column `deleted` is true.
+    pub async fn apply(&self, rows: impl Into<Rows>, deleted: Option<&str>) -> Result<()> {
+        self.change_by_key(Keyed::Apply { deleted }, rows.into()).await
+    }
+
+    async fn change_by_key(&self, how: Keyed<'_>, rows: Rows) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
-        draft.upsert(rows.into()).await.map(|()| draft.set_token(self.token.as_ref()))
+        let changed = draft.change_by_key(how, rows, self.since).await;
+        changed.map(|()| draft.set_token(self.token.as_ref()))
     }
 
     /// Deletes the rows for which a condition is true.

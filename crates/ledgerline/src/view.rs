@@ -9,6 +9,7 @@ use ledgerline_format::{Filter, IdSet, Location, RowId, RowIds};
 use ledgerline_log::View;
 use parking_lot::Mutex;
 
+use crate::by_key::Known;
 use crate::{Definition, Error, Expression, LiveFile, Result, Table, Time, Version};
 
 /// What a transaction has done to a table so far.
@@ -44,13 +45,14 @@ pub struct TableView {
     shape: Shape,
     pub(crate) overlay: Arc<Overlay>,
     pub(crate) reads: Option<Reads>,
+    pub(crate) known: Arc<Known>,
 }
 
 impl TableView {
     /// The rows of what a table's log shows.
     pub fn new(table: Table, view: View) -> Self {
         let shape = Shape::new(view.definition.clone());
-        Self { table, view, shape, overlay: Arc::default(), reads: None }
+        Self { table, view, shape, overlay: Arc::default(), reads: None, known: Arc::default() }
     }
 
     /// The table that it is a version of.
@@ -97,10 +99,32 @@ impl TableView {
         Ok(files)
     }
 
-    /// Those files with their dead rows.
+    /// Those files with their dead rows, the superseded ones included.
     pub async fn plan(&self, filter: &Filter) -> Result<Plan> {
+        let (plan, _) = futures::try_join!(self.plan_marked(filter), self.superseded())?;
+        self.with_superseded(plan).await
+    }
+
+    /// The dead rows of some of its files, the superseded ones included.
+    pub async fn plan_for(&self, files: Vec<LiveFile>) -> Result<Plan> {
+        self.with_superseded(self.marked_in(files).await?).await
+    }
+
+    /// Gives the same rows as [`Self::plan`] without a first pass over the keys: the reader leaves
+    /// the superseded rows out as it goes.
+    pub(crate) async fn plan_to_read(
+        &self,
+        filter: &Filter,
+        reader: Reader,
+    ) -> Result<(Reader, Plan)> {
+        let (plan, superseded) = futures::try_join!(self.plan_marked(filter), self.superseded())?;
+        Ok((superseded.cloned().into_iter().fold(reader, Reader::without_superseded), plan))
+    }
+
+    /// Like [`Self::plan`], with only the rows that are marked dead.
+    pub(crate) async fn plan_marked(&self, filter: &Filter) -> Result<Plan> {
         if *filter != Filter::ALL {
-            return self.plan_for(self.files(filter).await?).await;
+            return self.marked_in(self.files(filter).await?).await;
         }
         // Every dead row is wanted, so they need not wait for the files.
         let everywhere = [0..=u64::MAX];
@@ -109,8 +133,8 @@ impl TableView {
         Ok(Plan { files, dead: Arc::new(dead | &self.overlay.killed) })
     }
 
-    /// The dead rows of some of its files.
-    pub async fn plan_for(&self, files: Vec<LiveFile>) -> Result<Plan> {
+    /// Like [`Self::plan_for`], with only the rows that are marked dead.
+    pub(crate) async fn marked_in(&self, files: Vec<LiveFile>) -> Result<Plan> {
         let ranges: Vec<_> = files.iter().map(LiveFile::row_range).collect();
         let dead = self.view.dead_rows(&ranges).await? | &self.overlay.killed;
         Ok(Plan { files, dead: Arc::new(dead) })
@@ -173,16 +197,21 @@ impl TableView {
         Ok(ids)
     }
 
-    /// How many live rows it holds. Reads no data file.
+    /// How many live rows it holds. Reads no data file, unless a change by key is unresolved.
     pub(crate) async fn rows(&self) -> Result<u64> {
         if !self.overlay.removed.is_empty() {
             let Plan { files, dead } = self.plan(&Filter::ALL).await?;
             return Ok(self.row_ids(&files).await?.difference_len(&dead));
         }
         let all = [0..=RowId::MAX];
-        let (totals, dead) = futures::try_join!(self.view.totals(), self.view.dead_rows(&all))?;
+        let (totals, dead, superseded) = futures::try_join!(
+            self.view.totals(),
+            self.view.dead_rows(&all),
+            self.superseded_rows()
+        )?;
         let own: u64 = self.overlay.added.iter().map(|live| live.file.rows).sum();
-        Ok((totals.rows + own).saturating_sub(dead.len() + self.overlay.killed.len()))
+        Ok((totals.rows + own)
+            .saturating_sub(dead.len() + superseded.len() + self.overlay.killed.len()))
     }
 
     pub(crate) fn predicate(&self, filter: Option<Expression>) -> Result<Option<Predicate>> {

@@ -16,6 +16,7 @@ use crate::plan::{Group, plan};
 use crate::ranges::Ranges;
 use crate::run::Stack;
 use crate::tail::FileEdit;
+use crate::unresolved::Backlog;
 use crate::wanted::Wanted;
 
 /// A manifest's files, while they are being changed.
@@ -46,8 +47,9 @@ impl Pieces<'_> {
         let dead = async { self.edit_set(&base.dead, &self.row_edit(commits).await?).await };
         let imported =
             async { self.edit_set(&base.imported, &self.import_edit(commits).await?).await };
-        let ((removed, Files { runs, loose, .. }), dead, imported) =
-            try_join!(files, dead, imported)?;
+        let unresolved = self.list_unresolved(Backlog::new(base, commits));
+        let ((removed, Files { runs, loose, .. }), dead, imported, unresolved) =
+            try_join!(files, dead, imported, unresolved)?;
         let last = commits.last().map(Digest::from).or_else(|| base.last.clone());
         Ok(Manifest {
             partition_by,
@@ -56,6 +58,7 @@ impl Pieces<'_> {
             removed,
             dead,
             imported,
+            unresolved,
             last,
         })
     }

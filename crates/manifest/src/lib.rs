@@ -21,6 +21,7 @@ mod ranges;
 mod run;
 mod sets;
 mod tail;
+mod unresolved;
 mod wanted;
 
 use std::ops::RangeInclusive;
@@ -31,12 +32,14 @@ use futures::try_join;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
     Commit, Filter, IdSet, LiveFile, Manifest, Result, RowId, SCRUB_AGE, SetEdit, TableId, Time,
+    Unresolved,
 };
 
 use crate::block::Block;
 use crate::pieces::{Pieces, Shared};
 use crate::ranges::Ranges;
 use crate::tail::FileEdit;
+use crate::unresolved::Backlog;
 use crate::wanted::Wanted;
 
 pub use commits::CommitColumns;
@@ -167,6 +170,21 @@ impl Manifests {
         pieces.members(&base.dead, &pieces.row_edit(tail).await?, &ranges).await
     }
 
+    /// The changes by key whose old rows are not among the dead yet, oldest first.
+    pub async fn unresolved(
+        &self,
+        table: TableId,
+        base: &Manifest,
+        tail: &[Commit],
+    ) -> Result<Vec<Unresolved>> {
+        self.pieces(table).unresolved(&Backlog::new(base, tail)).await
+    }
+
+    /// About how much those changes weigh, counted in keys. Zero only if there are none.
+    pub fn backlog(base: &Manifest, tail: &[Commit]) -> u64 {
+        Backlog::new(base, tail).weight()
+    }
+
     /// The hashes, within `ranges`, of the files that were ever imported.
     pub async fn imported(
         &self,
@@ -195,7 +213,7 @@ impl Manifests {
         for set in [&manifest.removed, &manifest.dead, &manifest.imported] {
             pieces.members(set, &SetEdit::default(), &Ranges::all()).await?;
         }
-        Ok(())
+        uncached.unresolved(table, manifest, &[]).await.map(drop)
     }
 
     /// How much the cache holds.

@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Attached, Change, IdSet, KeySet, Result, SetEdit, TableId};
+use ledgerline_format::{
+    Attached, ByKey, Change, IdSet, KeyHashes, KeySet, Result, SetEdit, TableId,
+};
 
 use crate::layers::weight;
 
@@ -72,14 +74,19 @@ fn key_bytes(set: &KeySet) -> usize {
     set.len() * size_of::<u64>()
 }
 
-/// Whether [`detach_large_sets`] would write any file.
-pub fn holds_large_sets(change: &Change) -> bool {
-    let ids = [&change.kill, &change.retire].into_iter().filter_map(inline);
-    let mut sizes = ids.map(IdSet::serialized_size).chain(inline(&change.keys).map(key_bytes));
-    sizes.any(|bytes| bytes > INLINE_BYTES)
+fn hash_bytes(set: &KeyHashes) -> usize {
+    size_of_val(set.as_slice())
 }
 
-fn inline<T>(set: &Option<Attached<T>>) -> Option<&T> {
+/// Whether [`detach_large_sets`] would write any file.
+pub fn holds_large_sets(change: &Change) -> bool {
+    let ids = [change.kill.as_ref(), change.retire.as_ref()].into_iter().filter_map(inline);
+    let by_key = inline(change.by_key.as_ref().map(|by_key| &by_key.keys)).map(hash_bytes);
+    let sizes = ids.map(IdSet::serialized_size).chain(inline(change.keys.as_ref()).map(key_bytes));
+    sizes.chain(by_key).any(|bytes| bytes > INLINE_BYTES)
+}
+
+fn inline<T>(set: Option<&Attached<T>>) -> Option<&T> {
     if let Some(Attached::Inline(set)) = set { Some(set) } else { None }
 }
 
@@ -97,9 +104,20 @@ pub async fn detach_large_sets(
         Some(Attached::Inline(set)) => attach_keys(objects, table, set).await,
         other => Ok(other),
     };
-    let (kill, retire, keys) =
-        futures::try_join!(ids(change.kill), ids(change.retire), keys(change.keys))?;
-    Ok(Change { kill, retire, keys, ..change })
+    let by_key = async |by_key| match by_key {
+        Some(ByKey { keys: Attached::Inline(set), count, revision }) => {
+            let keys = attach(objects, table, hash_bytes(&set), set).await?;
+            Ok(Some(ByKey { keys, count, revision }))
+        }
+        other => Ok(other),
+    };
+    let (kill, retire, keys, by_key) = futures::try_join!(
+        ids(change.kill),
+        ids(change.retire),
+        keys(change.keys),
+        by_key(change.by_key)
+    )?;
+    Ok(Change { kill, retire, keys, by_key, ..change })
 }
 
 async fn attach<T: Framed>(

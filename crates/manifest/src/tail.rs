@@ -10,7 +10,7 @@ use crate::pieces::Pieces;
 use crate::sets::fetch;
 use crate::wanted::Wanted;
 
-const FETCHES: usize = 32;
+pub const FETCHES: usize = 32;
 
 /// What some commits do to the files of a manifest.
 #[derive(Default)]

@@ -58,10 +58,14 @@ pub async fn apply(change: Change, table: &TransactionTable, engine: &Engine) ->
 }
 
 /// The more is known of the rows that go, the fewer needless conflicts. But a delete should read
-/// little more than its condition needs.
+/// little more than its condition needs, and the keys that it claims.
 fn old_columns(change: &Change, view: &TableView) -> Vec<String> {
     let condition = change.filter.as_ref().map(ToString::to_string).unwrap_or_default();
-    let is_read = |name: &str| change.operation != Operation::Delete || condition.contains(name);
+    let is_read = |name: &str| {
+        change.operation != Operation::Delete
+            || condition.contains(name)
+            || view.shape().key().any(|field| field.name == name)
+    };
     let fields = view.schema().fields().iter();
     let fields = fields.filter(|field| !field.data_type().is_nested() && is_read(field.name()));
     std::iter::once(ROW_ID_COLUMN.to_owned()).chain(fields.map(|f| f.name().clone())).collect()

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::{ArrayRef, StringArray, UInt64Array};
+use datafusion::datasource::empty::EmptyTable;
 use datafusion::logical_expr::dml::InsertOp;
 use datafusion::logical_expr::{DmlStatement, LogicalPlan, WriteOp};
 use datafusion::sql::sqlparser::ast;
@@ -172,6 +173,11 @@ impl Session {
 
 /// Makes a write within a transaction, and counts its rows.
 async fn stage(write: Kind, wanted: Wanted, within: &Transaction, engine: &Engine) -> Result<u64> {
+    if let Kind::Insert { table, .. } = &write
+        && !wanted.reads(table)
+    {
+        engine.add(table, EmptyTable::new(within.table(table).await?.schema().await?))?;
+    }
     wanted.load(within.lake(), &Scope::Transaction(within.clone()), engine).await?;
     match write {
         Kind::Insert { table, statement } => {

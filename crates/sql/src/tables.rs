@@ -43,6 +43,7 @@ impl Wanted {
         }
         let reading = match statement {
             ast::Statement::CreateTable(create) => create.query.clone().map(ast::Statement::Query),
+            ast::Statement::Insert(insert) => insert.source.clone().map(ast::Statement::Query),
             other => Some(other.clone()),
         };
         let Some(parsed) = reading.map(|reading| Parsed::Statement(reading.into())) else {
@@ -56,6 +57,11 @@ impl Wanted {
             }
         }
         Ok(wanted)
+    }
+
+    /// Whether the statement reads a table's current rows. An `INSERT` need not read its target's.
+    pub fn reads(&self, table: &str) -> bool {
+        self.current.contains(table)
     }
 
     /// Gives them all to `engine`. Those of one time, or of none, come from one cut of the lake.

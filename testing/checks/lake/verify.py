@@ -61,7 +61,7 @@ def once(history):
         for version, entry in entries.items():
             authors = [history.writes.get(tag) for tag in history.placed[table][version]]
             unsent = any(write is None or table not in write.steps for write in authors)
-            if unsent or not (authors or entry["operation"] == "compact"):
+            if unsent or not (authors or entry["operation"] in ("compact", "resolve")):
                 yield f"nobody sent {entry}"
 
 

@@ -10,14 +10,14 @@ use serde::Serialize;
 
 macro_rules! rules {
     ($($group:ident { $($(#[doc = $doc:literal])+ $rule:ident,)* })*) => {
-        /// One clause of R1 to R11, or of the conflict check.
+        /// One clause of R1 to R12, or of the conflict check.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
         pub enum Rule {
             $($($(#[doc = $doc])+ $rule,)*)*
         }
 
         impl Rule {
-            /// Which of R1 to R11 it belongs to, or P3 for the conflict check.
+            /// Which of R1 to R12 it belongs to, or P3 for the conflict check.
             pub fn group(self) -> &'static str {
                 match self {
                     $($(Self::$rule)|* => stringify!($group),)*
@@ -172,6 +172,24 @@ rules! {
         /// A read at a past time goes by the names of that time.
         NamesOfThatTime,
     }
+    R12 {
+        /// A change by key supersedes only the rows from before its commit.
+        SupersedeOnlyOlder,
+        /// A write that takes rows away claims their keys.
+        ClaimTakenKeys,
+        /// If it does not, it conflicts with any change by key that its bounds allow.
+        BoundsStandInForKeys,
+        /// A resolve is refused if another, or a restore, has come since the version that it resolves.
+        OneResolveAtATime,
+        /// A compaction keeps the superseded rows that are not marked dead.
+        CompactionKeepsSuperseded,
+        /// An overwrite removes no file that holds such a row.
+        OverwriteKeepsSuperseded,
+        /// A restore leaves no earlier change unresolved.
+        RestoreResolves,
+        /// A restore marks as dead the rows that were superseded at its target.
+        RestoreMarksSuperseded,
+    }
     P3 {
         /// A late write checks each stretch that it missed.
         CheckEveryStretch,
@@ -254,6 +272,7 @@ fn hide_state(rule: Rule, state: &mut State, request: &Request) {
                 state.catalog.names = [(name, naming.table)].into_iter().collect();
             }
         }
+        (Rule::OneResolveAtATime, _) => state.table.last_resolve = 0,
         (Rule::DropIsFinal, _) => state.table.dropped = false,
         _ => {}
     }

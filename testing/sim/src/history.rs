@@ -65,6 +65,8 @@ pub struct Intent {
     pub removed_files: Vec<FileId>,
     /// The keys of a keyed write.
     pub keys: Vec<i64>,
+    /// Whether it takes away whichever rows have those keys when it lands.
+    pub is_by_key: bool,
     pub replaces: Option<Range<i64>>,
     pub token: Option<Token>,
     /// The names of the files without rows that it adds.

@@ -12,6 +12,8 @@ use crate::dice::Dice;
 
 /// Seeds from here on add definers and a padder.
 pub const FIRST_WIDE_SEED: u64 = 1 << 32;
+/// Seeds from here on add changes by key and their resolvers instead.
+pub const FIRST_KEYED_SEED: u64 = 1 << 33;
 
 /// One thing that a writer may do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +21,7 @@ pub enum Work {
     Append,
     Stream,
     Upsert,
+    ByKey,
     Delete,
     Overwrite,
     Restore,
@@ -60,6 +63,9 @@ pub struct Plan {
     /// The ways of the processes that do only long merges, and of those that only compact.
     pub mergers: Vec<Via>,
     pub compactors: Vec<Via>,
+    /// Whether it has changes by key that read nothing, and the ways of those that resolve them.
+    pub is_keyed: bool,
+    pub resolvers: Vec<Via>,
     /// The ways of those that edit namespaces and create tables with rows, and of one that commits
     /// thousands of files at once.
     pub definers: Vec<Via>,
@@ -143,7 +149,9 @@ pub enum WrongClock {
 }
 
 impl Plan {
-    pub fn new(dice: &Dice, is_wide: bool) -> Self {
+    pub fn new(dice: &Dice, seed: u64) -> Self {
+        let is_keyed = seed >= FIRST_KEYED_SEED;
+        let is_wide = seed >= FIRST_WIDE_SEED && !is_keyed;
         // The lake log is trimmed only after ten minutes, and a failed create after an hour.
         let age = dice.chance(0.15).then(|| seconds(dice.one_of([700, 700, 4000])));
         let relays = if age.is_some() { 0 } else { dice.one_of([0, 0, 1, 2, 3]) };
@@ -164,6 +172,8 @@ impl Plan {
             writers: (0..dice.one_of([1, 2, 2, 3, 3, 4, 6])).map(writer).collect(),
             mergers: Vec::new(),
             compactors: Vec::new(),
+            is_keyed,
+            resolvers: Vec::new(),
             definers: Vec::new(),
             padder: None,
             renamer: None,
@@ -198,6 +208,10 @@ impl Plan {
         if is_wide {
             plan.definers = ways(dice.one_of([1, 2, 3]));
             plan.padder = ways(dice.one_of([0, 0, 0, 1])).pop();
+        }
+        if is_keyed {
+            plan.work.extend(vec![Work::ByKey; dice.one_of([2, 8, 20])]);
+            plan.resolvers = ways(dice.one_of([0, 1, 2, 3]));
         }
         plan.hazards.expiries = dice.one_of([0.0, 0.0, 0.0, 0.01, 0.05]);
         if age.is_none() && dice.chance(0.14) {

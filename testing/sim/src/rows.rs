@@ -10,6 +10,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::View;
 
+use crate::check::Checker;
 use crate::world::World;
 
 const KEY: ColumnId = 1;
@@ -32,6 +33,11 @@ pub struct Row {
     pub tag: u64,
     pub key: i64,
     pub value: i64,
+}
+
+/// What stands in for a key's hash.
+pub fn hash(key: i64) -> u128 {
+    key.cast_unsigned().into()
 }
 
 /// A file's content. Only a rewritten file stores ids that mean anything.
@@ -102,6 +108,8 @@ pub struct Scan {
     pub keys: Range<i64>,
     pub files: Vec<(LiveFile, Vec<(RowId, Row)>)>,
     pub dead: IdSet,
+    /// The rows in those files that changes by key have taken away, and that are not dead yet.
+    pub superseded: IdSet,
 }
 
 impl Scan {
@@ -121,11 +129,31 @@ impl Scan {
             let rows = decode(&live, &object.bytes);
             files.push((live, rows));
         }
-        Ok(Self { keys, files, dead })
+        let mut scan = Self { keys, files, dead, superseded: IdSet::new() };
+        let unresolved = view.unresolved().await?;
+        let is_superseded = |(id, row): &(RowId, Row)| {
+            let mut later = unresolved.iter().filter(|change| *id < change.below);
+            later.any(|change| change.keys.as_slice().contains(&hash(row.key)))
+        };
+        scan.superseded = scan.unmarked().filter(is_superseded).map(|(id, _)| id).collect();
+        if world.plan.is_keyed && scan.keys == EVERY_KEY {
+            // A count subtracts the dead rows from those in files.
+            let strays = view.dead_rows(&[0..=RowId::MAX]).await? - scan.dead_in_files();
+            if !strays.is_empty() {
+                let what = format!("{:?} has dead rows in no file: {strays:?}", view.mark);
+                world.violate(Checker::Exact, what);
+            }
+        }
+        Ok(scan)
     }
 
     /// The live rows with those keys.
     pub fn live(&self) -> impl Iterator<Item = (RowId, Row)> {
+        self.unmarked().filter(|(id, _)| !self.superseded.contains(*id))
+    }
+
+    /// Those and the superseded ones.
+    pub fn unmarked(&self) -> impl Iterator<Item = (RowId, Row)> {
         let rows = self.files.iter().flat_map(|(_, rows)| rows).copied();
         rows.filter(|(id, row)| self.keys.contains(&row.key) && !self.dead.contains(*id))
     }

@@ -33,6 +33,7 @@ enum Job {
     Write { callers: u64 },
     Merge,
     Compact,
+    Resolve,
     Define,
     Pad,
     Rename,
@@ -60,6 +61,7 @@ pub async fn play(world: &Arc<World>) {
         .map(|&(via, callers)| (Role::Writer(via), Job::Write { callers }))
         .chain(plan.mergers.iter().map(|&via| (Role::Writer(via), Job::Merge)))
         .chain(plan.compactors.iter().map(|&via| (Role::Writer(via), Job::Compact)))
+        .chain(plan.resolvers.iter().map(|&via| (Role::Writer(via), Job::Resolve)))
         .chain(plan.definers.iter().map(|&via| (Role::Writer(via), Job::Define)))
         .chain(plan.padder.map(|via| (Role::Writer(via), Job::Pad)))
         .chain(plan.renamer.map(|via| (Role::Writer(via), Job::Rename)))
@@ -99,6 +101,11 @@ pub async fn play(world: &Arc<World>) {
 async fn erase(world: &Arc<World>) {
     let cleaner = Client::new(&Process::start(world, Role::Cleaner));
     let options = ledgerline_cleanup::Options { dry_run: false, full: true };
+    for table in cleaner.banks().into_iter().filter(|_| world.plan.is_keyed) {
+        let resolver = Client::new(&Process::start(world, Role::Writer(Via::Direct)));
+        insist(&resolver, || resolver.resolve_keys(table)).await;
+        resolver.process.stop();
+    }
     world.history().last_cleanup = world.now();
     // The lake log is checkpointed by one run, and trimmed by a later one.
     for _ in 0..2 {
@@ -139,6 +146,7 @@ async fn live(client: &Client, job: Job) {
     match job {
         Job::Merge => client.keep_merging().await,
         Job::Compact => client.keep_compacting().await,
+        Job::Resolve => client.keep_resolving().await,
         Job::Define => client.keep_defining().await,
         Job::Pad => client.keep_padding().await,
         Job::Rename => client.keep_renaming().await,

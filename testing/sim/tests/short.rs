@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::thread;
 
-use ledgerline_sim::{FIRST_WIDE_SEED, Report, run};
+use ledgerline_sim::{FIRST_KEYED_SEED, FIRST_WIDE_SEED, Report, run};
 
 const SEEDS: u64 = 240;
 const WIDE_SEEDS: u64 = 24;
+const KEYED_SEEDS: u64 = 80;
 const THREADS: u64 = 4;
 
 /// Nearly all are reached by one seed in twenty or more, so that no change of timing loses them.
 const BRANCHES: &str = include_str!("branches.txt");
 const WIDE_BRANCHES: &str = include_str!("wide-branches.txt");
+const KEYED_BRANCHES: &str = include_str!("keyed-branches.txt");
 
 fn run_all(Range { start, end }: Range<u64>) -> Vec<(u64, Report)> {
     let share =
@@ -30,6 +32,11 @@ fn every_promise_is_kept_and_every_branch_is_reached() {
 #[test]
 fn so_too_with_namespaces_filled_tables_and_chunks() {
     check(FIRST_WIDE_SEED..FIRST_WIDE_SEED + WIDE_SEEDS, WIDE_BRANCHES);
+}
+
+#[test]
+fn so_too_with_changes_by_key_and_their_resolvers() {
+    check(FIRST_KEYED_SEED..FIRST_KEYED_SEED + KEYED_SEEDS, KEYED_BRANCHES);
 }
 
 fn check(seeds: Range<u64>, branches: &str) {

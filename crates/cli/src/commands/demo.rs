@@ -71,7 +71,7 @@ async fn tour(context: &Context, lake: &Lake, folder: &Path) -> Result<()> {
     say(format!("Someone deletes `kg > 50` by mistake. That is version {}.", deleted.version))?;
     let middle = &history[history.len() / 2];
     for (label, target, expected) in [
-        ("now".to_owned(), Target::Latest, rows - deleted.rows_removed),
+        ("now".to_owned(), Target::Latest, rows - deleted.rows_removed.unwrap_or_default()),
         (format!("version {last}"), Target::Version(last), rows),
         (
             format!("as of {}", crate::time::show(middle.timestamp)),

@@ -78,6 +78,7 @@ impl Collector for Counters {
             ("visits", "Checks that led to reading a log", report.visits),
             ("failures", "Visits that ended in an error", report.failures),
             ("checkpoints", "Checkpoints that no committer had written", report.checkpoints),
+            ("resolves", "Commits that resolved changes by key", report.resolves),
             ("compactions", "Compactions committed", compaction.commits),
             ("compaction_conflicts", "Compactions that lost their files", compaction.conflicts),
             ("compacted_files", "Files that were rewritten", compaction.files_removed),

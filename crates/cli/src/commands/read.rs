@@ -120,7 +120,7 @@ impl History {
 
 pub fn history_grid(entries: &[HistoryEntry]) -> String {
     let rows = entries.iter().map(|entry| {
-        let deleted = entry.rows_deleted.map_or("many".to_owned(), |rows| rows.to_string());
+        let deleted = entry.rows_deleted.map_or("?".to_owned(), |rows| rows.to_string());
         let writer = entry.writer.as_ref().map(|by| format!("{} #{}", by.name, by.sequence));
         vec![
             entry.version.to_string(),

@@ -138,11 +138,13 @@ fn oldest_import(files: &[LiveFile]) -> Option<u32> {
     imports.map(|live| live.file.revision).min()
 }
 
-/// The ids of the live files and of the dead rows.
+/// The ids of the live files and of the rows that are dead or superseded.
 async fn contents(view: Option<&TableView>) -> Result<(IdSet, IdSet)> {
-    let Some(view) = view.map(TableView::log_view) else { return Ok(Default::default()) };
-    let every_row = [0..=RowId::MAX];
-    Ok(try_join!(view.ids(), view.dead_rows(&every_row))?)
+    let Some(view) = view else { return Ok(Default::default()) };
+    let (log, every_row) = (view.log_view(), [0..=RowId::MAX]);
+    let (files, dead, superseded) =
+        try_join!(log.ids(), log.dead_rows(&every_row), view.superseded_rows())?;
+    Ok((files, dead | superseded))
 }
 
 impl Builder {

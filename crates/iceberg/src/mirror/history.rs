@@ -33,11 +33,12 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// Goes by what a commit did, so an upsert that replaced no row is an append.
+    /// Goes by what a commit did. A change by key that read nothing may have replaced rows.
     pub fn of(change: &Change) -> Self {
-        let takes_rows = change.kill.is_some() || !change.remove.is_empty();
+        let takes_rows =
+            change.kill.is_some() || change.by_key.is_some() || !change.remove.is_empty();
         match change.operation {
-            Native::Compact => Self::Replace,
+            Native::Compact | Native::Resolve => Self::Replace,
             Native::Restore(_) => Self::Overwrite,
             _ if !takes_rows => Self::Append,
             _ if change.add.is_empty() => Self::Delete,

@@ -7,7 +7,7 @@
 use futures::{TryStreamExt, try_join};
 use ledgerline::{Isolation, LiveFile, Operation, Plan, Table, TableView, Target, Version};
 use ledgerline_data::{Reader, key_hashes};
-use ledgerline_format::{Basis, Bounds, Change, DataFile, Filter, KeySet, Location};
+use ledgerline_format::{Basis, Bounds, Change, Filter, KeySet, Location};
 use ledgerline_manifest::{attach_ids, attach_keys};
 
 use super::files::FileEdit;
@@ -34,21 +34,25 @@ pub async fn rewrite(
         try_join!(table.view(Target::Version(version)), table.view(Target::Version(parent)))?;
     // Rows that have died since it read them are killed again, which is what makes the conflict.
     let Plan { files, dead } = read.plan_for(removed_files(&parent, edit).await?).await?;
-    let (rows, keys) = try_join!(parent.row_ids(&files), keys(now, &change.add))?;
+    let added = change.add.iter().map(|file| LiveFile { id: 0, first_row: 0, file: file.clone() });
+    let (rows, old_keys, new_keys) = try_join!(
+        parent.row_ids(&files),
+        keys(&parent, Plan { files: files.clone(), dead: dead.clone() }),
+        keys(now, Plan { files: added.collect(), ..Plan::default() }),
+    )?;
+    let keys = old_keys.into_iter().chain(new_keys).collect();
     let objects = table.lake().logs().objects();
     let (kill, keys) = try_join!(
         attach_ids(objects, table.id(), rows - &*dead),
         attach_keys(objects, table.id(), keys),
     )?;
-    let unite = |some: &[LiveFile]| {
-        some.iter().map(|live| live.file.bounds.clone()).reduce(|a: Bounds, b| a.union(&b))
-    };
-    let taken = files.chunks(files.len().div_ceil(MOST_BOUNDS).max(1)).filter_map(unite).collect();
+    let bounds = Vec::from_iter(files.into_iter().map(|live| live.file.bounds));
+    let taken = Bounds::at_most(MOST_BOUNDS, &bounds);
 
     let is_strict = now.definition().isolation == Isolation::Serializable;
     let basis = Basis { version, read: is_strict.then_some(Filter::ALL) };
     let operation = if change.add.is_empty() { Operation::Delete } else { Operation::Merge };
-    Ok((Change { operation, kill, keys, taken, ..change }, basis))
+    Ok((Change { operation, kill, keys, claims_taken: true, taken, ..change }, basis))
 }
 
 async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<LiveFile>> {
@@ -65,17 +69,15 @@ async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<LiveFile
     Ok(files)
 }
 
-/// The keys in new files, so that a MERGE and an upsert cannot both insert one.
-async fn keys(view: &TableView, added: &[DataFile]) -> ledgerline::Result<KeySet> {
-    let (shape, mut hashes) = (view.shape(), Vec::new());
-    let columns = Vec::from_iter(shape.key().map(|field| field.name.clone()));
-    if !columns.is_empty() {
-        let files = added.iter().map(|file| LiveFile { id: 0, first_row: 0, file: file.clone() });
-        let plan = Plan { files: files.collect(), ..Plan::default() };
-        let mut batches = view.read(Reader::new(shape, &columns, None)?, plan);
+/// The claims of a plan's keys. Those of the old rows keep a racing upsert from being lost, and
+/// those of the new keep a MERGE and an upsert from both inserting one.
+async fn keys(view: &TableView, plan: Plan) -> ledgerline::Result<Vec<u64>> {
+    let (shape, mut claims) = (view.shape(), Vec::new());
+    if !shape.definition().key.is_empty() {
+        let mut batches = view.read(Reader::new(shape, &shape.key_names(), None)?, plan);
         while let Some(batch) = batches.try_next().await? {
-            hashes.extend(key_hashes(shape, &batch)?.into_iter().map(|hash| hash as u64));
+            claims.extend(key_hashes(shape, &batch)?.into_iter().map(KeySet::claim));
         }
     }
-    Ok(hashes.into_iter().collect())
+    Ok(claims)
 }

@@ -85,7 +85,8 @@ impl<'a> Job<'a> {
 
     /// Gives the new files, and the dead rows that were left out of them.
     async fn rewrite(&self) -> Result<(Vec<DataFile>, IdSet)> {
-        let Plan { mut files, dead } = self.view.plan_for(self.groups.concat()).await?;
+        // A superseded row stays until it is marked dead, since a resolver may be about to mark it.
+        let Plan { mut files, dead } = self.view.marked_in(self.groups.concat()).await?;
         files.retain(|live| dead.range_cardinality(live.row_range()) > 0);
         let plans = self.groups.iter().map(|g| Plan { files: g.clone(), dead: dead.clone() });
         let writes = Vec::from_iter(plans.map(|plan| self.write(plan)));

@@ -147,7 +147,8 @@ impl Settings {
 impl Table {
     /// Merges small files and rewrites those with many dead rows, as they are at this call.
     ///
-    /// It changes no row, and commutes with appends, deletes, updates and upserts.
+    /// It changes no row, and commutes with appends, deletes, updates and upserts. Unless it is
+    /// [`Effort::Background`], it [resolves](Self::resolve) first.
     pub async fn compact(&self, options: CompactOptions) -> Result<CompactReport> {
         self.compactor(options).run(|_, _| ()).await
     }
@@ -172,6 +173,10 @@ impl Compactor {
     pub async fn run(&mut self, progress: impl Fn(u64, u64) + Sync) -> Result<CompactReport> {
         let mut view = self.table.view(Target::Latest).await?;
         view.definition().check_writable()?;
+        if self.options.effort != Effort::Background && view.log_view().backlog() > 0 {
+            self.table.resolve().await?;
+            view = self.table.view(Target::Latest).await?;
+        }
         let horizon = Horizon::of(&view).await?;
         let (mut report, mut setbacks, mut awaited) = (CompactReport::default(), 0, None);
         while setbacks < MOST_SETBACKS {

@@ -7,10 +7,12 @@ use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use ledgerline_commit::Edit;
 use ledgerline_data::Reader;
-use ledgerline_format::{Attached, Basis, Change, DataFile, Filter, IdSet, KeySet};
+use ledgerline_format::{Attached, Basis, Bounds, ByKey, Change, DataFile, Filter, IdSet, KeySet};
 
 use super::Draft;
+use super::rows::MOST_BOUNDS;
 use crate::alter::is_out_of_date;
+use crate::stage::Stager;
 use crate::view::Overlay;
 use crate::{Commit, CommitId, Error, LiveFile, Plan, Reason, Result, Table, invalid, writers};
 
@@ -41,6 +43,12 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
             {
                 drafts.iter_mut().for_each(Draft::keep_files);
             }
+            // It may be only the bounds of the rows taken away that meet a change by key.
+            Err(Error::Conflict { reason: Reason::SameKey, .. })
+                if drafts.iter().any(Draft::lacks_claims) =>
+            {
+                try_join_all(drafts.iter_mut().map(Draft::claim_taken)).await?;
+            }
             Err(error) if is_out_of_date(&error) => {
                 join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
                 return Err(error);
@@ -49,16 +57,21 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
         }
     };
     let written = drafts.into_iter().zip(saved.marks).filter(|(d, _)| d.operation.is_some());
-    let commits = written.map(|(draft, mark)| {
+    let commits = written.map(async |(draft, mark)| {
         let id = CommitId::new(draft.table.id, saved.id.request);
         let mut commit = Commit { replayed: saved.replayed, ..Commit::at(id, mark) };
         if !saved.replayed {
             commit.rows_added = draft.overlay.added.iter().map(|live| live.file.rows).sum();
-            commit.rows_removed = draft.overlay.killed.len() + draft.removed_live.len();
+            commit.rows_removed = Some(draft.overlay.killed.len() + draft.removed_live.len());
+        }
+        if !draft.unread.is_empty() {
+            commit.rows_removed = None;
+            let keys = draft.unread.iter().map(|(keys, _)| keys.hashes().len() as u64).sum();
+            Box::pin(draft.table.share_resolving(mark.version, keys)).await;
         }
         (draft.table, commit)
     });
-    Ok(commits.collect())
+    Ok(join_all(Vec::from_iter(commits)).await)
 }
 
 impl Draft {
@@ -67,14 +80,14 @@ impl Draft {
         if self.overlay.killed.range_cardinality(Overlay::FIRST_ID..) == 0 {
             return Ok(());
         }
-        let (view, dead) = (self.view().await?, Arc::new(self.overlay.killed.clone()));
+        let (view, dead) = (self.peek().await?, Arc::new(self.overlay.killed.clone()));
         let is_intact = |live: &LiveFile| dead.range_cardinality(live.row_range()) == 0;
         let (mut added, files): (Vec<_>, _) =
             self.overlay.added.iter().cloned().partition(is_intact);
         let amends = files.iter().all(|live| live.file.amends);
         let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
         let mut batches = view.read(reader, Plan { files, dead });
-        let mut writer = self.stager().await?.writer()?;
+        let mut writer = Stager::new(&self.table, Some(view.shape().clone())).await?.writer()?;
         while let Some(batch) = batches.try_next().await? {
             writer.write_shaped(&batch).await?;
         }
@@ -97,11 +110,12 @@ impl Draft {
     fn edit(&self) -> Result<Edit> {
         let read =
             Some(self.reads.lock().clone()).filter(|reads| !reads.is_empty()).map(Filter::Or);
+        let seen = self.base.iter().map(|base| base.mark.version).chain(self.since).min();
         Ok(Edit {
             table: self.table.id,
             name: self.table.name().to_owned(),
             change: self.change()?.map(Arc::new),
-            basis: self.base.as_ref().map(|base| Basis { version: base.mark.version, read }),
+            basis: seen.map(|version| Basis { version, read }),
         })
     }
 
@@ -112,6 +126,7 @@ impl Draft {
             return Err(invalid("the same staged rows are given twice"));
         }
         let keys = KeySet::from_iter(self.keys.iter().copied());
+        let (by_key, taken) = self.by_key().unzip();
         Ok(Some(Change {
             operation,
             add: self.overlay.added.iter().map(|live| live.file.clone()).collect(),
@@ -119,11 +134,22 @@ impl Draft {
             kill: packed(&self.overlay.killed),
             retire: packed(&self.removed_dead),
             keys: (!keys.is_empty()).then_some(Attached::Inline(keys)),
-            taken: self.taken.clone(),
+            claims_taken: self.claims_taken && !self.taken.is_empty(),
+            by_key,
+            taken: taken.unwrap_or_else(|| self.taken.clone()),
             replaces: (!self.replaces.is_empty()).then(|| Filter::Or(self.replaces.clone())),
             token: self.token.clone(),
             ..Change::default()
         }))
+    }
+
+    /// The keys whose old rows it has not looked for, and their bounds.
+    fn by_key(&self) -> Option<(ByKey, Vec<Bounds>)> {
+        let writes = self.unread.iter().filter(|(keys, _)| !keys.hashes().is_empty());
+        let revision = writes.clone().map(|(_, revision)| *revision).min()?;
+        let hashes = writes.clone().flat_map(|(keys, _)| keys.hashes()).copied().collect();
+        let bounds = Vec::from_iter(writes.map(|(keys, _)| keys.bounds().clone()));
+        Some((ByKey::new(hashes, revision), Bounds::at_most(MOST_BOUNDS, &bounds)))
     }
 }
 

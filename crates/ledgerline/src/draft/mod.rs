@@ -4,21 +4,25 @@
 //! with the earlier writes laid over it, and changes the draft only once nothing more can fail.
 
 mod commit;
+mod keyed;
 mod rows;
 
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
+use ledgerline_data::Keys;
 use ledgerline_format::{Bounds, DataFile, Filter, IdSet};
 use ledgerline_log::{Cut, View};
 use tokio::sync::OnceCell;
 
 pub use commit::{commit, commit_one};
+pub use keyed::Keyed;
 
 use crate::stage::Stager;
 use crate::view::{Overlay, Reads};
 use crate::{
     Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Rows, Staged, Table, TableView,
-    Target, Token, invalid,
+    Target, Token, Version, invalid,
 };
 
 /// The instant at which a transaction sees the lake, fixed by the first to ask.
@@ -31,7 +35,7 @@ impl SharedCut {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Draft {
     table: Table,
     /// None for a write that stands alone.
@@ -47,6 +51,12 @@ pub struct Draft {
     removed_live: IdSet,
     removed_dead: IdSet,
     keys: Vec<u64>,
+    /// Whether `keys` has the key of every row that it takes away.
+    claims_taken: bool,
+    /// The keys of its writes by key while it has no base, each with the revision that it went by.
+    unread: Vec<(Arc<Keys>, u32)>,
+    /// The oldest version since which its keys must not have changed.
+    since: Option<Version>,
     taken: Vec<Bounds>,
     replaces: Vec<Filter>,
 }
@@ -65,6 +75,9 @@ impl Draft {
             removed_live: IdSet::new(),
             removed_dead: IdSet::new(),
             keys: Vec::new(),
+            claims_taken: true,
+            unread: Vec::new(),
+            since: None,
             taken: Vec::new(),
             replaces: Vec::new(),
         }
@@ -88,8 +101,23 @@ impl Draft {
         self.token = self.token.take().or_else(|| token.cloned());
     }
 
-    /// The table as this draft has left it so far.
+    /// The table as this draft has left it so far. From now on the draft depends on that version.
     pub async fn view(&mut self) -> Result<TableView> {
+        let mut view = self.peek().await?;
+        let mut removals = Vec::new();
+        for (keys, _) in &self.unread {
+            // Its own rows with these keys are dead already, or came later.
+            removals.push(rows::with_keys(&view, keys, |live| live.id < Overlay::FIRST_ID).await?);
+        }
+        removals.into_iter().for_each(|removals| self.kill(removals));
+        self.unread.clear();
+        self.base = Some(view.log_view().clone());
+        view.overlay = self.overlay.clone();
+        Ok(view)
+    }
+
+    /// A view that binds the draft to nothing, and so is good only for reading its own files.
+    async fn peek(&self) -> Result<TableView> {
         let Table { lake, id, .. } = &self.table;
         let base = match (&self.base, &self.cut) {
             (Some(base), _) => base.clone(),
@@ -99,12 +127,14 @@ impl Draft {
         let definition = &base.definition;
         let fits =
             |file: &DataFile| file.revision <= definition.revision && definition.accepts(file);
-        if !self.overlay.added.iter().all(|live| fits(&live.file)) {
+        if !self.overlay.added.iter().all(|live| fits(&live.file))
+            || !self.unread.iter().all(|(_, revision)| definition.accepts_keys(*revision))
+        {
             let (table, version) = (self.table.name().to_owned(), base.mark.version);
             return Err(Error::Conflict { table, version, reason: Reason::Definition });
         }
         let is_strict = self.isolation.max(definition.isolation) == Isolation::Serializable;
-        let mut view = TableView::new(self.table.clone(), self.base.insert(base).clone());
+        let mut view = TableView::new(self.table.clone(), base);
         view.overlay = self.overlay.clone();
         view.reads = is_strict.then(|| self.reads.clone());
         Ok(view)
@@ -118,6 +148,10 @@ impl Draft {
         }
         let seen = self.base.as_ref().map(|base| base.definition.clone());
         Stager::new(&self.table, seen.map(ledgerline_data::Shape::new)).await
+    }
+
+    pub async fn schema(&self) -> Result<SchemaRef> {
+        Ok(self.stager().await?.shape.schema().clone())
     }
 
     pub async fn append(&mut self, rows: Rows) -> Result<()> {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
+use itertools::Itertools;
 use ledgerline_data::{
-    Assignments, KeyCollector, NamedKeys, Predicate, ROW_ID_COLUMN, Reader, batch_bounds,
+    Assignments, Keys, NamedKeys, Predicate, ROW_ID_COLUMN, Reader, Shape, batch_bounds,
     gather_ids, key_hashes, slices,
 };
-use ledgerline_format::{Bounds, FileId, Filter, IdSet};
+use ledgerline_format::{Bounds, FileId, Filter, IdSet, KeySet};
 
 use super::Draft;
 use crate::view::{Overlay, filter_of};
@@ -19,26 +20,42 @@ use crate::{
 };
 
 /// A commit describes the rows that it takes away by at most this many bounds.
-const MOST_BOUNDS: usize = 4;
+pub const MOST_BOUNDS: usize = 4;
+/// A write that takes away more rows than this claims their keys only if it has to.
+const MOST_CLAIMS: u64 = 4 << 20;
 
 /// The rows that a write takes away, gathered as they are found.
-struct Removals {
+pub struct Removals {
     view: TableView,
     candidates: BTreeMap<FileId, Bounds>,
     ids: IdSet,
     bounds: BTreeMap<FileId, Bounds>,
+    /// The claims of their keys. None if some are missing.
+    keys: Option<Vec<u64>>,
 }
 
 impl Removals {
     fn among(view: &TableView, plan: &Plan) -> Self {
         let candidates =
             plan.files.iter().map(|live| (live.id, live.file.bounds.clone())).collect();
-        Self { view: view.clone(), candidates, ids: IdSet::new(), bounds: BTreeMap::new() }
+        let keys = (!view.definition().key.is_empty()).then(Vec::new);
+        Self { view: view.clone(), candidates, ids: IdSet::new(), bounds: BTreeMap::new(), keys }
+    }
+
+    /// Notes the ids and keys of some rows.
+    fn gather(&mut self, rows: &RecordBatch) {
+        gather_ids(&mut self.ids, rows);
+        let shape = self.view.shape();
+        let keys = self.keys.take().filter(|keys| (keys.len() as u64) < MOST_CLAIMS);
+        self.keys = keys.and_then(|mut keys| {
+            keys.extend(claims(shape, &shape.conform_key(rows).ok()?).ok()?);
+            Some(keys)
+        });
     }
 
     /// Their bounds are their own in the columns that were read, and their file's in the rest.
     fn add(&mut self, file: FileId, rows: &RecordBatch) {
-        gather_ids(&mut self.ids, rows);
+        self.gather(rows);
         let read = batch_bounds(self.view.shape(), rows);
         let mut bounds = self.candidates.get(&file).cloned().unwrap_or_default();
         for column in &mut bounds.0 {
@@ -49,16 +66,23 @@ impl Removals {
         self.bounds.entry(file).and_modify(|known| *known = known.union(&bounds)).or_insert(bounds);
     }
 
-    /// Finds the rows of a plan that match. Files that match as a whole are returned unread.
+    /// Finds the rows of a plan that match. Files that match as a whole are returned unread,
+    /// unless it is gathering keys.
     async fn add_matching(
         &mut self,
         predicate: Option<&Predicate>,
         Plan { files, dead }: Plan,
     ) -> Result<Vec<LiveFile>> {
         let is_whole = |live: &LiveFile| predicate.is_none_or(|p| p.covers(&live.file.bounds));
-        let (whole, files): (Vec<_>, _) = files.into_iter().partition(is_whole);
+        let whole_rows: u64 =
+            files.iter().filter(|live| is_whole(live)).map(|it| it.file.rows).sum();
+        self.keys.take_if(|_| whole_rows > MOST_CLAIMS);
+        let (whole, files): (Vec<_>, _) =
+            files.into_iter().partition(|live| self.keys.is_none() && is_whole(live));
         self.bounds.extend(whole.iter().map(|live| (live.id, live.file.bounds.clone())));
-        let columns = with_ids(predicate.map(Predicate::columns).unwrap_or_default());
+        let mut columns = predicate.map(Predicate::columns).unwrap_or_default();
+        columns.extend(self.keys.iter().flat_map(|_| self.view.shape().key_names()));
+        let columns = with_ids(columns.into_iter().unique().collect());
         let reader = Reader::new(self.view.shape(), &columns, predicate)?;
         let mut batches = self.view.read_by_file(reader, Plan { files, dead });
         while let Some((file, batch)) = batches.try_next().await? {
@@ -73,15 +97,34 @@ fn with_ids(mut columns: Vec<String>) -> Vec<String> {
     columns
 }
 
-/// The half of a key's hash that commits compare.
-fn short_hash(hash: &u128) -> u64 {
-    *hash as u64
+fn claims(shape: &Shape, rows: &RecordBatch) -> Result<impl Iterator<Item = u64> + use<>> {
+    Ok(key_hashes(shape, rows)?.into_iter().map(KeySet::claim))
+}
+
+/// The rows with these keys, in the files that are `wanted`. It claims every key, found or not.
+pub async fn with_keys(
+    view: &TableView,
+    keys: &Arc<Keys>,
+    wanted: fn(&LiveFile) -> bool,
+) -> Result<Removals> {
+    view.note_read(keys.filter());
+    let reader = Reader::new(view.shape(), &with_ids(view.shape().key_names()), None)?;
+    let (reader, mut plan) =
+        view.plan_to_read(keys.filter(), reader.with_keys(keys.clone())).await?;
+    plan.files.retain(wanted);
+    let mut removals = Removals { keys: None, ..Removals::among(view, &plan) };
+    let mut batches = view.read_by_file(reader, plan);
+    while let Some((file, batch)) = batches.try_next().await? {
+        removals.add(file, &batch);
+    }
+    removals.keys = Some(keys.hashes().iter().copied().map(KeySet::claim).collect());
+    Ok(removals)
 }
 
 /// The keys that a delete or an update claims because its condition names them.
 fn named_keys(view: &TableView, predicate: Option<&Predicate>) -> Vec<u64> {
     let named = NamedKeys::new(view.shape(), predicate.map(Predicate::expr));
-    named.hashes().iter().map(short_hash).collect()
+    named.hashes().into_iter().map(KeySet::claim).collect()
 }
 
 impl Draft {
@@ -119,7 +162,7 @@ impl Draft {
             removals.add(file, &batch);
             let updated = assignments.apply(&batch)?;
             if assignments.sets_key() {
-                keys.extend(key_hashes(shape, &updated)?.iter().map(short_hash));
+                keys.extend(claims(shape, &updated)?);
             }
             writer.write_shaped(&updated).await?;
         }
@@ -127,30 +170,6 @@ impl Draft {
         self.kill(removals);
         self.keys.extend(keys);
         self.record(Operation::Update, files);
-        Ok(())
-    }
-
-    /// The rows go straight to their files, and only their keys' hashes stay in memory. The table
-    /// is read last, which keeps the window for a conflict short.
-    pub async fn upsert(&mut self, rows: Rows) -> Result<()> {
-        let stager = self.stager().await?;
-        let mut collector = KeyCollector::new(&stager.shape)?;
-        let staged = stager.stage(rows, |shape, batch| collector.add(shape, batch)).await?;
-        let keys = Arc::new(collector.finish()?);
-
-        let view = self.view().await?;
-        view.note_read(keys.filter());
-        let (shape, plan) = (view.shape(), view.plan(keys.filter()).await?);
-        let columns = with_ids(shape.key().map(|field| field.name.clone()).collect());
-        let reader = Reader::new(shape, &columns, None)?.with_keys(keys.clone());
-        let mut removals = Removals::among(&view, &plan);
-        let mut batches = view.read_by_file(reader, plan);
-        while let Some((file, batch)) = batches.try_next().await? {
-            removals.add(file, &batch);
-        }
-        self.kill(removals);
-        self.keys.extend(keys.hashes().iter().map(short_hash));
-        self.record(Operation::Upsert, staged.files);
         Ok(())
     }
 
@@ -168,11 +187,16 @@ impl Draft {
         let staged = self.stager().await?.stage(rows, check).await?;
 
         let plan = search(&view, predicate.as_ref()).await?;
-        let (mut removals, dead) = (Removals::among(&view, &plan), plan.dead.clone());
+        // It reads their keys only if it meets a change by key that wrote outside its range.
+        let mut removals = Removals { keys: None, ..Removals::among(&view, &plan) };
+        let dead = plan.dead.clone();
         let whole = removals.add_matching(predicate.as_ref(), plan).await?;
-        let (own, removed): (Vec<_>, Vec<_>) =
-            whole.into_iter().partition(|live| live.id >= Overlay::FIRST_ID);
-        removals.ids |= view.row_ids(&own).await?;
+        // A resolver may be about to mark a superseded row dead, so that row's file has to stay.
+        let superseded = view.superseded().await?;
+        let (staying, removed): (Vec<_>, Vec<_>) = whole.into_iter().partition(|live| {
+            live.id >= Overlay::FIRST_ID || superseded.is_some_and(|rows| rows.may_be_in(live))
+        });
+        removals.ids |= view.row_ids(&staying).await? - &*dead;
         let ids = view.row_ids(&removed).await?;
 
         self.kill(removals);
@@ -195,12 +219,12 @@ impl Draft {
         let view = self.view().await?;
         let (shape, mut writer) = (view.shape(), self.stager().await?.writer()?);
         let mut removals = Removals::among(&view, &Plan::default());
-        let mut keys = Vec::from_iter(how.named_keys.iter().map(short_hash));
+        let mut keys = Vec::from_iter(how.named_keys.iter().copied().map(KeySet::claim));
         let (mut named, mut inserted) = (0, 0);
         while let Some(edit) = edits.try_next().await? {
             if edit.removed.num_rows() > 0 {
                 // Their files are unknown, so each batch stands for one.
-                gather_ids(&mut removals.ids, &edit.removed);
+                removals.gather(&edit.removed);
                 removals.bounds.insert(named, batch_bounds(shape, &edit.removed));
                 named += edit.removed.num_rows() as u64;
             }
@@ -210,7 +234,7 @@ impl Draft {
             for added in edit.added.iter().flat_map(slices) {
                 let added = shape.conform(&added)?;
                 if how.claims_keys {
-                    keys.extend(key_hashes(shape, &added)?.iter().map(short_hash));
+                    keys.extend(claims(shape, &added)?);
                 }
                 writer.write_shaped(&added).await?;
             }
@@ -228,13 +252,33 @@ impl Draft {
         Ok(affected)
     }
 
-    fn kill(&mut self, removals: Removals) {
+    /// Reads the keys of the rows that it takes away, if it has not claimed them all.
+    pub async fn claim_taken(&mut self) -> Result<()> {
+        let Some(base) = self.base.clone().filter(|_| self.lacks_claims()) else { return Ok(()) };
+        let view = TableView::new(self.table.clone(), base);
+        let (shape, ids) = (view.shape(), Arc::new(&self.overlay.killed | &self.removed_live));
+        let mut files = view.files(&Filter::within(&self.taken)).await?;
+        files.retain(|live| ids.range_cardinality(live.row_range()) > 0);
+        let reader = Reader::new(shape, &shape.key_names(), None)?.only(ids);
+        let mut batches = view.read(reader, Plan { files, ..Plan::default() });
+        while let Some(batch) = batches.try_next().await? {
+            self.keys.extend(claims(shape, &batch)?);
+        }
+        self.claims_taken = true;
+        Ok(())
+    }
+
+    pub fn lacks_claims(&self) -> bool {
+        !self.claims_taken && self.base.as_ref().is_some_and(|base| !base.definition.key.is_empty())
+    }
+
+    pub fn kill(&mut self, removals: Removals) {
+        self.claims_taken &= removals.keys.is_some();
+        self.keys.extend(removals.keys.into_iter().flatten());
         Arc::make_mut(&mut self.overlay).killed |= removals.ids;
         let older = removals.bounds.into_iter().filter(|(file, _)| *file < Overlay::FIRST_ID);
         self.taken.extend(older.map(|(_, bounds)| bounds));
-        let share = self.taken.len().div_ceil(MOST_BOUNDS).max(1);
-        let unite = |some: &[Bounds]| some.iter().cloned().reduce(|a, b| a.union(&b));
-        self.taken = self.taken.chunks(share).filter_map(unite).collect();
+        self.taken = Bounds::at_most(MOST_BOUNDS, &self.taken);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Keeping a whole lake checkpointed, compacted and cleaned.
+//! Keeping a whole lake checkpointed, resolved, compacted and cleaned.
 //!
 //! A maintainer holds nothing that matters, and does only what any process may do at any time. So
 //! any number may run, and any may be killed.
@@ -46,6 +46,8 @@ pub struct MaintainReport {
     pub failures: u64,
     /// Checkpoints that no committer had written.
     pub checkpoints: u64,
+    /// Commits by which it resolved changes by key.
+    pub resolves: u64,
     /// All its compactions.
     pub compaction: CompactReport,
     /// All its cleanup.
@@ -58,6 +60,7 @@ impl AddAssign for MaintainReport {
         self.visits += other.visits;
         self.failures += other.failures;
         self.checkpoints += other.checkpoints;
+        self.resolves += other.resolves;
         self.compaction += other.compaction;
         self.vacuum += other.vacuum;
     }

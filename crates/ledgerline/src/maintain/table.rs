@@ -83,18 +83,29 @@ impl TableState {
             return Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name)));
         }
 
-        // One that fails must not keep the other from being done.
+        // One that fails must not keep the others from being done.
+        let has_key = !definition.key.is_empty();
+        let resolved = if has_key { self.table.resolve().await } else { Ok(None) };
+        report.resolves += u64::from(matches!(resolved, Ok(Some(_))));
         let mut compacted = Ok(());
         if definition.properties.get("auto-compact").is_none_or(|setting| setting != "false") {
-            let _place = compactions.acquire().await;
-            compacted = self.compactor.run(|_, _| ()).await.map(|done| report.compaction += done);
+            let compact = async {
+                let _place = compactions.acquire().await;
+                self.compactor.run(|_, _| ()).await
+            };
+            let done = tokio::select! {
+                biased;
+                done = compact => done,
+                error = keep_resolving(&self.table, &mut report.resolves), if has_key => Err(error),
+            };
+            compacted = done.map(|done| report.compaction += done);
         }
         let latest = log.recent(Duration::MAX).await?;
         let is_due = logs.objects().now_or_earlier() >= schedule::vacuum_at(&latest, &definition);
         if self.is_thorough || is_due {
             report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
         }
-        compacted?;
+        resolved.and(compacted)?;
 
         // If anything was written meanwhile, even by this visit, the next look finds it.
         self.seen = Some(Seen {
@@ -105,6 +116,17 @@ impl TableState {
             chores_at: schedule::chores_at(&head, &definition, now),
         });
         Ok(())
+    }
+}
+
+/// Readers must not wait for a compaction, which may take minutes. Ends only if it fails.
+async fn keep_resolving(table: &Table, resolves: &mut u64) -> Error {
+    loop {
+        tokio::time::sleep(schedule::SHORTEST_PAUSE).await;
+        match table.resolve().await {
+            Ok(version) => *resolves += u64::from(version.is_some()),
+            Err(error) => return error,
+        }
     }
 }
 

@@ -85,8 +85,9 @@ impl TableView {
         let filter =
             Filter::And(filters.iter().map(|expr| filter_for(self.shape(), expr)).collect());
         self.note_read(&filter);
-        let Plan { files, dead } = self.plan(&filter).await.map_err(to_datafusion)?;
         let reader = Reader::new(self.shape(), columns, None).map_err(to_datafusion)?;
+        let (reader, Plan { files, dead }) =
+            self.plan_to_read(&filter, reader).await.map_err(to_datafusion)?;
         let statistics = estimate(self.shape(), reader.schema(), &files).into();
         let hands = deal(files, session.config().target_partitions()).into();
         let (view, reader) = (self.clone(), reader.skipping(filter).paced());

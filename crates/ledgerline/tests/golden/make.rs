@@ -102,6 +102,10 @@ async fn change_rows(lake: &Lake, table: &Table) -> Result<()> {
     checkpoint(lake, table.id().into()).await?;
     assert!(table.compact(CompactOptions::default()).await?.files_added > 0);
     table.delete("id = 5").await?;
+    // One change by key is resolved. Another, whose keys fill a file, is left to a manifest.
+    table.upsert(plain([2])).await?;
+    table.resolve().await?;
+    table.delete_keys(plain([3].into_iter().chain(1000..2100))).await?;
     checkpoint(lake, table.id().into()).await
 }
 

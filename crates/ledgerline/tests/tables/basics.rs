@@ -15,7 +15,7 @@ async fn every_write_makes_a_version_that_stays_readable() {
         let world = World::new(1);
         let table = world.table("t", &[&[(1, 10), (2, 20)], &[(3, 30)]]).await;
         let upsert = table.upsert(rows(&[(2, 21), (4, 40)])).await.unwrap();
-        assert_eq!((upsert.version, upsert.rows_added, upsert.rows_removed), (3, 2, 1));
+        assert_eq!((upsert.version, upsert.rows_added, upsert.rows_removed), (3, 2, None));
         table.update(set("kg", "kg * 2"), only("id = 1")).await.unwrap();
         compact(&table).await.unwrap();
         table.delete("kg = 30").await.unwrap();

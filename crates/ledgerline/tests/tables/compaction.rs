@@ -192,13 +192,13 @@ async fn files_read(world: &World, work: impl Future) -> BTreeSet<String> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_upsert_of_old_keys_reads_no_more_as_appends_are_compacted() {
+async fn a_merge_of_old_keys_reads_no_more_as_appends_are_compacted() {
     let world = World::new(9);
     let table = world.table("t", &[]).await;
     // Compaction leaves alone a run of fewer than six files, so this comes out even.
     for round in 0..36 {
         table.append(noise(1000 + round * 10..1010 + round * 10)).await.unwrap();
-        table.upsert(rows(&[(0, round), (round + 1, round)])).await.unwrap();
+        merge(&table, rows(&[(0, round), (round + 1, round)])).await.unwrap();
         if round % 6 == 5 {
             sleep(Duration::from_secs(31)).await;
             assert!(table.compact(CompactOptions::background()).await.unwrap().commits > 0);
@@ -208,7 +208,7 @@ async fn an_upsert_of_old_keys_reads_no_more_as_appends_are_compacted() {
     let (amending, appended): (Vec<_>, Vec<_>) =
         view.files(&Filter::ALL).await.unwrap().into_iter().partition(|live| live.file.amends);
     assert_eq!(appended.iter().map(|live| live.file.rows).sum::<u64>(), 360);
-    let read = files_read(&world, table.upsert(rows(&[(0, -1), (36, -1)]))).await;
+    let read = files_read(&world, merge(&table, rows(&[(0, -1), (36, -1)]))).await;
     let keys = amending.iter().filter_map(|live| live.file.location.key(table.id()));
     assert!(!read.is_empty() && read.is_subset(&keys.collect()));
 

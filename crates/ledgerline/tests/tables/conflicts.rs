@@ -11,7 +11,7 @@ use ledgerline::{
 use ledgerline_bucket::{Bucket, Creation, Failure, Listed, Object};
 use tokio::sync::Semaphore;
 
-use crate::{World, compact, latest, only, pairs, rewrite, rows, set};
+use crate::{World, compact, latest, merge, only, pairs, rewrite, rows, set};
 
 const DOCUMENT: &str = include_str!("../../../../docs/conflicts.md");
 
@@ -64,6 +64,9 @@ fn run(table: Table, operation: &'static str, id: i64, kg: i64) -> BoxFuture<'st
             "update" => table.update(set("kg", &kg.to_string()), only(&row)).await,
             "upsert" => table.upsert(rows(&[(id, kg)])).await,
             "insert by upsert" => table.upsert(rows(&[(id + 100, kg)])).await,
+            "upsert since" => table.since(3).upsert(rows(&[(id, kg)])).await,
+            "merge" => merge(&table, rows(&[(id, kg)])).await,
+            "insert by merge" => merge(&table, rows(&[(id + 100, kg)])).await,
             "overwrite" => table.overwrite(rows(&[(id, kg)]), only(&range)).await,
             "restore" => table.restore(1).await,
             "compact" => compact(&table).await,
@@ -102,10 +105,11 @@ async fn race(isolation: Isolation, first: &'static str, second: &'static str, i
     let reason = match loser.await.unwrap() {
         Ok(()) => {
             assert_eq!(table.version().await.unwrap(), 5);
-            let outcomes = [
-                serially([(first, 1, 111), (second, id, 222)]).await,
-                serially([(second, id, 222), (first, 1, 111)]).await,
-            ];
+            let mut outcomes = vec![serially([(first, 1, 111), (second, id, 222)]).await];
+            // One that read nothing has its effect at its version, and in no other order.
+            if !second.ends_with("upsert") {
+                outcomes.push(serially([(second, id, 222), (first, 1, 111)]).await);
+            }
             assert!(outcomes.contains(&latest(&table).await), "{first} and {second} on {id}");
             return "·".to_owned();
         }
@@ -139,7 +143,7 @@ async fn check_table(heading: &str, isolation: Isolation, second_row: i64) {
         section.skip_while(|line| !line.starts_with('|')).take_while(|l| l.starts_with('|'));
     let cells: Vec<Vec<_>> =
         lines.map(|line| line.trim_matches('|').split('|').map(str::trim).collect()).collect();
-    assert_eq!(cells.len(), 12);
+    assert_eq!(cells.len(), 15);
     let mut wrong = Vec::new();
     for line in &cells[2..] {
         for (first, expected) in cells[0].iter().zip(line).skip(1) {
@@ -176,7 +180,7 @@ async fn an_overwrite_outlasts_a_compaction_of_the_files_that_it_removes() {
     let transaction = table.lake().transaction(Isolation::default());
     transaction.join(&table).unwrap().overwrite(rows(&[(1, 11)]), only("id < 4")).await.unwrap();
     table.commit_change(compaction, basis).await.unwrap();
-    assert_eq!(transaction.commit().await.unwrap()["t"].rows_removed, 2);
+    assert_eq!(transaction.commit().await.unwrap()["t"].rows_removed, Some(2));
     assert_eq!(latest(&table).await, [(1, 11), (4, 40)]);
 
     table.overwrite(rows(&[(5, 50)]), None).await.unwrap();
@@ -227,20 +231,22 @@ async fn a_conflict_in_one_table_saves_nothing_in_another() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn large_upserts_conflict_exactly_when_they_share_a_key() {
+async fn large_merges_conflict_exactly_when_they_share_a_key() {
     let table = World::new(1).table("t", &[]).await;
     let keys = |first| (0..5000).map(|n| (first + 3 * n, first)).collect::<Vec<_>>();
     let mut transactions = Vec::new();
     for pairs in [keys(0), keys(1), [keys(2), vec![(1, 2)]].concat()] {
         let transaction = table.lake().transaction(Isolation::default());
-        transaction.join(&table).unwrap().upsert(rows(&pairs)).await.unwrap();
+        let joined = transaction.join(&table).unwrap();
+        joined.view().await.unwrap();
+        joined.upsert(rows(&pairs)).await.unwrap();
         transactions.push(transaction);
     }
     transactions[0].commit().await.unwrap();
     transactions[1].commit().await.unwrap();
     let third = transactions[2].commit().await;
     assert!(matches!(third, Err(Error::Conflict { version: 2, reason: Reason::SameKey, .. })));
-    assert_eq!(table.upsert(rows(&keys(1))).await.unwrap().rows_removed, 5000);
+    assert_eq!(merge(&table, rows(&keys(1))).await.unwrap().rows_removed, Some(5000));
     assert_eq!(latest(&table).await.len(), 10_000);
 }
 

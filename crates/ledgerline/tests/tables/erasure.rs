@@ -180,6 +180,21 @@ async fn a_busy_table_hands_on_a_stretch_for_twelve_hours() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_key_that_is_deleted_by_key_leaves_the_lists_of_unresolved_changes() {
+    let world = World::new(3);
+    let table = world.lake().table_by_id(people(&world).await.id(), "people");
+    table.upsert(emails(&["a", SECRET])).await.unwrap();
+    table.delete_keys(emails(&[SECRET])).await.unwrap();
+    append_quickly(&table, 12).await;
+    assert!(places(&world).await.contains("checkpoints Z"));
+    table.compact(CompactOptions { effort: Effort::Full, ..Default::default() }).await.unwrap();
+    table.upsert(emails(&["a"])).await.unwrap();
+    wait_out(&table, RETENTION_DAYS + ERASURE_DAYS, u32::MAX).await;
+    assert_eq!(places(&world).await, [].into());
+    table.verify().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_maintainer_vacuums_an_idle_table_often_enough() {
     let world = World::new(3);
     let table = people(&world).await;

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod basics;
+mod by_key;
 mod compaction;
 mod conflicts;
 mod erasure;
@@ -20,8 +21,8 @@ use futures::TryStreamExt;
 use ledgerline::arrow::array::{AsArray, Int64Array, RecordBatch};
 use ledgerline::arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use ledgerline::{
-    Commit, Expression, Lake, Operation, Options, Result, Scan, ScanOptions, Table, TableOptions,
-    TableView, Target,
+    Commit, Expression, Isolation, Lake, Operation, Options, Plan, Result, Scan, ScanOptions,
+    Table, TableOptions, TableView, Target,
 };
 use ledgerline_bucket::testing::{Faults, Faulty};
 use ledgerline_bucket::{Env, Memory};
@@ -96,7 +97,9 @@ async fn latest(table: &Table) -> Vec<(i64, i64)> {
 /// A compaction of all the files in a view, which can be committed at a moment of one's choosing.
 async fn rewrite(view: &TableView) -> (Change, Option<Basis>) {
     let (table, shape) = (view.table(), view.shape());
-    let plan = view.plan(&Filter::ALL).await.unwrap();
+    let files = view.files(&Filter::ALL).await.unwrap();
+    let dead = view.log_view().dead_rows(&[0..=u64::MAX]).await.unwrap().into();
+    let plan = Plan { files, dead };
     let remove = plan.files.iter().map(|live| live.id).collect();
     let dropped = view.row_ids(&plan.files).await.unwrap() & &*plan.dead;
     let columns = [shape.names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
@@ -117,4 +120,13 @@ async fn rewrite(view: &TableView) -> (Change, Option<Basis>) {
 async fn compact(table: &Table) -> Result<Commit> {
     let (change, basis) = rewrite(&table.view(Target::Latest).await?).await;
     table.commit_change(change, basis).await
+}
+
+/// An upsert by a transaction that has read the table, and so finds the old rows before it commits.
+async fn merge(table: &Table, rows: RecordBatch) -> Result<Commit> {
+    let transaction = table.lake().transaction(Isolation::default());
+    let joined = transaction.join(table)?;
+    joined.view().await?;
+    joined.upsert(rows).await?;
+    Ok(transaction.commit().await?[table.name()])
 }

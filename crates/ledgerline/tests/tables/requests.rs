@@ -10,7 +10,7 @@ use ledgerline_format::Filter;
 use ledgerline_manifest::Shape;
 use parking_lot::Mutex;
 
-use crate::{World, rows};
+use crate::{World, merge, rows};
 
 /// The requests that `work` makes.
 pub async fn trace<T>(
@@ -27,7 +27,7 @@ pub async fn trace<T>(
     std::mem::take(&mut trace.lock())
 }
 
-fn count(trace: &[(Verb, String)], verb: Verb, folder: &str) -> usize {
+pub fn count(trace: &[(Verb, String)], verb: Verb, folder: &str) -> usize {
     trace.iter().filter(|(v, key)| *v == verb && key.contains(folder)).count()
 }
 
@@ -96,9 +96,10 @@ async fn only_the_files_that_may_matter_are_read_and_each_with_one_request() {
     assert_reads!(0, scan("kg = 1").await?.files());
     assert_reads!(2, scan("id in (0, 70)").await?.collect());
     assert_reads!(1, scan("id > 22").await?.count());
-    assert_reads!(2, table.upsert(rows(&[(0, 3), (75, 3), (1000, 3)])));
+    assert_reads!(2, merge(&table, rows(&[(0, 3), (75, 3), (1000, 3)])));
     assert_reads!(0, table.delete("id between 1001 and 2000"));
-    assert_reads!(2, table.delete("id between 10 and 42"));
+    // It covers three of these by bounds, and reads them only for the keys that it claims.
+    assert_reads!(5, table.delete("id between 10 and 42"));
     assert_reads!(6, scan("true").await?.collect());
 }
 
@@ -151,13 +152,15 @@ async fn a_reader_keeps_the_old_version_that_it_sought_and_not_each_that_was_the
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_large_upsert_that_has_lost_already_uploads_no_keys() {
+async fn a_large_merge_that_has_lost_already_uploads_no_keys() {
     let world = World::new(1);
     let table = warm(&world, "t").await;
     let many = || rows(&Vec::from_iter((0..10_000).map(|id| (id, 0))));
     for (rival, sets) in [(20_000, 1), (9_999, 0)] {
         let transaction = table.lake().transaction(Isolation::default());
-        transaction.join(&table).unwrap().upsert(many()).await.unwrap();
+        let joined = transaction.join(&table).unwrap();
+        joined.view().await.unwrap();
+        joined.upsert(many()).await.unwrap();
         world.lake().table("t").await.unwrap().upsert(rows(&[(rival, 1)])).await.unwrap();
         let commit = async {
             let lost = matches!(transaction.commit().await, Err(Error::Conflict { .. }));

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline_format::{
     Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Result, RowId, TableId,
-    Time, Version,
+    Time, Unresolved, Version,
 };
-use ledgerline_manifest::Totals;
+use ledgerline_manifest::{Manifests, Totals};
 
 use super::{Head, TABLES_AT_ONCE};
 use crate::{Base, Logs};
@@ -83,9 +83,19 @@ impl View {
         ask!(self.files_by_id(ids))
     }
 
-    /// The dead rows within `ranges`, and perhaps other dead rows.
+    /// The dead rows within `ranges`, and perhaps others. [`Self::unresolved`] takes more away.
     pub async fn dead_rows(&self, ranges: &[RangeInclusive<RowId>]) -> Result<IdSet> {
         ask!(self.dead_rows(ranges))
+    }
+
+    /// The changes by key whose old rows are not among the dead yet, oldest first.
+    pub async fn unresolved(&self) -> Result<Vec<Unresolved>> {
+        ask!(self.unresolved())
+    }
+
+    /// About how much those changes weigh, counted in keys. Zero only if there are none.
+    pub fn backlog(&self) -> u64 {
+        Manifests::backlog(&self.base.manifest, &self.tail)
     }
 
     /// The hashes, within `ranges`, of the files that were ever imported.

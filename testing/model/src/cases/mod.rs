@@ -1,6 +1,7 @@
 //! The searches: who takes part in each, and which rare branches it must reach.
 
 mod cleanup;
+mod keys;
 mod log;
 mod merges;
 mod order;
@@ -9,6 +10,7 @@ mod requests;
 mod transactions;
 
 use crate::cleanup::{Cleanup, Job};
+use crate::keys::Keys;
 use crate::log::{Log, Size};
 use crate::merges::Merges;
 use crate::order::{Script, Snapshots};
@@ -31,6 +33,7 @@ pub struct Case {
 enum Setup {
     Log(Size),
     Cleanup { first: &'static [Job], racing: &'static [Job] },
+    Keys { commits: u64 },
     Merges { rivals: &'static [Work], late: &'static [Work] },
     Order(&'static [Script]),
     Requests(&'static [Sent]),
@@ -47,6 +50,7 @@ impl Case {
             order::CASES,
             cleanup::CASES,
             merges::CASES,
+            keys::CASES,
         ]
         .into_iter()
         .flatten()
@@ -69,6 +73,7 @@ impl Case {
             Setup::Merges { rivals, late } => {
                 search(Merges { rivals, late, rules }, self.branches, order)
             }
+            Setup::Keys { commits } => search(Keys { commits, rules }, self.branches, order),
             Setup::Order(writers) => search(Snapshots { writers, rules }, self.branches, order),
             Setup::Requests(sent) => search(Requests::new(sent, rules), self.branches, order),
             Setup::Transactions(cast) => search(Transactions { cast, rules }, self.branches, order),

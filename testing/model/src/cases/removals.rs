@@ -69,6 +69,13 @@ impl Rule {
             | Self::LogWhenWriteSetIsGone
             | Self::LogWhenAppendsMatter
             | Self::CheckCompactions => ("merges/write-sets", Conflicts),
+            Self::ClaimTakenKeys | Self::BoundsStandInForKeys => ("keys/resolvers", Conflicts),
+            Self::SupersedeOnlyOlder
+            | Self::OneResolveAtATime
+            | Self::CompactionKeepsSuperseded
+            | Self::OverwriteKeepsSuperseded
+            | Self::RestoreResolves
+            | Self::RestoreMarksSuperseded => ("keys/resolvers", Exact),
             Self::DateAfterObserved
             | Self::CutAtOneTime
             | Self::ReadAgain

@@ -36,6 +36,7 @@ impl Planned {
             removed: Vec::new(),
             removed_files: Vec::new(),
             keys: Vec::new(),
+            is_by_key: false,
             replaces: None,
             token: None,
             padding: Vec::new(),

@@ -71,6 +71,7 @@ impl Client {
             .await?;
         let hashes = keys.iter().map(|key| key.cast_unsigned()).collect();
         draft.change.keys = Some(self.attach(draft.intent.table, hashes).await?);
+        draft.change.claims_taken = self.world.plan.is_keyed;
         draft.intent.keys = keys;
         Ok(draft)
     }
@@ -96,9 +97,11 @@ impl Client {
     pub(super) async fn overwrite(&self, view: &View, keys: Range<i64>) -> Result<Planned> {
         let (mut draft, mut scan) = self.begin(view, Operation::Overwrite, keys).await?;
         let (keys, dead) = (scan.keys.clone(), scan.dead.clone());
-        let is_inside = |rows: &[(_, Row)]| rows.iter().all(|(_, row)| keys.contains(&row.key));
+        let is_inside = |rows: &[(_, Row)]| {
+            rows.iter().all(|(id, row)| keys.contains(&row.key) && !scan.superseded.contains(*id))
+        };
         let files = scan.files.extract_if(.., |(_, rows)| is_inside(rows)).collect();
-        let whole = Scan { keys: keys.clone(), files, dead };
+        let whole = Scan { keys: keys.clone(), files, dead, superseded: IdSet::new() };
         whole.files.iter().for_each(|(live, _)| draft.remove_file(live.id));
         draft.take_rows(whole.live().map(|(_, row)| row).collect());
         draft.change.retire = self.attach_ids(view.table, whole.dead_in_files()).await?;
@@ -117,12 +120,12 @@ impl Client {
         Scan { files: self.world.dice.some(scan.files, self.world.dice.one_of([2, 4, 20])), ..scan }
     }
 
-    /// Puts the live rows of these files into one.
+    /// Puts the rows of these files into one, but for the dead.
     pub(super) async fn rewrite(&self, view: &View, scan: &Scan) -> Result<Planned> {
         let mut draft = Planned::after(view, Operation::Compact, None);
         scan.files.iter().for_each(|(live, _)| draft.remove_file(live.id));
         draft.change.retire = self.attach_ids(view.table, scan.dead_in_files()).await?;
-        let mut kept: Vec<_> = scan.live().collect();
+        let mut kept: Vec<_> = scan.unmarked().collect();
         kept.sort_unstable();
         if let (Some(&(lowest, _)), Some(&(highest, _))) = (kept.first(), kept.last()) {
             let mut file = self.upload(view.table, &kept).await?;
@@ -150,7 +153,7 @@ impl Client {
         (ids(&now) - ids(&then)).into_iter().for_each(|id| draft.remove_file(id));
         let (revived, files) = (ids(&then) - ids(&now), then.files.iter().map(|(live, _)| live));
         draft.change.revive = files.filter(|live| revived.contains(live.id)).cloned().collect();
-        let (dead_now, dead_then) = (now.dead_in_files(), then.dead_in_files());
+        let (dead_now, dead_then) = (now.dead_in_files(), then.dead_in_files() | &then.superseded);
         draft.change.kill = self.attach_ids(view.table, &dead_then - &dead_now).await?;
         draft.change.retire = self.attach_ids(view.table, &dead_now - &dead_then).await?;
         draft.change.replaces = Some(Filter::ALL);

@@ -1,5 +1,6 @@
 //! The clients. They use only public interfaces, and write down what they are told.
 
+mod by_key;
 mod compactor;
 mod definer;
 mod draft;

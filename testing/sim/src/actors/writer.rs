@@ -91,6 +91,13 @@ impl Client {
             _ => self.some_tables(1),
         };
         let mut drafts = Vec::new();
+        let is_by_key = work == Work::ByKey;
+        if is_by_key || work == Work::Transaction && self.world.plan.is_keyed && dice.chance(0.3) {
+            for table in tables {
+                drafts.push(self.change_by_key(table).await?);
+            }
+            return Ok(drafts);
+        }
         if work == Work::Append || work == Work::Transaction && dice.chance(0.3) {
             for table in tables {
                 drafts.push(self.append(table).await?);
@@ -123,6 +130,7 @@ impl Client {
     async fn draft(&self, work: Work, view: &View) -> Result<Planned> {
         match work {
             Work::Upsert => self.upsert(view, self.some_goods()).await,
+            Work::ByKey => self.change_by_key(view.table).await,
             Work::Delete => self.delete(view, self.some_goods()).await,
             Work::Overwrite => self.overwrite(view, self.some_goods()).await,
             Work::Restore => self.restore(view).await,

@@ -41,11 +41,17 @@ fn check_unseen(write: usize, mine: &Intent, ahead: &[Commit]) -> Finding {
 
 fn conflict(mine: &Intent, theirs: &Intent) -> Option<&'static str> {
     let both = |operation| mine.operation == Some(operation) && theirs.operation == Some(operation);
+    // A change by key may take a row that was appended into the range: that leaves nothing to lose.
+    let is_replaced = match &mine.replaces {
+        Some(keys) if theirs.is_by_key => theirs.inserted.iter().any(|row| keys.contains(&row.key)),
+        _ => replaces(mine, theirs) || replaces(theirs, mine),
+    };
     let clashes = [
         (share(&mine.removed, &theirs.removed), "both took the same row"),
         (share(&mine.keys, &theirs.keys), "both wrote or named the same key"),
+        (mine.is_by_key && takes_key(theirs, &mine.keys), "one of its keys was deleted"),
         (share(&mine.removed_files, &theirs.removed_files), "both removed the same file"),
-        (replaces(mine, theirs) || replaces(theirs, mine), "one replaced what the other changed"),
+        (is_replaced, "one replaced what the other changed"),
         (mine.read.as_ref().is_some_and(|keys| touches(theirs, keys)), "it changed what was read"),
         (both(Operation::Alter), "both altered the table"),
     ];
@@ -54,6 +60,18 @@ fn conflict(mine: &Intent, theirs: &Intent) -> Option<&'static str> {
 
 fn share<T: PartialEq>(these: &[T], those: &[T]) -> bool {
     these.iter().any(|one| those.contains(one))
+}
+
+fn takes_key(intent: &Intent, keys: &[i64]) -> bool {
+    intent.removed.iter().any(|row| keys.contains(&row.key))
+}
+
+/// A write that takes rows or files without claiming keys meets a change by key by their bounds.
+fn goes_by_bounds(taker: &Intent, other: &Intent) -> bool {
+    other.is_by_key
+        && taker.keys.is_empty()
+        && taker.operation != Some(Operation::Compact)
+        && !(taker.removed.is_empty() && taker.removed_files.is_empty())
 }
 
 fn touches(intent: &Intent, keys: &Range<i64>) -> bool {
@@ -77,9 +95,20 @@ pub fn refusals(evidence: &Evidence) -> Finding {
         let mine = mine.ok_or_else(|| format!("write {write} was refused by another's table"))?;
         let theirs = evidence.truth.commit(mine.table, *version).and_then(|c| c.intent.as_ref());
         let unseen = theirs.filter(|_| mine.basis.is_some_and(|basis| basis < *version));
+        let resolves =
+            |it: &Intent| matches!(it.operation, Some(Operation::Resolve | Operation::Restore(_)));
+        let is_resolve = |it: &Intent| it.operation == Some(Operation::Resolve);
         let is_fair = match reason {
+            // Only those that say which rows are dead mind a resolve, or are minded by one.
+            _ if *reason != Reason::Epoch
+                && (is_resolve(mine) || theirs.is_some_and(is_resolve)) =>
+            {
+                resolves(mine) && unseen.is_some_and(resolves)
+            }
             Reason::SameRow => unseen.is_some_and(|it| share(&mine.removed, &it.removed)),
-            Reason::SameKey => unseen.is_some_and(|it| share(&mine.keys, &it.keys)),
+            Reason::SameKey => unseen.is_some_and(|it| {
+                share(&mine.keys, &it.keys) || goes_by_bounds(mine, it) || goes_by_bounds(it, mine)
+            }),
             Reason::SameFile => {
                 unseen.is_some_and(|it| share(&mine.removed_files, &it.removed_files))
             }

@@ -20,6 +20,10 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
         world.count(operation(commit.change.operation));
         world.add("chunks: files added", u64::from(commit.change.add.is_long()));
         world.add("chunks: files revived", u64::from(commit.change.revive.is_long()));
+        if let Some(by_key) = &commit.change.by_key {
+            world.count("by key: saved");
+            world.add("by key: keys in a file", u64::from(by_key.keys.file().is_some()));
+        }
     }
     let segments = truth.tables.values().flat_map(|table| &table.segments).chain(&truth.lake);
     for segment in segments {
@@ -43,6 +47,12 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
     }
     for write in &history.writes {
         world.count(outcome(&write.replies));
+        if write.intents.iter().any(|intent| intent.operation == Some(Operation::Resolve)) {
+            let has_lost =
+                matches!(write.replies[..], [Reply::NotSaved(Some(Error::Conflict { .. }))]);
+            world.add("resolver: lost to another", u64::from(has_lost));
+            world.add("resolver: died as it committed", u64::from(write.replies.is_empty()));
+        }
     }
     for (_, seen) in history.reads.iter().flat_map(|read| &read.tables) {
         world.count(match seen {
@@ -83,6 +93,7 @@ fn operation(operation: Operation) -> &'static str {
         Operation::Overwrite => "commit: overwrite",
         Operation::Restore(_) => "commit: restore",
         Operation::Compact => "commit: compact",
+        Operation::Resolve => "commit: resolve",
     }
 }
 

@@ -3,7 +3,8 @@
 use ledgerline_bucket::Bucket;
 use ledgerline_format::codec::Framed;
 use ledgerline_format::{
-    Action, Hint, Manifest, Post, Record, Run, Segment, Stretch, TableId, WriteSet, codec, layout,
+    Action, Hint, KeyHashes, Manifest, Post, Record, Run, Segment, Stretch, TableId, WriteSet,
+    codec, layout,
 };
 use ledgerline_manifest::CommitColumns;
 use serde::{Deserialize, Serialize};
@@ -17,9 +18,10 @@ pub async fn erased(world: &World, tables: &[TableId]) {
     let homes = Vec::from_iter(homes.chain(["lake".to_owned()]));
     let mut keys = Vec::from_iter(world.store.past().lives.keys().cloned());
     keys.retain(|key| homes.iter().any(|home| key.starts_with(home)));
+    let are_names_timely = world.plan.hazards.wrong_clock.is_none();
     for key in keys {
         if let Ok(Some(object)) = world.store.get(&key, None).await
-            && let Some(what) = remains(&object.bytes)
+            && let Some(what) = remains(&object.bytes, are_names_timely)
         {
             return world.violate(Checker::Erased, format!("{key} still holds {what}"));
         }
@@ -46,11 +48,13 @@ impl<const KIND: u8> Summary<KIND> {
             (manifest.runs.iter().any(Run::has_removals), "a removed file"),
             (stretch.is_some_and(|it| it.appended.is_some()), "the bounds of old appends"),
             (!commits.is_empty(), "old commits"),
+            // A pin in force keeps what was unresolved at its version.
+            (KIND != b'P' && !manifest.unresolved.is_empty(), "resolved keys"),
         ])
     }
 }
 
-fn remains(bytes: &[u8]) -> Option<&'static str> {
+fn remains(bytes: &[u8], are_names_timely: bool) -> Option<&'static str> {
     let is_change =
         |record: &Record| matches!(record, Record::Accepted { action: Action::Change(_), .. });
     let whole = first([
@@ -60,11 +64,13 @@ fn remains(bytes: &[u8]) -> Option<&'static str> {
         ),
         (codec::decode(bytes).is_ok_and(|it: Post| !it.requests.is_empty()), "a request"),
         (codec::decode::<WriteSet>(bytes).is_ok(), "a write set"),
+        // Like a data file, a set that was never committed stays until the date in its name.
+        (are_names_timely && codec::decode::<KeyHashes>(bytes).is_ok(), "a list of keys"),
     ]);
     let roots = || Summary::<b'R'>::remains(bytes).or_else(|| Summary::<b'P'>::remains(bytes));
     whole.or_else(roots).or_else(|| Summary::<b'J'>::remains(bytes.get(Hint::BYTES..)?))
 }
 
-fn first(findings: [(bool, &'static str); 3]) -> Option<&'static str> {
+fn first(findings: [(bool, &'static str); 4]) -> Option<&'static str> {
     findings.into_iter().find_map(|(is_so, what)| is_so.then_some(what))
 }

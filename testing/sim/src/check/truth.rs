@@ -197,9 +197,13 @@ impl Table {
 
         let write = write_of(id, change, history);
         let intents = write.map(|write| &history.writes[write].intents);
-        let intent = intents.and_then(|all| all.iter().find(|intent| intent.table == id)).cloned();
+        let mut intent =
+            intents.and_then(|all| all.iter().find(|intent| intent.table == id)).cloned();
         let mut rows = last.map(|last| last.rows.clone()).unwrap_or_default();
-        if let Some(intent) = &intent {
+        if let Some(intent) = &mut intent {
+            if intent.is_by_key {
+                intent.removed.extend(rows.iter().filter(|row| intent.keys.contains(&row.key)));
+            }
             rows.retain(|row| !intent.removed.contains(row));
             rows.extend(&intent.inserted);
             rows.sort_unstable();

@@ -26,7 +26,7 @@ pub use self::store::{Past, Store};
 use crate::check::{Checker, Violation};
 use crate::dice::Dice;
 use crate::history::History;
-use crate::plan::{FIRST_WIDE_SEED, Plan, seconds};
+use crate::plan::{Plan, seconds};
 
 /// When every run begins, by the store's clock.
 const DAWN: Time = Time(1_800_000_000_000_000);
@@ -65,7 +65,7 @@ impl World {
     /// A world in which nothing goes wrong yet.
     pub fn new(seed: u64, is_traced: bool) -> Arc<Self> {
         let (dice, began) = (Dice::new(seed), Instant::now());
-        let plan = Plan::new(&dice, seed >= FIRST_WIDE_SEED);
+        let plan = Plan::new(&dice, seed);
         let env = Env::seeded(dice.bits(), move || DAWN + began.elapsed());
         let store = Arc::new(Store::new(env.clone(), plan.hazards.rounds_times));
         let faults = Faults { profile: plan.hazards.bucket.profile, ..Faults::default() };

@@ -61,7 +61,8 @@ impl Run {
                 let column = self.now(index).column(&mut self.random);
                 let sort_by = Vec::from_iter(self.random.random_ratio(1, 3).then_some(column.name));
                 let options = CompactOptions { sort_by, ..CompactOptions::default() };
-                for _ in 0..table.compact(options).await.unwrap().commits {
+                let resolved = table.resolve().await.unwrap().into_iter().count() as u64;
+                for _ in 0..resolved + table.compact(options).await.unwrap().commits {
                     self.versions[index].push(self.now(index));
                     self.times[index].push(began);
                 }

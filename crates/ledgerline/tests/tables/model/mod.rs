@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline::arrow::datatypes::{DataType, Field, Schema};
-use ledgerline::{Commit, Error, Isolation, Lake, TableOptions, Target, Time, Transaction};
+use ledgerline::{Commit, Error, Isolation, Lake, Reason, TableOptions, Target, Time, Transaction};
 use ledgerline_format::{Basis, Change};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -33,6 +33,8 @@ macro_rules! send {
         match $write {
             Write::Append(rows) => $table.append($plain.batch(rows)).await,
             Write::Upsert(rows) => $table.upsert($plain.batch(rows)).await,
+            Write::DeleteKeys(rows) => $table.delete_keys($plain.batch(rows)).await,
+            Write::Apply(changes) => $table.apply($plain.changes(changes), Some("is_gone")).await,
             Write::Delete(condition) => $table.delete(condition.sql()).await,
             Write::Update(Column { name, .. }, condition) => {
                 $table.update(set(name, &format!("{name} + 1")), only(&condition.sql())).await
@@ -52,6 +54,7 @@ struct Part {
     after: Plain,
     writes: Vec<Write>,
     version: usize,
+    has_read: bool,
 }
 
 enum Pending {
@@ -143,7 +146,9 @@ impl Run {
                 let before = plain.clone();
                 plain.apply(&write, &mut self.random);
                 let counts = [plain.without(&before).count(), before.without(&plain).count()];
-                assert_eq!([commit.rows_added, commit.rows_removed], counts.map(|n| n as u64));
+                let [added, removed] = counts.map(|n| n as u64);
+                let removed = (!write.is_by_key()).then_some(removed);
+                assert_eq!((commit.rows_added, commit.rows_removed), (added, removed));
                 self.saved(index, commit, plain);
             }
             36..54 => Box::pin(self.begin(process)).await,
@@ -170,13 +175,16 @@ impl Run {
             let table = transaction.table(NAMES[index]).await.unwrap();
             table.table().definition().await.unwrap();
             let (before, version) = (self.now(index), self.versions[index].len());
-            let part = Part { after: before.clone(), before, writes: Vec::new(), version };
+            let (after, writes) = (before.clone(), Vec::new());
+            let part = Part { after, before, writes, version, has_read: false };
             let part = parts.entry(index).or_insert(part);
             let write = part.after.random_write(&mut self.random);
             send!(table, part.after, &write).unwrap();
             part.after.apply(&write, &mut self.random);
+            part.has_read |= !write.is_by_key() && !matches!(write, Write::Append(_));
             part.writes.push(write);
             if self.random.random_ratio(1, 4) {
+                part.has_read = true;
                 check::view(&table.view().await.unwrap(), &part.after, &mut self.random).await;
             }
         }
@@ -210,9 +218,10 @@ impl Run {
                     }
                 }
                 Err(Error::Expired(_)) if is_late => self.note("a transaction was too late"),
-                Err(Error::Conflict { table, version, .. }) => {
+                Err(Error::Conflict { table, version, reason }) => {
                     let index = NAMES.iter().position(|name| *name == table).unwrap();
                     assert!(version as usize >= parts[&index].version, "it saw that version");
+                    assert!(parts[&index].has_read || reason == Reason::Definition, "{reason}");
                     self.note("a transaction was refused");
                 }
                 Err(error) => panic!("{error}"),
@@ -223,6 +232,10 @@ impl Run {
     /// What a saved transaction makes of the table as it is now. Checks that it was safe to save.
     fn merge(&mut self, index: usize, part: &Part, isolation: Isolation) -> Plain {
         let mut now = self.now(index);
+        if !part.has_read {
+            part.writes.iter().for_each(|write| now.apply(write, &mut self.random));
+            return now;
+        }
         let gone: Vec<_> = part.before.without(&part.after).collect();
         assert!(gone.iter().all(|row| now.rows.contains(row)), "a row was taken away twice");
         if !gone.is_empty() && part.version < self.versions[index].len() {

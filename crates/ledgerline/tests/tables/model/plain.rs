@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline::arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
+use ledgerline::arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
 use ledgerline::arrow::compute::cast;
 use ledgerline::arrow::datatypes::{DataType, Int64Type};
 use rand::Rng;
@@ -64,10 +64,32 @@ impl Condition {
 pub enum Write {
     Append(Vec<Row>),
     Upsert(Vec<Row>),
+    DeleteKeys(Vec<Row>),
+    /// Each row with whether it deletes its key. Keys repeat.
+    Apply(Vec<(Row, bool)>),
     Delete(Condition),
     /// Adds one to a column.
     Update(Column, Condition),
     Overwrite(Vec<Row>, Option<Condition>),
+}
+
+impl Write {
+    /// One of the three changes by key, as the first row's identity has it.
+    fn by_key(rows: Vec<Row>) -> Self {
+        match rows.first().map_or(0, |row| row.identity % 4) {
+            0 | 1 => Self::Upsert(rows),
+            2 => Self::DeleteKeys(rows),
+            _ => Self::Apply(Vec::from_iter(rows.into_iter().map(|mut row| {
+                let is_deleted = row.identity % 3 == 0;
+                row.values[0] = row.get(0).map(|id| id / 4 * 4);
+                (row, is_deleted)
+            }))),
+        }
+    }
+
+    pub fn is_by_key(&self) -> bool {
+        matches!(self, Self::Upsert(_) | Self::DeleteKeys(_) | Self::Apply(_))
+    }
 }
 
 impl Plain {
@@ -111,7 +133,7 @@ impl Plain {
         let (mut rows, condition) = (self.new_rows(random), self.condition(random));
         match random.random_range(0..20) {
             0..6 => Write::Append(rows),
-            6..11 => Write::Upsert(rows),
+            6..11 => Write::by_key(rows),
             11..14 => Write::Delete(condition),
             14..17 => Write::Update(self.column(random), condition),
             17..19 => {
@@ -125,7 +147,13 @@ impl Plain {
     pub fn apply(&mut self, write: &Write, random: &mut StdRng) {
         match write {
             Write::Append(_) => {}
-            Write::Upsert(new) => {
+            Write::Apply(changes) => {
+                for (new, is_deleted) in changes {
+                    self.rows.retain(|row| row.get(0) != new.get(0));
+                    self.rows.extend((!is_deleted).then(|| new.clone()));
+                }
+            }
+            Write::Upsert(new) | Write::DeleteKeys(new) => {
                 self.rows.retain(|row| new.iter().all(|n| n.get(0) != row.get(0)))
             }
             Write::Delete(condition) | Write::Overwrite(_, Some(condition)) => {
@@ -155,6 +183,15 @@ impl Plain {
     /// The rows that are here and not in `other`.
     pub fn without<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Row> {
         self.rows.iter().filter(|row| !other.rows.contains(row))
+    }
+
+    /// Those rows, with the column `is_gone`.
+    pub fn changes(&self, changes: &[(Row, bool)]) -> RecordBatch {
+        let (rows, marks): (Vec<_>, Vec<_>) = changes.iter().cloned().unzip();
+        let names = self.columns.iter().map(|column| column.name.as_str()).chain(["is_gone"]);
+        let (_, mut columns, _) = self.batch(&rows).into_parts();
+        columns.push(Arc::new(BooleanArray::from(marks)));
+        RecordBatch::try_from_iter(names.zip(columns)).unwrap()
     }
 
     pub fn batch(&self, rows: &[Row]) -> RecordBatch {

@@ -1,0 +1,111 @@
+//! Changes by key: upserts and deletes that name their old rows by key, and have not looked for them.
+//!
+//! Such a change *supersedes* the rows of its keys whose ids are below the table's next row id at
+//! its commit. Readers leave those rows out until a later commit *resolves* it, by marking them dead.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Attached, Bounds, KeySet, Piece, RowId, Version};
+
+/// The 128-bit hashes of some keys. Stored ascending and little-endian. Cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub struct KeyHashes {
+    hashes: Arc<[u128]>,
+    claims: OnceLock<Arc<KeySet>>,
+}
+
+impl KeyHashes {
+    /// The hashes, ascending.
+    pub fn as_slice(&self) -> &[u128] {
+        &self.hashes
+    }
+
+    /// The same keys, as conflict checks compare them.
+    pub fn claims(&self) -> &KeySet {
+        let claims = || Arc::new(self.hashes.iter().copied().map(KeySet::claim).collect());
+        self.claims.get_or_init(claims)
+    }
+}
+
+impl FromIterator<u128> for KeyHashes {
+    fn from_iter<I: IntoIterator<Item = u128>>(hashes: I) -> Self {
+        let mut hashes = Vec::from_iter(hashes);
+        hashes.sort_unstable();
+        hashes.dedup();
+        Self { hashes: hashes.into(), claims: OnceLock::new() }
+    }
+}
+
+impl Serialize for KeyHashes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let bytes: Vec<u8> = self.hashes.iter().flat_map(|hash| hash.to_le_bytes()).collect();
+        serializer.serialize_bytes(&bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for KeyHashes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = Bytes::deserialize(deserializer)?;
+        let (hashes, rest) = bytes.as_chunks();
+        let hashes: Arc<[u128]> = hashes.iter().copied().map(u128::from_le_bytes).collect();
+        if !rest.is_empty() || !hashes.is_sorted() {
+            return Err(D::Error::custom("key hashes must be whole and ascending"));
+        }
+        Ok(Self { hashes, claims: OnceLock::new() })
+    }
+}
+
+/// The part of a [`crate::Change`] that makes it a change by key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ByKey {
+    /// The keys whose older rows it supersedes.
+    pub keys: Attached<KeyHashes>,
+    /// How many they are.
+    pub count: u64,
+    /// The revision of the definition by whose column names they were given.
+    pub revision: u32,
+}
+
+impl ByKey {
+    /// For keys that have yet to be moved to a file, if they are many.
+    pub fn new(keys: KeyHashes, revision: u32) -> Self {
+        Self { count: keys.as_slice().len() as u64, keys: Attached::Inline(keys), revision }
+    }
+}
+
+/// A committed change by key that is not resolved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unresolved {
+    /// Its commit.
+    pub version: Version,
+    /// It supersedes the rows with ids below this.
+    pub below: RowId,
+    /// The keys of those rows.
+    pub keys: KeyHashes,
+    /// What their key columns hold.
+    pub bounds: Bounds,
+}
+
+/// A piece of a manifest that lists [`Unresolved`] changes, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnresolvedPiece {
+    /// Where they are listed.
+    pub piece: Piece,
+    /// The version of the first.
+    pub first: Version,
+    /// The version of the last.
+    pub last: Version,
+    /// The sum of their [`backlog_weight`]s.
+    pub weight: u64,
+}
+
+/// What a change of so many keys adds to the work of readers, counted in keys.
+pub fn backlog_weight(keys: u64) -> u64 {
+    /// Each change has its own bounds, and is decoded apart.
+    const PER_CHANGE: u64 = 32;
+    keys.saturating_add(PER_CHANGE)
+}

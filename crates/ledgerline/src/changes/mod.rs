@@ -1,0 +1,313 @@
+//! The rows that each commit inserted, deleted and updated.
+//!
+//! Nothing extra is written for this: row ids and keys tell it all after the fact.
+
+mod by_key;
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array, new_null_array,
+};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_data::{Batches, Keys, Reader, Shape, evolve, key_hashes};
+use ledgerline_format::codec::Framed;
+use ledgerline_format::{Attached, ByKey, Change, Commit, Filter, IdSet, Mark};
+use ledgerline_manifest::fetch;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Error, LiveFile, Operation, Plan, Result, Table, TableView, Target, Version, invalid};
+
+const COMMITS_AT_ONCE: usize = 8;
+/// The old rows of so many keys are held in memory, to be found in one pass over the table.
+const KEYS_AT_ONCE: u64 = 32 << 10;
+
+/// The changes in a range of versions, in the columns of the last of them.
+///
+/// Three more columns follow: `_change_type`, `_commit_version` and `_commit_timestamp`. The type
+/// is `insert`, `delete`, `update_preimage` or `update_postimage`. Commits come in order, and each
+/// gives its old rows before its new ones. An old row shows null in any column that the table lacked
+/// just before its commit, even if a restore has since brought that column back.
+#[derive(Clone, Debug)]
+pub struct Changes {
+    after: Version,
+    through: TableView,
+    schema: SchemaRef,
+}
+
+impl Table {
+    /// The changes after one version, up to and including another or else the latest.
+    pub async fn changes(&self, after: Version, through: Option<Version>) -> Result<Changes> {
+        let last = self.view(through.map_or(Target::Latest, Target::Version));
+        // The first version is opened only to learn that it is retained.
+        let (_, through) = futures::try_join!(self.view(Target::Version(after)), last)?;
+        if after > through.version() {
+            return Err(invalid(format!("version {after} is later than {}", through.version())));
+        }
+        self.check_columns(after, &through).await?;
+        let time = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
+        let added = [
+            ("_change_type", DataType::Utf8),
+            ("_commit_version", DataType::UInt64),
+            ("_commit_timestamp", time),
+        ];
+        if let Some((name, _)) = added.iter().find(|(name, _)| through.shape().column(name).is_ok())
+        {
+            return Err(invalid(format!(
+                "changes have a column {name:?} of their own: rename the table's"
+            )));
+        }
+        let added = added.map(|(name, kind)| Arc::new(Field::new(name, kind, false)));
+        let fields: Vec<_> = through.schema().fields().iter().cloned().chain(added).collect();
+        Ok(Changes { after, through, schema: Arc::new(Schema::new(fields)) })
+    }
+
+    /// Only a restore can narrow a column, or bring back one that later rows cannot fill.
+    async fn check_columns(&self, after: Version, through: &TableView) -> Result<()> {
+        let logs = self.lake.logs();
+        let restores = logs.settled(&logs.log(self.id)).await?.state.table.restores.clone();
+        for &version in restores.iter().filter(|v| (after + 1..=through.version()).contains(v)) {
+            let before = self.view(Target::Version(version - 1)).await?;
+            if !evolve::can_read(&through.definition().fields, &before.definition().fields) {
+                return Err(invalid(format!(
+                    "version {version} restored columns that cannot hold the rows before it: \
+                     read that version whole, and the changes after it"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Which rows of a commit are the two sides of an update.
+#[derive(Clone)]
+enum Updated {
+    None,
+    All,
+    Keys(Arc<HashSet<u128>>),
+}
+
+/// Some of the rows in some files.
+#[derive(Clone, Default)]
+struct Selection {
+    files: Vec<LiveFile>,
+    /// None for all of them.
+    ids: Option<Arc<IdSet>>,
+}
+
+impl Changes {
+    /// The last version that it covers.
+    pub fn through(&self) -> Version {
+        self.through.version()
+    }
+
+    /// The schema of its batches.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// Its rows.
+    pub fn stream(&self) -> Batches {
+        let this = self.clone();
+        let batches = async move {
+            let table = this.through.table();
+            let (log, head) = (table.lake.logs().log(table.id), table.head().await?);
+            let runs = log.commits(&head, this.after + 1..=this.through()).map_ok(|mut commits| {
+                commits.retain(|commit| !commit.change.operation.keeps_rows());
+                stream::iter(runs(commits)).map(Ok)
+            });
+            // Runs that are read ahead are not polled meanwhile, so they must hold no shared permit.
+            let streams = runs.try_flatten().map_ok(move |run| {
+                let task = AbortOnDropHandle::new(tokio::spawn(this.clone().of_run(run)));
+                async { task.await.map_err(|error| Error::Unavailable(error.to_string()))? }
+            });
+            Result::<_>::Ok(streams.try_buffered(COMMITS_AT_ONCE).try_flatten())
+        };
+        stream::once(batches).try_flatten().boxed()
+    }
+
+    /// All its rows at once.
+    pub async fn collect(&self) -> Result<Vec<RecordBatch>> {
+        self.stream().try_collect().await
+    }
+
+    /// The changes of one of the [`runs`].
+    async fn of_run(self, run: Vec<Commit>) -> Result<Batches> {
+        if let [commit] = run.as_slice()
+            && !commit.change.is_blind()
+        {
+            return self.of_commit(commit).await;
+        }
+        if run.iter().any(|commit| commit.change.by_key.is_some()) {
+            return self.of_changes_by_key(run).await;
+        }
+        let (mut plan, mut marks) = (Plan::default(), BTreeMap::new());
+        for commit in &run {
+            marks.extend(commit.added().map(|live| (live.id, commit.mark)));
+            plan.files.extend(commit.added());
+        }
+        let batches = self.through.read_by_file(self.reader(&self.through.shape().names())?, plan);
+        let label = move |(file, batch)| self.label(batch, marks[&file], &Updated::None, false);
+        Ok(batches.map(move |batch| label(batch?)).boxed())
+    }
+
+    async fn of_commit(self, commit: &Commit) -> Result<Batches> {
+        let (mark, change) = (commit.mark, &commit.change);
+        let before = self.through.table().view(Target::Version(mark.version - 1)).await?;
+        let (gone, back) = match &change.by_key {
+            Some(by_key) => (superseded(&before, change, by_key).await?, Selection::default()),
+            None => difference(&before, change).await?,
+        };
+        let new = Selection { files: commit.added().collect(), ids: None };
+        let updated = match change.operation {
+            Operation::Update => Updated::All,
+            Operation::Upsert | Operation::Merge if !before.definition().key.is_empty() => {
+                let (old, new) =
+                    futures::try_join!(self.keys(gone.clone()), self.keys(new.clone()))?;
+                Updated::Keys(Arc::new(&old & &new))
+            }
+            _ => Updated::None,
+        };
+        let (mut parts, columns) = (Vec::new(), self.through.shape().names());
+        for (rows, is_old) in [(gone, true), (back, false), (new, false)] {
+            let (this, updated) = (self.clone(), updated.clone());
+            let batches = self.read(&before, &columns, rows)?;
+            let before = before.shape().clone();
+            parts.push(batches.map(move |batch| {
+                let batch = if is_old { this.as_it_was(batch?, &before)? } else { batch? };
+                this.label(batch, mark, &updated, is_old)
+            }));
+        }
+        Ok(stream::iter(parts).flatten().boxed())
+    }
+
+    /// A file keeps the values of a dropped column, but only until it is compacted.
+    fn as_it_was(&self, batch: RecordBatch, before: &Shape) -> Result<RecordBatch> {
+        let (schema, mut columns, rows) = batch.into_parts();
+        for (column, field) in columns.iter_mut().zip(&self.through.definition().fields) {
+            if before.column_by_id(field.id).is_none() {
+                *column = new_null_array(column.data_type(), rows);
+            }
+        }
+        RecordBatch::try_new(schema, columns).map_err(invalid)
+    }
+
+    fn reader(&self, columns: &[String]) -> Result<Reader> {
+        Reader::new(self.through.shape(), columns, None)
+    }
+
+    /// Reading through `view` lets a missing file be put down to that version's expiry.
+    fn read(&self, view: &TableView, columns: &[String], rows: Selection) -> Result<Batches> {
+        let reader = rows.ids.into_iter().fold(self.reader(columns)?, Reader::only);
+        Ok(view.read(reader, Plan { files: rows.files, ..Plan::default() }))
+    }
+
+    async fn keys(&self, rows: Selection) -> Result<HashSet<u128>> {
+        let shape = self.through.shape();
+        let columns = shape.key_names();
+        let (mut batches, mut keys) = (self.read(&self.through, &columns, rows)?, HashSet::new());
+        while let Some(batch) = batches.try_next().await? {
+            keys.extend(key_hashes(shape, &batch)?);
+        }
+        Ok(keys)
+    }
+
+    fn label(
+        &self,
+        batch: RecordBatch,
+        mark: Mark,
+        updated: &Updated,
+        is_old: bool,
+    ) -> Result<RecordBatch> {
+        let rows = batch.num_rows();
+        let is_update = match updated {
+            Updated::None | Updated::All => vec![matches!(updated, Updated::All); rows],
+            Updated::Keys(keys) => {
+                key_hashes(self.through.shape(), &batch)?.iter().map(|k| keys.contains(k)).collect()
+            }
+        };
+        let kinds = is_update.into_iter().map(|is_update| match (is_update, is_old) {
+            (false, false) => "insert",
+            (false, true) => "delete",
+            (true, true) => "update_preimage",
+            (true, false) => "update_postimage",
+        });
+        let added: [ArrayRef; 3] = [
+            Arc::new(StringArray::from_iter_values(kinds)),
+            Arc::new(UInt64Array::from_value(mark.version, rows)),
+            Arc::new(TimestampMicrosecondArray::from_value(mark.time.0, rows).with_timezone("UTC")),
+        ];
+        RecordBatch::try_new(self.schema.clone(), [batch.columns(), &added].concat())
+            .map_err(invalid)
+    }
+}
+
+/// Groups commits to be read together: those that read nothing, as far as their keys are few.
+fn runs(commits: Vec<Commit>) -> Vec<Vec<Commit>> {
+    let is_alone = |it: &Commit| it.change.needs_basis() || it.change.definition.is_some();
+    let (mut runs, mut keys) = (Vec::<Vec<Commit>>::new(), 0_u64);
+    for commit in commits {
+        let own = commit.change.by_key.as_ref().map_or(0, |by_key| by_key.count);
+        keys = keys.saturating_add(own);
+        match runs.last_mut() {
+            Some(run) if keys <= KEYS_AT_ONCE && !is_alone(&run[0]) && !is_alone(&commit) => {
+                run.push(commit);
+            }
+            _ => {
+                runs.push(vec![commit]);
+                keys = own;
+            }
+        }
+    }
+    runs
+}
+
+/// The older rows that a change takes away, and those that it brings back.
+async fn difference(before: &TableView, change: &Change) -> Result<(Selection, Selection)> {
+    let (kill, retire) =
+        futures::try_join!(ids(before, &change.kill), ids(before, &change.retire))?;
+    let touches = |set: &IdSet, live: &LiveFile| set.range_cardinality(live.row_range()) > 0;
+    let mut files = before.files(&Filter::within(&change.taken)).await?;
+    files.retain(|f| change.remove.contains(f.id) || touches(&kill, f) || touches(&retire, f));
+    let (removed, staying): (Vec<_>, Vec<_>) =
+        files.iter().cloned().partition(|live| change.remove.contains(live.id));
+
+    let (plan, removed, staying_ids, revived) = futures::try_join!(
+        before.plan_for(files.clone()),
+        before.row_ids(&removed),
+        before.row_ids(&staying),
+        before.row_ids(&change.revive),
+    )?;
+    let live_before = (removed | &staying_ids) - &*plan.dead;
+    let live_after = (revived | staying_ids) - ((&*plan.dead - retire) | kill);
+    let select = |mut files: Vec<LiveFile>, ids: IdSet| {
+        files.retain(|live| touches(&ids, live));
+        Selection { files, ids: Some(Arc::new(ids)) }
+    };
+    let after = [staying.as_slice(), &change.revive].concat();
+    Ok((select(files, &live_before - &live_after), select(after, live_after - live_before)))
+}
+
+/// The rows that a change by key takes away.
+async fn superseded(before: &TableView, change: &Change, by_key: &ByKey) -> Result<Selection> {
+    let hashes = attached(before, &by_key.keys).await?.as_slice().to_vec();
+    let keys = Arc::new(Keys::new(hashes, Filter::within(&change.taken)));
+    let (mut files, ids) =
+        futures::try_join!(before.files(keys.filter()), before.rows_with(&keys))?;
+    files.retain(|live| ids.range_cardinality(live.row_range()) > 0);
+    Ok(Selection { files, ids: Some(Arc::new(ids)) })
+}
+
+async fn ids(view: &TableView, set: &Option<Attached<IdSet>>) -> Result<IdSet> {
+    let Some(set) = set else { return Ok(IdSet::new()) };
+    attached(view, set).await.cloned()
+}
+
+async fn attached<'a, T: Framed>(view: &TableView, set: &'a Attached<T>) -> Result<&'a T> {
+    match fetch(view.table().lake.logs().objects(), view.table().id, set).await {
+        Ok(set) => Ok(set),
+        Err(error) => Err(view.log_view().explain(error).await),
+    }
+}

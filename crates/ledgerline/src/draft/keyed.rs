@@ -1,0 +1,175 @@
+//! Upserts and deletes by key.
+//!
+//! While a draft has not read its table, they only note their keys, and it commits as a change by
+//! key. Once it reads, they find their old rows and kill them by id, as other writes do.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
+use futures::TryStreamExt;
+use ledgerline_data::{Batches, KeyCollector, Keys, key_hashes, slices};
+use ledgerline_format::{DataFile, IdSet};
+
+use super::Draft;
+use crate::{Operation, Plan, Result, Rows, Version, invalid};
+
+/// `apply` picks each key's last row among this much of its input at a time.
+const CHUNK_BYTES: usize = 64 << 20;
+
+/// What the rows of a change by key mean.
+#[derive(Clone, Copy, Debug)]
+pub enum Keyed<'a> {
+    Upsert,
+    Delete,
+    /// Either, as this column says.
+    Apply {
+        deleted: Option<&'a str>,
+    },
+}
+
+/// The keys of one write, and the files of its new rows.
+struct Written {
+    keys: Arc<Keys>,
+    files: Vec<DataFile>,
+    /// The revision by whose column names the keys were given.
+    revision: u32,
+}
+
+impl Draft {
+    pub async fn change_by_key(
+        &mut self,
+        how: Keyed<'_>,
+        rows: Rows,
+        since: Option<Version>,
+    ) -> Result<()> {
+        if let Some(version) = since {
+            self.check_exists(version).await?;
+        }
+        match how {
+            Keyed::Upsert => self.replace(self.upserts(rows).await?, Operation::Upsert).await?,
+            Keyed::Delete => self.replace(self.deletes(rows).await?, Operation::Delete).await?,
+            Keyed::Apply { deleted } => *self = self.clone().apply(rows, deleted).await?,
+        }
+        self.since = self.since.into_iter().chain(since).min();
+        Ok(())
+    }
+
+    /// Nothing has changed since a version that is yet to come, so it would check nothing.
+    async fn check_exists(&self, version: Version) -> Result<()> {
+        let seen = self.table.lake.logs().log(self.table.id).recent(Duration::MAX).await?;
+        if version <= seen.state.table.mark.version || version <= self.table.version().await? {
+            return Ok(());
+        }
+        Err(invalid(format!("{:?} has no version {version} yet", self.table.name())))
+    }
+
+    /// The rows go straight to their files, and only their keys' hashes stay in memory.
+    async fn upserts(&self, rows: Rows) -> Result<Written> {
+        let stager = self.stager().await?;
+        let mut collector = KeyCollector::new(&stager.shape)?;
+        let staged = stager.stage(rows, |shape, batch| collector.add(shape, batch)).await?;
+        let revision = collector.revision();
+        Ok(Written { keys: Arc::new(collector.finish()?), files: staged.files, revision })
+    }
+
+    async fn deletes(&self, Rows(mut batches): Rows) -> Result<Written> {
+        let mut stager = self.stager().await?;
+        let mut collector = KeyCollector::new(&stager.shape)?;
+        while let Some(batch) = batches.try_next().await? {
+            for slice in slices(&batch) {
+                let keys = stager.keys_of(&slice).await?;
+                collector.add(&stager.shape, &keys)?;
+            }
+        }
+        let revision = collector.revision();
+        Ok(Written { keys: Arc::new(collector.distinct()), files: Vec::new(), revision })
+    }
+
+    /// Takes the draft by value, so that one which fails after some chunks is dropped.
+    async fn apply(mut self, Rows(mut batches): Rows, deleted: Option<&str>) -> Result<Self> {
+        loop {
+            let (chunk, is_last) = next_chunk(&mut batches).await?;
+            self.replace(self.last_rows(&chunk, deleted).await?, Operation::Merge).await?;
+            if is_last {
+                return Ok(self);
+            }
+        }
+    }
+
+    /// Writes each key's last row, unless that row deletes it.
+    async fn last_rows(&self, chunk: &[RecordBatch], deleted: Option<&str>) -> Result<Written> {
+        let mut stager = self.stager().await?;
+        let mut collector = KeyCollector::new(&stager.shape)?;
+        let (mut seen, mut kept) = (HashSet::new(), Vec::new());
+        for batch in chunk.iter().rev() {
+            let (batch, is_deleted) = split_deleted(batch, deleted)?;
+            let keys = stager.keys_of(&batch).await?;
+            collector.add(&stager.shape, &keys)?;
+            let rows = key_hashes(&stager.shape, &keys)?.into_iter().zip(is_deleted).rev();
+            let mut is_kept = Vec::from_iter(rows.map(|(key, gone)| seen.insert(key) && !gone));
+            is_kept.reverse();
+            kept.push(filter_record_batch(&batch, &BooleanArray::from(is_kept)).map_err(invalid)?);
+        }
+        kept.retain(|batch| batch.num_rows() > 0);
+        kept.reverse();
+        let files = stager.stage(kept.into(), |_, _| Ok(())).await?.files;
+        let revision = collector.revision();
+        Ok(Written { keys: Arc::new(collector.distinct()), files, revision })
+    }
+
+    /// Takes away the rows that have these keys so far, and adds the new ones.
+    async fn replace(&mut self, written: Written, operation: Operation) -> Result<()> {
+        let Written { keys, files, revision } = written;
+        if self.base.is_some() {
+            let view = self.view().await?;
+            let removals = super::rows::with_keys(&view, &keys, |_| true).await?;
+            self.kill(removals);
+        } else {
+            let own = self.own_rows_with(&keys).await?;
+            Arc::make_mut(&mut self.overlay).killed |= own;
+            self.unread.push((keys, revision));
+        }
+        self.record(operation, files);
+        Ok(())
+    }
+
+    /// A change by key supersedes no row of its own commit, so the draft must drop those itself.
+    async fn own_rows_with(&self, keys: &Arc<Keys>) -> Result<IdSet> {
+        let mut files = self.overlay.added.clone();
+        files.retain(|live| keys.filter().may_match(&live.file.bounds));
+        if files.is_empty() {
+            return Ok(IdSet::new());
+        }
+        let plan = Plan { files, ..Plan::default() };
+        let found = self.peek().await?.scan_keys(keys, plan).await?;
+        Ok(found.into_iter().map(|(_, id)| id).collect())
+    }
+}
+
+/// The next batches, and whether they are the last.
+async fn next_chunk(batches: &mut Batches) -> Result<(Vec<RecordBatch>, bool)> {
+    let (mut chunk, mut bytes) = (Vec::new(), 0);
+    while bytes < CHUNK_BYTES {
+        let Some(batch) = batches.try_next().await? else { return Ok((chunk, true)) };
+        bytes += batch.get_array_memory_size();
+        chunk.extend(slices(&batch));
+    }
+    Ok((chunk, false))
+}
+
+/// A batch without the column that marks deletes, and which rows it marks.
+fn split_deleted(batch: &RecordBatch, column: Option<&str>) -> Result<(RecordBatch, Vec<bool>)> {
+    let mut batch = batch.clone();
+    let Some(name) = column else {
+        let rows = batch.num_rows();
+        return Ok((batch, vec![false; rows]));
+    };
+    let missing = |_| invalid(format!("the column {name:?}, which marks deletes, is missing"));
+    let marks = batch.remove_column(batch.schema_ref().index_of(name).map_err(missing)?);
+    let marks = marks.as_boolean_opt().and_then(|marks| marks.iter().collect());
+    let unclear = || invalid(format!("the column {name:?} must be true or false in every row"));
+    Ok((batch, marks.ok_or_else(unclear)?))
+}

@@ -1,0 +1,95 @@
+//! The changes by key that are not resolved yet.
+//!
+//! A checkpoint moves those of its commits into a piece, which takes in the pieces that are not
+//! much heavier. Changes are resolved oldest first, so pieces leave from the front.
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream, try_join};
+use ledgerline_format::codec::Framed;
+use ledgerline_format::{
+    Bounds, ByKey, Commit, Manifest, Result, Unresolved, UnresolvedPiece, Version, backlog_weight,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::pieces::{PieceBuilder, Pieces};
+use crate::plan::absorbs;
+use crate::sets::fetch;
+use crate::tail::FETCHES;
+
+/// The only frame of a piece.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Listed(Vec<Unresolved>);
+
+impl Framed for Listed {
+    const KIND: u8 = b'Z';
+}
+
+/// Where the unresolved changes of a version are.
+pub struct Backlog<'a> {
+    /// No change up to this version is among them.
+    resolved: Version,
+    pieces: &'a [UnresolvedPiece],
+    commits: Vec<(&'a Commit, &'a ByKey)>,
+}
+
+impl<'a> Backlog<'a> {
+    pub fn new(base: &'a Manifest, tail: &'a [Commit]) -> Self {
+        let resolved = tail.iter().rev().find_map(Commit::resolves).unwrap_or_default();
+        let first = base.unresolved.partition_point(|listed| listed.last <= resolved);
+        let later = tail.iter().filter(|commit| commit.mark.version > resolved);
+        let commits = later.filter_map(|commit| Some((commit, commit.change.by_key.as_ref()?)));
+        Self { resolved, pieces: &base.unresolved[first..], commits: commits.collect() }
+    }
+
+    /// Zero only if there are none. It counts all of a piece that is partly resolved.
+    pub fn weight(&self) -> u64 {
+        let recent = self.commits.iter().map(|(_, by_key)| backlog_weight(by_key.count));
+        self.pieces.iter().map(|listed| listed.weight).chain(recent).fold(0, u64::saturating_add)
+    }
+}
+
+impl Pieces<'_> {
+    /// The changes themselves, oldest first.
+    pub async fn unresolved(self, backlog: &Backlog<'_>) -> Result<Vec<Unresolved>> {
+        let listed = try_join_all(backlog.pieces.iter().map(|listed| self.listed(listed)));
+        let recent = backlog.commits.iter().map(|(commit, by_key)| self.recent(commit, by_key));
+        let recent = stream::iter(Vec::from_iter(recent)).buffered(FETCHES).try_collect::<Vec<_>>();
+        let (listed, recent) = try_join!(listed, recent)?;
+        let listed = listed.into_iter().flatten().filter(|it| it.version > backlog.resolved);
+        Ok(listed.chain(recent).collect())
+    }
+
+    async fn listed(self, listed: &UnresolvedPiece) -> Result<Vec<Unresolved>> {
+        let (piece, whole) = (&listed.piece, 0..listed.piece.bytes);
+        let frames = self.read(piece, &[whole], &|Listed(changes)| Ok(changes)).await?;
+        Ok(frames.into_iter().flatten().collect())
+    }
+
+    async fn recent(self, commit: &Commit, by_key: &ByKey) -> Result<Unresolved> {
+        Ok(Unresolved {
+            version: commit.mark.version,
+            below: commit.first_row,
+            keys: fetch(&self.shared.objects, self.table, &by_key.keys).await?.clone(),
+            bounds: Bounds::at_most(1, &commit.change.taken).pop().unwrap_or_default(),
+        })
+    }
+
+    /// Pieces that list a backlog and nothing else, with at most one put.
+    pub async fn list_unresolved(self, backlog: Backlog<'_>) -> Result<Vec<UnresolvedPiece>> {
+        let is_stale = backlog.pieces.first().is_some_and(|it| it.first <= backlog.resolved);
+        let (mut kept, mut merged) = (backlog.pieces.to_vec(), Backlog { pieces: &[], ..backlog });
+        while kept.pop_if(|listed| is_stale || absorbs(merged.weight(), listed.weight)).is_some() {
+            merged.pieces = &backlog.pieces[kept.len()..];
+        }
+        let changes = self.unresolved(&merged).await?;
+        if let Some((first, last)) = changes.first().zip(changes.last()) {
+            let (first, last, mut builder) = (first.version, last.version, PieceBuilder::default());
+            let weights = changes.iter().map(|it| backlog_weight(it.keys.as_slice().len() as u64));
+            let weight = weights.sum();
+            builder.push(&Listed(changes)).await;
+            kept.push(UnresolvedPiece { piece: self.write(builder).await?, first, last, weight });
+        }
+        Ok(kept)
+    }
+}

@@ -1,0 +1,309 @@
+//! Changes by key, beside the writes that read and the upkeep that must not change a row (R12).
+//!
+//! Each write is worked out from any version, however old, so a resolver may be frozen or doubled.
+//! The shipped `admit` judges it. What a reader then makes of the files, the dead rows and the
+//! unresolved changes must be what a plain set of rows gives, with the writes in version order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_format::{
+    Action, Answer, Attached, Basis, Bounds, ByKey, Change, Commit, DataFile, FileId, Filter,
+    IdSet, LiveFile, Location, Operation, Refusal, Request, RowId, Time, Version, Write,
+};
+
+use crate::ledger::Ledger;
+use crate::rules::{Rule, Rules};
+use crate::search::{Promise, Protocol, Remarks};
+use crate::work;
+
+type Key = u8;
+/// A key, and the version that wrote it.
+type Row = (Key, Version);
+/// The key that the writes are about. The table begins with a row of it, and one of another.
+const KEY: Key = 0;
+const OTHER: Key = 1;
+
+pub struct Keys {
+    /// How many commits follow the table's first rows.
+    pub commits: u64,
+    pub rules: Rules,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Job {
+    Upsert,
+    DeleteKey,
+    UpsertSince(Version),
+    Update(Version),
+    /// Deletes by a condition, and leaves its bounds to stand in for its keys.
+    DeleteUnclaimed(Version),
+    Overwrite(Version),
+    Compact(Version),
+    Resolve(Version),
+    Restore {
+        saw: Version,
+        to: Version,
+    },
+}
+
+/// One version, as it is stored and as its writers meant it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Contents {
+    files: BTreeMap<FileId, Vec<(RowId, Row)>>,
+    dead: BTreeSet<RowId>,
+    /// The version of each unresolved change of [`KEY`], and the id below which it supersedes.
+    unresolved: Vec<(Version, RowId)>,
+    meant: BTreeSet<Row>,
+}
+
+impl Contents {
+    fn unmarked(&self) -> impl Iterator<Item = (RowId, Row)> {
+        self.files.values().flatten().copied().filter(|(id, _)| !self.dead.contains(id))
+    }
+
+    fn is_superseded(&self, (id, (key, _)): (RowId, Row)) -> bool {
+        key == KEY && self.unresolved.iter().any(|(_, below)| id < *below)
+    }
+
+    fn superseded(&self) -> BTreeSet<RowId> {
+        self.unmarked().filter(|row| self.is_superseded(*row)).map(|(id, _)| id).collect()
+    }
+
+    fn live(&self) -> impl Iterator<Item = (RowId, Row)> {
+        self.unmarked().filter(|row| !self.is_superseded(*row))
+    }
+
+    /// A count subtracts the dead rows from those in files, so each must be in one.
+    fn is_exact(&self) -> bool {
+        let stored = self.files.values().flatten().count();
+        let mut rows = Vec::from_iter(self.live().map(|(_, row)| row));
+        rows.sort_unstable();
+        rows.iter().eq(&self.meant) && stored == self.unmarked().count() + self.dead.len()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    table: Ledger,
+    versions: Vec<Contents>,
+}
+
+/// A change, and what it means.
+#[derive(Default)]
+struct Draft {
+    change: Change,
+    basis: Option<Version>,
+    /// The keys of its new rows.
+    inserted: Vec<Key>,
+    /// The rows that it saw and takes away.
+    taken: BTreeSet<Row>,
+    /// The rows of a compaction's file.
+    moved: Vec<(RowId, Row)>,
+}
+
+impl Draft {
+    fn new(operation: Operation, basis: Option<Version>) -> Self {
+        let change = Change { operation, taken: vec![Bounds::default()], ..Change::default() };
+        Self { change, basis, ..Self::default() }
+    }
+
+    fn by_key(mut self) -> Self {
+        self.change.by_key = Some(ByKey::new([KEY.into()].into_iter().collect(), 0));
+        self
+    }
+
+    fn inserting(mut self, keys: &[Key]) -> Self {
+        self.change.add.push(DataFile { rows: keys.len() as u64, ..file() });
+        Self { inserted: keys.to_vec(), ..self }
+    }
+
+    fn killing(mut self, rows: impl Iterator<Item = (RowId, Row)>) -> Self {
+        let (ids, taken) = rows.unzip();
+        self.change.kill = attached(&ids);
+        Self { taken, ..self }
+    }
+}
+
+fn file() -> DataFile {
+    work::data_file(Location::Imported(String::new()))
+}
+
+fn attached(ids: &BTreeSet<RowId>) -> Option<Attached<IdSet>> {
+    (!ids.is_empty()).then(|| Attached::Inline(ids.iter().collect()))
+}
+
+impl Keys {
+    fn draft(&self, versions: &[Contents], job: Job) -> Draft {
+        let at = |version: Version| &versions[version as usize];
+        let of_key = |saw| at(saw).live().filter(|(_, (key, _))| *key == KEY);
+        match job {
+            Job::Upsert => Draft::new(Operation::Upsert, None).by_key().inserting(&[KEY]),
+            Job::DeleteKey => Draft::new(Operation::Delete, None).by_key(),
+            Job::UpsertSince(saw) => {
+                let taken = of_key(saw).map(|(_, row)| row).collect();
+                Draft { basis: Some(saw), taken, ..self.draft(versions, Job::Upsert) }
+            }
+            Job::Update(saw) => {
+                let mut draft = Draft::new(Operation::Update, Some(saw)).killing(of_key(saw));
+                let keys = Attached::Inline([KEY.into()].into_iter().collect());
+                draft.change.keys = self.rules.has(Rule::ClaimTakenKeys).then_some(keys);
+                draft.change.claims_taken = true;
+                if draft.taken.is_empty() { draft } else { draft.inserting(&[KEY]) }
+            }
+            Job::DeleteUnclaimed(saw) => {
+                let mut draft = Draft::new(Operation::Delete, Some(saw)).killing(of_key(saw));
+                draft.change.claims_taken = self.rules.lacks(Rule::BoundsStandInForKeys);
+                draft
+            }
+            Job::Overwrite(saw) => self.overwrite(at(saw), saw),
+            Job::Compact(saw) => self.compact(at(saw), saw),
+            Job::Resolve(saw) => {
+                let mut draft = Draft::new(Operation::Resolve, Some(saw));
+                draft.change.kill = attached(&at(saw).superseded());
+                draft.change.resolves = Some(saw);
+                draft
+            }
+            Job::Restore { saw, to } => self.restore((at(saw), saw), (at(to), to)),
+        }
+    }
+
+    fn overwrite(&self, seen: &Contents, saw: Version) -> Draft {
+        let mut draft = Draft::new(Operation::Overwrite, Some(saw)).killing(seen.live());
+        if seen.superseded().is_empty() || self.rules.lacks(Rule::OverwriteKeepsSuperseded) {
+            draft.change.remove = seen.files.keys().collect();
+            (draft.change.kill, draft.change.retire) = (None, attached(&seen.dead));
+        }
+        draft.change.replaces = Some(Filter::ALL);
+        draft.inserting(&[KEY])
+    }
+
+    fn compact(&self, seen: &Contents, saw: Version) -> Draft {
+        let mut draft = Draft::new(Operation::Compact, Some(saw));
+        draft.moved = match self.rules.has(Rule::CompactionKeepsSuperseded) {
+            true => seen.unmarked().collect(),
+            false => seen.live().collect(),
+        };
+        draft.change.add.push(DataFile { stored_ids: Some((0, 0)), ..file() });
+        draft.change.remove = seen.files.keys().collect();
+        draft.change.retire = attached(&seen.dead);
+        draft
+    }
+
+    fn restore(&self, (now, saw): (&Contents, Version), (then, to): (&Contents, Version)) -> Draft {
+        let mut draft = Draft::new(Operation::Restore(to), Some(saw));
+        let mut dead = then.dead.clone();
+        if self.rules.has(Rule::RestoreMarksSuperseded) {
+            dead.extend(then.superseded());
+        }
+        let revived = then.files.keys().filter(|id| !now.files.contains_key(id));
+        let revived = revived.map(|&id| {
+            let location = Location::Imported(id.to_string());
+            LiveFile { id, first_row: 0, file: work::data_file(location) }
+        });
+        draft.change.revive = revived.collect();
+        draft.change.remove = now.files.keys().filter(|id| !then.files.contains_key(id)).collect();
+        draft.change.kill = attached(&(&dead - &now.dead));
+        draft.change.retire = attached(&(&now.dead - &dead));
+        draft.change.replaces = Some(Filter::ALL);
+        draft
+    }
+
+    /// The version that a commit makes.
+    fn apply(&self, versions: &[Contents], draft: &Draft, commit: &Commit) -> Contents {
+        let (change, version) = (&commit.change, commit.mark.version);
+        let mut next = versions.last().cloned().unwrap_or_default();
+        let new = Vec::from_iter(draft.inserted.iter().map(|key| (*key, version)));
+        next.files.retain(|id, _| !change.remove.contains(*id));
+        for live in commit.added() {
+            let rows = (live.first_row..).zip(new.iter().copied());
+            next.files.insert(live.id, rows.chain(draft.moved.iter().copied()).collect());
+        }
+        let [retire, kill] = [&change.retire, &change.kill]
+            .map(|set| BTreeSet::from_iter(set.iter().filter_map(Attached::get).flatten()));
+        next.dead = &(&next.dead - &retire) | &kill;
+        let resolved = match self.rules.has(Rule::RestoreResolves) {
+            true => commit.resolves(),
+            false => change.resolves,
+        };
+        next.unresolved.retain(|(version, _)| Some(*version) > resolved);
+        if change.by_key.is_some() {
+            let own = u64::from(self.rules.lacks(Rule::SupersedeOnlyOlder));
+            next.unresolved.push((version, commit.first_row + own));
+            next.meant.retain(|(key, _)| *key != KEY);
+        }
+        next.meant.retain(|row| !draft.taken.contains(row));
+        next.meant.extend(new);
+        if let Operation::Restore(to) = change.operation {
+            let then = &versions[to as usize];
+            next.files.extend(change.revive.iter().map(|it| (it.id, then.files[&it.id].clone())));
+            next.meant.clone_from(&then.meant);
+        }
+        next
+    }
+
+    /// Gives the refusal, if it is not saved.
+    fn send(&self, world: &mut World, draft: &Draft) -> Option<Refusal> {
+        let id = work::id(0, world.versions.len() as u64, 1);
+        let basis = draft.basis.map(|version| Basis { version, read: None });
+        let action = Action::Change(draft.change.clone().into());
+        let request = Request::Write(Write { id, action, basis, part: None, after: Time(0) });
+        let next = world.table.submit(&[&request], self.rules);
+        if let Some(Answer::Refused(refusal)) = next.state.answer(&request) {
+            return Some(refusal);
+        }
+        let contents = next.commit(id).map(|commit| self.apply(&world.versions, draft, commit));
+        world.versions.extend(contents);
+        world.table = next;
+        None
+    }
+}
+
+impl Protocol for Keys {
+    type World = World;
+    type Step = Job;
+
+    fn start(&self) -> World {
+        let mut world =
+            World { table: work::new_table(Time(0)), versions: vec![Contents::default()] };
+        self.send(&mut world, &Draft::new(Operation::Append, None).inserting(&[KEY, OTHER]));
+        world
+    }
+
+    fn steps(&self, world: &World) -> Vec<Job> {
+        let now = world.table.state.table.mark.version;
+        if now > self.commits {
+            return Vec::new();
+        }
+        let mut jobs = vec![Job::Upsert, Job::DeleteKey];
+        for (saw, seen) in (0..).zip(&world.versions).skip(1) {
+            let reading = [Job::UpsertSince, Job::Update, Job::DeleteUnclaimed, Job::Overwrite];
+            jobs.extend(reading.map(|job| job(saw)));
+            jobs.push(Job::Compact(saw));
+            jobs.extend((!seen.unresolved.is_empty()).then_some(Job::Resolve(saw)));
+            jobs.extend((1..saw).map(|to| Job::Restore { saw, to }));
+        }
+        jobs
+    }
+
+    fn take(&self, world: &mut World, job: Job, remarks: &mut Remarks) {
+        let (draft, before) = (self.draft(&world.versions, job), world.versions.len() - 1);
+        let is_resolve = |commit: &Commit| commit.change.operation == Operation::Resolve;
+        if let Some(refusal) = self.send(world, &draft) {
+            let by_resolve = matches!(refusal, Refusal::Conflict(version, _)
+                if is_resolve(&world.table.commits[version as usize]));
+            let may_be = matches!(job, Job::Resolve(_) | Job::Restore { .. });
+            remarks.require(Promise::Progress, draft.basis.is_some() && (may_be || !by_resolve));
+            return remarks
+                .reach_if(by_resolve && matches!(job, Job::Resolve(_)), "a resolver loses");
+        }
+        let (before, after) = (&world.versions[before], &world.versions[before + 1]);
+        let saw_all = draft.change.by_key.is_none()
+            || draft.basis.is_none()
+            || before.meant.iter().all(|row| row.0 != KEY || draft.taken.contains(row));
+        remarks.require(Promise::Conflicts, draft.taken.is_subset(&before.meant) && saw_all);
+        remarks.require(Promise::Exact, after.is_exact());
+        let is_left = !after.superseded().is_empty();
+        remarks.reach_if(matches!(job, Job::Resolve(_)) && is_left, "a resolver is overtaken");
+        remarks.reach_if(matches!(job, Job::Compact(_)) && is_left, "a superseded row is moved");
+    }
+}

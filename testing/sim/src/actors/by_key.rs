@@ -1,0 +1,53 @@
+//! Changes by key that read nothing, and the resolvers that follow them.
+
+use ledgerline_format::{ByKey, KeyHashes, Operation, Result, TableId};
+use ledgerline_log::Target;
+use tokio::time::sleep;
+
+use super::Client;
+use super::draft::Planned;
+use crate::rows::{self, EVERY_KEY, Scan};
+
+impl Client {
+    /// Upserts some keys and deletes others. Now and then it asks to be refused if they have changed.
+    pub(super) async fn change_by_key(&self, table: TableId) -> Result<Planned> {
+        let (dice, mut draft) = (&self.world.dice, Planned::blind(table, Operation::Merge));
+        if dice.chance(0.2) {
+            let latest = self.logs.view(table, Target::Latest).await?.mark.version;
+            draft.intent.basis = Some(latest.saturating_sub(dice.within(0..4)));
+        }
+        let named = self.new_rows(self.some_goods());
+        let keys: KeyHashes = named.iter().map(|row| rows::hash(row.key)).collect();
+        let revision = self.writer.definition(table).await?.revision;
+        let attached = self.attach(table, keys.clone()).await?;
+        draft.change.by_key = Some(ByKey { keys: attached, ..ByKey::new(keys, revision) });
+        draft.change.taken.push(rows::bounds(named.iter()));
+        draft.intent.keys = named.iter().map(|row| row.key).collect();
+        draft.intent.is_by_key = true;
+        self.insert(&mut draft, named.into_iter().filter(|_| dice.chance(0.7)).collect()).await?;
+        Ok(draft)
+    }
+
+    /// Resolves until the storm is over.
+    pub async fn keep_resolving(&self) {
+        while self.world.next_step().await {
+            let Some(&table) = self.some_tables(1).first() else { return };
+            self.excuse(self.resolve_keys(table).await);
+        }
+    }
+
+    pub async fn resolve_keys(&self, table: TableId) -> Result<()> {
+        let view = self.logs.view(table, Target::Latest).await?;
+        if view.backlog() == 0 {
+            return Ok(());
+        }
+        let scan = Scan::read(&self.world, &view, EVERY_KEY).await?;
+        let mut draft = Planned::after(&view, Operation::Resolve, None);
+        draft.change.kill = self.attach_ids(table, scan.superseded).await?;
+        draft.change.resolves = Some(view.mark.version);
+        if self.world.strikes(0.3) {
+            sleep(self.world.fault_span()).await;
+        }
+        self.commit(&[draft]).await
+    }
+}
