@@ -1,6 +1,7 @@
 """SQL and data frames against the store cluster, beside native writers in another handle."""
 
 import contextlib
+import threading
 
 import ledgerline as ll
 import pytest
@@ -34,8 +35,11 @@ def test_no_update_is_lost_and_no_query_sees_half_a_transfer(uri):
             transaction.table("a").update({"kg": "kg - 1"}, "id = 1")
             transaction.table("b").update({"kg": "kg + 1"}, "id = 1")
 
+    turn = threading.Lock()
+
     def rival(n):
-        until_saved(natively)
+        with turn:
+            until_saved(natively)
         if n % 4 == 3:
             native.table("b").compact()
 
@@ -44,11 +48,20 @@ def test_no_update_is_lost_and_no_query_sees_half_a_transfer(uri):
         MERGE INTO b USING (VALUES (1, 10)) AS s (id, kg) ON b.id = s.id
             WHEN MATCHED THEN UPDATE SET kg = b.kg + s.kg;
         COMMIT"""
+
+    def race_to_transfer():
+        for _ in range(10):
+            with contextlib.suppress(ll.ConflictError):
+                return lake.sql(transfer)
+        # Nothing promises a slow transaction a win over a quick one, so the rival waits once.
+        with turn:
+            return lake.sql(transfer)
+
     totals = "SELECT (SELECT sum(kg) FROM a) AS a, (SELECT sum(kg) FROM b) AS b"
     transfers = 0
     with racing(rival) as done:
         while transfers < 5 or len(done) < 5:
-            until_saved(lambda: lake.sql(transfer))
+            race_to_transfer()
             transfers += 1
             acknowledged = 10 * transfers + len(done)
             a, b = one(lake.sql(totals))
