@@ -29,7 +29,21 @@ from its own, so lookups needed a new mechanism to be right. Confirming with a p
 **As built**, the name is confirmed from the gist. That alone made reads dearer, because a second look within a second counted as a process that keeps coming back, and fetched the whole head.
 A process's first look now does not count. With the lookups went `/v1/read`, the roster's key and its renewal, a second queue in the relay, and the writer's queue of lookups. `44fea1c` has them all.
 
-**What it risks.** Those 17 gets fall on the hot table's prefix. Lookups were one of the steps that [ended a collapse](overload.md) under 5,000 new writers, when each read the lake's whole log. That load has not been run again.
+**What it risks.** Those 17 gets fall on the hot table's prefix. Lookups were one of the steps that [ended a collapse](overload.md) under 5,000 new writers, when each read the lake's whole log.
+I ran that load again only afterwards, and the collapse is back. It is `waits relays=4 writers=5000 rate=3000 cold=1 seconds=14 capacity=…`, in which all 5,000 open the table
+within two seconds. Cells are the first commit's p50 in ms, and then the p50 of commits after the fourth second. One run each.
+
+| The name is confirmed | No limit on the store | 20,000 requests a second | 10,000 |
+|---|---|---|---|
+| By lookups (`b37665f`) | 291 | 332, 55 | about 10,000 |
+| From the bucket: **`via="auto"`** | 309, 53 | **27,700, 19,900** | commits time out |
+| From the bucket, raced after 300 ms by the relay (`fb2c504`) | 309, 53 | commits time out | |
+| From the bucket, left after 300 ms for the relay (`ff7b343`) | 309, 53 | 3,846, 60 | |
+| Left after 250 ms, once the roster shows a relay (`cd0a232`) | 307, 54 | 12,437, 4,665 | commits time out |
+| By the relay, with a pass: **`via="relay"`** | 303, 53 | 379, 55 | 7,010, 116 |
+
+No timer was kept. The best of them is still ten times worse than asking at once, and on any slow store it would make readers start again and try to write a pass.
+So a fleet of thousands should say `via="relay"`, which now asks from the first call. For `auto` the cure is a way for those who cannot write to ask a relay, which readers want too.
 
 **Commits** from a copy were always refused, since their passes are in the copy. But the relay still answered pings, so each writer went back to it every second, with a new pass.
 A relay that refuses a new pass is now left alone for five minutes.

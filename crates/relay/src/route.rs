@@ -103,9 +103,9 @@ impl Route for Router {
         }
     }
 
-    /// Only a process that writes asks, since a call needs a pass.
+    /// A call needs a pass, so a process asks only if it writes, or says that it will by its `Via`.
     async fn describe(&self, table: TableId) -> Option<Description> {
-        self.relays.as_ref().filter(|relays| relays.is_in_use())?;
+        self.relays.as_ref().filter(|relays| self.via == Via::Relay || relays.is_in_use())?;
         match self.ask(table.into(), &Call::Describe(table), &Delivery::default()).await {
             Asked::Replied(Reply::Description(description)) => Some(description),
             _ => None,

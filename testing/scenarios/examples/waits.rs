@@ -1,7 +1,7 @@
 //! Commit waits of the shipped protocol in simulated time, with CPU free. For trying designs quickly.
 //!
 //! ```text
-//! cargo run --release -p ledgerline-log --example waits -- relays=2 tables=2000 multi=0.05
+//! cargo run --release -p ledgerline-scenarios --example waits -- relays=2 tables=2000 multi=0.05
 //! ```
 //! Settings: writers, rate, seconds, tables, multi, relays, freeze (a second at which the hot
 //! table's relay freezes, five before a new one starts), cut_off (writers with no way to relays),
@@ -10,7 +10,8 @@
 //! first), burst (1 fires all writers together), direct (so many writers), wide (1 is the black-box
 //! check's load: a writer has a home table, and a transaction about four), capacity (the store's
 //! requests a second), kill (a second at which the busiest leader dies), every (prints the rate
-//! saved in each span of so many seconds), hedge, narrow, near (1 adds no latency), seed.
+//! saved in each span of so many seconds), insist (1 is `Via::Relay`), hedge, narrow, near (1 adds
+//! no latency), seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -150,6 +151,7 @@ async fn main() {
     let via = |number| match number {
         number if number < setting("direct", 0.0) as usize => Via::Direct,
         number if number < setting("cut_off", 0.0) as usize => Via::Inbox,
+        _ if setting("insist", 0.0) > 0.0 => Via::Relay,
         _ => Via::Auto,
     };
     let start = Instant::now() + Duration::from_millis(50);

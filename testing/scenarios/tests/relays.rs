@@ -75,6 +75,18 @@ async fn a_writer_reads_no_log_once_it_has_written_and_its_names_are_fresh() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_writer_that_insists_on_relays_reads_no_log_even_to_open_its_first_table() {
+    let world = World::new(Profile::S3, 3);
+    let table = world.process(Via::Direct).create("t").await;
+    world.start_relay("x").await;
+    sleep(Duration::from_secs(2)).await;
+
+    let me = world.process(Via::Relay);
+    me.bucket.script(|_, key| key.contains("/log/").then_some(Fault::Rejected));
+    assert_eq!(me.writer.table_id("t").await, Ok(table));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reader_with_no_way_to_the_relays_finds_its_table_in_the_bucket() {
     let world = World::new(Profile::default(), 4);
     let table = world.process(Via::Direct).create("t").await;
