@@ -9,6 +9,8 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 ## The log
 
 - [one-committer.md](one-committer.md): three ways for a request to travel, and one pure function that answers it.
+- [committer.md](committer.md): a state machine, its tactics and two routes, what a new reader found, and why the code grew.
+- [removals-committing.md](removals-committing.md): 31 mechanisms switched off in turn, the eight that went, and two that had to come back.
 - [inbox.md](inbox.md): 400 writers share one log with nothing but the bucket, in lanes that follow the load.
 - [board.md](board.md): answers on one overwritten object, so that writers in an inbox read no log.
 - [inbox-tails.md](inbox-tails.md): with no relay, the stragglers of an outage, a storm's first commits, and two ideas for transactions that lost.

@@ -1,0 +1,58 @@
+# A committer that can be read
+
+**Problem.** Changes by key, carried rows and reads through relays all have to add to the commit path, and it had no room. The committer was 19 fields that nine `impl` blocks shared.
+Its safety rules lay among the timers of five inbox roles, in a circle of eight files, and one handle did the reading, the committing and the relays.
+
+## The shape
+
+`log` reads, `commit` commits, and `inbox` and `relay` are routes to a committer (`032bfa1`). The committer is three things:
+
+| | Has | May |
+|---|---|---|
+| `Machine` | the tip, the confirmed head, the requests, the hold | decide records and answers. It has no I/O, clock or chance |
+| `Tactics` | timers and counts | look at the machine, and choose to read, claim or wait |
+| `Committer` | both, and the futures under way | carry out actions, and report how they ended |
+
+A route has one method that matters, `submit`. A whole transaction is just another request, whose answer may be "coordinate it yourself". That made three ways of starting one into one loop.
+
+## Getting the inbox out
+
+A relay calls a committer from outside. The inbox was the hard part, as it must stop a committer from claiming the moment that a read shows a leader.
+
+| Option | |
+|---|---|
+| A trait of hooks, which the committer calls at each step | Not built. It is the old circle with an interface drawn through it: the committer would still run the inbox's roles |
+| A task of its own, with messages and a watched status | Not built. The committer reads the log and claims in one step, so it would depose a leader before the inbox heard of it |
+| Take the lanes out of the segments, and give each leader a term of its own | Not built. Losing a race is how a writer learns of a leader at no cost, and every change of leader would lose the posts under way |
+| **The inbox owns a committer, and gives it orders at each step** | Chosen. Calls go one way. A segment still carries a notice about the inbox, which the machine copies without reading |
+
+The first build matched the old one in all 19 simulated loads, so the protocol had survived the move. [Removals](removals-committing.md) has those figures.
+
+## What the pure machine bought
+
+A test now races two machines against a model bucket, with every effect and report delayed at random, in 3,000 runs of 300 steps and about 3 s. Five faults were put in by hand, and it caught each within a second:
+no floor read, a hold on an unconfirmed tip, a hold used twice, deleting a kept position, and answering from the tip. The exhaustive model still has its own copy of these rules.
+
+Verdicts used to be forgotten by a timer. The machine has no clock, so it keeps one for as long as a head or a request has a use for it, which is simpler.
+
+## What a new reader found
+
+Someone who had never seen the code was given ARCHITECTURE.md and the `commit` crate, and explained the pause, the lost reply, the trimmed log and the hold correctly. They also found two holes in my argument (`ef922c1`).
+
+- **A hold needs one machine for each log in a process,** and nothing said or ensured that. Each route kept its own workers, so a writer with two routes could have lost a commit. None had two. The workers now belong to the writer.
+- **"Its ancestors are true as well" did not follow.** It needs the premise that cleanup never trims the last segment, which only my test stated.
+
+I had also written that everything between the writer and the machine "may be wrong at no cost but time". A route that undercounts its copies would have a saved commit called unsaved. Eight comments were wrong or overstated, and five were riddles.
+
+## What it cost
+
+I expected the split to shrink the code, and it grew. The aim was fewer lines than before, and **that is missed**.
+
+| Lines of `src` in log, commit, inbox and relay | All | Without comments and blanks | Constants |
+|---|---|---|---|
+| `b37665f` | 7,675 | 6,071 | 134 |
+| With the fixes of the same day, before the split | 8,159 | 6,432 | 136 |
+| After the split and the removals (`309ba93`) | 9,016 | 6,867 | 133 |
+
+Fields that were shared became arguments, events and actions, and each boundary has its documented types. Over forty mechanisms were switched off, and those that could go were a few lines each.
+The large ones (holds, the coordinator, write sets, the relay's admission control) each prevent a measured collapse or carry the headline figure.
