@@ -36,12 +36,8 @@ impl Writer {
     }
 
     async fn describe(&self, table: TableId) -> Result<Description> {
-        let log = self.logs().log(table);
-        let description = match self.route().describe(table).await {
-            Some(description) => description,
-            None => self.logs().describe(&log, log.skim().await?).await?,
-        };
-        log.note_definition(description.definition.clone());
+        let description = self.route().describe(self, table).await?;
+        self.logs().log(table).note_definition(description.definition.clone());
         Ok(description)
     }
 }

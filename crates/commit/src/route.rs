@@ -33,9 +33,9 @@ pub trait Route: Debug + Send + Sync + 'static {
         tokio::spawn(async move { objects.check_put_if_absent().await });
     }
 
-    /// A table's name and definition as they are now, if the far end has the table's log open.
-    async fn describe(&self, _table: TableId) -> Option<Description> {
-        None
+    /// A table's name and definition as they are now. A far end may have the table's log open.
+    async fn describe(&self, from: &Writer, table: TableId) -> Result<Description> {
+        from.logs().read_description(table).await
     }
 }
 

@@ -97,6 +97,12 @@ impl Logs {
         self.last_table_named(name).await
     }
 
+    /// A table's name and definition as they are now.
+    pub async fn read_description(&self, table: TableId) -> Result<Description> {
+        let log = self.log(table);
+        self.describe(&log, log.skim().await?).await
+    }
+
     /// A table's name and definition, by a head of its log and any verdicts that bear on them.
     pub async fn describe(&self, log: &Log, mut head: Arc<Head>) -> Result<Description> {
         if may_be_redescribed(&head.state) {
