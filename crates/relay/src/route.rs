@@ -106,21 +106,17 @@ impl Route for Router {
     /// A call needs a pass, so a process that has not written asks only if the bucket is slow. That
     /// is what keeps a crowd of new writers from swamping the bucket with reads of one hot log.
     async fn describe(&self, from: &Writer, table: TableId) -> Result<Description> {
-        let by_bucket = from.logs().read_description(table);
-        let by_relay = async {
-            match self.ask(table.into(), &Call::Describe(table), &Delivery::default()).await {
-                Asked::Replied(Reply::Description(description)) => Some(description),
-                _ => None,
-            }
-        };
-        if self.relays.as_ref().is_some_and(|relays| relays.is_in_use()) {
-            return if let Some(description) = by_relay.await { Ok(description) } else { by_bucket.await };
-        }
+        let by_bucket = || from.logs().read_description(table);
+        let Some(relays) = &self.relays else { return by_bucket().await };
         let ms = std::env::var("SLOW").unwrap().parse().unwrap();
-        tokio::select! {
-            biased;
-            read = by_bucket => read,
-            Some(description) = async { tokio::time::sleep(Duration::from_millis(ms)).await; by_relay.await } => Ok(description),
+        if !relays.is_in_use() && ms > 0
+            && let Ok(read) = tokio::time::timeout(Duration::from_millis(ms), by_bucket()).await
+        {
+            return read;
+        }
+        match self.ask(table.into(), &Call::Describe(table), &Delivery::default()).await {
+            Asked::Replied(Reply::Description(description)) => Ok(description),
+            _ => by_bucket().await,
         }
     }
 }
