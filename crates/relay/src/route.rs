@@ -10,7 +10,7 @@ use ledgerline_commit::{Delivery, Route, Writer};
 use ledgerline_format::{Answer, Error, LogId, Request, Result, TableId};
 use ledgerline_inbox::{Inbox, Use};
 use ledgerline_log::Description;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::known::{CALL_TIMEOUT, PING_AFTER};
 use crate::{Call, Network, Relays, Reply};
@@ -103,18 +103,23 @@ impl Route for Router {
         }
     }
 
-    /// A call needs a pass, so a process that has not written asks only if the bucket is slow. That
-    /// is what keeps a crowd of new writers from swamping the bucket with reads of one hot log.
+    /// A call needs a pass, so a process that has not written turns to a relay only if the bucket is
+    /// slow. It stops reading then, or a crowd of new writers would swamp the bucket for good.
     async fn describe(&self, from: &Writer, table: TableId) -> Result<Description> {
-        let by_bucket = || from.logs().read_description(table);
+        let (log, by_bucket) = (table.into(), || from.logs().read_description(table));
         let Some(relays) = &self.relays else { return by_bucket().await };
-        let ms = std::env::var("SLOW").unwrap().parse().unwrap();
-        if !relays.is_in_use() && ms > 0
-            && let Ok(read) = tokio::time::timeout(Duration::from_millis(ms), by_bucket()).await
-        {
-            return read;
+        if !relays.is_in_use() {
+            let relay = async {
+                sleep(PING_AFTER).await;
+                relays.owner(log).await
+            };
+            tokio::select! {
+                biased;
+                read = by_bucket() => return read,
+                Some(_) = relay => {}
+            }
         }
-        match self.ask(table.into(), &Call::Describe(table), &Delivery::default()).await {
+        match self.ask(log, &Call::Describe(table), &Delivery::default()).await {
             Asked::Replied(Reply::Description(description)) => Ok(description),
             _ => by_bucket().await,
         }
