@@ -54,10 +54,24 @@ and a transaction's view needs no third layer. SQL opened the target of every `I
 A writer that commits through a relay learns only its version, so it cannot know the backlog. Putting it in the answer would touch every route. Instead the version picks who looks:
 one change in every 262,144 keys, by multiples of the golden ratio. If a million keys are waiting, that writer resolves them before its call returns.
 
+## What it costs
+
+Medians in ms of one run, with **a debug build**, a bucket in memory, no key index, and a load average of about 50 on 32 cores. They show how costs grow and no more. The limits at scale were not measured.
+
+| 100 scattered keys | 30,000 rows | 3 million rows |
+|---|---|---|
+| An append | 3.5 | 3.7 |
+| An upsert | 4.3 | 4.4 |
+| The same after 900 more, none resolved | 4.5 | 4.9 |
+| An upsert that finds its rows, as all used to | 38.5 | 1,097 |
+
+Readers pay instead. With 150,000 keys unresolved in those 3 million rows, a scan of both columns took 810 ms against 254 at rest, and `count` 1,054 against 23. That is far over the aim of 1.5 times for a scan.
+Each row's key is hashed, which a debug build exaggerates. It needs measuring in a release build before anything is done about it.
+
 ## What the checks found
 
-The model tries every sequence of four commits from nine kinds, each worked out from any earlier version. It breaks without each of eight rules.
-The simulation has seeds of its own for this, so the others' runs are as they were.
+The model tries every sequence of four commits from nine kinds, each worked out from any earlier version. It breaks without each of eight rules, and holds with six commits too.
+The simulation has seeds of its own for this, so the others' work is as it was. They caught each of eight mutants.
 
 - No fault in the rules was found by either. The three cases under "A dead row" came from reading `count`, before any code.
 - The check of erasure was wrong twice: a pin rightly keeps what was unresolved at its version, and a set that was never committed stays until the date in its name, as a data file does, which under a wrong clock was a year.
