@@ -1,12 +1,14 @@
 //! Checksums in a file's footer: one for each column chunk, and one for the footer itself.
 //!
-//! A reader fetches whole chunks, so it can check exactly what it reads. Other engines ignore them.
+//! A reader fetches whole chunks, or else [pages](crate::pages) with checksums of their own, so it
+//! can check exactly what it reads. Other engines ignore them.
 
 use crc32c::{crc32c, crc32c_append};
 use parquet::errors::Result;
 use parquet::file::metadata::{KeyValue, ParquetMetaData};
 
 use crate::encode::OpenFile;
+use crate::pages::{self, Outline};
 
 const CHUNKS: &str = "ledgerline.chunks.crc32c";
 const FOOTER: &str = "ledgerline.footer.crc32c";
@@ -16,17 +18,22 @@ fn hex(checksum: u32) -> String {
     format!("{checksum:08x}")
 }
 
-/// Ends a file whose row groups are all written.
-pub fn finish(mut file: OpenFile) -> Result<(Vec<u8>, ParquetMetaData)> {
+/// Ends a file whose row groups are all written. Lists its pages, if given each chunk's outline.
+pub fn finish(
+    mut file: OpenFile,
+    outlines: Option<Vec<Outline>>,
+) -> Result<(Vec<u8>, ParquetMetaData)> {
     file.flush()?;
     let chunks = file.flushed_row_groups().iter().flat_map(|group| group.columns());
-    let checksums = chunks.map(|chunk| {
+    let chunks = Vec::from_iter(chunks.map(|chunk| {
         let (start, length) = chunk.byte_range();
-        hex(crc32c(&file.inner()[start as usize..][..length as usize]))
-    });
-    let chunks = KeyValue::new(CHUNKS.to_owned(), checksums.collect::<String>());
-    file.append_key_value_metadata(chunks);
-    file.append_key_value_metadata(KeyValue::new(FOOTER.to_owned(), hex(0)));
+        &file.inner()[start as usize..][..length as usize]
+    }));
+    let checksums = String::from_iter(chunks.iter().map(|chunk| hex(crc32c(chunk))));
+    let pages = outlines.map(|outlines| pages::entry(outlines.into_iter().zip(chunks)));
+    let ours = [(CHUNKS, checksums), (FOOTER, hex(0))];
+    let ours = ours.map(|(key, value)| KeyValue::new(key.to_owned(), value));
+    pages.into_iter().chain(ours).for_each(|entry| file.append_key_value_metadata(entry));
     let (start, metadata) = (file.bytes_written(), file.finish()?);
 
     let mut bytes = std::mem::take(file.inner_mut());
@@ -59,9 +66,9 @@ pub fn footer_is_intact(footer: &[u8]) -> bool {
     of_footer(footer).is_some_and(|(at, checksum)| footer[at..].starts_with(checksum.as_bytes()))
 }
 
-/// Whether the file's `index`th column chunk has its checksum, and matches it.
-pub fn chunk_is_intact(metadata: &ParquetMetaData, index: usize, chunk: &[u8]) -> bool {
+/// The checksum of the file's `index`th column chunk.
+pub fn of_chunk(metadata: &ParquetMetaData, index: usize) -> Option<u32> {
     let mut pairs = metadata.file_metadata().key_value_metadata().into_iter().flatten();
-    let all = pairs.find(|pair| pair.key == CHUNKS).and_then(|pair| pair.value.as_deref());
-    all.and_then(|all| all.get(index * DIGITS..(index + 1) * DIGITS)) == Some(&hex(crc32c(chunk)))
+    let all = pairs.find(|pair| pair.key == CHUNKS)?.value.as_deref()?;
+    u32::from_str_radix(all.get(index * DIGITS..(index + 1) * DIGITS)?, 16).ok()
 }

@@ -15,9 +15,16 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnDescriptor, TypePtr};
 
 use crate::conform::{Conform, Origin};
+use crate::footer::SMALL_FILE_BYTES;
+use crate::pages::Outline;
 use crate::shape::ROW_ID_FIELD;
 use crate::types::Form;
 use crate::{ROW_ID_COLUMN, Shape, WriteOptions, checksums, invalid, stats};
+
+/// In a table with a key, one row can be read for about this much of each column, and for a
+/// dictionary if its page has one.
+const PAGE_BYTES: usize = 64 << 10;
+const DICTIONARY_BYTES: usize = 256 << 10;
 
 /// A file that is being put together in memory.
 pub type OpenFile = SerializedFileWriter<Vec<u8>>;
@@ -45,11 +52,20 @@ impl Encoder {
         let mut properties = WriterProperties::builder()
             .set_compression(options.compression)
             .set_statistics_enabled(EnabledStatistics::Chunk)
-            .set_offset_index_disabled(true);
-        for column in parquet.columns().iter().filter(|column| is_serial(&shape, column)) {
+            .set_offset_index_disabled(!shape.definition().has_key_index());
+        if shape.definition().has_key_index() {
             properties = properties
-                .set_column_dictionary_enabled(column.path().clone(), false)
-                .set_column_encoding(column.path().clone(), Encoding::DELTA_BINARY_PACKED);
+                .set_data_page_size_limit(PAGE_BYTES)
+                .set_dictionary_page_size_limit(DICTIONARY_BYTES);
+        }
+        for column in parquet.columns().iter().filter(|column| is_unique(&shape, column)) {
+            let path = column.path();
+            properties = properties.set_column_dictionary_enabled(path.clone(), false);
+            // Whole numbers mostly count up, so their differences take next to no room.
+            if matches!(column.physical_type(), Type::INT32 | Type::INT64) {
+                properties =
+                    properties.set_column_encoding(path.clone(), Encoding::DELTA_BINARY_PACKED);
+            }
         }
         let (root, properties) = (parquet.root_schema_ptr(), Arc::new(properties.build()));
         let pattern = OpenFile::new(Vec::new(), root.clone(), properties.clone());
@@ -112,27 +128,27 @@ impl Encoder {
 
     fn concatenate(
         &self,
-        groups: Vec<Group>,
+        mut groups: Vec<Group>,
     ) -> parquet::errors::Result<(Vec<u8>, ParquetMetaData)> {
         let footer_guess = groups.len() * self.fields.len() * 256;
-        let buffer =
-            Vec::with_capacity(groups.iter().map(size).sum::<u64>() as usize + footer_guess);
+        let bytes = groups.iter().map(size).sum::<u64>();
+        let outlines = Vec::from_iter(groups.iter_mut().flatten().map(Outline::take));
+        let lists_pages = bytes > SMALL_FILE_BYTES && self.shape.definition().has_key_index();
+        let buffer = Vec::with_capacity(bytes as usize + footer_guess + bytes as usize / 1024);
         let mut file = OpenFile::new(buffer, self.root.clone(), self.properties.clone())?;
         for group in groups {
             let mut writer = file.next_row_group()?;
             group.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut writer))?;
             writer.close()?;
         }
-        checksums::finish(file)
+        checksums::finish(file, lists_pages.then_some(outlines))
     }
 }
 
-/// Row ids, and a whole number that is the key alone, never repeat and mostly count up. A dictionary
-/// is wasted on them, and their differences take next to no room.
-fn is_serial(shape: &Shape, column: &ColumnDescriptor) -> bool {
+/// Row ids, and a column that is the key alone, never repeat. A dictionary is wasted on them.
+fn is_unique(shape: &Shape, column: &ColumnDescriptor) -> bool {
     let [name] = column.path().parts() else { return false };
-    let is_key = shape.key().map(|field| &field.name).eq([name]);
-    matches!(column.physical_type(), Type::INT32 | Type::INT64) && (is_key || name == ROW_ID_COLUMN)
+    name == ROW_ID_COLUMN || shape.key().map(|field| &field.name).eq([name])
 }
 
 /// How many bytes of a file a row group takes.

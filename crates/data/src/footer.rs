@@ -1,32 +1,39 @@
 //! Opens a Parquet file in a bucket, and fetches parts of it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Fields, SchemaRef};
 use bytes::{Buf, Bytes};
+use crc32c::crc32c;
 use futures::future::try_join_all;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Bounds, ColumnBounds, DataFile, Error, Field, Location, Result};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::page_index::PageIndexBuilder;
 use parquet::file::metadata::{
     FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
 };
+use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 
 use crate::conform::{Conform, Origin};
 use crate::int96::int96_as_microseconds;
+use crate::pages::Pages;
 use crate::types::Form;
 use crate::work::decode;
 use crate::{Shape, WriteOptions, checksums, invalid, stats};
 
 /// A file up to this long is read with one request, whatever is wanted of it.
-const SMALL_FILE_BYTES: u64 = 2 << 20;
+pub const SMALL_FILE_BYTES: u64 = 2 << 20;
 const TAIL_BYTES: u64 = 128 << 10;
 /// Fetching a gap this long costs less than another request.
 const GAP_BYTES: u64 = 512 << 10;
+/// The same between pages, whose reader is after a few rows and is paying for each byte.
+const PAGE_GAP_BYTES: u64 = 32 << 10;
 const REQUEST_BYTES: u64 = 16 << 20;
 /// Bounds the memory that checking a file takes.
 const CHUNKS_AT_ONCE: usize = 4;
@@ -101,12 +108,13 @@ fn outside() -> ParquetError {
     ParquetError::General("a page lies outside its column".to_owned())
 }
 
-/// One leaf column of one row group.
+/// One leaf column of one row group, or one page of that.
 #[derive(Debug)]
 pub struct Chunk {
-    /// Counts through the whole file.
-    index: usize,
+    leaf: usize,
+    is_page: bool,
     range: Range<u64>,
+    checksum: Option<u32>,
     pub decoded_bytes: u64,
 }
 
@@ -177,8 +185,11 @@ impl Footer {
         let chunks = wanted.map(|(leaf, chunk)| {
             let (start, bytes) = decode(key, || Ok::<_, Error>(chunk.byte_range()))?;
             let end = start.checked_add(bytes).filter(|end| *end <= self.tail.length);
+            let index = group * schema.num_columns() + leaf;
             Ok(Chunk {
-                index: group * schema.num_columns() + leaf,
+                leaf,
+                is_page: false,
+                checksum: checksums::of_chunk(self.metadata.metadata(), index),
                 range: start..end.ok_or_else(|| Error::corrupt(key, outside()))?,
                 decoded_bytes: chunk.uncompressed_size().unsigned_abs(),
             })
@@ -186,14 +197,56 @@ impl Footer {
         chunks.collect()
     }
 
+    /// Only the pages of a row group's chunks that some ascending rows of it need, and metadata
+    /// with which a decoder passes over the others. None if the file does not list its pages.
+    pub fn pages(
+        &self,
+        group: usize,
+        chunks: &[Chunk],
+        rows: &[u64],
+    ) -> Option<(Vec<Chunk>, ArrowReaderMetadata)> {
+        let metadata = self.has_checksums.then(|| self.metadata.metadata())?;
+        let (mut groups, leaves) =
+            (metadata.row_groups().to_vec(), self.metadata.parquet_schema().num_columns());
+        let (mut index, mut needed) = (PageIndexBuilder::new(groups.len(), leaves), Vec::new());
+        let group_rows = groups[group].num_rows().unsigned_abs();
+        for Chunk { leaf, range, decoded_bytes, .. } in chunks {
+            let column = &mut groups[group].columns_mut()[*leaf];
+            let pages = Pages::of(metadata, (group * leaves + leaf, column), range, group_rows)?;
+            if let Some(unused) = pages.dictionary.as_ref().filter(|page| !page.is_needed(rows)) {
+                let without = column.clone().into_builder().set_dictionary_page_offset(None);
+                *column =
+                    without.set_data_page_offset(unused.bytes.end.cast_signed()).build().ok()?;
+            }
+            let offsets = OffsetIndexMetaData {
+                page_locations: pages.locations(),
+                unencoded_byte_array_data_bytes: None,
+            };
+            index.try_put_offset_index(offsets, group, *leaf).ok()?;
+            let decoded_bytes = decoded_bytes / pages.data.len().max(1) as u64;
+            let pages = pages.dictionary.into_iter().chain(pages.data);
+            needed.extend(pages.filter(|page| page.is_needed(rows)).map(|page| Chunk {
+                leaf: *leaf,
+                is_page: true,
+                range: page.bytes,
+                checksum: Some(page.checksum),
+                decoded_bytes,
+            }));
+        }
+        let paged = ParquetMetaData::new(metadata.file_metadata().clone(), groups).into_builder();
+        let paged = paged.set_page_index(Some(Arc::new(index.try_build().ok()?))).build();
+        Some((needed, ArrowReaderMetadata::try_new(paged.into(), ArrowReaderOptions::new()).ok()?))
+    }
+
     /// Fetches chunks, with one request for those that lie close together.
     pub async fn fetch(&self, chunks: &[Chunk]) -> Result<Fetched> {
         let mut ranges = Vec::<Range<u64>>::new();
-        for Chunk { range, .. } in chunks {
+        for Chunk { range, is_page, .. } in chunks {
+            let gap = if *is_page { PAGE_GAP_BYTES } else { GAP_BYTES };
             match ranges.last_mut() {
                 _ if self.tail.get(range).is_some() => {}
                 Some(last)
-                    if (last.end..last.end + GAP_BYTES).contains(&range.start)
+                    if (last.end..last.end + gap).contains(&range.start)
                         && range.end - last.start <= REQUEST_BYTES =>
                 {
                     last.end = range.end;
@@ -212,9 +265,8 @@ impl Footer {
 
     /// Checks fetched chunks against their checksums, if the file has any.
     pub fn check(&self, chunks: &[Chunk], fetched: &Fetched) -> Result<()> {
-        let is_intact = |Chunk { index, range, .. }: &Chunk| {
-            let bytes = fetched.get(range).unwrap_or_default();
-            checksums::chunk_is_intact(self.metadata.metadata(), *index, &bytes)
+        let is_intact = |Chunk { checksum, range, .. }: &Chunk| {
+            *checksum == Some(crc32c(&fetched.get(range).unwrap_or_default()))
         };
         if self.has_checksums && !chunks.iter().all(is_intact) {
             return Err(Error::corrupt(&self.source.key, "a column's checksum does not match"));

@@ -2,6 +2,7 @@
 //!
 //! Footers are fetched far ahead, row groups less far, and a few of those are decoded at once.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,7 +15,10 @@ use ledgerline_format::{
     Bounds, Error, Field, FileId, Filter, IdSet, LiveFile, Location, Result, RowId, RowIds,
 };
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection,
+    RowSelectionPolicy,
+};
 
 use crate::conform::{Conform, Origin};
 use crate::footer::{Chunk, Fetched, Footer, Source, WRONG_ROWS};
@@ -38,6 +42,9 @@ pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 /// Rows, each batch with the id of its file.
 pub type FileBatches = BoxStream<'static, Result<(FileId, RecordBatch)>>;
 
+/// For some files, the only rows to read: each by how many come before it, ascending.
+pub type Positions = BTreeMap<FileId, Vec<u64>>;
+
 /// What to read from files.
 #[derive(Clone, Debug)]
 pub struct Reader {
@@ -56,6 +63,7 @@ pub struct Reader {
     dead: Arc<IdSet>,
     superseded: Option<Arc<Superseded>>,
     only: Option<Arc<IdSet>>,
+    positions: Arc<Positions>,
     keys: Option<Arc<Keys>>,
     /// It reads the row groups whose numbers leave the first when divided by the second.
     share: (usize, usize),
@@ -89,6 +97,7 @@ impl Reader {
             dead: Arc::default(),
             superseded: None,
             only: None,
+            positions: Arc::default(),
             keys: None,
             share: (0, 1),
             is_paced: false,
@@ -110,6 +119,11 @@ impl Reader {
     /// Leaves out all rows but those with these ids.
     pub fn only(self, ids: Arc<IdSet>) -> Self {
         Self { only: Some(ids), ..self }
+    }
+
+    /// Of the files that `positions` names, reads only those rows, and fetches only their pages.
+    pub fn at(self, positions: Arc<Positions>) -> Self {
+        Self { positions, ..self }
     }
 
     /// Leaves out all rows but those with these keys. The key's columns must be among those read.
@@ -171,7 +185,7 @@ impl Reader {
         let fetched = groups.try_flatten().map_ok(|group: Group| Task::spawn(group.fetch_early()));
         let started = fetched
             .try_buffered(ahead * 2)
-            .map_ok(|(group, fetched)| Task::spawn(group.start(fetched)));
+            .map_ok(|(group, material)| Task::spawn(group.start(material)));
         started.try_buffered(ahead).try_flatten().boxed()
     }
 
@@ -217,10 +231,17 @@ impl Reader {
                 && (holds(&open.reader.dead) == rows
                     || open.reader.only.as_deref().is_some_and(|only| holds(only) == 0));
             let (share, shares) = open.reader.share;
+            let picked = open.reader.positions.get(&open.file.id).map(|all| {
+                let start = ids.start - open.file.first_row;
+                let rest = all[all.partition_point(|at| *at < start)..].iter();
+                Vec::from_iter(rest.map(|at| at - start).take_while(|row| *row < rows))
+            });
+            let unread = 0..picked.as_ref().map_or(rows, |picked| picked.len() as u64);
             let is_wanted = index % shares == share
                 && !is_spent
+                && !unread.is_empty()
                 && open.reader.filter.may_match(&bounds[index]);
-            is_wanted.then(|| Group { open: open.clone(), index, unread: ids })
+            is_wanted.then(|| Group { open: open.clone(), index, ids, picked, unread })
         });
         Ok(groups.collect())
     }
@@ -262,27 +283,39 @@ struct OpenFile {
 struct Group {
     open: Arc<OpenFile>,
     index: usize,
-    /// The ids of the rows still to come, if they are counted.
-    unread: Range<RowId>,
+    /// The ids of its rows, if they are counted.
+    ids: Range<RowId>,
+    /// The only rows to read, counted from its first.
+    picked: Option<Vec<u64>>,
+    /// Which of the rows to read are still to come.
+    unread: Range<u64>,
+}
+
+/// What a row group is decoded from.
+struct Material {
+    chunks: Vec<Chunk>,
+    metadata: ArrowReaderMetadata,
+    fetched: Option<Fetched>,
 }
 
 type Unfinished = (Group, ParquetRecordBatchReader);
 
 impl Group {
     /// A fetch takes longer than decoding does, so a small one goes well before its turn.
-    async fn fetch_early(self) -> Result<(Self, Option<Fetched>)> {
+    async fn fetch_early(self) -> Result<(Self, Material)> {
         let OpenFile { footer, roots, .. } = &*self.open;
         let chunks = footer.chunks(self.index, roots)?;
+        let pages = self.picked.as_ref().and_then(|rows| footer.pages(self.index, &chunks, rows));
+        let (chunks, metadata) = pages.unwrap_or_else(|| (chunks, footer.metadata.clone()));
         let is_small = chunks.iter().map(Chunk::bytes).fold(0, u64::saturating_add) <= EARLY_BYTES;
         let fetched = if is_small { Some(footer.fetch(&chunks).await?) } else { None };
-        Ok((self, fetched))
+        Ok((self, Material { chunks, metadata, fetched }))
     }
 
     /// Decodes its first rows. The rest are decoded as they are asked for.
-    async fn start(self, fetched: Option<Fetched>) -> Result<FileBatches> {
+    async fn start(self, Material { chunks, metadata, fetched }: Material) -> Result<FileBatches> {
         let OpenFile { footer, roots, file: LiveFile { id, .. }, .. } = &*self.open;
         let id = *id;
-        let chunks = footer.chunks(self.index, roots)?;
         let fetched = match fetched {
             Some(fetched) => fetched,
             None => footer.fetch(&chunks).await?,
@@ -297,7 +330,7 @@ impl Group {
         let batch_rows = most_rows.min((rows.saturating_mul(8 << 20) / bytes.max(1)) as usize);
         let begin = move || {
             self.open.footer.check(&chunks, &fetched)?;
-            let decoder = self.decoder(fetched, batch_rows.max(1))?;
+            let decoder = self.decoder(fetched, metadata, batch_rows.max(1))?;
             self.burst(decoder)
         };
         let (first, rest) = compute(effort, begin).await?;
@@ -310,15 +343,26 @@ impl Group {
         Ok(batches.map_ok(move |batch| (id, batch)).boxed())
     }
 
-    fn decoder(&self, fetched: Fetched, batch_rows: usize) -> Result<ParquetRecordBatchReader> {
+    fn decoder(
+        &self,
+        fetched: Fetched,
+        metadata: ArrowReaderMetadata,
+        batch_rows: usize,
+    ) -> Result<ParquetRecordBatchReader> {
         let OpenFile { footer, roots, .. } = &*self.open;
         decode(&footer.source.key, || {
-            let metadata = footer.metadata.clone();
             let columns = ProjectionMask::roots(metadata.parquet_schema(), roots.iter().copied());
-            ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, metadata)
+            let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, metadata)
                 .with_row_groups(vec![self.index])
                 .with_projection(columns)
-                .with_batch_size(batch_rows)
+                .with_batch_size(batch_rows);
+            let Some(picked) = &self.picked else { return builder.build() };
+            let rows = picked.iter().map(|row| *row as usize..*row as usize + 1);
+            let all = (self.ids.end - self.ids.start) as usize;
+            // Any other policy may decode the pages in between, which were not fetched.
+            builder
+                .with_row_selection(RowSelection::from_consecutive_ranges(rows, all))
+                .with_row_selection_policy(RowSelectionPolicy::Selectors)
                 .build()
         })
     }
@@ -391,8 +435,16 @@ impl Group {
 
     fn ids(&self, stored: &RecordBatch) -> Result<Int64Array> {
         if self.open.file.file.stored_ids.is_none() {
-            let first = self.unread.start.cast_signed();
-            return Ok((first..first.saturating_add(stored.num_rows() as i64)).collect());
+            let (first, done) = (self.ids.start.cast_signed(), self.unread.start as usize);
+            let id = |row: u64| first.wrapping_add_unsigned(row);
+            return Ok(match &self.picked {
+                Some(picked) => {
+                    picked.iter().skip(done).take(stored.num_rows()).map(|row| id(*row)).collect()
+                }
+                None => Int64Array::from_iter_values(
+                    (done..done + stored.num_rows()).map(|row| id(row as u64)),
+                ),
+            });
         }
         let column = Origin::File.find(stored.schema_ref().fields(), 0, &ROW_ID_FIELD);
         let ids = column.and_then(|column| stored.column(column).as_primitive_opt().cloned());

@@ -73,6 +73,11 @@ impl Default for Definition {
 }
 
 impl Definition {
+    /// Whether the table has a key, and its property `key-index` is not `false`.
+    pub fn has_key_index(&self) -> bool {
+        !self.key.is_empty() && self.properties.get("key-index").is_none_or(|it| it != "false")
+    }
+
     /// Fails if the table uses a feature without which this release must not read it.
     pub fn check_readable(&self) -> Result<()> {
         first_unknown(&self.reader_features).map_or(Ok(()), |feature| too_new("read", feature))

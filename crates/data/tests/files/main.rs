@@ -6,6 +6,7 @@ mod damage;
 mod expressions;
 mod inputs;
 mod names;
+mod positions;
 mod pruning;
 mod round_trip;
 
