@@ -9,6 +9,7 @@
 
 mod dropped;
 mod expired;
+mod index;
 mod lake;
 mod listing;
 mod orphans;
@@ -46,7 +47,7 @@ pub struct Report {
     pub data_files: u64,
     /// Data files that no commit ever added.
     pub orphan_files: u64,
-    /// Segments, checkpoints, sets and inbox slots.
+    /// Segments, checkpoints, sets, inbox slots and parts of the key index.
     pub metadata_files: u64,
     /// The length of all those, but for the sets and slots that were not listed.
     pub bytes: u64,

@@ -30,6 +30,7 @@ pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> 
     definition.check_writable()?;
     let lapsed = sweep.release_lapsed_pins(&head).await?;
     if head.state.table.dropped {
+        sweep.sweep_index(table, &head, &definition).await?;
         sweep.finish_dropped(table, &head, &lapsed).await?;
         return Ok(sweep.report);
     }
@@ -39,6 +40,9 @@ pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> 
         sweep.excuse(error, &head).await?;
     }
     while sweep.round(table, due, &definition).await? {}
+    if let Err(error) = sweep.sweep_index(table, &head, &definition).await {
+        sweep.excuse(error, &head).await?;
+    }
     Ok(sweep.report)
 }
 

@@ -19,6 +19,8 @@ pub enum Area {
     Sets,
     /// Checkpoint roots, manifest pieces and the snapshots of pins.
     Checkpoints,
+    /// Parts of the key index.
+    Index,
 }
 
 impl Area {
@@ -27,6 +29,7 @@ impl Area {
             Self::Data => ("data", ".parquet"),
             Self::Sets => ("sets", ""),
             Self::Checkpoints => ("checkpoints", ""),
+            Self::Index => ("index", ""),
         }
     }
 }
@@ -62,6 +65,11 @@ pub fn probe(choice: u64) -> String {
 /// The hint.
 pub fn hint(log: LogId) -> String {
     format!("{}/hint", home(log))
+}
+
+/// The list of a key index's runs. Overwritten at will: any copy may be old, but is true.
+pub fn index_root(table: TableId) -> String {
+    format!("{}/index/root", home(table.into()))
 }
 
 /// The label that says which table, or which pin, had this name.

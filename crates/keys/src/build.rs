@@ -1,0 +1,316 @@
+//! Making runs from data files, merging runs, and putting them in the root.
+//!
+//! Any number of processes may do this at once, and any may freeze or die. Each root that one of
+//! them could write lists only finished runs, and those are true for ever.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use ledgerline_format::{Error, FileName, IdSet, LiveFile, Result, SCRUB_AGE};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
+
+use crate::part::{Entry, Part};
+use crate::root::{Live, MOST_INPUTS, Root, Run, next_merge, sift};
+use crate::store::PartWriter;
+use crate::{Index, KeySource, compute};
+
+/// A run that has left the root stays in the bucket this long, for the lookups under way.
+const LINGER: Duration = Duration::from_secs(20);
+/// How often a builder makes sure that a run's parts are still there.
+const PROBE_EVERY: Duration = Duration::from_hours(1);
+const PROBES_AT_ONCE: usize = 16;
+/// A job of fewer entries never waits behind large ones.
+const LARGE_JOB: u64 = 256 << 10;
+
+/// What a process remembers as the builder of one index.
+#[derive(Debug)]
+pub struct Builder {
+    large_jobs: Arc<Semaphore>,
+    /// Held while new files are read, so that they are read once.
+    extending: tokio::sync::Mutex<()>,
+    /// The runs that are being merged.
+    merging: Mutex<BTreeSet<FileName>>,
+    published: tokio::sync::Mutex<Published>,
+}
+
+#[derive(Debug, Default)]
+struct Published {
+    root: Root,
+    probed: BTreeMap<FileName, Instant>,
+    /// The runs that this process took out of the root, and when.
+    retired: Vec<(Run, Instant)>,
+}
+
+impl Builder {
+    pub fn new(large_jobs: Arc<Semaphore>) -> Self {
+        let (extending, merging, published) = Default::default();
+        Self { large_jobs, extending, merging, published }
+    }
+
+    async fn turn(&self, entries: u64) -> Option<SemaphorePermit<'_>> {
+        if entries < LARGE_JOB { None } else { self.large_jobs.acquire().await.ok() }
+    }
+}
+
+/// Runs that no other merge of this process takes until this is dropped.
+struct Claim<'a> {
+    merging: &'a Mutex<BTreeSet<FileName>>,
+    runs: Vec<Run>,
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        self.merging.lock().retain(|id| self.runs.iter().all(|run| run.id != *id));
+    }
+}
+
+impl Index {
+    /// Drops the runs that are damaged or of no more use, and covers the live files that no run
+    /// does, if they are enough to be worth it. Says how many rows it indexed.
+    pub async fn extend(&self, live: &Live, source: &impl KeySource) -> Result<u64> {
+        let (_alone, sizes) = (self.builder.extending.lock().await, self.store.sizes);
+        let covered = self.publish(live, None).await?.files();
+        let mut files = Vec::from_iter(live.files.iter().filter(|it| !covered.contains(it.id)));
+        if sizes.cost_of(files.clone()) < sizes.least_rows {
+            return Ok(0);
+        }
+        // A long build is saved in steps, each of which takes one merge.
+        let (most_rows, mut indexed) = ((sizes.sort_entries * MOST_INPUTS) as u64, 0);
+        while !files.is_empty() {
+            let mut rows = 0_u64;
+            let fitting = files.iter().take_while(|live| {
+                rows = rows.saturating_add(live.file.rows);
+                rows <= most_rows
+            });
+            let count = fitting.count().max(1);
+            let run = self.build(live, files.drain(..count).cloned().collect(), source).await?;
+            indexed += run.entries();
+            self.publish(live, Some(run)).await?;
+        }
+        Ok(indexed)
+    }
+
+    /// Does one merge, if the root that [`Self::extend`] left calls for any. Says whether it did.
+    pub async fn merge(&self, live: &Live) -> Result<bool> {
+        let Some((root, _)) = self.root.lock().clone() else { return Ok(false) };
+        let claim = {
+            let mut merging = self.builder.merging.lock();
+            let free = root.runs.iter().filter(|run| !merging.contains(&run.id));
+            let runs = Vec::from_iter(next_merge(free, live).into_iter().cloned());
+            merging.extend(runs.iter().map(|run| run.id));
+            Claim { merging: &self.builder.merging, runs }
+        };
+        if !claim.runs.is_empty() {
+            self.replace(&claim.runs, live).await?;
+        }
+        Ok(!claim.runs.is_empty())
+    }
+
+    /// Rewrites each old run that lists a removed file, so that erased keys leave the index.
+    pub async fn scrub(&self, live: &Live) -> Result<()> {
+        let old = self.store.objects.now() - SCRUB_AGE;
+        for run in &self.publish(live, None).await?.runs {
+            if run.id.stamp < old && live.has_outlived(run) {
+                self.replace(std::slice::from_ref(run), live).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts one run in the place of several. If one of them is damaged, only takes that one out.
+    async fn replace(&self, inputs: &[Run], live: &Live) -> Result<()> {
+        let files = inputs.iter().flat_map(|run| live.within(run)).map(|live| live.id).collect();
+        let turn = self.builder.turn(inputs.iter().map(Run::entries).sum()).await;
+        let mut run = self.new_run(live, files);
+        let parts = self.merge_parts(inputs, &run.files).await?;
+        drop(turn);
+        let merged = parts.map(|parts| {
+            run.parts = parts;
+            run
+        });
+        self.publish(live, merged).await.map(drop)
+    }
+
+    fn new_run(&self, live: &Live, mut files: IdSet) -> Run {
+        files.optimize();
+        Run {
+            id: self.store.objects.upload_name(),
+            version: live.version,
+            files,
+            parts: Vec::new(),
+        }
+    }
+
+    /// Whether lookups are using copies on disk, and so will want those of a new run.
+    fn is_hot(&self) -> bool {
+        let root = self.root.lock().clone();
+        root.is_some_and(|(root, _)| root.parts().any(|part| self.store.disk.holds(part.name)))
+    }
+
+    /// Sorts the entries of some files. What does not fit in memory waits in the bucket.
+    async fn build(
+        &self,
+        live: &Live,
+        files: Vec<LiveFile>,
+        source: &impl KeySource,
+    ) -> Result<Run> {
+        let rows = files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add);
+        let _turn = self.builder.turn(rows).await;
+        let mut run = self.new_run(live, files.iter().map(|live| live.id).collect());
+        let (mut batches, mut waiting, mut spills) =
+            (source.entries(files), Vec::new(), Vec::new());
+        while let Some(batch) = batches.try_next().await? {
+            if waiting.len() + batch.len() > self.store.sizes.sort_entries {
+                let parts = self.sort(std::mem::take(&mut waiting), false).await?;
+                spills.push(Run { parts, ..self.new_run(live, IdSet::new()) });
+            }
+            waiting.extend(batch);
+        }
+        run.parts = self.sort(waiting, spills.is_empty() && self.is_hot()).await?;
+        if !spills.is_empty() {
+            spills.push(Run { parts: run.parts, ..self.new_run(live, IdSet::new()) });
+            run.parts = self.merge_parts(&spills, &run.files).await?.unwrap_or_default();
+            self.delete(&spills).await?;
+        }
+        if run.entries() != rows {
+            let problem =
+                format!("only {} of {rows} keys reached the index; try again", run.entries());
+            return Err(Error::Unavailable(problem));
+        }
+        Ok(run)
+    }
+
+    async fn sort(&self, mut entries: Vec<Entry>, is_hot: bool) -> Result<Vec<Part>> {
+        let mut writer = PartWriter::new(&self.store, is_hot);
+        let sorted = compute(entries.len(), move || {
+            entries.sort_unstable();
+            Ok(entries)
+        });
+        writer.write(sorted.await?).await?;
+        writer.finish().await
+    }
+
+    /// Writes the entries that some runs have for `files`. None if one of the runs is damaged.
+    async fn merge_parts(&self, runs: &[Run], files: &IdSet) -> Result<Option<Vec<Part>>> {
+        let input = |run: &Run| Input {
+            id: run.id,
+            rest: Some(self.store.read_through(run)),
+            next: Vec::new(),
+            piece: 0,
+        };
+        let mut inputs = Vec::from_iter(runs.iter().map(input));
+        let (mut writer, files) =
+            (PartWriter::new(&self.store, self.is_hot()), Arc::new(files.clone()));
+        loop {
+            let refills = Vec::from_iter(inputs.iter_mut().map(|input| input.refill(self)));
+            if try_join_all(refills).await?.contains(&None) {
+                return Ok(None);
+            }
+            // No entry that has yet to be read comes before this one.
+            let unfinished = inputs.iter().filter(|input| input.rest.is_some());
+            let bound = unfinished.filter_map(|input| input.next.last()).min().copied();
+            let mut entries = Vec::new();
+            for Input { next, .. } in &mut inputs {
+                let count = next.partition_point(|entry| bound.is_none_or(|bound| *entry <= bound));
+                entries.extend(next.drain(..count));
+            }
+            let files = files.clone();
+            let merged = compute(entries.len(), move || {
+                entries.retain(|entry| files.contains(entry.file));
+                // The stable sort finds the stretches that are in order already, and merges them.
+                entries.sort();
+                entries.dedup();
+                Ok(entries)
+            });
+            writer.write(merged.await?).await?;
+            if bound.is_none() {
+                return writer.finish().await.map(Some);
+            }
+        }
+    }
+
+    /// Reads the root, adds a run, takes out those that should go, and writes it if it has changed.
+    pub(crate) async fn publish(&self, live: &Live, new: Option<Run>) -> Result<Arc<Root>> {
+        let published = &mut *self.builder.published.lock().await;
+        let found = self.read_root().await?;
+        let Root { number, mut runs } = published.root.overwritten_by(&found);
+        runs.extend(new);
+        self.probe(&runs, &mut published.probed).await?;
+        let damaged = self.damaged.lock().clone();
+        let (broken, runs): (Vec<_>, _) =
+            runs.into_iter().partition(|run| damaged.contains(&run.id));
+        let (runs, spare) = sift(runs, live);
+
+        let ids = |runs: &[Run]| BTreeSet::from_iter(runs.iter().map(|run| run.id));
+        let kept = ids(&runs);
+        published.root = if kept == ids(&found.runs) {
+            Root::clone(&found)
+        } else {
+            let root = Root { number: number.saturating_add(1), runs };
+            self.store.write_root(&root).await?;
+            root
+        };
+        let root = self.remember(published.root.clone());
+
+        published.retired.retain(|(run, _)| !kept.contains(&run.id));
+        published.retired.extend(broken.into_iter().chain(spare).map(|run| (run, Instant::now())));
+        let due = published.retired.extract_if(.., |(_, since)| since.elapsed() >= LINGER);
+        self.delete(&Vec::from_iter(due.map(|(run, _)| run))).await?;
+        Ok(root)
+    }
+
+    /// A builder that was frozen may bring runs whose parts have since been deleted.
+    async fn probe(&self, runs: &[Run], probed: &mut BTreeMap<FileName, Instant>) -> Result<()> {
+        probed.retain(|id, at| at.elapsed() < PROBE_EVERY && runs.iter().any(|run| run.id == *id));
+        let due = Vec::from_iter(runs.iter().filter(|run| !probed.contains_key(&run.id)));
+        let parts = due.iter().flat_map(|run| run.parts.iter().map(|part| (run.id, *part)));
+        let probes = Vec::from_iter(parts.map(|(id, part)| async move {
+            let end = part.all_blocks().end;
+            self.unless_damaged(id, self.store.entries(part, end - 1..end).await).map(drop)
+        }));
+        stream::iter(probes).buffer_unordered(PROBES_AT_ONCE).try_collect::<()>().await?;
+        let damaged = self.damaged.lock();
+        let sound = due.iter().filter(|run| !damaged.contains(&run.id));
+        probed.extend(sound.map(|run| (run.id, Instant::now())));
+        Ok(())
+    }
+
+    async fn delete(&self, runs: &[Run]) -> Result<()> {
+        let parts = || runs.iter().flat_map(|run| &run.parts);
+        parts().for_each(|part| self.store.disk.remove(part.name));
+        self.store.objects.delete(&Vec::from_iter(parts().map(|part| self.store.key(part)))).await
+    }
+}
+
+/// A run on its way through a merge.
+struct Input<'a> {
+    id: FileName,
+    /// None once it has all been read.
+    rest: Option<BoxStream<'a, Result<Vec<Entry>>>>,
+    next: Vec<Entry>,
+    /// The length of the last piece read.
+    piece: usize,
+}
+
+impl Input<'_> {
+    /// Reads on once half a piece is left, so that inputs wait for the bucket together rather than
+    /// in turn. None if the run is damaged.
+    async fn refill(&mut self, index: &Index) -> Result<Option<()>> {
+        if let Some(rest) = self.rest.as_mut().filter(|_| self.next.len() <= self.piece / 2) {
+            match index.unless_damaged(self.id, rest.try_next().await)? {
+                None => return Ok(None),
+                Some(None) => self.rest = None,
+                Some(Some(piece)) => {
+                    self.piece = piece.len();
+                    self.next.extend(piece);
+                }
+            }
+        }
+        Ok(Some(()))
+    }
+}

@@ -1,0 +1,164 @@
+//! Finding the rows of some keys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_bucket::Hedging;
+use ledgerline_format::{IdSet, LiveFile, Result};
+use tokio::sync::Semaphore;
+
+use crate::part::{Blocks, Entry, Part, Span};
+use crate::root::{Root, Run};
+use crate::{Index, compute};
+
+/// The longest gap between blocks that one request takes in, and about the longest request.
+const REQUEST_BYTES: (usize, usize) = (128 << 10, 1 << 20);
+const REQUESTS_AT_ONCE: usize = 48;
+const PARTS_AT_ONCE: usize = 64;
+/// Copying a part to disk takes the place of this many requests.
+const REQUESTS_PER_COPY: u32 = 6;
+/// A root that leaves much to scan is read again, unless it is younger than this.
+const FRESH: Duration = Duration::from_millis(500);
+
+/// Whether more lookups like this one will follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reuse {
+    /// Only the blocks that it needs are fetched.
+    Unlikely,
+    /// Whole parts are fetched, if the process [keeps them on disk](crate::Indexes::keep_on_disk).
+    Likely,
+}
+
+/// What the index knows of some keys in some files.
+#[derive(Debug, Default)]
+pub struct Found {
+    /// All their rows, dead or not, in the files that it covers. In no particular order.
+    pub entries: Vec<Entry>,
+    /// The other files, which must be scanned.
+    pub unindexed: Vec<LiveFile>,
+}
+
+/// One call's questions, and its share of the bucket.
+struct Lookup<'a> {
+    index: &'a Index,
+    hashes: &'a [u128],
+    copies_parts: bool,
+    requests: Semaphore,
+}
+
+impl Index {
+    /// Reads the root unless it is known, so that a [`Self::find`] to come need not wait for it.
+    pub async fn prepare(&self) -> Result<()> {
+        self.known_root(Duration::MAX).await.map(drop)
+    }
+
+    async fn known_root(&self, oldest: Duration) -> Result<Arc<Root>> {
+        let known = self.root.lock().clone().filter(|(_, read)| read.elapsed() < oldest);
+        match known {
+            Some((root, _)) => Ok(root),
+            None => self.read_root().await,
+        }
+    }
+
+    /// Looks for keys in `files`, which are of any one version. `hashes` ascend and do not repeat.
+    pub async fn find(&self, hashes: &[u128], files: Vec<LiveFile>, reuse: Reuse) -> Result<Found> {
+        let copies_parts = reuse == Reuse::Likely && self.store.disk.has_room();
+        let requests = Semaphore::new(REQUESTS_AT_ONCE);
+        let lookup = Lookup { index: self, hashes, copies_parts, requests };
+        let mut found = Found { entries: Vec::new(), unindexed: files };
+
+        let (mut root, sizes) = (self.known_root(Duration::MAX).await?, self.store.sizes);
+        let covered = root.files();
+        let uncovered = found.unindexed.iter().filter(|live| !covered.contains(live.id));
+        if sizes.cost_of(uncovered) >= sizes.least_rows {
+            root = self.known_root(FRESH).await?;
+        }
+        // A run that is gone has most likely been merged into one that a later root lists.
+        if !lookup.ask(&root, &mut found).await? {
+            lookup.ask(&*self.read_root().await?, &mut found).await?;
+        }
+        Ok(found)
+    }
+}
+
+impl Lookup<'_> {
+    /// Asks a root's runs about the files that are still open. Says whether all of them answered.
+    async fn ask(&self, root: &Root, found: &mut Found) -> Result<bool> {
+        let (damaged, mut taken) = (self.index.damaged.lock().clone(), IdSet::new());
+        let (mut chosen, mut is_complete) = (Vec::new(), true);
+        for run in root.runs.iter().filter(|run| !damaged.contains(&run.id)) {
+            let is_its = |live: &&LiveFile| run.files.contains(live.id) && !taken.contains(live.id);
+            let files = Vec::from_iter(found.unindexed.iter().filter(is_its));
+            if !files.is_empty() && self.cost(run) <= self.index.store.sizes.cost_of(files.clone())
+            {
+                let ids = IdSet::from_iter(files.iter().map(|live| live.id));
+                taken |= &ids;
+                chosen.push((run, ids));
+            }
+        }
+        let answers = try_join_all(chosen.iter().map(|(run, _)| self.search(run))).await?;
+        for ((_, ids), entries) in chosen.iter().zip(answers) {
+            let Some(entries) = entries else {
+                is_complete = false;
+                continue;
+            };
+            found.entries.extend(entries.into_iter().filter(|entry| ids.contains(entry.file)));
+            found.unindexed.retain(|live| !ids.contains(live.id));
+        }
+        Ok(is_complete)
+    }
+
+    fn spans(&self, part: &Part) -> Vec<Span<'_>> {
+        part.spans(part.among(self.hashes), |hash| part.blocks_of(hash), REQUEST_BYTES)
+    }
+
+    /// How many entries a search would fetch for itself alone. Many keys that lie in a few files
+    /// are found sooner by a scan.
+    fn cost(&self, run: &Run) -> u64 {
+        let is_fetched =
+            |part: &&Part| !self.copies_parts && !self.index.store.disk.holds(part.name);
+        let entries = |part: &Part| {
+            let blocks: usize = self.spans(part).iter().map(|span| span.blocks.len()).sum();
+            blocks as u64 * u64::from(part.block_entries)
+        };
+        run.parts.iter().filter(is_fetched).map(entries).sum()
+    }
+
+    /// None if the run is damaged.
+    async fn search(&self, run: &Run) -> Result<Option<Vec<Entry>>> {
+        let parts = run.parts.iter().filter(|part| !part.among(self.hashes).is_empty());
+        let searches = Vec::from_iter(parts.map(|part| self.search_part(*part)));
+        let entries = stream::iter(searches).buffer_unordered(PARTS_AT_ONCE).try_concat().await;
+        self.index.unless_damaged(run.id, entries)
+    }
+
+    async fn search_part(&self, part: Part) -> Result<Vec<Entry>> {
+        let store = &self.index.store;
+        if self.copies_parts && !store.disk.holds(part.name) {
+            let _turn = self.requests.acquire_many(REQUESTS_PER_COPY).await;
+            if store.disk.has_room() {
+                store.copy_to_disk(part).await?;
+            }
+        }
+        if let Some(local) = store.disk.get(part.name) {
+            let hashes = part.among(self.hashes).to_vec();
+            let entries = hashes.len().saturating_mul(part.block_entries as usize);
+            match compute(entries, move || Ok(local.find(&hashes))).await? {
+                Some(entries) => return Ok(entries),
+                None => store.disk.remove(part.name),
+            }
+        }
+        let fetches = self.spans(&part).into_iter().map(|span| self.fetch(part, span));
+        Ok(try_join_all(Vec::from_iter(fetches)).await?.concat())
+    }
+
+    async fn fetch(&self, part: Part, span: Span<'_>) -> Result<Vec<Entry>> {
+        let (_turn, hashes) = (self.requests.acquire().await, span.hashes.to_vec());
+        let find = move |blocks: Blocks<'_>, _: &[u8]| {
+            hashes.iter().flat_map(|hash| blocks.find(*hash)).collect()
+        };
+        self.index.store.read(part, span.blocks, Hedging::Prompt, find).await
+    }
+}
