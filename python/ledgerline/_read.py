@@ -8,6 +8,7 @@ from datetime import datetime, timedelta
 from typing import TYPE_CHECKING, Any, cast
 
 from . import _convert, _native
+from ._convert import Rows
 from ._records import Pin, Settings
 
 if TYPE_CHECKING:
@@ -147,6 +148,11 @@ class TableView:
         """The given columns, or all, of the rows that meet a SQL condition, or of all."""
         columns = None if columns is None else _convert.names(columns)
         return Scan(self._lake, self._view.scan(columns, _convert.optional_condition(where)))
+
+    def get(self, keys: Rows, columns: Iterable[str] | None = None) -> Scan:
+        """The given columns, or all, of the rows that have these keys. See `Table.get`."""
+        columns = None if columns is None else _convert.names(columns)
+        return Scan(self._lake, self._view.get(_convert.streams(keys), columns))
 
     def __repr__(self) -> str:
         return f"<TableView {self.name!r} at version {self.version()}>"

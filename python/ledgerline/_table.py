@@ -53,6 +53,13 @@ class Table(RowWrites[Commit]):
         """
         return self.at(version, as_of=as_of).scan(columns, where)
 
+    def get(self, keys: Rows, columns: Iterable[str] | None = None) -> Scan:
+        """The given columns, or all, of the latest rows that have these keys, in the table's order.
+
+        `keys` has the key's columns, and any others are ignored. A key with no row gives none.
+        """
+        return self.at().get(keys, columns)
+
     def at(self, version: int | None = None, *, as_of: datetime | None = None) -> TableView:
         """The table at a version, at a time, or as it is now. A naive time is local."""
         if version is not None and as_of is not None:

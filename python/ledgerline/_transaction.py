@@ -87,6 +87,10 @@ class TransactionTable(RowWrites[None]):
         """Reads the table as the transaction has left it so far."""
         return self._view().scan(columns, where)
 
+    def get(self, keys: Rows, columns: Iterable[str] | None = None) -> Scan:
+        """The rows that have these keys, as the transaction has left them so far."""
+        return self._view().get(keys, columns)
+
     def version(self) -> int:
         """The version that the transaction reads."""
         return self._view().version()

@@ -8,12 +8,14 @@ use arrow::ipc::root_as_footer;
 use futures::{StreamExt, TryStreamExt};
 use ledgerline::{Batches, Changes, Scan, TableView};
 use pyo3::prelude::*;
+use pyo3::types::PyIterator;
 
 use crate::capsule::{Capsule, export_schema, export_stream};
 use crate::errors::{invalid, raise};
 use crate::runtime::{Local, Threads, run};
 use crate::sql::Answer;
 use crate::values::json;
+use crate::write::feed;
 
 #[pyclass(frozen, module = "ledgerline._native")]
 pub struct View(pub Local<TableView>);
@@ -44,6 +46,15 @@ impl View {
 
     fn scan(&self, columns: Option<Vec<String>>, filter: Option<String>) -> PyResult<Source> {
         self.0.get()?.scan(columns, filter.map(Into::into)).map(Source::from).map_err(raise)
+    }
+
+    fn get(
+        &self,
+        streams: Bound<'_, PyIterator>,
+        columns: Option<Vec<String>>,
+    ) -> PyResult<Source> {
+        let view = self.0.get()?;
+        feed(streams, |keys| view.get(keys, columns)).map(Source::from)
     }
 }
 

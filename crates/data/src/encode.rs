@@ -24,7 +24,8 @@ use crate::{ROW_ID_COLUMN, Shape, WriteOptions, checksums, invalid, stats};
 /// In a table with a key, one row can be read for about this much of each column, and for a
 /// dictionary if its page has one.
 const PAGE_BYTES: usize = 64 << 10;
-const DICTIONARY_BYTES: usize = 256 << 10;
+/// Text keeps the usual limit of four times this, as it gains far more from a dictionary.
+const NUMBERS_DICTIONARY_BYTES: usize = 256 << 10;
 
 /// A file that is being put together in memory.
 pub type OpenFile = SerializedFileWriter<Vec<u8>>;
@@ -54,9 +55,15 @@ impl Encoder {
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_offset_index_disabled(!shape.definition().has_key_index());
         if shape.definition().has_key_index() {
-            properties = properties
-                .set_data_page_size_limit(PAGE_BYTES)
-                .set_dictionary_page_size_limit(DICTIONARY_BYTES);
+            properties = properties.set_data_page_size_limit(PAGE_BYTES);
+            for column in
+                parquet.columns().iter().filter(|it| it.physical_type() != Type::BYTE_ARRAY)
+            {
+                properties = properties.set_column_dictionary_page_size_limit(
+                    column.path().clone(),
+                    NUMBERS_DICTIONARY_BYTES,
+                );
+            }
         }
         for column in parquet.columns().iter().filter(|column| is_unique(&shape, column)) {
             let path = column.path();

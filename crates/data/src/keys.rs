@@ -7,8 +7,9 @@ use std::hash::Hasher;
 use std::ops::Bound::Included;
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
+use arrow::compute::filter_record_batch;
 use arrow::util::display::array_value_to_string;
 use ledgerline_format::{
     Bounds, ColumnId, Field, Filter, LiveFile, Result, RowId, Transform, Unresolved, Value,
@@ -245,7 +246,7 @@ impl Keys {
     }
 
     /// Which rows may have one of these keys. It takes far less time than hashing them does.
-    pub(crate) fn near(&self, shape: &Shape, batch: &RecordBatch) -> Result<BooleanBuffer> {
+    fn near(&self, shape: &Shape, batch: &RecordBatch) -> Result<BooleanBuffer> {
         let mut is_near = vec![true; batch.num_rows()];
         if let Some((field, (low, high))) = shape.key().next().zip(self.span.as_ref()) {
             let (low, high) = (Cell::from(low), Cell::from(high));
@@ -257,9 +258,14 @@ impl Keys {
     }
 
     /// Which rows have one of these keys.
-    pub fn find(&self, shape: &Shape, batch: &RecordBatch) -> Result<BooleanArray> {
-        let contains = |hash| self.position(hash).is_some();
-        Ok(key_hashes(shape, batch)?.into_iter().map(contains).collect::<Vec<_>>().into())
+    pub fn find(&self, shape: &Shape, batch: &RecordBatch) -> Result<BooleanBuffer> {
+        let near = self.near(shape, batch)?;
+        let rows = filter_record_batch(batch, &near.clone().into()).map_err(invalid)?;
+        let mut found = vec![false; near.len()];
+        for (row, hash) in near.set_indices().zip(key_hashes(shape, &rows)?) {
+            found[row] = self.position(hash).is_some();
+        }
+        Ok(found.into())
     }
 
     fn position(&self, hash: u128) -> Option<usize> {

@@ -40,7 +40,7 @@ pub use language::parse;
 pub use local::read_local;
 pub use named::NamedKeys;
 pub use partition::partition_text;
-pub use prune::filter_for;
+pub use prune::{column_of, filter_for};
 pub use read::{Batches, FileBatches, Positions, Reader};
 pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};
 pub use stats::batch_bounds;

@@ -1,7 +1,8 @@
 //! The keys that a condition names, whether or not a row has them.
 //!
 //! A delete or an update claims these keys, so that it cannot be saved after an upsert of one that
-//! it did not see. A key too many costs at worst a needless conflict.
+//! it did not see. A key too many costs at worst a needless conflict. A read whose condition names
+//! all its keys looks them up in the key index, so none may be left out.
 
 use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::ScalarValue;
@@ -45,6 +46,12 @@ impl<'a> NamedKeys<'a> {
             hasher.finish()
         };
         whole.map(hash).collect()
+    }
+
+    /// The same, ascending, if no row with any other key can meet the conditions.
+    pub fn only_hashes(&self) -> Option<Vec<u128>> {
+        let is_closed = self.patterns.iter().all(is_whole);
+        is_closed.then(|| self.hashes().into_iter().sorted_unstable().dedup().collect())
     }
 
     /// The hashes of the keys that become whole with one of `rows`, as in a join. The rows hold
@@ -155,7 +162,9 @@ fn pairs<'e>(column: &'e Expr, constant: &Expr) -> Vec<(&'e Expr, Expr)> {
             pairs(expr, constant)
         }
         (Expr::ScalarFunction(tuple), Expr::Literal(ScalarValue::Struct(members), _))
-            if tuple.name() == "struct" =>
+            // A cast matches members by name, so they must have the names of their places.
+            if tuple.name() == "struct"
+                && (0..).zip(members.fields()).all(|(at, it)| *it.name() == format!("c{at}")) =>
         {
             let member = |array: &ArrayRef| {
                 ScalarValue::try_from_array(array, 0).unwrap_or(ScalarValue::Null)

@@ -126,7 +126,7 @@ impl Reader {
         Self { positions, ..self }
     }
 
-    /// Leaves out all rows but those with these keys. The key's columns must be among those read.
+    /// Leaves out all rows but those with these keys.
     pub fn with_keys(self, keys: Arc<Keys>) -> Self {
         let filter = keys.filter().clone();
         Self { keys: Some(keys), ..self.skipping(filter) }
@@ -209,7 +209,8 @@ impl Reader {
         let needs_ids = has_dead || superseded.is_some() || self.only.is_some() || self.gives_ids();
         let stores_ids = needs_ids && matches!(file.row_ids(), RowIds::Stored(_));
         let wanted = self.fields.iter().chain(stores_ids.then_some(&*ROW_ID_FIELD));
-        let key = self.shape.key().filter(|it| superseded.is_some() && !self.fields.contains(it));
+        let needs_key = superseded.is_some() || self.keys.is_some();
+        let key = self.shape.key().filter(|it| needs_key && !self.fields.contains(it));
         let wanted = wanted.chain(key);
         let roots = wanted.filter_map(|field| origin.find(footer.fields(), 0, field)).collect();
         let mut next_row = file.first_row;
@@ -408,21 +409,18 @@ impl Group {
         // Dead rows go first: a predicate must not fail on a row that is no longer there.
         let ids = ids.as_ref().map(Int64Array::values);
         let live = ids.filter(|_| *has_dead).map(|ids| !&members(ids, &reader.dead));
-        let current = ids.zip(superseded.as_ref()).map(|(ids, superseded)| {
-            let key = Vec::from_iter(reader.shape.key().cloned());
-            let keys = conform.batch(stored, &key, &plain_schema(&key)).map_err(corrupt)?;
-            superseded.spares(&reader.shape, &keys, ids)
-        });
         let chosen = ids.zip(reader.only.as_ref()).map(|(ids, only)| members(ids, only));
-        let near = reader.keys.as_ref().map(|keys| keys.near(&reader.shape, &batch)).transpose()?;
-        if let Some(keep) =
-            [live, current.transpose()?, chosen, near].into_iter().flatten().reduce(|a, b| &a & &b)
-        {
-            batch = filter_record_batch(&batch, &keep.into()).map_err(invalid)?;
+        let mut masks = Vec::from_iter(live.into_iter().chain(chosen));
+        if superseded.is_some() || reader.keys.is_some() {
+            let (shape, key) = (&reader.shape, Vec::from_iter(reader.shape.key().cloned()));
+            let key = conform.batch(stored, &key, &plain_schema(&key)).map_err(corrupt)?;
+            let current =
+                ids.zip(superseded.as_ref()).map(|(ids, gone)| gone.spares(shape, &key, ids));
+            masks.extend(current.transpose()?);
+            masks.extend(reader.keys.as_ref().map(|keys| keys.find(shape, &key)).transpose()?);
         }
-        if let Some(keys) = &reader.keys {
-            let found = keys.find(&reader.shape, &batch)?;
-            batch = filter_record_batch(&batch, &found).map_err(invalid)?;
+        if let Some(keep) = masks.into_iter().reduce(|a, b| &a & &b) {
+            batch = filter_record_batch(&batch, &keep.into()).map_err(invalid)?;
         }
         let given = batch.project(&reader.projection).map_err(invalid)?;
         match &reader.predicate {

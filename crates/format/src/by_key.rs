@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Attached, Bounds, KeySet, Piece, RowId, Version};
+use crate::{Attached, Bounds, KeySet, LiveFile, Piece, RowId, Version};
 
 /// The 128-bit hashes of some keys. Stored ascending and little-endian. Cheap to clone.
 #[derive(Clone, Debug, Default)]
@@ -88,6 +88,20 @@ pub struct Unresolved {
     pub keys: KeyHashes,
     /// What their key columns hold.
     pub bounds: Bounds,
+}
+
+impl Unresolved {
+    /// Hashes that include those of all a file's keys, if some changes, oldest first, can tell.
+    ///
+    /// The rows between two changes of consecutive versions are the first one's. Its files that
+    /// amend hold only its keys, and its others were appended in the same transaction.
+    pub fn keys_of<'a>(changes: &'a [Self], live: &LiveFile) -> Option<&'a [u128]> {
+        let next = changes.partition_point(|change| change.below <= live.first_row);
+        let (change, next) = (changes[..next].last()?, changes.get(next)?);
+        let is_its =
+            live.file.stored_ids.is_none() && next.version.checked_sub(1)? == change.version;
+        (is_its && live.file.amends).then(|| change.keys.as_slice())
+    }
 }
 
 /// A piece of a manifest that lists [`Unresolved`] changes, oldest first.

@@ -77,7 +77,8 @@ pub struct DataFile {
     /// For a rewritten file, which stores its rows' ids: the lowest and the highest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stored_ids: Option<(RowId, RowId)>,
-    /// Whether its rows came from updates and upserts. It is only advice to compaction.
+    /// Whether its rows came from updates and upserts. It guides compaction, and in a change by
+    /// key it promises that the file holds only keys which the change lists.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub amends: bool,
 }

@@ -75,7 +75,8 @@ impl Index {
     pub async fn extend(&self, live: &Live, source: &impl KeySource) -> Result<u64> {
         let (_alone, sizes) = (self.builder.extending.lock().await, self.store.sizes);
         let covered = self.publish(live, None).await?.files();
-        let mut files = Vec::from_iter(live.files.iter().filter(|it| !covered.contains(it.id)));
+        let is_new = |live: &&LiveFile| !covered.contains(live.id) && source.may_read(live);
+        let mut files = Vec::from_iter(live.files.iter().filter(is_new));
         if sizes.cost_of(files.clone()) < sizes.least_rows {
             return Ok(0);
         }

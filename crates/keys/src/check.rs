@@ -37,17 +37,23 @@ impl Index {
 
     /// Checks every run by itself, and against the keys of the live files that it covers.
     ///
-    /// Fails with [`Error::Corrupt`], naming the first bad object. A run that is replaced meanwhile
-    /// is passed over.
+    /// Fails with [`Error::Corrupt`], naming the first bad object. A run that lacks a part is
+    /// passed over, since an old root may rightly list one that has been merged away.
     pub async fn verify(&self, live: &Live, source: &impl KeySource) -> Result<()> {
         for run in self.store.read_root().await?.unwrap_or_default().runs {
             let listed = match self.digests(&run).await {
-                Err(Error::Corrupt { .. }) if !self.read_root().await?.runs.contains(&run) => {
+                Err(error)
+                    if run
+                        .parts
+                        .iter()
+                        .any(|part| error == Error::missing(&self.store.key(part))) =>
+                {
                     continue;
                 }
                 listed => listed?,
             };
-            let batches = source.entries(live.within(&run).cloned().collect());
+            let files = live.within(&run).filter(|live| source.may_read(live));
+            let batches = source.entries(files.cloned().collect());
             let actual = batches.try_fold(Digests::default(), Digests::add).await?;
             if let Some(file) =
                 actual.0.keys().find(|file| listed.0.get(file) != actual.0.get(file))

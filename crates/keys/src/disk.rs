@@ -67,8 +67,11 @@ struct Kept {
 }
 
 impl Disk {
+    /// It never takes more than half of what is free now.
     pub fn allow(&self, bytes: u64) {
-        self.0.lock().most_bytes = bytes;
+        let disk = rustix::fs::statvfs(tempfile::env::temp_dir());
+        let free = disk.map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        self.0.lock().most_bytes = bytes.min(free / 2);
     }
 
     /// A full disk takes no more, since lookups that cycle through too many parts would otherwise

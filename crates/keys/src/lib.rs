@@ -48,6 +48,11 @@ const LARGE_JOBS_AT_ONCE: usize = 4;
 pub trait KeySource: Sync {
     /// An entry for every row of these files, dead or not, in any order.
     fn entries(&self, files: Vec<LiveFile>) -> BoxStream<'_, Result<Vec<Entry>>>;
+
+    /// Whether this process may read a file. One that it may not is left to other builders.
+    fn may_read(&self, _: &LiveFile) -> bool {
+        true
+    }
 }
 
 /// How large the pieces of new runs are, and when one is worth making. Readers need not know.

@@ -34,7 +34,9 @@ pub enum Reuse {
 /// What the index knows of some keys in some files.
 #[derive(Debug, Default)]
 pub struct Found {
-    /// All their rows, dead or not, in the files that it covers. In no particular order.
+    /// The files that it has answered for.
+    pub indexed: IdSet,
+    /// All their rows in those files, dead or not, in no particular order.
     pub entries: Vec<Entry>,
     /// The other files, which must be scanned.
     pub unindexed: Vec<LiveFile>,
@@ -67,7 +69,7 @@ impl Index {
         let copies_parts = reuse == Reuse::Likely && self.store.disk.has_room();
         let requests = Semaphore::new(REQUESTS_AT_ONCE);
         let lookup = Lookup { index: self, hashes, copies_parts, requests };
-        let mut found = Found { entries: Vec::new(), unindexed: files };
+        let mut found = Found { unindexed: files, ..Found::default() };
 
         let (mut root, sizes) = (self.known_root(Duration::MAX).await?, self.store.sizes);
         let covered = root.files();
@@ -106,6 +108,7 @@ impl Lookup<'_> {
             };
             found.entries.extend(entries.into_iter().filter(|entry| ids.contains(entry.file)));
             found.unindexed.retain(|live| !ids.contains(live.id));
+            found.indexed |= ids;
         }
         Ok(is_complete)
     }

@@ -74,7 +74,7 @@ async fn maintain(index: &Index, live: &Live) -> Result<u64> {
 async fn check(index: &Index, live: &Live, keys: impl Iterator<Item = u64>, reuse: Reuse) -> usize {
     let mut hashes = Vec::from_iter(keys.map(hash));
     hashes.sort_unstable();
-    let Found { mut entries, unindexed } =
+    let Found { mut entries, unindexed, .. } =
         index.find(&hashes, live.files.clone(), reuse).await.unwrap();
     let scan = |files: &[_]| {
         Vec::from_iter(
@@ -224,7 +224,7 @@ async fn a_reader_whose_runs_were_merged_away_reads_the_root_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn any_damaged_or_missing_object_is_reported_and_rebuilt() {
+async fn a_damaged_object_is_reported_and_like_a_missing_one_is_rebuilt() {
     for (place, is_deleted) in (0..5).flat_map(|place| [(place, false), (place, true)]) {
         let (world, table) = (World::new(4), table_of(3));
         maintain(&world.index(), &table.live).await.unwrap();
@@ -235,9 +235,9 @@ async fn any_damaged_or_missing_object_is_reported_and_rebuilt() {
             false => world.flip_a_bit(&objects[place]).await,
         }
         match world.index().verify(&table.live, &KEYS).await {
-            Err(Error::Corrupt { key, .. }) => assert_eq!(key, objects[place]),
+            Err(Error::Corrupt { key, .. }) => assert!(key == objects[place] && !is_deleted),
             other => {
-                assert!(other.is_ok() && is_deleted && place == 4, "only a root may be absent")
+                assert!(other.is_ok() && is_deleted)
             }
         }
         assert_eq!(unindexed(&world.index(), &table.live).await, 3);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Superseded, key_hashes, row_ids};
 use ledgerline_format::{Basis, Change, IdSet, RowId, backlog_weight};
+use ledgerline_keys::Found;
 use ledgerline_manifest::attach_ids;
 use tokio::sync::OnceCell;
 
@@ -70,16 +71,20 @@ impl TableView {
         committed.scan_keys(keys, committed.plan_marked(keys.filter()).await?).await
     }
 
-    /// The same for the rows of a plan, by reading their key columns.
+    /// The same for the rows of a plan. Reads the key columns of the files that are not indexed.
     pub(crate) async fn scan_keys(
         &self,
         keys: &Arc<Keys>,
-        plan: Plan,
+        Plan { files, dead }: Plan,
     ) -> Result<Vec<(u128, RowId)>> {
+        let Found { entries, unindexed, .. } = self.look_up(keys.hashes(), files).await?;
+        let live = entries.into_iter().filter(|entry| !dead.contains(entry.row));
+        let mut found = Vec::from_iter(live.map(|entry| (entry.hash, entry.row)));
+
         let shape = self.shape();
         let columns = [shape.key_names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
         let reader = Reader::new(shape, &columns, None)?.with_keys(keys.clone());
-        let (mut batches, mut found) = (self.read(reader, plan), Vec::new());
+        let mut batches = self.read(reader, Plan { files: unindexed, dead });
         while let Some(batch) = batches.try_next().await? {
             found.extend(key_hashes(shape, &batch)?.into_iter().zip(row_ids(&batch)));
         }
@@ -87,7 +92,7 @@ impl TableView {
     }
 
     /// Resolves the changes up to this version. None if another resolver, or cleanup, came first.
-    async fn resolve(&self) -> Result<Option<Version>> {
+    pub(crate) async fn resolve(&self) -> Result<Option<Version>> {
         self.definition().check_writable()?;
         let (table, version) = (Table { token: None, ..self.table().clone() }, self.version());
         let commit = async {

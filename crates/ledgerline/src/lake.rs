@@ -9,6 +9,7 @@ use ledgerline_bucket::{Bucket, Env, Objects, Policy, ReadLimiter};
 use ledgerline_commit::Writer;
 use ledgerline_data::{Folder, Shape, Source, define};
 use ledgerline_format::Location;
+use ledgerline_keys::Indexes;
 use ledgerline_log::{Logs, Observed};
 use ledgerline_relay::{Network, Router};
 
@@ -38,6 +39,8 @@ pub struct Options {
     pub checkpoint_every: u64,
     /// How large the parts of new manifests are. Tests make them tiny.
     pub manifest_shape: ledgerline_manifest::Shape,
+    /// The same for key indexes.
+    pub index_sizes: ledgerline_keys::Sizes,
     /// The way to relays. [`Lake::open`] uses HTTP if none is given, and [`Lake::new`] does without.
     pub network: Option<Arc<dyn Network>>,
     /// Where readers wait their turn. If none is given, [`Lake::open`] shares one with the other
@@ -58,6 +61,7 @@ impl Default for Options {
             hedge: Policy::default().hedge,
             checkpoint_every: commit.checkpoint_every,
             manifest_shape: ledgerline_manifest::Shape::USUAL,
+            index_sizes: ledgerline_keys::Sizes::USUAL,
             network: None,
             limiter: None,
             observed: None,
@@ -97,6 +101,7 @@ struct Shared {
     writer: Writer,
     router: Arc<Router>,
     outside: Outside,
+    indexes: Indexes,
 }
 
 impl Lake {
@@ -124,11 +129,12 @@ impl Lake {
         let observed = options.observed.unwrap_or_default();
         let timeout = timeout.min(LONGEST_TIMEOUT);
         let outside = Outside::new(options.allow_imports, options.storage_options);
+        let indexes = Indexes::new(objects.clone(), options.index_sizes);
         let router = Router::new(objects.clone(), via, network);
         let options = ledgerline_commit::Options { timeout, checkpoint_every, is_server: false };
         let logs = Logs::with_observed(objects, manifest_shape, observed);
         let writer = Writer::new(logs, router.clone(), options);
-        Self(Arc::new(Shared { uri, writer, router, outside }))
+        Self(Arc::new(Shared { uri, writer, router, outside, indexes }))
     }
 
     /// Where it lies, with a trailing slash. Empty for a lake made with [`Self::new`].
@@ -149,6 +155,10 @@ impl Lake {
     /// How its commits reach a committer.
     pub fn router(&self) -> &Router {
         &self.0.router
+    }
+
+    pub(crate) fn indexes(&self) -> &Indexes {
+        &self.0.indexes
     }
 
     /// Creates a table, whose version 0 is empty.

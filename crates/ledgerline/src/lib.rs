@@ -32,6 +32,7 @@ mod draft;
 mod edit;
 mod history;
 mod import;
+mod index;
 mod input;
 mod lake;
 mod maintain;

@@ -1,13 +1,15 @@
 //! Reading rows.
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::{Batches, Predicate, Reader};
+use ledgerline_data::{Batches, KeyCollector, Keys, Predicate, Reader, slices};
 use ledgerline_format::Filter;
 
 use crate::view::filter_of;
-use crate::{Expression, LiveFile, Plan, Result, TableView, Target, Version};
+use crate::{Expression, LiveFile, Plan, Result, Rows, TableView, Target, Version, invalid};
 
 /// What to read. The default is every row and column of the latest version.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +39,8 @@ impl ScanOptions {
 pub struct Scan {
     view: TableView,
     predicate: Option<Predicate>,
+    /// The only keys whose rows it gives.
+    keys: Option<Arc<Keys>>,
     filter: Filter,
     reader: Reader,
 }
@@ -44,14 +48,42 @@ pub struct Scan {
 impl TableView {
     /// The given columns, or all, of the rows that meet `filter`, or of all. Makes no request.
     pub fn scan(&self, columns: Option<Vec<String>>, filter: Option<Expression>) -> Result<Scan> {
-        self.scan_where(columns.unwrap_or_else(|| self.shape().names()), self.predicate(filter)?)
+        self.scan_where(columns, self.predicate(filter)?, None)
     }
 
-    fn scan_where(&self, columns: Vec<String>, predicate: Option<Predicate>) -> Result<Scan> {
-        let reader = Reader::new(self.shape(), &columns, predicate.as_ref())?;
-        let filter = filter_of(predicate.as_ref());
+    /// The given columns, or all, of the rows that have these keys. Makes no request.
+    ///
+    /// `keys` must have the key's columns, and may have others. A key with no row gives none, and a
+    /// key that is given twice counts once. Rows come in the table's order.
+    pub async fn get(&self, keys: impl Into<Rows>, columns: Option<Vec<String>>) -> Result<Scan> {
+        let (shape, Rows(mut batches)) = (self.shape(), keys.into());
+        if shape.definition().key.is_empty() {
+            return Err(invalid("get needs a table that was created with a key"));
+        }
+        let mut collector = KeyCollector::new(shape)?;
+        while let Some(batch) = batches.try_next().await? {
+            for slice in slices(&batch) {
+                collector.add(shape, &shape.conform_key(&slice)?)?;
+            }
+        }
+        self.scan_where(columns, None, Some(Arc::new(collector.distinct())))
+    }
+
+    fn scan_where(
+        &self,
+        columns: Option<Vec<String>>,
+        predicate: Option<Predicate>,
+        keys: Option<Arc<Keys>>,
+    ) -> Result<Scan> {
+        let columns = columns.unwrap_or_else(|| self.shape().names());
+        let mut reader = Reader::new(self.shape(), &columns, predicate.as_ref())?;
+        let mut filter = filter_of(predicate.as_ref());
+        if let Some(keys) = &keys {
+            reader = reader.with_keys(keys.clone());
+            filter = Filter::And(vec![filter, keys.filter().clone()]);
+        }
         self.note_read(&filter);
-        Ok(Scan { view: self.clone(), predicate, filter, reader })
+        Ok(Scan { view: self.clone(), predicate, keys, filter, reader })
     }
 }
 
@@ -74,7 +106,8 @@ impl Scan {
     /// The given columns of those of its rows that also meet `filter`. Makes no request.
     pub fn narrow(&self, columns: Vec<String>, filter: Option<Expression>) -> Result<Self> {
         let both = [self.predicate.clone(), self.view.predicate(filter)?].into_iter().flatten();
-        self.view.scan_where(columns, both.reduce(|a, b| a.and(b, self.view.shape())))
+        let both = both.reduce(|a, b| a.and(b, self.view.shape()));
+        self.view.scan_where(Some(columns), both, self.keys.clone())
     }
 
     /// The files that may hold its rows. They may hold deleted rows too: see [`Self::plan`].
@@ -89,25 +122,37 @@ impl Scan {
 
     /// How many rows it gives. Reads only the files whose bounds leave that open.
     pub async fn count(&self) -> Result<u64> {
+        let add = async |count, batch: RecordBatch| Ok(count + batch.num_rows() as u64);
+        if self.keys.is_some() {
+            return self.narrow(Vec::new(), None)?.stream().try_fold(0, add).await;
+        }
         let Some(predicate) = &self.predicate else { return self.view.rows().await };
-        let Plan { files, dead } = self.plan().await?;
+        let view = self.narrowed_view().await?;
+        let Plan { files, dead } = view.plan(&self.filter).await?;
         let (whole, files): (Vec<_>, _) =
             files.into_iter().partition(|live| predicate.covers(&live.file.bounds));
         let (counted, stored): (Vec<_>, _) =
             whole.into_iter().partition(|live| dead.range_cardinality(live.row_range()) == 0);
         let known = counted.iter().map(|live| live.file.rows).sum::<u64>()
-            + self.view.row_ids(&stored).await?.difference_len(&dead);
+            + view.row_ids(&stored).await?.difference_len(&dead);
         let reader = Reader::new(self.view.shape(), &[], Some(predicate))?;
-        let batches = self.view.read(reader, Plan { files, dead });
-        batches.try_fold(known, async |count, batch| Ok(count + batch.num_rows() as u64)).await
+        view.read(reader, Plan { files, dead }).try_fold(known, add).await
+    }
+
+    async fn narrowed_view(&self) -> Result<TableView> {
+        match &self.keys {
+            Some(keys) => self.view.narrowed(keys.hashes(), &self.filter).await,
+            None => self.view.narrowed_to(self.predicate.as_ref()).await,
+        }
     }
 
     /// Its rows, in bounded memory. They come file by file, oldest file first.
     pub fn stream(&self) -> Batches {
         let scan = self.clone();
         let batches = async move {
-            let (reader, plan) = scan.view.plan_to_read(&scan.filter, scan.reader).await?;
-            Result::<_>::Ok(scan.view.read(reader, plan))
+            let view = scan.narrowed_view().await?;
+            let (reader, plan) = view.plan_to_read(&scan.filter, scan.reader).await?;
+            Result::<_>::Ok(view.read(reader, plan))
         };
         stream::once(batches).try_flatten().boxed()
     }

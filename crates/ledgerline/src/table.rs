@@ -92,6 +92,12 @@ impl Table {
         self.view(options.target).await?.scan(options.columns, options.filter)
     }
 
+    /// The latest rows that have these keys: see [`TableView::get`].
+    pub async fn get(&self, keys: impl Into<Rows>, columns: Option<Vec<String>>) -> Result<Scan> {
+        let keys = keys.into();
+        self.view(Target::Latest).await?.get(keys, columns).await
+    }
+
     /// A handle whose write is applied exactly once, however often it is made.
     pub fn once(&self, token: Token) -> Self {
         Self { token: Some(token), ..self.clone() }

@@ -136,6 +136,12 @@ impl TransactionTable {
         self.view().await?.scan(columns, filter)
     }
 
+    /// The rows of that view that have these keys: see [`TableView::get`].
+    pub async fn get(&self, keys: impl Into<Rows>, columns: Option<Vec<String>>) -> Result<Scan> {
+        let keys = keys.into();
+        self.view().await?.get(keys, columns).await
+    }
+
     /// Adds rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<()> {
         let mut draft = self.draft_to_write().await?;

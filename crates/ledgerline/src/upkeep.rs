@@ -5,7 +5,7 @@ use ledgerline_cleanup as cleanup;
 use ledgerline_data::check_file;
 use ledgerline_format::{DataFile, LogId};
 
-use crate::{Error, Lake, Result, Table, VacuumOptions, VacuumReport, Verified};
+use crate::{Error, Lake, Result, Table, Target, VacuumOptions, VacuumReport, Verified};
 
 impl Table {
     /// Expires old versions and pins, and deletes what nothing needs any more.
@@ -15,12 +15,17 @@ impl Table {
         cleanup::vacuum_table(self.lake.writer(), self.id, options).await
     }
 
-    /// Checks the log, the checkpoints and the data files against each other, by reading them all.
+    /// Checks the log, checkpoints, data files and key index against each other, by reading them all.
     ///
     /// Fails with [`Error::Corrupt`], naming the first bad object.
     pub async fn verify(&self) -> Result<Verified> {
         let check = |file| self.verify_file(file).boxed();
-        cleanup::verify(self.lake.logs(), self.id.into(), &check).await
+        let verified = cleanup::verify(self.lake.logs(), self.id.into(), &check).await?;
+        match async { self.view(Target::Latest).await?.verify_index().await }.await {
+            // It has been dropped, or cleanup has overtaken the check.
+            Ok(()) | Err(Error::NotFound(_) | Error::Expired(_)) => Ok(verified),
+            Err(error) => Err(error),
+        }
     }
 
     async fn verify_file(&self, file: DataFile) -> Result<()> {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::{Batches, FileBatches, Predicate, ROW_ID_COLUMN, Reader, Shape, gather_ids};
+use ledgerline_data::{
+    Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, gather_ids,
+};
 use ledgerline_format::{Filter, IdSet, Location, RowId, RowIds};
 use ledgerline_log::View;
 use parking_lot::Mutex;
@@ -43,6 +45,8 @@ pub struct TableView {
     table: Table,
     pub(crate) view: View,
     shape: Shape,
+    /// Empty, unless it has been [narrowed](Self::narrowed) to some keys.
+    pub(crate) positions: Arc<Positions>,
     pub(crate) overlay: Arc<Overlay>,
     pub(crate) reads: Option<Reads>,
     pub(crate) known: Arc<Known>,
@@ -52,7 +56,8 @@ impl TableView {
     /// The rows of what a table's log shows.
     pub fn new(table: Table, view: View) -> Self {
         let shape = Shape::new(view.definition.clone());
-        Self { table, view, shape, overlay: Arc::default(), reads: None, known: Arc::default() }
+        let (positions, overlay, known) = Default::default();
+        Self { table, view, shape, positions, overlay, reads: None, known }
     }
 
     /// The table that it is a version of.
@@ -96,6 +101,7 @@ impl TableView {
         files.retain(|live| !self.overlay.removed.contains(live.id));
         let own = self.overlay.added.iter().filter(|live| filter.may_match(&live.file.bounds));
         files.extend(own.cloned());
+        files.retain(|live| self.positions.get(&live.id).is_none_or(|rows| !rows.is_empty()));
         Ok(files)
     }
 
@@ -156,7 +162,7 @@ impl TableView {
             let source = table.lake.source(table.id, &live.file.location)?;
             Ok((live, source))
         });
-        let batches = reader.without(dead).read_by_file(sources);
+        let batches = reader.without(dead).at(self.positions.clone()).read_by_file(sources);
         let explain = move |error| {
             let view = view.clone();
             async move { Err(view.explain(error).await) }

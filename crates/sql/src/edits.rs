@@ -24,7 +24,7 @@ use ledgerline_data::language::assigned;
 use crate::change::{Action, Branch, Change, IN_SOURCE, Side, TARGET};
 use crate::engine::{Engine, select};
 use crate::tables::quoted;
-use crate::{claims, failed, invalid, unsupported};
+use crate::{claims, failed, invalid, lookups, unsupported};
 
 const BRANCH: &str = "_branch";
 
@@ -48,7 +48,11 @@ pub async fn apply(change: Change, table: &TransactionTable, engine: &Engine) ->
         true => claims::named_keys(&plan, &change.alias, view.shape(), engine).await?,
         false => Vec::new(),
     };
-    let edits = answer.stream().map(move |batch| split(&batch?, &old, &new));
+    let rows = match lookups::narrow(&plan, &view, engine).await? {
+        Some(narrowed) => answer.guard(engine.run_optimized(&narrowed).await?),
+        None => answer.stream(),
+    };
+    let edits = rows.map(move |batch| split(&batch?, &old, &new));
     let sets = |name: &str| change.branches.iter().any(|branch| branch.may_set(name));
     let is_merge = change.operation == Operation::Merge;
     let claims_keys = key.iter().any(|field| is_merge || sets(&field.name));
@@ -211,13 +215,13 @@ impl Branch {
 
 /// A table with its row ids as a last column.
 #[derive(Debug)]
-struct WithIds {
+pub struct WithIds {
     view: TableView,
     schema: SchemaRef,
 }
 
 impl WithIds {
-    fn new(view: &TableView) -> Self {
+    pub fn new(view: &TableView) -> Self {
         let ids = Field::new(ROW_ID_COLUMN, DataType::Int64, false);
         let fields: Vec<_> = view.schema().fields().iter().cloned().chain([ids.into()]).collect();
         Self { view: view.clone(), schema: Schema::new(fields).into() }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
 use datafusion::catalog::{MemoryCatalogProviderList, TableProvider};
-use datafusion::common::TableReference;
+use datafusion::common::{DFSchema, TableReference};
 use datafusion::execution::{FunctionRegistry, SessionStateBuilder};
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, cast, ident};
-use datafusion::physical_plan::{SendableRecordBatchStream, execute_stream};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, cast, ident};
+use datafusion::physical_plan::{PhysicalExpr, SendableRecordBatchStream, execute_stream};
 use datafusion::prelude::{DataFrame, SQLOptions, SessionContext};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableWithJoins};
@@ -70,6 +70,11 @@ impl Engine {
         let state = self.0.state();
         let plan = state.query_planner().create_physical_plan(plan, &state).await;
         plan.and_then(|plan| execute_stream(plan, state.task_ctx())).map_err(failed)
+    }
+
+    /// An expression from an optimized plan, ready to be evaluated.
+    pub fn compile(&self, expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
+        self.0.create_physical_expr(expr.clone(), schema).map_err(failed)
     }
 
     /// The value of a constant, as a time.

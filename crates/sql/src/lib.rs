@@ -12,6 +12,7 @@ mod claims;
 mod create;
 mod edits;
 mod engine;
+mod lookups;
 mod session;
 mod set_operations;
 mod settle;

@@ -136,6 +136,6 @@ fn collected_keys_are_all_found_and_covered() {
     let may_match =
         |key| collected.filter().may_match(&ledgerline_data::batch_bounds(&shape, &rows(&[key])));
     assert!(keys.iter().all(|key| may_match(*key)) && !may_match(1 << 30));
-    assert_eq!(collected.find(&shape, &rows(&keys)).unwrap().true_count(), keys.len());
-    assert_eq!(collected.find(&shape, &rows(&[1, 3, -2])).unwrap().true_count(), 0);
+    assert_eq!(collected.find(&shape, &rows(&keys)).unwrap().count_set_bits(), keys.len());
+    assert_eq!(collected.find(&shape, &rows(&[1, 3, -2])).unwrap().count_set_bits(), 0);
 }

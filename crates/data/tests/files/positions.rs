@@ -25,8 +25,9 @@ fn mix(row: u64) -> u64 {
 /// one is nested.
 async fn table(key: &[&str]) -> (Fixture, Arc<Faulty>) {
     let each = || (0..ROWS).map(mix);
-    let list =
-        |bits: u64| (bits % 7 > 0).then(|| (0..bits % 5).map(move |at| Some((bits >> at) as i32)));
+    let list = |bits: u64| {
+        (!bits.is_multiple_of(7)).then(|| (0..bits % 5).map(move |at| Some((bits >> at) as i32)))
+    };
     let rows = batch([
         (
             "id",

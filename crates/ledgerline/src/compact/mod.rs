@@ -198,6 +198,13 @@ impl Compactor {
             }
             view = self.table.view(Target::Latest).await?;
         }
+        // The new files are not in the key index, and there may be no maintainer to add them.
+        if self.options.effort != Effort::Background
+            && view.may_have_index()
+            && let Err(error) = self.table.index_keys().await
+        {
+            tracing::warn!(table = self.table.name(), %error, "new keys could not be indexed");
+        }
         progress(report.files_removed, report.files_removed);
         Ok(report)
     }

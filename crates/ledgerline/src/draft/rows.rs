@@ -108,6 +108,7 @@ pub async fn with_keys(
     wanted: fn(&LiveFile) -> bool,
 ) -> Result<Removals> {
     view.note_read(keys.filter());
+    let view = &view.narrowed(keys.hashes(), keys.filter()).await?;
     let reader = Reader::new(view.shape(), &with_ids(view.shape().key_names()), None)?;
     let (reader, mut plan) =
         view.plan_to_read(keys.filter(), reader.with_keys(keys.clone())).await?;
@@ -131,6 +132,7 @@ impl Draft {
     pub async fn delete(&mut self, filter: Expression) -> Result<()> {
         let view = self.view().await?;
         let predicate = view.predicate(Some(filter))?;
+        let view = view.narrowed_to(predicate.as_ref()).await?;
         let plan = search(&view, predicate.as_ref()).await?;
         let (mut removals, dead) = (Removals::among(&view, &plan), plan.dead.clone());
         let whole = removals.add_matching(predicate.as_ref(), plan).await?;
@@ -152,6 +154,7 @@ impl Draft {
             values.into_iter().map(|(name, it)| it.parse_for(shape, &name).map(|it| (name, it)));
         let assignments = Assignments::new(shape, values.collect::<Result<_>>()?, now)?;
         let predicate = view.predicate(filter)?;
+        let view = view.narrowed_to(predicate.as_ref()).await?;
         let reader = Reader::new(shape, &with_ids(shape.names()), predicate.as_ref())?;
         let (plan, stager) = futures::try_join!(search(&view, predicate.as_ref()), self.stager())?;
 

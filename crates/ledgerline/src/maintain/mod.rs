@@ -1,8 +1,9 @@
-//! Keeping a whole lake checkpointed, resolved, compacted and cleaned.
+//! Keeping a whole lake checkpointed, resolved, indexed, compacted and cleaned.
 //!
 //! A maintainer holds nothing that matters, and does only what any process may do at any time. So
 //! any number may run, and any may be killed.
 
+mod index;
 mod schedule;
 mod table;
 
@@ -26,6 +27,8 @@ use crate::{CompactReport, Error, Lake, Result, TableId, VacuumOptions, VacuumRe
 const VISITS_AT_ONCE: usize = 64;
 /// Each may hold some hundreds of megabytes.
 const COMPACTIONS_AT_ONCE: usize = 8;
+/// Enough for the index of a billion keys.
+const INDEX_BYTES_ON_DISK: u64 = 32 << 30;
 const NEW_TABLES_EVERY: Duration = Duration::from_secs(10);
 const LAKE_VACUUM_EVERY: Duration = Duration::from_secs(120);
 const AFTER_FAILURE: Duration = Duration::from_secs(5);
@@ -124,6 +127,7 @@ impl Maintainer {
     ///
     /// Fails only if it cannot read the lake to begin with. Later errors are logged and retried.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<MaintainReport> {
+        self.0.lake.indexes().keep_on_disk(INDEX_BYTES_ON_DISK);
         let (stopping, stopped) = watch::channel(false);
         let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
         let watching = async {

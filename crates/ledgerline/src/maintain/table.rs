@@ -8,8 +8,9 @@ use ledgerline_format::{Action, LogId, Position};
 use ledgerline_log::{Floors, Head, Log};
 use tokio::sync::Semaphore;
 
+use super::index::Indexer;
 use super::{MaintainReport, schedule};
-use crate::{CompactOptions, Compactor, Error, Result, Table, Time, VacuumOptions};
+use crate::{CompactOptions, Compactor, Error, Result, Table, Target, Time, VacuumOptions};
 
 /// What the last visit saw. It is small, so that an idle table takes next to no memory.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +42,7 @@ impl Seen {
 pub struct TableState {
     pub table: Table,
     compactor: Compactor,
+    indexer: Indexer,
     /// Does every chore, due or not.
     is_thorough: bool,
     seen: Option<Seen>,
@@ -50,7 +52,8 @@ impl TableState {
     pub fn new(table: Table, is_thorough: bool) -> Self {
         let options =
             if is_thorough { CompactOptions::default() } else { CompactOptions::background() };
-        Self { compactor: table.compactor(options), table, is_thorough, seen: None }
+        let (compactor, indexer) = (table.compactor(options), Indexer::default());
+        Self { table, compactor, indexer, is_thorough, seen: None }
     }
 
     /// How long until the next visit. None after one that failed.
@@ -85,7 +88,7 @@ impl TableState {
 
         // One that fails must not keep the others from being done.
         let has_key = !definition.key.is_empty();
-        let resolved = if has_key { self.table.resolve().await } else { Ok(None) };
+        let resolved = if has_key { self.indexer.resolve(&self.table).await } else { Ok(None) };
         report.resolves += u64::from(matches!(resolved, Ok(Some(_))));
         let mut compacted = Ok(());
         if definition.properties.get("auto-compact").is_none_or(|setting| setting != "false") {
@@ -96,7 +99,7 @@ impl TableState {
             let done = tokio::select! {
                 biased;
                 done = compact => done,
-                error = keep_resolving(&self.table, &mut report.resolves), if has_key => Err(error),
+                error = keep_resolving(&self.table, &mut self.indexer, &mut report.resolves), if has_key => Err(error),
             };
             compacted = done.map(|done| report.compaction += done);
         }
@@ -105,7 +108,8 @@ impl TableState {
         if self.is_thorough || is_due {
             report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
         }
-        resolved.and(compacted)?;
+        let indexed = if definition.has_key_index() { self.index().await } else { Ok(()) };
+        resolved.and(compacted).and(indexed)?;
 
         // If anything was written meanwhile, even by this visit, the next look finds it.
         self.seen = Some(Seen {
@@ -117,13 +121,20 @@ impl TableState {
         });
         Ok(())
     }
+
+    async fn index(&mut self) -> Result<()> {
+        match self.is_thorough {
+            true => self.table.index_keys().await.map(drop),
+            false => self.indexer.step(self.table.view(Target::Latest).await?).await,
+        }
+    }
 }
 
 /// Readers must not wait for a compaction, which may take minutes. Ends only if it fails.
-async fn keep_resolving(table: &Table, resolves: &mut u64) -> Error {
+async fn keep_resolving(table: &Table, indexer: &mut Indexer, resolves: &mut u64) -> Error {
     loop {
         tokio::time::sleep(schedule::SHORTEST_PAUSE).await;
-        match table.resolve().await {
+        match indexer.resolve(table).await {
             Ok(version) => *resolves += u64::from(version.is_some()),
             Err(error) => return error,
         }

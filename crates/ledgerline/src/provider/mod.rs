@@ -86,11 +86,12 @@ impl TableView {
             Filter::And(filters.iter().map(|expr| filter_for(self.shape(), expr)).collect());
         self.note_read(&filter);
         let reader = Reader::new(self.shape(), columns, None).map_err(to_datafusion)?;
+        let view = self.narrowed_by(filters, &filter).await.map_err(to_datafusion)?;
         let (reader, Plan { files, dead }) =
-            self.plan_to_read(&filter, reader).await.map_err(to_datafusion)?;
+            view.plan_to_read(&filter, reader).await.map_err(to_datafusion)?;
         let statistics = estimate(self.shape(), reader.schema(), &files).into();
         let hands = deal(files, session.config().target_partitions()).into();
-        let (view, reader) = (self.clone(), reader.skipping(filter).paced());
+        let reader = reader.skipping(filter).paced();
         let shares = Shares { view, reader, hands, dead, statistics, limit };
         Ok(DataSourceExec::from_data_source(shares))
     }

@@ -9,6 +9,7 @@ mod compaction;
 mod conflicts;
 mod erasure;
 mod import;
+mod index;
 mod maintain;
 mod model;
 mod requests;

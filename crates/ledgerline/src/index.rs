@@ -1,0 +1,162 @@
+//! The key index, as tables use it: feeding it the keys of their files, and narrowing reads by it.
+
+use std::sync::Arc;
+
+use datafusion::logical_expr::Expr;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use ledgerline_data::{
+    NamedKeys, Positions, Predicate, ROW_ID_COLUMN, Reader, key_hashes, row_ids,
+};
+use ledgerline_format::{FileId, Filter, Totals, Unresolved};
+use ledgerline_keys::{Entry, Found, Index, KeySource, Live, Reuse};
+
+use crate::{LiveFile, Plan, Result, Table, TableView, Target};
+
+/// A build takes only its share of the machine, as others may be running.
+const BUILDS_AT_ONCE: usize = 8;
+/// How many files are opened at once for their keys. Most of a stream's are tiny.
+const SMALL_FILES_AT_ONCE: usize = 128;
+const SMALL_FILE_BYTES: u64 = 256 << 10;
+
+impl Table {
+    /// Brings the key index up to date, and says how many rows that added to it. A table that is
+    /// small, has no key or has turned the index off gets none.
+    ///
+    /// Maintainers and [`Self::compact`] call this. Reads are exact without it, only slower.
+    pub async fn index_keys(&self) -> Result<u64> {
+        let view = self.view(Target::Latest).await?;
+        let rows = view.extend_index().await?;
+        view.merge_index().await?;
+        Ok(rows)
+    }
+}
+
+impl TableView {
+    /// Whether its table has a key, has not turned the key index off, and is large enough for one.
+    pub fn may_have_index(&self) -> bool {
+        self.key_index().is_some()
+    }
+
+    /// Its table's index, if it may have one. Makes no request.
+    fn key_index(&self) -> Option<Arc<Index>> {
+        let (indexes, manifest) = (self.table().lake.indexes(), &self.view.base.manifest);
+        let is_large = || {
+            let added = self.view.tail.iter().flat_map(|commit| &commit.change.add);
+            let added = added.map(|file| Totals { files: 1, bytes: file.bytes, rows: file.rows });
+            let listed = manifest.runs.iter().map(|run| run.live);
+            let all = listed.chain(manifest.loose.iter().map(Totals::from)).chain(added);
+            let at_most = all.fold(Totals::default(), |sum, more| sum + more);
+            indexes.is_worthwhile(at_most.files, at_most.rows)
+        };
+        (self.definition().has_key_index() && is_large()).then(|| indexes.of(self.table().id))
+    }
+
+    async fn live(&self) -> Result<Live> {
+        Ok(Live { version: self.version(), files: self.view.files(&Filter::ALL).await? })
+    }
+
+    /// Indexes the files that are not indexed yet.
+    pub(crate) async fn extend_index(&self) -> Result<u64> {
+        let Some(index) = self.key_index() else { return Ok(0) };
+        self.definition().check_writable()?;
+        index.extend(&self.live().await?, self).await
+    }
+
+    /// Merges the index's runs until they are few.
+    pub(crate) async fn merge_index(&self) -> Result<()> {
+        let Some(index) = self.key_index() else { return Ok(()) };
+        let live = self.live().await?;
+        while index.merge(&live).await? {}
+        Ok(())
+    }
+
+    /// Checks the index against the keys of this version's files.
+    pub(crate) async fn verify_index(&self) -> Result<()> {
+        let Some(index) = self.key_index() else { return Ok(()) };
+        index.verify(&self.live().await?, self).await
+    }
+
+    /// Asks the index for the rows of some keys in some of its files, dead or not. Resolvers do
+    /// this again and again, so a maintainer keeps what it fetches.
+    pub(crate) async fn look_up(&self, hashes: &[u128], files: Vec<LiveFile>) -> Result<Found> {
+        match self.key_index().filter(|_| self.positions.is_empty()) {
+            Some(index) => index.find(hashes, files, Reuse::Likely).await,
+            None => Ok(Found { unindexed: files, ..Found::default() }),
+        }
+    }
+
+    /// A view that is good only for reading the rows of some keys: it passes over the files and
+    /// pages where the key index says that they are not. Other rows may still come.
+    ///
+    /// `hashes` must ascend. Only the files that may meet `filter` are looked up.
+    pub async fn narrowed(&self, hashes: &[u128], filter: &Filter) -> Result<Self> {
+        let mut view = self.clone();
+        let Some(index) = self.key_index().filter(|_| self.positions.is_empty()) else {
+            return Ok(view);
+        };
+        let (files, ()) = futures::try_join!(self.files(filter), index.prepare())?;
+        let (Found { entries, indexed, unindexed }, changes) =
+            futures::try_join!(index.find(hashes, files, Reuse::Unlikely), self.view.unresolved())?;
+        // The newest files are not indexed, but those of changes by key come with their keys.
+        let lacks_them = |live: &&LiveFile| {
+            let keys = Unresolved::keys_of(&changes, live);
+            keys.is_some_and(|keys| keys.iter().all(|key| hashes.binary_search(key).is_err()))
+        };
+        let known = indexed.iter().chain(unindexed.iter().filter(lacks_them).map(|live| live.id));
+        let mut positions = Positions::from_iter(known.map(|id| (id, Vec::new())));
+        for Entry { file, position, .. } in entries {
+            positions.entry(file).or_default().push(position);
+        }
+        positions.values_mut().for_each(|rows| rows.sort_unstable());
+        view.positions = Arc::new(positions);
+        Ok(view)
+    }
+
+    /// Narrows it to the keys that some conditions name, if no other row can meet them.
+    pub(crate) async fn narrowed_by(&self, conditions: &[Expr], filter: &Filter) -> Result<Self> {
+        let named = self.may_have_index().then(|| NamedKeys::new(self.shape(), conditions));
+        match named.and_then(|named| named.only_hashes()) {
+            Some(hashes) => self.narrowed(&hashes, filter).await,
+            None => Ok(self.clone()),
+        }
+    }
+
+    /// The same for one condition, which may be absent.
+    pub(crate) async fn narrowed_to(&self, predicate: Option<&Predicate>) -> Result<Self> {
+        let Some(predicate) = predicate else { return Ok(self.clone()) };
+        self.narrowed_by(std::slice::from_ref(predicate.expr()), predicate.filter()).await
+    }
+}
+
+impl KeySource for TableView {
+    fn entries(&self, files: Vec<LiveFile>) -> BoxStream<'_, Result<Vec<Entry>>> {
+        let shape = self.shape();
+        let columns = [shape.key_names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
+        let mut reader = match Reader::new(shape, &columns, None) {
+            Ok(reader) => reader.one_of(BUILDS_AT_ONCE),
+            Err(error) => return stream::iter([Err(error)]).boxed(),
+        };
+        if files.iter().map(|live| live.file.bytes).sum::<u64>()
+            <= SMALL_FILE_BYTES * files.len() as u64
+        {
+            reader = reader.opening(SMALL_FILES_AT_ONCE);
+        }
+        // With no dead rows, each file's rows all come, and in order.
+        let mut next = (FileId::MAX, 0);
+        let batches = self.read_by_file(reader, Plan { files, dead: Arc::default() });
+        let entries = batches.and_then(move |(file, batch)| {
+            let first = if next.0 == file { next.1 } else { 0 };
+            next = (file, first + batch.num_rows() as u64);
+            let entries = key_hashes(shape, &batch).map(|hashes| {
+                let rows = hashes.into_iter().zip(first..).zip(row_ids(&batch));
+                rows.map(|((hash, position), row)| Entry { hash, file, position, row }).collect()
+            });
+            std::future::ready(entries)
+        });
+        entries.boxed()
+    }
+
+    fn may_read(&self, live: &LiveFile) -> bool {
+        self.table().lake.may_read(&live.file.location)
+    }
+}
