@@ -127,7 +127,7 @@ check-corvid: build
 		--faults kill_node,partition,kill_relay,outage $(ARGS)
 
 check-unsafe: build
-	checks/unsafe
+	testing/checks/unsafe
 
 check-bundle:
 	rm -rf dist/checks
