@@ -247,5 +247,5 @@ def run_finish(options):
 
 def run_verify(options):
     """Checks the records of `lake-setup`, every `lake-load` and `lake-finish`."""
-    events = record.load(options.records)
-    return verify(events, options.clock_error, options.fault, options.trimmed).show()
+    events, spells = record.load(options.records), [tuple(spell) for spell in options.fault]
+    return verify(events, options.clock_error, spells, options.trimmed).show()
