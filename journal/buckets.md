@@ -74,3 +74,9 @@ It parses each listed key as a path, so the marker `tmp/` came back as `tmp`. A 
 Reading on showed more: at the end of a page the marker would have had `tmp.parquet` listed twice, deleting it would have deleted the object `tmp`,
 and one key like `a//b` failed its whole page. Dropping whatever does not sort after the last key mends only the first two. So the HTTP layer that already reads
 errors turns each listed key into hex before `object_store` sees it. And for any bucket, a page that does not end after the last one is now an error.
+
+## A refusal that was asked for again and again
+
+On a saturated machine, one read in two black-box runs failed with the 403 of one node out of six. Endpoints were ranked by silence first, and to a starved client the good ones all seem silent.
+So each retry probably went to the node that refused promptly, until the refusal was believed. Ranking any recent refusal below silence would send everything to a frozen node after one 403.
+Instead each endpoint remembers its last 64 failed keys, and a key does not go back to one that refused it while another has not had it.

@@ -1,5 +1,6 @@
 //! Spreads requests over a store's endpoints, and steers them away from any that is in trouble.
 
+use std::collections::VecDeque;
 use std::ops::Deref;
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ const SILENCE: Duration = Duration::from_millis(400);
 
 /// How many requests at once go to one endpoint before the next is used.
 const SHARE: usize = 4;
+/// How many of an endpoint's latest failures are remembered by key.
+const FAILURES_KEPT: usize = 64;
 
 /// Interchangeable ways to reach one store.
 pub struct Endpoints<T> {
@@ -30,6 +33,22 @@ struct Health {
     /// Since when it has owed an answer and given none.
     quiet_since: Option<Instant>,
     failed: Option<Instant>,
+    /// The keys whose requests it failed and no endpoint has answered since, and whether it refused.
+    failures: VecDeque<(String, bool)>,
+}
+
+impl Health {
+    fn owes(&self, key: &str) -> bool {
+        self.owed.iter().any(|owed| owed == key)
+    }
+
+    fn has_had(&self, key: &str) -> bool {
+        self.owes(key) || self.failures.iter().any(|(failed, _)| failed == key)
+    }
+
+    fn has_refused(&self, key: &str) -> bool {
+        self.failures.iter().any(|(failed, refused)| *refused && failed == key)
+    }
 }
 
 impl<T> Endpoints<T> {
@@ -56,12 +75,15 @@ impl<T> Endpoints<T> {
             return Visit { endpoints: self, index: 0, key: String::new() };
         }
         let (now, mut all) = (Instant::now(), self.health.lock());
+        // Repeated refusals are believed, so every other endpoint is asked first, however slow.
+        let is_any_left = !all.iter().all(|health| health.has_had(key));
         let trouble = |index: &usize| {
             let health = &all[*index];
             (
+                is_any_left && health.has_refused(key),
                 health.quiet_since.is_some_and(|since| now - since > SILENCE),
                 health.failed.filter(|failed| now - *failed < PENALTY),
-                health.owed.iter().any(|owed| owed == key),
+                health.owes(key),
                 health.owed.len() / share,
             )
         };
@@ -83,10 +105,15 @@ pub struct Visit<'a, T> {
 impl<T> Visit<'_, T> {
     /// Notes how the request ended.
     pub fn finish<R>(&self, result: Result<R, Failure>) -> Result<R, Failure> {
-        let health = &mut self.endpoints.health.lock()[self.index];
-        health.quiet_since = Some(Instant::now());
-        if result.is_err() {
-            health.failed = health.quiet_since;
+        let (now, mut all) = (Instant::now(), self.endpoints.health.lock());
+        let health = &mut all[self.index];
+        health.quiet_since = Some(now);
+        if let Err(failure) = &result {
+            health.failed = Some(now);
+            health.failures.truncate(FAILURES_KEPT - 1);
+            health.failures.push_front((self.key.clone(), matches!(failure, Failure::Rejected(_))));
+        } else {
+            all.iter_mut().for_each(|health| health.failures.retain(|(key, _)| *key != self.key));
         }
         result
     }
@@ -152,6 +179,20 @@ mod tests {
             advance(PENALTY / 10).await;
         }
         assert_eq!(tried, "abcabc");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refused_request_goes_to_a_slow_endpoint_before_it_goes_back() {
+        let endpoints = Endpoints::new(vec!['a', 'b'], 0);
+        let _ = endpoints.choose("x").finish::<()>(Err(Failure::Rejected(String::new())));
+        let slow = endpoints.choose("y");
+        advance(PENALTY * 2).await;
+        let second = endpoints.choose("x");
+        assert_eq!([*slow, *second], ['b', 'b']);
+        assert_eq!(next_four(&endpoints, "x"), "aaaa");
+        drop(second);
+        endpoints.choose("x").finish(Ok(())).unwrap();
+        assert_eq!(next_four(&endpoints, "x"), "aaaa");
     }
 
     #[tokio::test(start_paused = true)]
