@@ -13,7 +13,7 @@ use crate::bridge::{Chunk, bridge};
 use crate::gaps::Stored;
 use crate::pieces::{PieceBuilder, Pieces, Span};
 use crate::plan::absorbs;
-use crate::ranges::{Ids, Ranges, extent, intervals};
+use crate::ranges::{Ids, Ranges, extent, intervals, split};
 
 /// Every reader of a layer fetches its index, so the chunks of a large one grow instead.
 const MOST_CHUNKS: usize = 8192;
@@ -136,9 +136,9 @@ impl Pieces<'_> {
         let ranges = Vec::from_iter(cuts.iter().zip(ends).map(|(start, end)| *start..=end));
 
         let (mut builder, mut chunks) = (PieceBuilder::default(), Vec::new());
-        for ids in ranges {
-            let store = |set| Stored::new(Ranges::one(ids.clone()).select(set));
-            let chunk = StoredEdit { cleared: store(&edit.cleared), added: store(&edit.added) };
+        let edits = split(&edit.cleared, &ranges).into_iter().zip(split(&edit.added, &ranges));
+        for (ids, (cleared, added)) in ranges.into_iter().zip(edits) {
+            let chunk = StoredEdit { cleared: Stored::new(cleared), added: Stored::new(added) };
             chunks.push((ids, builder.push(&chunk).await));
         }
         if chunks.len() > 1 {

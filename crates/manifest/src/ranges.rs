@@ -47,14 +47,30 @@ impl Ranges {
             if ids.contains(extent.start()) && ids.contains(extent.end()) {
                 return set.clone();
             }
-            for interval in intervals(set, ids.clone()) {
-                match interval.start() == interval.end() {
-                    true => selected.extend(interval),
-                    false => drop(selected.insert_range(interval)),
-                }
-            }
+            intervals(set, ids.clone()).for_each(|interval| insert(&mut selected, interval));
         }
         selected
+    }
+}
+
+/// The members of `set` in each of `parts`, which are ascending and apart. It takes one pass.
+pub fn split(set: &IdSet, parts: &[Ids]) -> Vec<IdSet> {
+    let mut sets = vec![IdSet::new(); parts.len()];
+    for interval in intervals(set, 0..=u64::MAX) {
+        let (start, end) = interval.into_inner();
+        let first = parts.partition_point(|part| *part.end() < start);
+        let reached = parts[first..].iter().take_while(|part| *part.start() <= end);
+        for (part, set) in reached.zip(&mut sets[first..]) {
+            insert(set, start.max(*part.start())..=end.min(*part.end()));
+        }
+    }
+    sets
+}
+
+fn insert(set: &mut IdSet, interval: Ids) {
+    match interval.start() == interval.end() {
+        true => set.extend(interval),
+        false => drop(set.insert_range(interval)),
     }
 }
 
