@@ -101,6 +101,20 @@ def test_import_from_another_prefix_of_a_bucket(cluster):
     assert ids(lake.table("t").scan()) == [1, 2]
 
 
+@pytest.mark.parametrize("count", [2, 3_000_000])
+def test_a_file_is_imported_by_name_before_any_listing_shows_it(cluster, count):
+    cluster("set", "--listing-lag-ms", 600_000)
+    status = cluster("status")
+    store = S3FileSystem(endpoint_override=status["nodes"][0]["endpoint"], region="us-east-1")
+    path, data = f"{status['bucket']}/old/a.parquet", pa.table({"id": range(count)})
+    pq.write_table(data, path, filesystem=store, compression="none")
+    lake = ll.open(f"s3://{status['bucket']}/lake")
+    with pytest.raises(ll.NotFoundError):
+        lake.import_files("t", f"s3://{status['bucket']}/old/b.parquet")
+    lake.import_files("t", f"s3://{path}")
+    assert lake.table("t").scan().to_arrow().equals(data)
+
+
 def test_no_file_of_any_lake_is_imported(table, folder, tmp_path):
     """It may hold deleted rows, and that lake's cleanup may delete it."""
     table.append(rows(1, 2))

@@ -29,7 +29,7 @@ def _transact(lake, old, new, _):
             tx.table(name).append(row(2))
 
 
-# Each takes a lake, the name of a table, a free name, and a folder with a Parquet file.
+# Each takes a lake, the name of a table, a free name, and a Parquet file.
 CALLS = {
     "append": lambda lake, old, new, _: lake.table(old).append(row(2)),
     "transaction": _transact,
@@ -37,7 +37,7 @@ CALLS = {
     "create as": lambda lake, old, new, _: lake.sql(
         f'CREATE TABLE "{new}" AS SELECT * FROM "{old}"'
     ),
-    "import": lambda lake, old, new, folder: lake.import_files(new, folder),
+    "import": lambda lake, old, new, file: lake.import_files(new, file),
     "claim": lambda lake, old, new, _: lake.table(old).claim_writer("job"),
     "configure": lambda lake, old, new, _: lake.table(old).configure(properties={"set": "yes"}),
     "rename": lambda lake, old, new, _: lake.rename_table(old, new),
@@ -90,10 +90,10 @@ class Doubter(Actor):
         old = f"race-{secrets.token_hex(6)}"
         new = f"{old}-new"
         self._prepare(old, BRIEF if slow else LONG)
-        folder = self._upload(old) if call == "import" else None
+        file = self._upload(old) if call == "import" else None
         via = random.choice(["direct", "inbox"])
         with Client(self._gated, self._recorder, via, TIMEOUT).lake as lake:
-            error = self._cut_off(moment, lambda: CALLS[call](lake, old, new, folder))
+            error = self._cut_off(moment, lambda: CALLS[call](lake, old, new, file))
             sleep(LATE if error else 0)
         told = "not saved" if error else "saved"
         if isinstance(error, ll.CommitUnknownError):
@@ -115,12 +115,13 @@ class Doubter(Actor):
         create(name, SCHEMA, retention=span, grace=span).append(row(1))
 
     def _upload(self, name):
+        """Gives the file's own name, since its folder's listing may not show it yet."""
         pq.write_table(pa.Table.from_pylist(row(1), SCHEMA), body := io.BytesIO())
-        folder = f"{self._place.uri}-imports/{name}"
-        path = f"{folder.removeprefix('s3:/')}/rows.parquet"
+        file = f"{self._place.uri}-imports/{name}/rows.parquet"
+        path = file.removeprefix("s3:/")
         if (status := self._place.s3().request("PUT", path, body.getvalue())[0]) != 200:
             raise ll.UnavailableError(f"the file to import got {status}")
-        return folder
+        return file
 
     def _cut_off(self, moment, call):
         """The reply to the call's last write is lost too. Gives the error, if any."""

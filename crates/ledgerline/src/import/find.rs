@@ -4,13 +4,16 @@ use std::pin::pin;
 
 use futures::future::try_join_all;
 use futures::stream::{self, Stream, TryStreamExt};
-use ledgerline_bucket::Listed;
+use ledgerline_bucket::{Hedging, Listed, is_plain_key};
 use ledgerline_data::Source;
 use ledgerline_format::Location;
 
 use super::outside::absolute;
 use super::paths::{self, MARKER_FOLDERS};
 use crate::{Error, Lake, Result, TableId, invalid};
+
+/// How much of a file is read at a time, to find its end.
+const STRIDE: u64 = 8 << 20;
 
 /// A file to import.
 #[derive(Clone, Debug)]
@@ -101,16 +104,26 @@ fn list(Source { objects, key }: Source) -> impl Stream<Item = Result<(String, u
     pages.try_flatten()
 }
 
-/// The length of the file at `place`, if there is one. In a bucket only a listing tells.
+/// The length of the file at `place`, if there is one. In a bucket it is read, as listings may lag.
 async fn length(lake: &Lake, place: &str) -> Result<Option<u64>> {
     if !place.contains("://") {
         return Ok(std::fs::metadata(place).ok().filter(|it| it.is_file()).map(|it| it.len()));
     }
     let split = place.rsplit_once('/').filter(|(parent, _)| !parent.ends_with('/'));
     let Some((parent, name)) = split.filter(|(_, name)| !name.is_empty()) else { return Ok(None) };
-    let listing = list(Folder::at(parent).source(lake)?);
-    let mut matches = pin!(listing.try_filter(|(path, _)| std::future::ready(path == name)));
-    Ok(matches.try_next().await?.map(|(_, bytes)| bytes))
+    let Source { objects, key } = Folder::at(parent).source(lake)?;
+    let (key, mut length) = (key + name, 0);
+    if !is_plain_key(&key) {
+        return Ok(None);
+    }
+    while let Some(part) = objects.get(&key, Some(length..length + STRIDE), Hedging::Normal).await?
+    {
+        length += part.bytes.len() as u64;
+        if (part.bytes.len() as u64) < STRIDE {
+            return Ok(Some(length));
+        }
+    }
+    Ok(None)
 }
 
 fn refuse_table(uri: &str) -> Result<()> {
