@@ -1,5 +1,6 @@
 //! What a maintainer knows of one table, and does on a visit to it.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
@@ -99,7 +100,7 @@ impl TableState {
             let done = tokio::select! {
                 biased;
                 done = compact => done,
-                error = keep_resolving(&self.table, &mut self.indexer, &mut report.resolves), if has_key => Err(error),
+                never = keep_resolving(&self.table, &mut self.indexer, &mut report.resolves), if has_key => match never {},
             };
             compacted = done.map(|done| report.compaction += done);
         }
@@ -130,13 +131,14 @@ impl TableState {
     }
 }
 
-/// Readers must not wait for a compaction, which may take minutes. Ends only if it fails.
-async fn keep_resolving(table: &Table, indexer: &mut Indexer, resolves: &mut u64) -> Error {
+/// Readers must not wait for a compaction, which may take minutes. Never ends.
+async fn keep_resolving(table: &Table, indexer: &mut Indexer, resolves: &mut u64) -> Infallible {
     loop {
         tokio::time::sleep(schedule::SHORTEST_PAUSE).await;
         match indexer.resolve(table).await {
             Ok(version) => *resolves += u64::from(version.is_some()),
-            Err(error) => return error,
+            // If it lasts, the next visit reports it.
+            Err(error) => tracing::warn!(%error, table = table.name(), "could not resolve"),
         }
     }
 }
