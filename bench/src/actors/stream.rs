@@ -8,12 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use arrow::array::{AsArray, RecordBatch};
-use arrow::compute::{filter, filter_record_batch, not};
+use arrow::array::RecordBatch;
 use futures::future::{join_all, try_join_all};
-use ledgerline::datafusion::common::ScalarValue;
-use ledgerline::datafusion::prelude::{col, lit};
-use ledgerline::{Commit, Error, Isolation, Lake, Table};
+use ledgerline::{Isolation, Lake, Table};
 use rand::Rng;
 use rand::rngs::StdRng;
 
@@ -164,7 +161,7 @@ impl Writer {
         self.uploads.forget();
         let versions = match self.open_tables(began).await {
             Ok(tables) if process.keys.is_some() => {
-                apply(&tables[0], &rows[0]).await.map(|commit| vec![commit.version])
+                tables[0].apply(rows, Some(IS_GONE)).await.map(|commit| vec![commit.version])
             }
             Ok(tables) => self.append(began, &tables, rows).await?,
             Err(error) => Err(error),
@@ -211,25 +208,4 @@ impl Writer {
             tables.iter().filter_map(|table| Some(commits.get(table.name())?.version)).collect()
         }))
     }
-}
-
-/// Saves a batch of changes by key as one commit. A refusal is reported, and not tried again.
-async fn apply(table: &Table, changes: &RecordBatch) -> ledgerline::Result<Commit> {
-    let split = || {
-        let mut rows = changes.clone();
-        let is_gone = rows.remove_column(rows.schema().index_of(IS_GONE)?);
-        let gone = filter(&rows["id"], is_gone.as_boolean())?;
-        let gone = (0..gone.len()).map(|row| ScalarValue::try_from_array(&gone, row).map(lit));
-        let kept = filter_record_batch(&rows, &not(is_gone.as_boolean())?)?;
-        anyhow::Ok((kept, gone.collect::<Result<Vec<_>, _>>()?))
-    };
-    let (kept, gone) = split().map_err(|error| Error::InvalidInput(error.to_string()))?;
-    if gone.is_empty() {
-        return table.upsert(kept).await;
-    }
-    let transaction = table.lake().transaction(Isolation::default());
-    let joined = transaction.join(table)?;
-    joined.upsert(kept).await?;
-    joined.delete(col("id").in_list(gone, false)).await?;
-    Ok(transaction.commit().await?[table.name()])
 }
