@@ -56,3 +56,18 @@ I expected the split to shrink the code, and it grew. The aim was fewer lines th
 
 Fields that were shared became arguments, events and actions, and each boundary has its documented types. Over forty mechanisms were switched off, and those that could go were a few lines each.
 The large ones (holds, the coordinator, write sets, the relay's admission control) each prevent a measured collapse or carry the headline figure.
+
+## Old against new
+
+`b37665f` and `f97fdff` took turns on a quiet 32-core machine, three runs each, of 20 s on a history of 100,000 commits. Nothing was unsaved. Waits are in ms, and every run is given.
+
+| | `storm` old | new | `storm-bucket` old | new | `corvid` old | new |
+|---|---|---|---|---|---|---|
+| Append, p99 | 103, 117, 105 | 119, 111, 148 | 470, 529, 435 | 477, 482, 495 | 130, 164, 160 | 139, 150, 144 |
+| The same after the start | 96, 101, 104 | 107, 108, 103 | 463, 526, 432 | 479, 487, 448 | 127, 169, 167 | 120, 132, 125 |
+| A first commit, p50 | 288, 292, 292 | **312, 306, 347** | 558, 677, 553 | 522, 543, 564 | 168, 170, 165 | **189, 189, 187** |
+| Dollars a million | 2.99, 3.07, 3.09 | **3.81, 3.67, 4.09** | 17.5, 17.8, 17.7 | 16.1, 17.3, 16.4 | 11.8, 11.8, 11.8 | **12.2, 12.5, 12.3** |
+| The same after the start | 2.12, 2.15, 2.23 | 1.99, 1.96, 2.05 | 15.0, 14.9, 14.9 | 14.1, 15.2, 14.7 | 10.5, 10.6, 10.6 | 10.3, 10.5, 10.4 |
+
+Once writers have started, the two are alike. What is in bold is outside the noise, and fits the price of [dropping relays' lookups of names](name-lookups.md): each new writer reads its table's log once.
+So does a writer's memory, which rose from 0.3 MB to about 1, and the peak of CPU at the start of `storm`, from 5 cores to 11.
