@@ -42,8 +42,11 @@ fn check_unseen(write: usize, mine: &Intent, ahead: &[Commit]) -> Finding {
 fn conflict(mine: &Intent, theirs: &Intent) -> Option<&'static str> {
     let both = |operation| mine.operation == Some(operation) && theirs.operation == Some(operation);
     // A change by key may take a row that was appended into the range: that leaves nothing to lose.
+    let is_restore = matches!(mine.operation, Some(Operation::Restore(_)));
     let is_replaced = match &mine.replaces {
-        Some(keys) if theirs.is_by_key => theirs.inserted.iter().any(|row| keys.contains(&row.key)),
+        Some(keys) if theirs.is_by_key && !is_restore => {
+            theirs.inserted.iter().any(|row| keys.contains(&row.key))
+        }
         _ => replaces(mine, theirs) || replaces(theirs, mine),
     };
     let clashes = [
