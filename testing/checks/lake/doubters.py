@@ -29,6 +29,14 @@ def _transact(lake, old, new, _):
             tx.table(name).append(row(2))
 
 
+def _import(lake, _, new, file):
+    """Imports the file's folder, or the file by name if listings lag and do not show it yet."""
+    try:
+        lake.import_files(new, file.rpartition("/")[0])
+    except ll.NotFoundError:
+        lake.import_files(new, file)
+
+
 # Each takes a lake, the name of a table, a free name, and a Parquet file.
 CALLS = {
     "append": lambda lake, old, new, _: lake.table(old).append(row(2)),
@@ -37,7 +45,7 @@ CALLS = {
     "create as": lambda lake, old, new, _: lake.sql(
         f'CREATE TABLE "{new}" AS SELECT * FROM "{old}"'
     ),
-    "import": lambda lake, old, new, file: lake.import_files(new, file),
+    "import": _import,
     "claim": lambda lake, old, new, _: lake.table(old).claim_writer("job"),
     "configure": lambda lake, old, new, _: lake.table(old).configure(properties={"set": "yes"}),
     "rename": lambda lake, old, new, _: lake.rename_table(old, new),
@@ -115,7 +123,6 @@ class Doubter(Actor):
         create(name, SCHEMA, retention=span, grace=span).append(row(1))
 
     def _upload(self, name):
-        """Gives the file's own name, since its folder's listing may not show it yet."""
         pq.write_table(pa.Table.from_pylist(row(1), SCHEMA), body := io.BytesIO())
         file = f"{self._place.uri}-imports/{name}/rows.parquet"
         path = file.removeprefix("s3:/")
