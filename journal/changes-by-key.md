@@ -68,6 +68,21 @@ Medians in ms of one run, with **a debug build**, a bucket in memory, no key ind
 Readers pay instead. With 150,000 keys unresolved in those 3 million rows, a scan of both columns took 810 ms against 254 at rest, and `count` 1,054 against 23. That is far over the aim of 1.5 times for a scan.
 Each row's key is hashed, which a debug build exaggerates. It needs measuring in a release build before anything is done about it.
 
+## The first run at full rate
+
+`changes` on 3 million rows and not 100 million, for 60 s, with the key index, a maintainer and a release build of `25b68db`. It is one run, on a machine that was also running tests.
+
+| | Limit | |
+|---|---|---|
+| Saved, of 17,952 | all, none refused | all, none refused, and the audit was exact |
+| Dollars a million | 10 | 8.87 |
+| A writer's memory | 64 MB | 48 MB |
+| The whole call, p99 | 160 ms | **344**, and 256 after the start. The p50 was 101, and the longest 5.2 s |
+| A scan, against one at rest | 1.5 times | **9.3 times**: 2.8 s against 0.3 |
+| Analysts' reads, ten a second | p99 400 ms | **445 of 517 never finished**, and their process grew to 4.5 GB |
+
+So the collapse has moved from writers to readers. It has not been profiled. The suspect is that each read turns the unresolved keys into row ids by opening the small files, of which there were up to 6,520.
+
 ## What the checks found
 
 The model tries every sequence of four commits from nine kinds, each worked out from any earlier version. It breaks without each of eight rules, and holds with six commits too.
