@@ -71,3 +71,27 @@ The large ones (holds, the coordinator, write sets, the relay's admission contro
 
 Once writers have started, the two are alike. What is in bold is outside the noise, and fits the price of [dropping relays' lookups of names](name-lookups.md): each new writer reads its table's log once.
 So does a writer's memory, which rose from 0.3 MB to about 1, and the peak of CPU at the start of `storm`, from 5 cores to 11.
+
+The four workloads then ran in full, the same way, with `5cd4a4c` as the new one. All 24 runs saved everything. The host was busier during two of the new rounds.
+
+| | Old | New |
+|---|---|---|
+| `storm`, append p99 | 100, 105, 111 | 110, 114, 111 |
+| `storm-bucket` | 458, 448, 441 | 483, 442, 458 |
+| `corvid` | 139, 131, 127 | 135, 158, 139 |
+| `corvid`, multi-table p99 | 193, 192, 179 | 186, 243, 200 |
+| `stalls`, append p99 | 1,177, 1,202, 1,707 | 1,264, 1,005, 962 |
+| `stalls`, an outage's drain in s | 0.79, 0.83, 0.77 | 0.93, 0.97, 0.78 |
+
+No median of an append's p99 is above the old range. But **these were worse in all three runs**, so "within noise" holds only in part:
+
+| | Old | New |
+|---|---|---|
+| `storm`, dollars a million | 2.26 to 2.34 | 2.40 to 2.61 |
+| A first commit's p50: `storm`; `corvid`; `stalls` | 289 to 297; 154; 162 to 164 | 298 to 323; 172 to 175; 183 to 187 |
+| `corvid`, a first read; a snapshot | 336 to 342; 270 to 292 | 379 to 397; 312 to 367 |
+| `corvid`, the worst table's p99 | 136 to 151 | 164 to 253 |
+| `corvid`, multi-table p99.9 | 201 to 283 | 347 to 745 |
+| `stalls`, the worst table's p50 | 36 to 49 | 60 to 66 |
+
+The lookups account for first commits and first reads, and snapshots now pay for [being ordered](ordered.md). The last three rows are not explained. One `storm-bucket` run had a first commit's p99 of 1,044 ms, against a limit of 1,000.
