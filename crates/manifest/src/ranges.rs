@@ -22,12 +22,8 @@ impl FromIterator<Ids> for Ranges {
 }
 
 impl Ranges {
-    pub fn one(ids: Ids) -> Self {
-        Self::from_iter([ids])
-    }
-
     pub fn all() -> Self {
-        Self::one(0..=u64::MAX)
+        Self::from_iter([0..=u64::MAX])
     }
 
     pub fn overlap(&self, ids: &Ids) -> bool {
