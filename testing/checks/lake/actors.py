@@ -68,6 +68,14 @@ class Actor:
         return {name: [self.append(source)] for name in sorted(names)}
 
 
+class Cold:
+    """Put before a kind of actor, it takes each turn through a new handle."""
+
+    def turn(self):
+        self.client = self.connect()
+        super().turn()
+
+
 class Stream(Actor):
     """Appends, some in transactions, and now and then deletes what it appended."""
 

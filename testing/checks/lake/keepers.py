@@ -10,7 +10,7 @@ import ledgerline as ll
 
 from ..record import now, sleep
 from ..rig.process import Process
-from .actors import Actor, Stream
+from .actors import Actor, Cold, Stream
 from .client import patiently
 from .gate import gated
 from .tables import LONG, SCHEMA
@@ -138,21 +138,13 @@ class Keeper(Actor):
         self.client.note("sought", table=table, **facts)
 
 
-class ColdStream(Stream):
+class ColdStream(Cold, Stream):
     """Each commit is the first of a new handle, which must ask the store for the time."""
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.pace = 0.5
 
-    def turn(self):
-        self.client = self.connect()
-        super().turn()
 
-
-class ColdCleaner(Cleaner):
+class ColdCleaner(Cold, Cleaner):
     """Likewise, for each vacuum."""
-
-    def turn(self):
-        self.client = self.connect()
-        super().turn()

@@ -8,7 +8,7 @@ from contextlib import suppress
 import ledgerline as ll
 
 from ..record import sleep
-from .actors import Actor
+from .actors import Actor, Cold
 from .readers import Analyst, Pinner
 from .tables import SCHEMA
 
@@ -17,16 +17,12 @@ MONTH = 30 * 86400
 STEPS = 40
 
 
-class Newcomer(Analyst):
+class Newcomer(Cold, Analyst):
     """Makes each read through a new handle."""
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.pace = 0.5
-
-    def turn(self):
-        self.client = self.connect()
-        super().turn()
 
 
 class Archivist(Pinner):
