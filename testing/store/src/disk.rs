@@ -6,6 +6,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use lsm_tree::{Cache, DescriptorTable};
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ pub type Generation = u64;
 pub struct Disk {
     pub folder: PathBuf,
     pub log: Engine,
+    /// Added to each sync of the log, to play a slow disk.
+    pub sync_delay: Duration,
     keyspaces: Mutex<HashMap<(ShardId, Generation), Arc<Keyspace>>>,
     cache: Arc<Cache>,
     files: Arc<DescriptorTable>,
@@ -50,6 +53,7 @@ impl Disk {
         Ok(Self {
             folder: folder.to_owned(),
             log,
+            sync_delay: Duration::ZERO,
             keyspaces: Mutex::default(),
             cache: Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)),
             files: Arc::new(DescriptorTable::new(OPEN_FILES)),

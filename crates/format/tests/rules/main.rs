@@ -6,6 +6,7 @@ mod bookkeeping;
 mod catalog;
 mod conflicts;
 mod log;
+mod names;
 mod once;
 mod order;
 mod parts;

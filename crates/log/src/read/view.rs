@@ -10,11 +10,16 @@ use ledgerline_format::{
 };
 use ledgerline_manifest::{Manifests, Totals};
 
-use super::{Head, TABLES_AT_ONCE};
-use crate::{Base, Logs};
+use super::news::LONGEST_HOLD;
+use super::proxy::Found;
+use super::{Head, Query, TABLES_AT_ONCE};
+use crate::{Base, Log, Logs};
 
 /// Which version to read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum Target {
     /// The newest.
     #[default]
@@ -63,6 +68,11 @@ macro_rules! ask {
 }
 
 impl View {
+    /// Its table's log.
+    pub fn log(&self) -> Arc<Log> {
+        self.logs.log(self.table)
+    }
+
     /// The live files that may hold a row that meets `filter`, by ascending id.
     pub async fn files(&self, filter: &Filter) -> Result<Vec<LiveFile>> {
         ask!(self.files(filter))
@@ -98,6 +108,11 @@ impl View {
         Manifests::backlog(&self.base.manifest, &self.tail)
     }
 
+    /// The version of the newest of those changes.
+    pub fn last_unresolved(&self) -> Option<Version> {
+        Manifests::last_unresolved(&self.base.manifest, &self.tail)
+    }
+
     /// The hashes, within `ranges`, of the files that were ever imported.
     pub async fn imported(&self, ranges: &[RangeInclusive<u64>]) -> Result<IdSet> {
         ask!(self.imported(ranges))
@@ -118,7 +133,17 @@ impl View {
             Some(head) if head.state.table.mark.version >= self.mark.version => head,
             _ => self.logs.settled(&log).await?,
         };
-        Ok(log.commits(&head, version.saturating_add(1)..=self.mark.version))
+        let mut told = Vec::new();
+        let query = Query::News { table: self.table, after: version, wait: LONGEST_HOLD };
+        if version < self.mark.version
+            && let Some(Found::News(news)) = self.logs.ask(query).await?
+        {
+            told = news.commits;
+            told.retain(|commit| commit.mark.version <= self.mark.version);
+        }
+        let next = told.last().map_or(version, |last| last.mark.version).saturating_add(1);
+        let told = stream::iter((!told.is_empty()).then_some(Ok(told)));
+        Ok(told.chain(log.commits(&head, next..=self.mark.version)))
     }
 
     /// Turns an error about a missing file into `Expired`, if this version has since expired.
@@ -129,7 +154,8 @@ impl View {
         }
     }
 
-    async fn reopen(&self) -> Result<Self> {
+    /// The same version, read anew. Fails if it has since expired.
+    pub async fn reopen(&self) -> Result<Self> {
         let log = self.logs.log(self.table);
         let head = self.logs.settled(&log).await?;
         self.logs.view_in(&log, head, Target::Version(self.mark.version), Position::MAX).await

@@ -90,6 +90,7 @@ pub enum Response {
     /// The map comes along if the digests differ.
     Hello {
         has_room: bool,
+        sync_time: std::time::Duration,
         map: Option<Box<Map>>,
     },
     Demand(Demand),
