@@ -5,13 +5,12 @@ TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 LIBRARY := lib_native.$(if $(filter Darwin,$(shell uname)),dylib,so)
 BENCH := $(TARGET)/release/ledgerline-bench
 PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/bin/python bench/peers
-CONTRACT := cargo test --locked --workspace --test contract -- --ignored
 WORKLOAD ?= storm
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: build demo bench bench-peers bench-keys bench-lineitem bench-analysts bench-merge bench-scale tpch $(BENCH) test lint test-rust test-stores test-python test-engines engines browser develop format clean
+.PHONY: build demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines browser develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
-.PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-followers
+.PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling
 .NOTPARALLEL:
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -33,27 +32,10 @@ bench-peers: $(BENCH) bench/peers/.venv/ready
 	$(PEERS)/run.py plan $(ARGS)
 	$(PEERS)/run.py commits $(ARGS)
 
-## Upserts and reads by UUID in 50 million rows, beside DuckLake, Lance and Paimon.
-bench-keys: $(BENCH) bench/peers/.venv/ready
-	bench/peers/.venv/bin/pip install .
-	$(PYTHON) -m venv bench/peers/.venv/paimon
-	bench/peers/.venv/paimon/bin/pip install --quiet pypaimon==2.1.0
-	$(PEERS)/keys.py --paimon-python bench/peers/.venv/paimon/bin/python $(ARGS)
-
 ## Bulk append and full scan of TPC-H lineitem, beside deltalake and plain Parquet.
 bench-lineitem: $(BENCH) bench/peers/.venv/ready
 	bench/peers/.venv/bin/pip install .
 	$(PEERS)/lineitem.py $(ARGS)
-
-## TPC-H on the store beside DuckLake, which needs Postgres: make bench-analysts ARGS="--scale 10"
-bench-analysts: $(BENCH) bench/peers/.venv/ready
-	bench/peers/.venv/bin/pip install .
-	$(PEERS)/analysts.py $(ARGS)
-
-## A large MERGE in little memory, and a small one, beside DuckLake: make bench-merge ARGS="--target 50000000"
-bench-merge: $(BENCH) bench/peers/.venv/ready
-	bench/peers/.venv/bin/pip install .
-	$(PEERS)/merge.py $(ARGS)
 
 ## What long histories, many files and many tables cost: make bench-scale ARGS="history --versions 10000"
 bench-scale: $(BENCH)
@@ -73,7 +55,7 @@ bench/peers/.venv/ready: bench/peers/requirements.txt
 	$(@D)/bin/pip install --quiet --requirement $<
 	touch $@
 
-test: lint test-rust test-stores test-python test-checks
+test: lint test-rust test-python test-checks
 
 lint: .tools/ready
 	cargo fmt --all --check
@@ -84,21 +66,16 @@ lint: .tools/ready
 
 test-rust: develop
 	cargo test --locked --workspace --no-fail-fast
-	scripts/with-cluster $(CONTRACT) s3
-
-## Stores that are not ours, side by side.
-test-stores: develop
-	scripts/with-azurite sh -c '$(CONTRACT) azure && .tools/bin/pytest -m azure python/tests/test_azure.py' & \
-	scripts/with-radosgw sh -c '$(CONTRACT) s3 && .tools/bin/pytest -m radosgw python/tests/test_policy.py'; \
-	ceph=$$?; wait $$! && exit $$ceph
+	scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored
+	scripts/with-cluster cargo test --locked --workspace --test contract -- --ignored
 
 test-python: develop engines browser
 	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native
 	.tools/bin/pytest --numprocesses auto --maxprocesses 8
 
-## Trino, Flink, Kafka Connect and Iceberg's compatibility kit. Trino needs Java 25.
+## Trino and Iceberg's compatibility kit. Trino needs Java 25.
 test-engines: export JAVA25_HOME ?= $(firstword $(wildcard /usr/lib/jvm/*-25-*))
-test-engines: develop $(patsubst %,.tools/jars/%/ready,spark delta trino flink connect kit)
+test-engines: develop .tools/jars/trino/ready .tools/jars/kit/ready
 	.tools/bin/pytest -m engines
 
 ## Chromium, for the console's tests. Without it they fail in CI, and are skipped elsewhere.
@@ -127,9 +104,6 @@ check-zombies: build
 check-faces: build
 	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
 	.venv/bin/python -m testing.checks lake --sql 3 --engines 2 --movers 2 --maintainers 2 --retention 45 $(ARGS)
-
-check-followers: build
-	.venv/bin/python -m testing.checks lake --changers 3 --subscribers 4 --hoarders 2 --backups 1 --maintainers 2 --retention 45 $(ARGS)
 
 check-newcomers: build
 	.venv/bin/python -m testing.checks lake --newcomers 3 --merge-keys 20000 --multi-table 0.2 $(ARGS)

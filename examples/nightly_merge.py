@@ -29,7 +29,7 @@ WHEN NOT MATCHED AND correction.age = 1 AND NOT correction.cancelled
 
 
 def is_conflict(error):
-    """Whether another writer changed one of the merge's rows or keys. Nothing was saved."""
+    """Whether another writer changed a file that the merge rewrote. Nothing was saved."""
     return any(name in str(error) for name in ["ValidationException", "CommitFailedException"])
 
 

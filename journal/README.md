@@ -18,8 +18,6 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [overload.md](overload.md): why 5,000 writers collapsed the lake, and the twelve changes against it.
 - [relay-overload.md](relay-overload.md): a relay past its limit for minutes, frozen there, and flooded with large calls.
 - [relays.md](relays.md): how writers find, trust and leave relays, and what hedging buys.
-- [failover.md](failover.md): relays watch each other and tell their writers; and what a new writer with no relay asks of the bucket.
-- [transactions-and-relays.md](transactions-and-relays.md): why spreading transactions over relays lost, and why no append may pass an undecided one.
 - [holds.md](holds.md): skipping the floor read after a commit, without trusting a clock.
 - [verdict-horizon.md](verdict-horizon.md): why the lake forgets verdicts after half a minute, and why that is safe.
 - [ordered.md](ordered.md): snapshots that never hold a write without an earlier one, and names that have a past.
@@ -27,7 +25,6 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [name-lookups.md](name-lookups.md): labels against relays' lookups, and why the slower one stayed.
 - [opening.md](opening.md): five steps that cut the requests it takes to open a table.
 - [gists.md](gists.md): one overwritten object that halves the cost of a cold read of a busy table.
-- [readers-ask-once.md](readers-ask-once.md): reading through relays, telling a lake from its copy, and what floods of readers broke.
 - [removals-reading.md](removals-reading.md): what each short cut of reading buys, the four that went, and the summary moved into the hint.
 - [crowds.md](crowds.md): readers that chased the head for ever, and why one that was empty a while ago is far enough.
 - [late-merges.md](late-merges.md): checking a write against a million commits that it missed, without reading them.
@@ -37,21 +34,13 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 
 - [manifest.md](manifest.md): listing ten million files, with checkpoints that write only what changed.
 - [data-path.md](data-path.md): rows to Parquet and back, and the damage that Parquet's decoder does not notice.
-- [reads.md](reads.md): a cache, filters that are only advice, and TPC-H beside DuckLake.
 - [row-changes.md](row-changes.md): deletes, upserts and overwrites by row id.
 - [changes-by-key.md](changes-by-key.md): upserts that read nothing, and what it takes to keep every reader exact until they are resolved.
-- [keeping-up.md](keeping-up.md): readers and the maintainer under 300 upserts a second, and the relay that resolves as it commits.
-- [subscribers.md](subscribers.md): where a place is saved without slowing writers, and what a hundred subscribers wait and cost.
 - [key-index.md](key-index.md): one row from fifty million in a few requests, by an index that names files and not versions.
-- [carried-files.md](carried-files.md): a small commit in one put, why packs beside the log lost, and the load at which they would have won.
 - [named-keys.md](named-keys.md): a delete that missed an upsert of its key, and which stale files a reused name refuses.
 - [compaction.md](compaction.md): forty compactors share a table with no coordinator.
-- [clustering.md](clustering.md): a Hilbert curve over ranks, and how the maintainer knows what is sorted.
 - [soak.md](soak.md): why half an hour of merges and compaction filled sixteen cores, and now takes one.
 - [import.md](import.md): remembering every imported file, and what a folder's name does not tell.
-- [adopt.md](adopt.md): Delta, Iceberg and Hive tables taken in place, with no new kind of file.
-- [backup.md](backup.md): a copy whose logs all advance at one instant, at no cost to other lakes.
-- [undrop-and-names.md](undrop-and-names.md): undrop against a paused cleaner, handles that outlive a name, authors, and merged schemas.
 - [cleanup.md](cleanup.md): cleanup that costs what expired, and not what the table holds.
 - [clocks.md](clocks.md): telling the time when one clock is wrong, and a fence that names the definition it obeys.
 - [erasure.md](erasure.md): seven places where an erased value outlived its retention.
@@ -60,17 +49,11 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 
 - [python.md](python.md): a package for many small processes, and for code that forks, threads and presses Ctrl-C.
 - [sql.md](sql.md): one way to change rows from SQL, numbers that are safe to store, and where TPC-H's time went.
-- [sql-memory.md](sql-memory.md): joins that spill, a pool that lets operators finish, and what the allocator kept.
-- [views.md](views.md): a view as a table without rows, other engines' SQL, and replacing a table in place.
 - [one-planner.md](one-planner.md): one meaning for SQL in statements, conditions and updates, and the fuzzer that holds it to DuckDB's.
 - [iceberg.md](iceberg.md): serving engines through Iceberg's REST protocol, with its metadata as a cache.
-- [engine-deletes.md](engine-deletes.md): engines' delete files as dead row ids, with the engine's own conflict checks left nothing to find.
-- [sinks.md](sinks.md): Flink and Kafka Connect as named writers, with their last summary in the log.
-- [engine-formats.md](engine-formats.md): two versions of Iceberg's format side by side, partitions, and which versions an engine can travel to.
 - [incremental-reads.md](incremental-reads.md): three snapshots for each load, so that an engine's stream misses no append.
 - [console.md](console.md): a page about a lake that opens only the tables on screen.
 - [relay-authentication.md](relay-authentication.md): how a writer tells a relay from whatever took its port, with no TLS and no handshake.
-- [rights-by-table.md](rights-by-table.md): a policy for some tables, and the objects that a bucket's owner could not read.
 - [security.md](security.md): why servers open no imported file unless told to, and where secrets did leak.
 
 ## Storage
@@ -79,7 +62,6 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [store-replication.md](store-replication.md): how the store keeps put-if-absent and 404 linearizable.
 - [store-disks.md](store-disks.md): the store's two engines, corruption, and full disks.
 - [store-speed.md](store-speed.md): a pause that was not in the store, reads with one witness, and shedding.
-- [store-slow-disk.md](store-slow-disk.md): one slow disk slowed the whole lake, because its node went on leading.
 - [store-old-disk.md](store-old-disk.md): a node that returns with an old copy of its disk, which Raft does not allow for.
 
 ## Evidence

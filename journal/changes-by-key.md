@@ -4,7 +4,7 @@ An upsert used to find its old rows before it committed. Scattered keys skip no 
 so a table's cost grew with the square of its rate, and racing upserts refused each other. Offered 300 upserts a second of 100 scattered keys, on 3 million rows, `b37665f` saved 739 of 6,000.
 
 Now it commits its files and the 128-bit hashes of its keys. Readers leave out the older rows of those keys, and a later commit, a *resolve*, marks them dead. R12 of [the format](../docs/format.md#writing) has the rules.
-The rival design, in which a relay keeps an index warm and resolves as it commits, was [tried later](keeping-up.md#the-rival-resolve-as-it-commits). The options below were weighed by reasoning, unless a line says otherwise.
+The rival design, in which a relay keeps an index warm and resolves as it commits, has **not been built**. The options below were weighed by reasoning, unless a line says otherwise.
 
 ## Where the unresolved keys are
 
@@ -81,7 +81,7 @@ Each row's key is hashed, which a debug build exaggerates. It needs measuring in
 | A scan, against one at rest | 1.5 times | **9.3 times**: 2.8 s against 0.3 |
 | Analysts' reads, ten a second | p99 400 ms | **445 of 517 never finished**, and their process grew to 4.5 GB |
 
-So the collapse has moved from writers to readers. It has not been profiled. The suspect is that each read turns the unresolved keys into row ids by opening the small files, of which there were up to 6,520. [keeping-up.md](keeping-up.md) goes on from here.
+So the collapse has moved from writers to readers. It has not been profiled. The suspect is that each read turns the unresolved keys into row ids by opening the small files, of which there were up to 6,520.
 
 ## What the checks found
 

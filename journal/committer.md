@@ -94,5 +94,4 @@ No median of an append's p99 is above the old range. But **these were worse in a
 | `corvid`, multi-table p99.9 | 201 to 283 | 347 to 745 |
 | `stalls`, the worst table's p50 | 36 to 49 | 60 to 66 |
 
-The lookups account for first commits and first reads, and snapshots now pay for [being ordered](ordered.md). The last three rows are not explained, though [later runs](failover.md#on-separate-machines) point to the lookups too: a p99.9 of 900 transactions is the slowest one, and 14 of the 16 slowest were first commits in the first 1.5 s.
-A table with a few hundred appends has its p99 among such commits as well. And which table is the worst changes from run to run, between the hottest and a cool one, whose medians differ. One `storm-bucket` run had a first commit's p99 of 1,044 ms, against a limit of 1,000.
+The lookups account for first commits and first reads, and snapshots now pay for [being ordered](ordered.md). The last three rows are not explained. One `storm-bucket` run had a first commit's p99 of 1,044 ms, against a limit of 1,000.

@@ -1,6 +1,6 @@
 # A catalog that other engines already speak
 
-[docs/engines.md](../docs/engines.md) says what it does. [Delete files](engine-deletes.md), [sinks](sinks.md), and [partitions and version 3](engine-formats.md) came later, and undo some of this. The options that lost here were ruled out by reasoning, and were not built, unless it says otherwise.
+[docs/engines.md](../docs/engines.md) says what it does. The options that lost here were ruled out by reasoning, and were not built, unless it says otherwise.
 
 ## Which versions are snapshots
 

@@ -140,8 +140,8 @@ async fn create_tables(lake: &Lake, workload: &Workload) -> Result<Vec<Table>> {
         true => (&keyed::SCHEMA, Vec::new()),
         false => (&SCHEMA, vec!["day".to_owned()]),
     };
-    // A maintainer would build the key index from a history's data files, which do not exist.
-    let is_indexed = !workload.upkeep.maintainer || Past::of(workload).spells(0, TICKS) == 0;
+    // A key index is built from data files, and those of a history do not exist.
+    let is_indexed = Past::of(workload).spells(0, TICKS) == 0;
     let options = TableOptions {
         partition_by,
         properties: [("key-index".to_owned(), is_indexed.to_string())].into(),

@@ -21,7 +21,6 @@ pub enum Record {
     Began(Began),
     Ended(Ended),
     Read(Read),
-    Delivery(Delivery),
     Chore(Chore),
     Gauge(Gauge),
     Usage(Usage),
@@ -76,8 +75,6 @@ pub struct Ended {
     pub tag: Tag,
     /// Where its commit wait begins: its scheduled time, plus the time that the call took to upload.
     pub due: f64,
-    /// How long it took to open its tables by name, just before the call.
-    pub opening: f64,
     /// How long the harness took to make the call, once it was scheduled and its writer was free.
     pub lag: f64,
     pub at: f64,
@@ -112,22 +109,9 @@ pub enum Sought {
     Snapshot,
     /// Every row of the latest.
     Scan,
-    /// Its rows of under [`LIGHT_GRAMS`](crate::rows::LIGHT_GRAMS).
-    Filtered,
-    /// The same, without the key's column.
-    Columns,
-    /// How many they are.
-    Count,
     Pinned,
     /// As of the end of this tick of the history.
     Old(u64),
-}
-
-impl Sought {
-    /// Whether it is the scanner that seeks it, and not an analyst.
-    pub fn is_scan(self) -> bool {
-        matches!(self, Self::Scan | Self::Columns | Self::Count | Self::Filtered)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,21 +139,8 @@ pub struct Seen {
     pub table: usize,
     pub version: u64,
     pub rows: u64,
-    /// In a plan, `rows` still counts those that changes by key took away from this version on.
-    pub unresolved_from: Option<u64>,
     /// Of the rows themselves, if it read them.
     pub digest: Option<Digest>,
-}
-
-/// What a subscriber was given at one time.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Delivery {
-    pub subscriber: usize,
-    pub after: u64,
-    pub through: u64,
-    /// When it had read the last row.
-    pub at: f64,
-    pub digest: Digest,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -263,8 +234,6 @@ impl Attempt {
 pub struct Records {
     pub attempts: BTreeMap<Tag, Attempt>,
     pub reads: Vec<Read>,
-    /// By subscriber, and in its order.
-    pub deliveries: BTreeMap<usize, Vec<Delivery>>,
     pub chores: Vec<Chore>,
     pub gauges: Vec<Gauge>,
     pub usage: Vec<Usage>,
@@ -307,7 +276,6 @@ impl Records {
                 self.attempts.entry(ended.tag).and_modify(|attempt| attempt.ended = Some(ended));
             }
             Record::Read(read) => self.reads.push(read),
-            Record::Delivery(it) => self.deliveries.entry(it.subscriber).or_default().push(it),
             Record::Chore(chore) => self.chores.push(chore),
             Record::Gauge(gauge) => self.gauges.push(gauge),
             Record::Usage(usage) => self.usage.push(usage),

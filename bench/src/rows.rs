@@ -11,17 +11,13 @@ use anyhow::{Context, Result};
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Keys in a block.
 pub const BLOCK: u64 = 10_000;
 /// The most blocks that one append may write.
 pub const APPEND_BLOCKS: u64 = 100;
-/// One row in a hundred weighs less.
-pub const LIGHT_GRAMS: i64 = 400;
 const FIRST_APPEND_BLOCK: u64 = 1 << 32;
 const BLOCKS_PER_DAY: u64 = 20;
-const PRIME: u64 = 0x9e37_79b1_85eb_ca87;
 const DEPOTS: [&str; 6] = ["Antwerp", "Busan", "Durban", "Gdansk", "Santos", "Tacoma"];
 
 pub static SCHEMA: LazyLock<SchemaRef> = LazyLock::new(|| {
@@ -105,7 +101,7 @@ fn keys(block: u64, rows: u64) -> Range<u64> {
 }
 
 fn scramble(number: u64) -> u64 {
-    xxh3_64(&number.to_le_bytes())
+    xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes())
 }
 
 pub fn grams(id: u64, tag: Tag) -> i64 {
@@ -133,20 +129,6 @@ impl Digest {
     /// Of one key, as one commit wrote it.
     pub fn of_row(key: u64, tag: Tag) -> Self {
         Self::default().with(key ^ scramble(tag))
-    }
-
-    /// Of rows of [`SCHEMA`]: all their values but the day, and a `version` for each.
-    pub fn of_batch(batch: &RecordBatch, version: impl Fn(usize) -> u64) -> Result<Self> {
-        let [ids, tags, weights] = [0, 2, 3].map(|at| batch.column(at).as_primitive_opt());
-        let changed = "a column has changed its type";
-        let (ids, tags, weights): (&Int64Array, &Int64Array, &Int64Array) =
-            (ids.context(changed)?, tags.context(changed)?, weights.context(changed)?);
-        let depots = batch.column(4).as_string_opt::<i32>().context(changed)?;
-        Ok((0..batch.num_rows()).fold(Self::default(), |sum, row| {
-            let numbers = [ids, tags, weights].map(|column| column.value(row) as u64);
-            let seed = numbers.iter().fold(version(row), |seed, it| seed.wrapping_mul(PRIME) ^ it);
-            sum + Self { rows: 1, sum: xxh3_64_with_seed(depots.value(row).as_bytes(), seed) }
-        }))
     }
 
     fn with(self, id: u64) -> Self {

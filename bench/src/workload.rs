@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
@@ -28,7 +27,6 @@ pub struct Workload {
     pub merges: Merges,
     pub upkeep: Upkeep,
     pub analysts: Analysts,
-    pub subscribers: Subscribers,
     pub newcomers: Newcomers,
     #[serde(default)]
     pub faults: Vec<Fault>,
@@ -142,13 +140,6 @@ pub struct Analysts {
     pub pinned_share: f64,
     pub old_share: f64,
     pub snapshot_share: f64,
-    pub scan_every_s: f64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Subscribers {
-    pub processes: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -175,8 +166,6 @@ pub struct Fault {
 pub enum Blow {
     Kill(Victim),
     Freeze(Victim),
-    /// With SIGTERM.
-    Stop(Victim),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,8 +175,8 @@ pub enum Victim {
     Relay,
     /// Every relay.
     Relays,
-    /// The process of the writer that leads the hottest table's inbox.
-    Leader,
+    /// The process of the writer that is sweeping the hottest table's inbox.
+    Sweeper,
     /// A writer's process, in the middle of a transaction on the hottest table.
     Transaction,
     /// One node of the store.
@@ -198,26 +187,13 @@ pub enum Victim {
 
 impl Blow {
     pub fn victim(self) -> Victim {
-        let (Self::Kill(victim) | Self::Freeze(victim) | Self::Stop(victim)) = self;
+        let (Self::Kill(victim) | Self::Freeze(victim)) = self;
         victim
-    }
-
-    /// The signal that ends its victim, if it does.
-    pub fn ending(self) -> Option<Signal> {
-        match self {
-            Self::Kill(_) => Some(Signal::KILL),
-            Self::Stop(_) => Some(Signal::TERM),
-            Self::Freeze(_) => None,
-        }
     }
 
     /// Such as `kill_relay`.
     pub fn name(self) -> String {
-        let verb = match self {
-            Self::Kill(_) => "kill",
-            Self::Freeze(_) => "freeze",
-            Self::Stop(_) => "stop",
-        };
+        let verb = if matches!(self, Self::Kill(_)) { "kill" } else { "freeze" };
         format!("{verb}_{:?}", self.victim()).to_lowercase()
     }
 }
@@ -266,11 +242,6 @@ impl Workload {
         );
         let counts = [self.processes, analysts.processes, lake.days, self.history.per_segment];
         ensure!(!counts.contains(&0), "processes, lake.days and per_segment cannot be 0");
-        ensure!(
-            self.subscribers.processes == 0 && analysts.scan_every_s == 0.0
-                || merges.jobs == 0 && !self.changes_by_key(),
-            "subscribers and filtered scans are checked only on a table that is just appended to"
-        );
         if self.changes_by_key() { self.validate_changes() } else { Ok(()) }
     }
 

@@ -34,8 +34,6 @@ fn a_run_checks_out_until_a_commit_is_claimed_that_the_lake_lacks() -> Result<()
     let mut arguments =
         vec!["run", "corvid", "--lake", "lake", "--out", "records", "--allow-misses"];
     arguments.extend(SMALL.iter().flat_map(|setting| ["--set", setting]));
-    // So many that they are uploaded, and not carried.
-    arguments.extend(["--set", "streams.rows=10000"]);
     let (code, result) = bench(folder.path(), &arguments)?;
     assert_eq!((code, &result["void"]), (Some(0), &Value::Bool(false)));
     assert!(result["figures"]["append.count"].as_f64() > Some(5.0));
@@ -51,22 +49,6 @@ fn a_run_checks_out_until_a_commit_is_claimed_that_the_lake_lacks() -> Result<()
     std::fs::write(file, claimed)?;
     let (code, result) = bench(folder.path(), &["check", "records"])?;
     assert_eq!((code, &result["void"]), (Some(3), &Value::Bool(true)));
-    Ok(())
-}
-
-#[test]
-fn subscribers_and_filtered_scans_are_timed_and_checked() -> Result<()> {
-    let folder = tempfile::tempdir()?;
-    let mut arguments = vec!["run", "subscribers", "--lake", "lake", "--out", "records"];
-    let settings = ["subscribers.processes=2", "analysts.scan_every_s=1", "streams.writers=4"];
-    let settings =
-        SMALL[2..5].iter().chain(&settings).chain(&["history.commits=0", "streams.rate=8"]);
-    arguments.extend(settings.flat_map(|setting| ["--set", setting]));
-    let (_, result) = bench(folder.path(), &arguments)?;
-    let figure = |name: &str| result["figures"][name].as_f64().context(name.to_owned());
-    assert_eq!(result["void"], false);
-    assert_eq!(figure("subscriber.count")?, 2.0 * figure("append.count")?);
-    assert!(figure("scan.filtered.count")? > 0.0);
     Ok(())
 }
 

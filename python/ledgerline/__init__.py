@@ -4,16 +4,8 @@ from . import _native
 from ._convert import lit
 from ._lake import Lake, open
 from ._read import Changes, Result, Scan, Snapshot, TableView
-from ._records import Commit, DroppedTable, HistoryEntry, Pin, Settings, Staged, WriterState
-from ._reports import (
-    AdoptReport,
-    BackupReport,
-    CompactReport,
-    ImportReport,
-    VacuumReport,
-    VerifyReport,
-)
-from ._subscription import Subscription
+from ._records import Commit, HistoryEntry, Pin, Settings, Staged, WriterState
+from ._reports import CompactReport, ImportReport, VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction, TransactionTable
 from .errors import (
@@ -33,16 +25,13 @@ from .errors import (
 __version__ = _native.VERSION
 
 __all__ = [
-    "AdoptReport",
     "AlreadyExistsError",
-    "BackupReport",
     "Changes",
     "Commit",
     "CommitUnknownError",
     "CompactReport",
     "ConflictError",
     "CorruptError",
-    "DroppedTable",
     "ExpiredError",
     "HistoryEntry",
     "ImportReport",
@@ -57,7 +46,6 @@ __all__ = [
     "Settings",
     "Snapshot",
     "Staged",
-    "Subscription",
     "Table",
     "TableView",
     "Transaction",

@@ -7,7 +7,6 @@ megabytes, and a machine may run hundreds of writers.
 from __future__ import annotations
 
 import numbers
-import os
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -43,12 +42,6 @@ Rows: TypeAlias = (
 
 Assignments: TypeAlias = Mapping[str, object]
 """New values by column. A string is a SQL expression, and anything else stands for itself."""
-
-Tables: TypeAlias = Mapping[str, Rows | str | os.PathLike[str]]
-"""What SQL may read beside the lake's tables, by name: rows, or the path of a file."""
-
-Params: TypeAlias = Mapping[str, object] | Sequence[object]
-"""The values of SQL's parameters, by name or in order."""
 
 
 @dataclass(frozen=True)
@@ -191,39 +184,18 @@ def optional_condition(where: str | None) -> str | None:
 
 def assignments(values: Assignments) -> list[tuple[str, object]]:
     """Each column's SQL, or else the capsule of a stream of its one value."""
-    return [
-        (column, value if isinstance(value, str) else _one_value(column, value))
-        for column, value in values.items()
-    ]
 
+    def new_value(column: str, value: object) -> object:
+        if isinstance(value, str):
+            return value
+        value = value.value if isinstance(value, Literal) else value
+        if isinstance(value, int) and not -(2**63) <= value < 2**63:
+            value = Decimal(value)
+        elif isinstance(value, Fraction):
+            value = float(value)
+        return _capsule({column: [value]})
 
-def _one_value(name: str, value: object) -> object:
-    value = value.value if isinstance(value, Literal) else value
-    if isinstance(value, int) and not -(2**63) <= value < 2**63:
-        value = Decimal(value)
-    elif isinstance(value, Fraction):
-        value = float(value)
-    return _capsule({name: [value]})
-
-
-def script(text: str, tables: Tables | None, params: Params | None) -> _native._Script:
-    if not isinstance(text, str):
-        raise InvalidInputError(f"expected SQL as a string, not {type(text).__name__}")
-    if isinstance(params, list | tuple):
-        params = {str(place): value for place, value in enumerate(params, 1)}
-    sources = [
-        (name, os.path.expanduser(rows) if isinstance(rows, str | os.PathLike) else streams(rows))
-        for name, rows in _by_name("tables", tables)
-    ]
-    return text, sources, [(name, _one_value(name, it)) for name, it in _by_name("params", params)]
-
-
-def _by_name(argument: str, given: object) -> Iterable[tuple[str, Any]]:
-    if given is None:
-        return []
-    if not isinstance(given, Mapping) or not all(isinstance(name, str) for name in given):
-        raise InvalidInputError(f"{argument} must be a dict whose keys are names")
-    return given.items()
+    return [(column, new_value(column, value)) for column, value in values.items()]
 
 
 def optional_span(name: str, length: timedelta | float | None) -> timedelta | None:
@@ -252,16 +224,3 @@ def micros(time: datetime | None) -> int | None:
 
 def time(micros: int) -> datetime:
     return _EPOCH + min(timedelta(microseconds=micros), _LAST - _EPOCH)
-
-
-Labels: TypeAlias = Mapping[str, str] | None
-
-
-def labels(given: Labels) -> dict[str, str]:
-    if given is None:
-        return {}
-    if not isinstance(given, Mapping) or not all(
-        isinstance(text, str) for pair in given.items() for text in pair
-    ):
-        raise InvalidInputError('labels must map strings to strings, as in {"job": "nightly"}')
-    return dict(given)

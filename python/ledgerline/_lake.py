@@ -11,10 +11,9 @@ from datetime import datetime, timedelta
 from typing import Any, Literal
 
 from . import _convert, _native
-from ._convert import Labels
 from ._read import Result, Snapshot
-from ._records import Commit, DroppedTable, Isolation, Pin
-from ._reports import AdoptReport, BackupReport, ImportReport, VacuumReport, VerifyReport
+from ._records import Commit, Isolation, Pin
+from ._reports import ImportReport, VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction
 from .errors import InvalidInputError
@@ -31,9 +30,6 @@ def open(
     timeout: timedelta | float | None = None,
     hedge: bool = True,
     allow_imports: Iterable[str | os.PathLike[str]] | None = None,
-    memory_limit: str | int | None = None,
-    cache: int | str | None = None,
-    cache_dir: str | os.PathLike[str] | None = None,
 ) -> Lake:
     """Opens a lake. This makes no request, and an empty place becomes a lake on the first write.
 
@@ -46,23 +42,13 @@ def open(
         hedge: Whether to send a second copy of a slow request.
         allow_imports: The only folders or prefixes in which imported files may be read. Any writer
             can import any address, so set this if your credentials reach further than theirs.
-        memory_limit: About how much its SQL, writes and compactions may take between them, in bytes
-            or such as `"4GB"`. What needs more spills to `$TMPDIR`. 60% of the machine's memory.
-        cache: How much of data files scans and queries may keep. The process's handles share it.
-            By default a lake in a bucket gets an eighth of `memory_limit`, or else of the machine's
-            memory up to 4 GiB, and one in a folder gets none. 0 turns it off.
-        cache_dir: A folder in which to keep that much, for later processes too. Memory then holds
-            no more than it does by default.
     """
     options = {key: str(value) for key, value in (storage_options or {}).items()}
     if isinstance(allow_imports, str | os.PathLike):
         allow_imports = [allow_imports]
     places = None if allow_imports is None else [os.fspath(place) for place in allow_imports]
     patience = _convert.optional_span("timeout", timeout)
-    memory = None if memory_limit is None else str(memory_limit)
-    folder = None if cache_dir is None else os.path.abspath(os.path.expanduser(cache_dir))
-    kept = (None if cache is None else str(cache), folder)
-    return Lake(os.path.expanduser(uri), options, via, patience, hedge, places, memory, kept)
+    return Lake(os.path.expanduser(uri), options, via, patience, hedge, places)
 
 
 class Lake:
@@ -101,8 +87,7 @@ class Lake:
             retention: How long a version stays readable once a newer one exists. 62 days.
             grace: How long a write may take, from its first file to its commit. 6 hours.
             isolation: The weakest isolation that a write to it may use.
-            properties: Free-form. `compression`, `bounds-columns` and `carry` steer writers.
-                `cluster-by` names columns, with commas, by which compaction groups rows.
+            properties: Free-form settings. `compression` and `bounds-columns` steer writers.
         """
         id = self._handle.create_table(
             name,
@@ -117,7 +102,7 @@ class Lake:
         return Table(self, id, name)
 
     def table(self, name: str) -> Table:
-        """The table that has this name now. Once it is renamed, the handle reads only its past."""
+        """The table that has this name now. The handle stays with it if it is renamed."""
         return Table(self, self._handle.table_id(name), name)
 
     def tables(self) -> list[str]:
@@ -128,57 +113,24 @@ class Lake:
         """Renames a table. Its history and its files stay as they are."""
         self._handle.rename_table(old, new)
 
-    def drop_table(self, name: str, *, labels: Labels = None) -> None:
-        """Drops a table. It can be undropped until its retention is over."""
-        self._handle.drop_table(name, _convert.labels(labels))
+    def drop_table(self, name: str) -> None:
+        """Drops a table. Cleanup removes its files once its retention is over."""
+        self._handle.drop_table(name)
 
-    def dropped(self) -> list[DroppedTable]:
-        """The tables that can be undropped, most recently dropped first."""
-        return [DroppedTable._of(table) for table in json.loads(self._handle.dropped())]
-
-    def undrop_table(
-        self, table: str | DroppedTable, to: str | None = None, *, labels: Labels = None
-    ) -> Table:
-        """Brings back a dropped table with its history, under its old name or the name `to`.
-
-        A name means the table that was last dropped with it. For another, pass one of `dropped()`.
-        """
-        name, id = (
-            (table.name, int(table.id, 16)) if isinstance(table, DroppedTable) else (table, None)
-        )
-        to = name if to is None else to
-        return Table(self, self._handle.undrop_table(name, id, to, _convert.labels(labels)), to)
-
-    def sql(
-        self,
-        statements: str,
-        *,
-        tables: _convert.Tables | None = None,
-        params: _convert.Params | None = None,
-        labels: Labels = None,
-    ) -> Result:
+    def sql(self, statements: str) -> Result:
         """Runs SQL statements in turn, up to the first error, and gives the last one's result.
 
         Writes are made at once. A query's tables are fixed now, and it runs when it is read.
         A `BEGIN` needs its `COMMIT` in the same call: `Transaction.sql` spans several.
-
-        Args:
-            statements: One or more, with semicolons between.
-            tables: Rows, or paths of files, that the statements read under these names.
-            params: Values for `$name`, or a list of them for `?` or `$1`.
-            labels: What history shows beside its commits.
         """
-        script = _convert.script(statements, tables, params)
-        return Result(self, self._handle.sql(script, _convert.labels(labels)))
+        return Result(self, self._handle.sql(statements))
 
-    def transaction(
-        self, isolation: Isolation = "write-serializable", *, labels: Labels = None
-    ) -> Transaction:
+    def transaction(self, isolation: Isolation = "write-serializable") -> Transaction:
         """Begins writes to several tables that are saved together or not at all.
 
         With `"serializable"`, it is also refused if rows come or go in anything that it read.
         """
-        return Transaction(self, self._handle.transaction(isolation, _convert.labels(labels)))
+        return Transaction(self, self._handle.transaction(isolation))
 
     def snapshot(
         self,
@@ -207,12 +159,7 @@ class Lake:
         self._handle.unpin(name)
 
     def import_files(
-        self,
-        table: str,
-        folder: str | os.PathLike[str],
-        *,
-        only_new: bool = False,
-        labels: Labels = None,
+        self, table: str, folder: str | os.PathLike[str], *, only_new: bool = False
     ) -> ImportReport:
         """Adds the Parquet files under a folder or an `s3://` prefix to a table, as one commit.
 
@@ -221,62 +168,8 @@ class Lake:
         `AlreadyExistsError`, or with `only_new` is passed over. Every row is decoded first, and a
         file that is damaged, is not Parquet or belongs to another table raises `InvalidInputError`.
         """
-        report = self._handle.import_files(
-            table, os.fspath(folder), only_new, _convert.labels(labels)
-        )
+        report = self._handle.import_files(table, os.fspath(folder), only_new)
         return ImportReport(**json.loads(report))
-
-    def adopt(
-        self,
-        table: str,
-        uri: str | os.PathLike[str],
-        *,
-        own: bool = False,
-        key: Iterable[str] | None = None,
-        retention: timedelta | float | None = None,
-        partition_types: Mapping[str, Any] | None = None,
-        labels: Labels = None,
-    ) -> AdoptReport:
-        """Gives a table the rows of a table in another format, as one commit, with no data copied.
-
-        Call it again to bring in what the source has gained and lost, until the table has been
-        changed here. The source's own vacuum could delete the files, so turn that off.
-
-        Args:
-            table: It is created if need be.
-            uri: A Delta table's folder, an Iceberg metadata file, or a Hive-style folder.
-            own: Has this lake's cleanup delete the files from now on. Never use the source again.
-            key: For a new table, as in `create_table`. So is `retention`.
-            partition_types: For a folder, the Arrow types of partitions that are not to be guessed.
-        """
-        import pyarrow
-
-        report = self._handle.adopt(
-            table,
-            os.fspath(uri),
-            own,
-            _convert.names(key or []),
-            _convert.optional_span("retention", retention),
-            _convert.schema_capsule(pyarrow.schema(dict(partition_types or {}))),
-            _convert.labels(labels),
-        )
-        return AdoptReport(**json.loads(report))
-
-    def backup(
-        self,
-        uri: str | os.PathLike[str],
-        storage_options: Mapping[str, str | bool] | None = None,
-        *,
-        follow: bool = False,
-    ) -> BackupReport:
-        """Copies what is new of the lake while it runs, with its history and its imported files.
-
-        However the call ends, the copy is a lake at one consistent cut. With `follow` it stays a
-        few seconds behind until it is interrupted. `storage_options` default to the lake's.
-        """
-        options = {key: str(value) for key, value in (storage_options or {}).items()}
-        report = json.loads(self._handle.backup(os.path.expanduser(uri), options or None, follow))
-        return BackupReport(**report | {"timestamp": _convert.time(report["timestamp"])})
 
     def vacuum(self, *, dry_run: bool = False, full: bool = False) -> VacuumReport:
         """Runs `Table.vacuum` on every table, and removes the dropped tables that are due."""

@@ -18,7 +18,6 @@ if TYPE_CHECKING:
     import pyarrow
 
     from ._lake import Lake
-    from ._transaction import Transaction
 
 
 class Result:
@@ -79,10 +78,7 @@ class Scan(Result):
         return self._source.version()
 
     def files(self) -> list[str]:
-        """The paths or URIs of the files that may hold its rows. They hold deleted rows too.
-
-        A small file that lies in the table's log is first copied out, which is a write.
-        """
+        """The paths or URIs of the files that may hold its rows. They hold deleted rows too."""
         return self._source.files()
 
     def to_lazy_polars(self) -> polars.LazyFrame:
@@ -109,27 +105,13 @@ class Changes(Result):
     """The rows that a range of versions added and removed, commit by commit.
 
     After the table's columns come `_change_type` (`insert`, `delete`, `update_preimage` or
-    `update_postimage`, or from a subscription also `upsert`), `_commit_version` and
-    `_commit_timestamp`.
+    `update_postimage`), `_commit_version` and `_commit_timestamp`.
     """
-
-    @property
-    def after(self) -> int:
-        """The version before the first that it covers."""
-        return self._source.after()
 
     @property
     def through(self) -> int:
         """The last version that it covers: the `after` of the next call."""
         return self._source.version()
-
-    def done(self, transaction: Transaction | None = None) -> None:
-        """Saves a named subscriber's place: it is done with these changes and all before them.
-
-        Given a transaction, the place is saved with that transaction's writes or not at all, so
-        they apply exactly once. It is a conflict if another instance has since taken the name.
-        """
-        self._source.done(None if transaction is None else transaction._handle)
 
     def __repr__(self) -> str:
         return f"<Changes through version {self.through}>"
@@ -192,15 +174,9 @@ class Snapshot:
         """One of its tables."""
         return TableView(self._lake, name, self._snapshot.table(name))
 
-    def sql(
-        self,
-        query: str,
-        *,
-        tables: _convert.Tables | None = None,
-        params: _convert.Params | None = None,
-    ) -> Result:
+    def sql(self, query: str) -> Result:
         """Runs a SQL query on these versions."""
-        return Result(self._lake, self._snapshot.sql(_convert.script(query, tables, params)))
+        return Result(self._lake, self._snapshot.sql(query))
 
     def pin(self, name: str, ttl: timedelta | float = timedelta(days=90)) -> Pin:
         """Keeps these versions readable for `ttl`, past their retention and even after a drop."""

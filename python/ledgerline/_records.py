@@ -66,10 +66,6 @@ class HistoryEntry:
     writer: str | None
     sequence: int | None
     restored_version: int | None
-    author: str | None
-    """The user who made it, or what `LEDGERLINE_AUTHOR` said. Nothing checks that it is true."""
-    host: str | None
-    labels: dict[str, str] = field(hash=False)
 
     @classmethod
     def _of(cls, entry: dict[str, Any]) -> HistoryEntry:
@@ -81,40 +77,8 @@ class HistoryEntry:
             "writer": writer.get("name"),
             "sequence": writer.get("sequence"),
             "restored_version": restored,
-            **_signature(entry["author"]),
         }
         return cls(*(entry[name] for name in cls.__dataclass_fields__))
-
-
-@dataclass(frozen=True, slots=True)
-class DroppedTable:
-    """A table that can be undropped."""
-
-    name: str
-    id: str
-    timestamp: datetime
-    """When it was dropped."""
-    expires: datetime
-    """When its retention is over, and cleanup may purge it."""
-    author: str | None
-    """Who dropped it."""
-    host: str | None
-    labels: dict[str, str] = field(hash=False)
-
-    @classmethod
-    def _of(cls, table: dict[str, Any]) -> DroppedTable:
-        times = {name: _convert.time(table[name]) for name in ("timestamp", "expires")}
-        table |= times | _signature(table["author"])
-        return cls(**table)
-
-
-def _signature(author: dict[str, Any] | None) -> dict[str, Any]:
-    author = author or {}
-    return {
-        "author": author.get("name"),
-        "host": author.get("host"),
-        "labels": author.get("labels", {}),
-    }
 
 
 @dataclass(frozen=True, slots=True)

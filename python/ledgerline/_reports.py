@@ -1,7 +1,6 @@
 """What upkeep did."""
 
 from dataclasses import dataclass
-from datetime import datetime
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,40 +42,6 @@ class ImportReport:
 
 
 @dataclass(frozen=True, slots=True)
-class AdoptReport:
-    """What an adoption did."""
-
-    version: int
-    """The version that has the source's rows. If the table had them already, none is made."""
-    created: bool
-    format: str
-    """`"delta"`, `"iceberg"` or `"hive"`."""
-    source_version: int | None
-    """The Delta version or the Iceberg snapshot that was read."""
-    files: int
-    rows: int
-    """How many the source has, without the deleted ones."""
-    files_added: int
-    files_removed: int
-    owned: bool
-    """Whether this lake's cleanup deletes the files."""
-    warnings: list[str]
-
-
-@dataclass(frozen=True, slots=True)
-class BackupReport:
-    """What a backup copied."""
-
-    timestamp: datetime
-    """The copy has every commit that was acknowledged by this time."""
-    tables: int
-    files: int
-    """Data files, but for those that lie in segments."""
-    segments: int
-    bytes: int
-
-
-@dataclass(frozen=True, slots=True)
 class VacuumReport:
     """What a vacuum deleted, or in a dry run would delete."""
 
@@ -104,6 +69,3 @@ class VerifyReport:
     checkpoints: int
     pins: int
     files: int
-    index_runs: int
-    incomplete_index_runs: int
-    """Runs of the key index that lack a part. Reads are exact, and slower until it is rebuilt."""

@@ -9,11 +9,10 @@ from datetime import datetime, timedelta
 from typing import TYPE_CHECKING, Any, Literal
 
 from . import _convert, _native
-from ._convert import ArrowSchema, Labels, Rows
+from ._convert import ArrowSchema, Rows
 from ._read import Changes, Scan, TableView
 from ._records import Commit, HistoryEntry, Isolation, Settings, Staged, WriterState
 from ._reports import CompactReport, VacuumReport, VerifyReport
-from ._subscription import Subscription
 from ._writes import RowWrites
 from .errors import InvalidInputError
 
@@ -29,8 +28,6 @@ class Table(RowWrites[Commit]):
     Each write makes one version. With `writer` and `sequence` it is applied exactly once: a
     sequence no higher than the writer's last adds nothing. `epoch` comes from `claim_writer`.
     A write that Ctrl-C interrupts may or may not be saved.
-
-    Once the table is renamed, the handle reads only its past, and all else raises `NotFoundError`.
     """
 
     def __init__(self, lake: Lake, id: int, name: str) -> None:
@@ -93,42 +90,17 @@ class Table(RowWrites[Commit]):
         through = None if through is None else _convert.whole("through", through)
         return Changes(self._lake, self._handle.changes(_convert.whole("after", after), through))
 
-    def subscribe(
-        self, after: int | None = None, *, old_rows: bool = False, name: str | None = None
-    ) -> Subscription:
-        """The changes after a version, or else after the latest, each as soon as it is saved.
-
-        Args:
-            old_rows: Looks for the rows that changes by key replaced, as `changes` does. Without
-                it such a change gives an `upsert` for each new row, and a `delete` for each key,
-                null in the other columns, whether or not that key had a row.
-            name: Resumes from the place that `Changes.done` last saved under this name, so `after`
-                counts only the first time. It shuts out any earlier instance. The versions after
-                its place outlast the table's retention by up to a week, or else by the table's
-                property `subscriber-hold-seconds`. Past that it raises ExpiredError.
-        """
-        after = None if after is None else _convert.whole("after", after)
-        return Subscription(self._lake, self._handle.subscribe(after, old_rows, name))
-
-    def subscribers(self) -> dict[str, int]:
-        """The named subscribers, each with the last version that it is done with."""
-        return self._handle.subscribers()
-
-    def unsubscribe(self, name: str) -> None:
-        """Forgets a named subscriber, so that it holds back expiry no more and may begin again."""
-        self._handle.unsubscribe(name)
-
     # Writing. `append` and the other writes of rows are inherited.
 
     def stage(self, rows: Rows) -> Staged:
         """Uploads rows without adding them. `commit` them within the table's grace period."""
         return Staged(*self._handle.stage(_convert.streams(rows)))
 
-    def restore(self, version: int | TableView, *, labels: Labels = None) -> Commit:
+    def restore(self, version: int | TableView) -> Commit:
         """Makes a new version with the rows and columns of an old one. No data is copied."""
         if not isinstance(version, TableView):
             version = self.at(_convert.whole("version", version))
-        return Commit._of(self._labelled(labels).restore(version._view))
+        return Commit._of(self._handle.restore(version._view))
 
     def writer_state(self, writer: str) -> WriterState:
         """Where a named writer has got to."""
@@ -143,7 +115,6 @@ class Table(RowWrites[Commit]):
     def compact(
         self,
         *,
-        where: str | None = None,
         target_bytes: int | None = None,
         sort_by: Iterable[str] | None = None,
         effort: Literal["background", "normal", "full"] = "normal",
@@ -153,15 +124,13 @@ class Table(RowWrites[Commit]):
         Any number of processes may call this at once: they share the work.
 
         Args:
-            where: Rewrites only the files that may hold rows that meet this SQL condition.
             target_bytes: How long files should be. The `target-bytes` property, or 128 MiB.
             sort_by: Rewrites every partition in the order of these columns.
             effort: `"background"` is for calling in a loop beside streams: it lets files gather.
                 `"full"` merges all small files and drops every deleted row, whatever the gain.
         """
         target = None if target_bytes is None else _convert.whole("target_bytes", target_bytes)
-        condition = None if where is None else _convert.condition(where)
-        report = self._handle.compact(target, _convert.names(sort_by or []), effort, condition)
+        report = self._handle.compact(target, _convert.names(sort_by or []), effort)
         return CompactReport(**json.loads(report))
 
     def vacuum(self, *, dry_run: bool = False, full: bool = False) -> VacuumReport:
@@ -178,23 +147,21 @@ class Table(RowWrites[Commit]):
     # Altering. None of these touches a data file, and older versions keep their columns.
     # A nested field is named by a path with dots.
 
-    def add_column(
-        self, field: ArrowSchema, *, within: str | None = None, labels: Labels = None
-    ) -> Commit:
+    def add_column(self, field: ArrowSchema, *, within: str | None = None) -> Commit:
         """Adds a nullable Arrow field to the table, or to the struct `within`."""
-        return Commit._of(self._labelled(labels).add_column(_convert.schema_capsule(field), within))
+        return Commit._of(self._handle.add_column(_convert.schema_capsule(field), within))
 
-    def rename_column(self, old: str, new: str, *, labels: Labels = None) -> Commit:
+    def rename_column(self, old: str, new: str) -> Commit:
         """Renames a column."""
-        return Commit._of(self._labelled(labels).rename_column(old, new))
+        return Commit._of(self._handle.rename_column(old, new))
 
-    def drop_column(self, name: str, *, labels: Labels = None) -> Commit:
+    def drop_column(self, name: str) -> Commit:
         """Drops a column, unless it is a key or a partition."""
-        return Commit._of(self._labelled(labels).drop_column(name))
+        return Commit._of(self._handle.drop_column(name))
 
-    def widen_column(self, name: str, to: ArrowSchema, *, labels: Labels = None) -> Commit:
+    def widen_column(self, name: str, to: ArrowSchema) -> Commit:
         """Gives a column a wider integer or float type, or a decimal more digits."""
-        return Commit._of(self._labelled(labels).widen_column(name, _convert.schema_capsule(to)))
+        return Commit._of(self._handle.widen_column(name, _convert.schema_capsule(to)))
 
     def configure(
         self,
@@ -203,16 +170,13 @@ class Table(RowWrites[Commit]):
         grace: timedelta | float | None = None,
         isolation: Isolation | None = None,
         properties: Mapping[str, str | None] | None = None,
-        labels: Labels = None,
     ) -> Commit:
         """Changes the settings that are given. A property set to None is removed."""
         spans = (
             _convert.optional_span("retention", retention),
             _convert.optional_span("grace", grace),
         )
-        return Commit._of(
-            self._labelled(labels).configure(*spans, isolation, dict(properties or {}))
-        )
+        return Commit._of(self._handle.configure(*spans, isolation, dict(properties or {})))
 
     def __repr__(self) -> str:
         return f"<Table {self.name!r} in {self._lake.uri!r}>"
@@ -222,13 +186,8 @@ class Table(RowWrites[Commit]):
         # Made for each call, which costs nothing and lets the table survive a fork or a pickle.
         return self._lake._handle.table(self._id, self.name)
 
-    def _labelled(self, labels: Labels) -> _native.Table:
-        return self._handle if labels is None else self._handle.labelled(_convert.labels(labels))
-
-    def _writer(
-        self, writer: str | None, sequence: int | None, epoch: int, labels: Labels
-    ) -> _native.Writer:
-        return self._labelled(labels).writer(_convert.token(writer, sequence, epoch))
+    def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer:
+        return self._handle.writer(_convert.token(writer, sequence, epoch))
 
     def _outcome(self, saved: Any) -> Commit:
         return Commit._of(saved)

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from . import _convert, _native
-from ._convert import Labels, Rows
+from ._convert import Rows
 from ._read import Result, Scan, TableView
 from ._records import Commit, Staged
 from ._table import Table
@@ -45,15 +45,9 @@ class Transaction:
             raise InvalidInputError("a transaction cannot span two lakes")
         return TransactionTable(self._handle, Table(self._lake, table._id, table.name))
 
-    def sql(
-        self,
-        statements: str,
-        *,
-        tables: _convert.Tables | None = None,
-        params: _convert.Params | None = None,
-    ) -> Result:
+    def sql(self, statements: str) -> Result:
         """Runs SQL as part of the transaction. A statement that fails has no effect."""
-        return Result(self._lake, self._handle.sql(_convert.script(statements, tables, params)))
+        return Result(self._lake, self._handle.sql(statements))
 
     def commit(self) -> dict[str, int]:
         """Saves every write or none, and gives `versions`. It ends the transaction either way."""
@@ -113,11 +107,9 @@ class TransactionTable(RowWrites[None]):
     def _view(self) -> TableView:
         return TableView(self._table._lake, self.name, self._transaction.view(self._table._handle))
 
-    def _writer(
-        self, writer: str | None, sequence: int | None, epoch: int, labels: Labels
-    ) -> _native.Writer:
+    def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer:
         token = _convert.token(writer, sequence, epoch)
-        return self._transaction.writer(self._table._labelled(labels), token)
+        return self._transaction.writer(self._table._handle, token)
 
     def _outcome(self, saved: object) -> None:
         return None

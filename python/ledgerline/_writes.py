@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from typing import Any, Generic, TypeVar
 
 from . import _convert, _native
-from ._convert import Assignments, Labels, Rows
+from ._convert import Assignments, Rows
 from ._records import Staged, encode_staged
 from .errors import InvalidInputError
 
@@ -15,25 +15,13 @@ Outcome = TypeVar("Outcome")
 
 
 class RowWrites(ABC, Generic[Outcome]):
-    """Each write gives its `Commit`, or within a transaction nothing.
-
-    `labels` are kept with the commit, and its history shows them. With `merge_schema`, the commit
-    also adds the columns that the table lacks, and widens those that are narrower than the rows'.
-    """
+    """Each write gives its `Commit`, or within a transaction nothing."""
 
     def append(
-        self,
-        rows: Rows,
-        *,
-        merge_schema: bool = False,
-        writer: str | None = None,
-        sequence: int | None = None,
-        epoch: int = 0,
-        labels: Labels = None,
+        self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
     ) -> Outcome:
         """Adds rows. This conflicts with no other change of rows, and does not check keys."""
-        to = _merging(self._writer(writer, sequence, epoch, labels), merge_schema)
-        return self._outcome(to.append(_convert.streams(rows)))
+        return self._outcome(self._writer(writer, sequence, epoch).append(_convert.streams(rows)))
 
     def commit(
         self,
@@ -42,30 +30,25 @@ class RowWrites(ABC, Generic[Outcome]):
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
-        labels: Labels = None,
     ) -> Outcome:
         """Adds one staged write or many, as one commit."""
-        return self._outcome(
-            self._writer(writer, sequence, epoch, labels).commit(encode_staged(staged))
-        )
+        return self._outcome(self._writer(writer, sequence, epoch).commit(encode_staged(staged)))
 
     def upsert(
         self,
         rows: Rows,
         *,
         since: int | None = None,
-        merge_schema: bool = False,
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
-        labels: Labels = None,
     ) -> Outcome:
         """Writes rows in place of those with the same keys. No key may be given twice.
 
         It reads nothing, and of two that race the later version wins. With `since`, it is refused
         if any of its keys has changed after that version.
         """
-        to = _since(_merging(self._writer(writer, sequence, epoch, labels), merge_schema), since)
+        to = _since(self._writer(writer, sequence, epoch), since)
         return self._outcome(to.upsert(_convert.streams(rows)))
 
     def delete(
@@ -77,13 +60,12 @@ class RowWrites(ABC, Generic[Outcome]):
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
-        labels: Labels = None,
     ) -> Outcome:
         """Deletes the rows that meet a SQL condition, or else those with some keys.
 
         `keys` has the key's columns. Such a delete reads nothing, and takes `since`, like `upsert`.
         """
-        to = _since(self._writer(writer, sequence, epoch, labels), since)
+        to = _since(self._writer(writer, sequence, epoch), since)
         if where is None and keys is not None:
             return self._outcome(to.delete_keys(_convert.streams(keys)))
         if where is None or keys is not None:
@@ -98,11 +80,9 @@ class RowWrites(ABC, Generic[Outcome]):
         deleted: str | None = None,
         *,
         since: int | None = None,
-        merge_schema: bool = False,
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
-        labels: Labels = None,
     ) -> Outcome:
         """Applies a batch of changes by key as one commit. A key's last row wins.
 
@@ -111,7 +91,7 @@ class RowWrites(ABC, Generic[Outcome]):
         """
         if not isinstance(deleted, str | None):
             raise InvalidInputError(f"deleted must be a column's name, not {deleted!r}")
-        to = _since(_merging(self._writer(writer, sequence, epoch, labels), merge_schema), since)
+        to = _since(self._writer(writer, sequence, epoch), since)
         return self._outcome(to.apply(_convert.streams(rows), deleted))
 
     def update(
@@ -122,35 +102,29 @@ class RowWrites(ABC, Generic[Outcome]):
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
-        labels: Labels = None,
     ) -> Outcome:
         """Sets columns, as in `{"kg": "kg * 2", "day": date(2027, 1, 5), "zip": lit("00456")}`.
 
         A bare string is a SQL expression. Any other value must fit its column as in `append`.
         """
         arguments = _convert.assignments(values), _convert.optional_condition(where)
-        return self._outcome(self._writer(writer, sequence, epoch, labels).update(*arguments))
+        return self._outcome(self._writer(writer, sequence, epoch).update(*arguments))
 
     def overwrite(
         self,
         rows: Rows,
         where: str | None = None,
         *,
-        merge_schema: bool = False,
         writer: str | None = None,
         sequence: int | None = None,
         epoch: int = 0,
-        labels: Labels = None,
     ) -> Outcome:
         """Replaces the rows that meet a SQL condition, or all. The new rows must meet it too."""
         arguments = _convert.streams(rows), _convert.optional_condition(where)
-        to = _merging(self._writer(writer, sequence, epoch, labels), merge_schema)
-        return self._outcome(to.overwrite(*arguments))
+        return self._outcome(self._writer(writer, sequence, epoch).overwrite(*arguments))
 
     @abstractmethod
-    def _writer(
-        self, writer: str | None, sequence: int | None, epoch: int, labels: Labels
-    ) -> _native.Writer: ...
+    def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer: ...
 
     @abstractmethod
     def _outcome(self, saved: Any) -> Outcome: ...
@@ -158,7 +132,3 @@ class RowWrites(ABC, Generic[Outcome]):
 
 def _since(writer: _native.Writer, version: int | None) -> _native.Writer:
     return writer if version is None else writer.since(_convert.whole("since", version))
-
-
-def _merging(writer: _native.Writer, merge_schema: bool) -> _native.Writer:
-    return writer.merge_schema() if merge_schema else writer

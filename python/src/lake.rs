@@ -1,14 +1,9 @@
 //! Lakes, transactions and snapshots.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::time::Duration;
 
-use arrow::datatypes::Schema;
-use ledgerline::{
-    AdoptOptions, CacheOptions, ImportOptions, Labels, Options, TableId, TableOptions, Time,
-    VacuumOptions,
-};
+use ledgerline::{ImportOptions, Options, TableId, TableOptions, Time, VacuumOptions};
 use ledgerline_cli::Progress;
 use ledgerline_sql::Session;
 use pyo3::prelude::*;
@@ -17,7 +12,7 @@ use crate::capsule::{Capsule, import_schema};
 use crate::errors::raise;
 use crate::read::{Source, View};
 use crate::runtime::{Local, Threads, run, wait};
-use crate::sql::{Script, sql};
+use crate::sql::sql;
 use crate::table::Table;
 use crate::values::{self, Commit, Token, json, variant};
 use crate::write::Writer;
@@ -31,7 +26,6 @@ pub struct Lake {
 #[pymethods]
 impl Lake {
     #[new]
-    #[allow(clippy::too_many_arguments, reason = "they are Python's keywords")]
     fn new(
         py: Python<'_>,
         uri: &str,
@@ -40,29 +34,15 @@ impl Lake {
         timeout: Option<Duration>,
         hedge: bool,
         allow_imports: Option<Vec<String>>,
-        memory_limit: Option<&str>,
-        cache: (Option<String>, Option<PathBuf>),
     ) -> PyResult<Self> {
         ledgerline_cli::log_if_asked();
         let (via, defaults) = (via.parse().map_err(raise)?, Options::default());
         let timeout = timeout.unwrap_or(defaults.timeout);
-        let memory_limit = values::size("memory_limit", memory_limit)?;
-        let cache =
-            CacheOptions { bytes: values::size("cache", cache.0.as_deref())?, folder: cache.1 };
-        let mut options = Options {
-            storage_options,
-            allow_imports,
-            via,
-            timeout,
-            hedge,
-            memory_limit,
-            ..defaults
-        };
+        let mut options =
+            Options { storage_options, allow_imports, via, timeout, hedge, ..defaults };
         let threads = Threads::get(py)?;
         let _entered = threads.runtime.enter();
-        options.runtime = Some(threads.runtime.handle().clone());
         // With the GIL held, as it is during a fork, so that a child finds nothing locked.
-        options.cache = cache.shared_if_given().map_err(raise)?;
         options.share_with_handles_on(uri);
         let lake = run(py, async { ledgerline::Lake::open(uri, options) })?;
         Ok(Self { lake: Local::new(lake), threads })
@@ -97,8 +77,8 @@ impl Lake {
         Ok(run(py, self.lake.get()?.create_table(name, &schema, &options))?.id().0)
     }
 
-    fn sql(&self, script: Script<'_>, labels: Labels) -> PyResult<Source> {
-        sql(Session::new(self.labelled(&labels)?), script)
+    fn sql(&self, py: Python<'_>, text: &str) -> PyResult<Source> {
+        sql(py, Session::new(self.lake.get()?.clone()), text)
     }
 
     fn table_id(&self, py: Python<'_>, name: &str) -> PyResult<u64> {
@@ -106,7 +86,7 @@ impl Lake {
     }
 
     fn table(&self, id: u64, name: &str) -> PyResult<Table> {
-        Ok(Table(Local::new(self.lake.get()?.table_opened_as(TableId(id), name))))
+        Ok(Table(Local::new(self.lake.get()?.table_by_id(TableId(id), name))))
     }
 
     fn tables(&self, py: Python<'_>) -> PyResult<Vec<String>> {
@@ -118,36 +98,16 @@ impl Lake {
         run(py, self.lake.get()?.rename_table(old, new))
     }
 
-    fn drop_table(&self, py: Python<'_>, name: &str, labels: Labels) -> PyResult<()> {
-        run(py, self.labelled(&labels)?.drop_table(name))
-    }
-
-    fn dropped(&self, py: Python<'_>) -> PyResult<String> {
-        json(run(py, self.lake.get()?.dropped())?)
-    }
-
-    fn undrop_table(
-        &self,
-        py: Python<'_>,
-        name: &str,
-        id: Option<u64>,
-        to: &str,
-        labels: Labels,
-    ) -> PyResult<u64> {
-        let lake = self.labelled(&labels)?;
-        let table = match id {
-            Some(id) => run(py, lake.undrop_by_id(TableId(id), to)),
-            None => run(py, lake.undrop_table(name, Some(to))),
-        };
-        Ok(table?.id().0)
+    fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {
+        run(py, self.lake.get()?.drop_table(name))
     }
 
     fn resolve(&self, py: Python<'_>, id: &str) -> PyResult<Option<Commit>> {
         Ok(run(py, self.lake.get()?.resolve(id.parse().map_err(raise)?))?.map(values::commit))
     }
 
-    fn transaction(&self, isolation: &str, labels: Labels) -> PyResult<Transaction> {
-        Ok(Transaction(Local::new(self.labelled(&labels)?.transaction(variant(isolation)?))))
+    fn transaction(&self, isolation: &str) -> PyResult<Transaction> {
+        Ok(Transaction(Local::new(self.lake.get()?.transaction(variant(isolation)?))))
     }
 
     fn snapshot(
@@ -178,47 +138,10 @@ impl Lake {
         table: &str,
         folder: &str,
         only_new: bool,
-        labels: Labels,
     ) -> PyResult<String> {
         let options = ImportOptions { only_new, ..ImportOptions::default() };
         let progress = Progress::new("importing").callback();
-        json(run(py, self.labelled(&labels)?.import(table, folder, &options, progress))?)
-    }
-
-    #[allow(clippy::too_many_arguments, reason = "they are Python's keywords")]
-    fn adopt(
-        &self,
-        table: &str,
-        uri: &str,
-        own: bool,
-        key: Vec<String>,
-        retention: Option<Duration>,
-        partition_types: &Capsule<'_>,
-        labels: Labels,
-    ) -> PyResult<String> {
-        let (py, types) = (partition_types.py(), import_schema::<Schema>(partition_types)?);
-        let types = types.fields().iter().map(|it| (it.name().clone(), it.data_type().clone()));
-        let mut options =
-            AdoptOptions { own, partition_types: types.collect(), ..Default::default() };
-        options.table.key = key;
-        options.table.retention = retention.unwrap_or(options.table.retention);
-        let progress = Progress::new("adopting").callback();
-        json(run(py, self.labelled(&labels)?.adopt(table, uri, &options, progress))?)
-    }
-
-    fn backup(
-        &self,
-        py: Python<'_>,
-        uri: &str,
-        storage_options: Option<BTreeMap<String, String>>,
-        follow: bool,
-    ) -> PyResult<String> {
-        let (lake, progress) = (self.lake.get()?, Progress::new("backing up").callback());
-        let copy = async {
-            let backup = lake.backup(uri, storage_options.as_ref(), progress)?;
-            if follow { match backup.follow(drop).await? {} } else { backup.run().await }
-        };
-        json(run(py, copy)?)
+        json(run(py, self.lake.get()?.import(table, folder, &options, progress))?)
     }
 
     fn vacuum(&self, py: Python<'_>, dry_run: bool, full: bool) -> PyResult<String> {
@@ -239,12 +162,6 @@ impl Lake {
     }
 }
 
-impl Lake {
-    fn labelled(&self, labels: &Labels) -> PyResult<ledgerline::Lake> {
-        self.lake.get()?.labelled(labels).map_err(raise)
-    }
-}
-
 impl Drop for Lake {
     fn drop(&mut self) {
         self.begin_closing();
@@ -258,7 +175,7 @@ pub fn wait_for_closing(py: Python<'_>, patience: Duration) -> PyResult<()> {
 }
 
 #[pyclass(frozen, module = "ledgerline._native")]
-pub struct Transaction(pub Local<ledgerline::Transaction>);
+pub struct Transaction(Local<ledgerline::Transaction>);
 
 #[pymethods]
 impl Transaction {
@@ -280,8 +197,8 @@ impl Transaction {
         Ok(commits.into_iter().map(|(name, commit)| (name, values::commit(commit))).collect())
     }
 
-    fn sql(&self, script: Script<'_>) -> PyResult<Source> {
-        sql(Session::within(self.0.get()?.clone()), script)
+    fn sql(&self, py: Python<'_>, text: &str) -> PyResult<Source> {
+        sql(py, Session::within(self.0.get()?.clone()), text)
     }
 
     fn abort(&self, py: Python<'_>) -> PyResult<()> {
@@ -300,8 +217,8 @@ pub struct Snapshot(Local<ledgerline::Snapshot>);
 
 #[pymethods]
 impl Snapshot {
-    fn sql(&self, script: Script<'_>) -> PyResult<Source> {
-        sql(Session::over(self.0.get()?.clone()), script)
+    fn sql(&self, py: Python<'_>, text: &str) -> PyResult<Source> {
+        sql(py, Session::over(self.0.get()?.clone()), text)
     }
 
     fn versions(&self) -> PyResult<BTreeMap<String, u64>> {

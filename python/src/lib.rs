@@ -6,7 +6,6 @@ mod lake;
 mod read;
 mod runtime;
 mod sql;
-mod subscribe;
 mod table;
 mod values;
 mod write;
@@ -17,8 +16,6 @@ mod _native {
     use crate::lake::{Lake, Snapshot, Transaction, wait_for_closing};
     #[pymodule_export]
     use crate::read::{Cursor, Source, View, schema_metadata};
-    #[pymodule_export]
-    use crate::subscribe::Subscription;
     #[pymodule_export]
     use crate::table::Table;
     #[pymodule_export]

@@ -12,7 +12,6 @@ use pyo3::types::PyIterator;
 
 use crate::capsule::{Capsule, export_schema, export_stream};
 use crate::errors::{invalid, raise};
-use crate::lake::Transaction;
 use crate::runtime::{Local, Threads, run};
 use crate::sql::Answer;
 use crate::values::json;
@@ -68,7 +67,7 @@ enum Origin {
 /// Rows that may be read any number of times.
 #[pyclass(frozen, module = "ledgerline._native")]
 pub struct Source {
-    pub schema: SchemaRef,
+    schema: SchemaRef,
     origin: Local<Origin>,
 }
 
@@ -92,13 +91,6 @@ impl From<Answer> for Source {
 }
 
 impl Source {
-    fn changes(&self) -> PyResult<&Changes> {
-        let Origin::Changes(changes) = self.origin.get()? else {
-            return Err(invalid("these are no changes"));
-        };
-        Ok(changes)
-    }
-
     pub fn batches(&self) -> PyResult<Batches> {
         Ok(match self.origin.get()? {
             Origin::Scan(scan) => scan.stream(),
@@ -118,17 +110,6 @@ impl Source {
         })
     }
 
-    fn after(&self) -> PyResult<u64> {
-        Ok(self.changes()?.after())
-    }
-
-    fn done(&self, py: Python<'_>, transaction: Option<&Transaction>) -> PyResult<()> {
-        match transaction {
-            Some(transaction) => run(py, self.changes()?.done_in(transaction.0.get()?)),
-            None => run(py, self.changes()?.done()),
-        }
-    }
-
     fn count(&self, py: Python<'_>) -> PyResult<u64> {
         if let Origin::Scan(scan) = self.origin.get()? {
             return run(py, scan.count());
@@ -145,7 +126,6 @@ impl Source {
     fn files(&self, py: Python<'_>) -> PyResult<Vec<String>> {
         let Origin::Scan(scan) = self.origin.get()? else { return Err(invalid("this is no scan")) };
         let (table, files) = (scan.view().table(), run(py, scan.files())?);
-        run(py, table.lake().copy_out(table.id(), &files))?;
         Ok(files.iter().map(|live| table.lake().path(table.id(), &live.file.location)).collect())
     }
 

@@ -1,11 +1,9 @@
 //! Runs the async API for a Python thread: without the GIL, open to Ctrl-C, and safe across a fork.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::mem::ManuallyDrop;
 use std::pin::pin;
 use std::process;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use ledgerline::Error;
@@ -23,8 +21,7 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Threads {
     owner: u32,
     pub runtime: Runtime,
-    /// By how many threads they have.
-    queries: Mutex<BTreeMap<usize, Runtime>>,
+    queries: OnceLock<Runtime>,
     /// Lakes that are finishing their background work.
     pub closing: TaskTracker,
 }
@@ -43,30 +40,23 @@ impl Threads {
             .thread_name("ledgerline")
             .enable_all()
             .build()?;
-        let (queries, closing) = (Mutex::default(), TaskTracker::new());
+        let (queries, closing) = (OnceLock::new(), TaskTracker::new());
         let threads = Self { owner: process::id(), runtime, queries, closing };
         threads.closing.close();
         Ok(current.insert(Box::leak(Box::new(threads))))
     }
 
-    /// A thread for each core, up to `most`, started by the first SQL statement that wants so many.
-    ///
-    /// The allocator keeps what each thread frees for that thread, so idle ones are not free of cost.
-    pub fn for_queries(&self, _attached: Python<'_>, most: usize) -> PyResult<Handle> {
-        let workers = std::thread::available_parallelism().map_or(1, usize::from).min(most);
-        let mut queries = self.queries.lock().unwrap_or_else(PoisonError::into_inner);
-        let runtime = match queries.entry(workers) {
-            Entry::Occupied(started) => started.into_mut(),
-            Entry::Vacant(place) => place.insert(
-                Builder::new_multi_thread()
-                    .worker_threads(workers)
-                    .thread_name("ledgerline-sql")
-                    .thread_stack_size(ledgerline_sql::STACK_BYTES)
-                    .enable_all()
-                    .build()?,
-            ),
-        };
-        Ok(runtime.handle().clone())
+    /// A thread for each core, started by the first SQL statement.
+    pub fn for_queries(&self, _attached: Python<'_>) -> PyResult<Handle> {
+        if let Some(runtime) = self.queries.get() {
+            return Ok(runtime.handle().clone());
+        }
+        let runtime = Builder::new_multi_thread()
+            .thread_name("ledgerline-sql")
+            .thread_stack_size(ledgerline_sql::STACK_BYTES)
+            .enable_all()
+            .build()?;
+        Ok(self.queries.get_or_init(|| runtime).handle().clone())
     }
 }
 

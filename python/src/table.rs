@@ -3,16 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline::{CompactOptions, Labels, SubscribeOptions, Target, Time, VacuumOptions};
+use ledgerline::{CompactOptions, Target, Time, VacuumOptions};
 use ledgerline_cli::Progress;
 use pyo3::prelude::*;
 use pyo3::types::PyIterator;
 
 use crate::capsule::{Capsule, import_schema};
-use crate::errors::raise;
 use crate::read::{Source, View};
 use crate::runtime::{Local, run};
-use crate::subscribe::Subscription;
 use crate::values::{self, Commit, Token, commit, json, variant};
 use crate::write::{Writer, feed};
 
@@ -21,10 +19,6 @@ pub struct Table(pub Local<ledgerline::Table>);
 
 #[pymethods]
 impl Table {
-    fn labelled(&self, labels: Labels) -> PyResult<Self> {
-        Ok(Self(Local::new(self.0.get()?.labelled(&labels).map_err(raise)?)))
-    }
-
     fn version(&self, py: Python<'_>) -> PyResult<u64> {
         run(py, self.0.get()?.version())
     }
@@ -40,25 +34,6 @@ impl Table {
 
     fn changes(&self, py: Python<'_>, after: u64, through: Option<u64>) -> PyResult<Source> {
         run(py, self.0.get()?.changes(after, through)).map(Source::from)
-    }
-
-    fn subscribe(
-        &self,
-        py: Python<'_>,
-        after: Option<u64>,
-        old_rows: bool,
-        name: Option<String>,
-    ) -> PyResult<Subscription> {
-        let options = SubscribeOptions { after, old_rows, name };
-        run(py, self.0.get()?.subscribe(options)).map(Subscription::from)
-    }
-
-    fn subscribers(&self, py: Python<'_>) -> PyResult<BTreeMap<String, u64>> {
-        run(py, self.0.get()?.subscribers())
-    }
-
-    fn unsubscribe(&self, py: Python<'_>, name: &str) -> PyResult<()> {
-        run(py, self.0.get()?.unsubscribe(name))
     }
 
     fn writer(&self, token: Token) -> PyResult<Writer> {
@@ -90,11 +65,9 @@ impl Table {
         target_bytes: Option<u64>,
         sort_by: Vec<String>,
         effort: &str,
-        filter: Option<&str>,
     ) -> PyResult<String> {
-        let (effort, filter) = (variant(effort)?, filter.map(Into::into));
-        let options =
-            CompactOptions { target_bytes, sort_by, effort, filter, ..CompactOptions::default() };
+        let effort = variant(effort)?;
+        let options = CompactOptions { target_bytes, sort_by, effort, ..CompactOptions::default() };
         let mut compactor = self.0.get()?.compactor(options);
         json(run(py, compactor.run(Progress::new("compacting").callback()))?)
     }

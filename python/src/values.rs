@@ -20,14 +20,6 @@ pub fn token(token: Token) -> Option<ledgerline::Token> {
     token.map(|(name, epoch, sequence)| ledgerline::Token { name, epoch, sequence })
 }
 
-/// The bytes of an option such as `"4GB"`, if it is given.
-pub fn size(option: &str, text: Option<&str>) -> PyResult<Option<u64>> {
-    let parse = |text| {
-        ledgerline_cli::size(text).map_err(|why| invalid(format!("{option}: {why}, not {text:?}")))
-    };
-    text.map(parse).transpose()
-}
-
 /// Reports cross as JSON, and become dataclasses on the other side.
 pub fn json(report: impl Serialize) -> PyResult<String> {
     serde_json::to_string(&report).map_err(invalid)

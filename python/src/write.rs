@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use arrow::array::{RecordBatch, RecordBatchReader};
+use arrow::array::RecordBatch;
 use arrow::ffi_stream::RecordBatchStreamReader;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline::datafusion::common::ScalarValue;
@@ -10,7 +10,7 @@ use ledgerline::{Batches, Error, Expression, Rows, Staged, Table, TransactionTab
 use pyo3::prelude::*;
 use pyo3::types::PyIterator;
 
-use crate::capsule::{Capsule, import_stream};
+use crate::capsule::import_stream;
 use crate::errors::{invalid, raise};
 use crate::read::Source;
 use crate::runtime::{Local, run, wait};
@@ -88,13 +88,6 @@ impl Writer {
         })
     }
 
-    fn merge_schema(&self) -> PyResult<Self> {
-        Ok(match self.0.get()? {
-            Destination::Table(table) => table.merge_schema().into(),
-            Destination::Transaction(table) => table.merge_schema().into(),
-        })
-    }
-
     fn delete(&self, py: Python<'_>, filter: String) -> PyResult<Option<Commit>> {
         let to = self.0.get()?;
         run(py, either!(to.delete(filter)))
@@ -127,14 +120,10 @@ fn new_value(value: &Bound<'_, PyAny>) -> PyResult<Expression> {
     if let Ok(sql) = value.extract::<String>() {
         return Ok(sql.into());
     }
-    one_value(value.cast()?).map(Expression::Value)
-}
-
-pub fn one_value(stream: &Capsule<'_>) -> PyResult<ScalarValue> {
-    let batch = import_stream(stream)?.next().transpose().map_err(invalid)?;
+    let batch = import_stream(value.cast()?)?.next().transpose().map_err(invalid)?;
     let batch = batch.filter(|batch| batch.num_rows() == 1 && batch.num_columns() == 1);
     let batch = batch.ok_or_else(|| invalid("expected one value"))?;
-    ScalarValue::try_from_array(batch.column(0), 0).map_err(invalid)
+    ScalarValue::try_from_array(batch.column(0), 0).map(Expression::Value).map_err(invalid)
 }
 
 /// Runs a write while handing it batches, one ahead of its need.
@@ -145,25 +134,11 @@ pub fn feed<T: Send, F: Future<Output = Result<T, Error>> + Send>(
     streams: Bound<'_, PyIterator>,
     write: impl FnOnce(Rows) -> F,
 ) -> PyResult<T> {
-    hand_over(Input { streams, current: None, tells_columns: false }, write)
-}
-
-/// The same, with an empty batch ahead of each stream, so that one without rows still has columns.
-pub fn feed_frame<T: Send, F: Future<Output = Result<T, Error>> + Send>(
-    streams: Bound<'_, PyIterator>,
-    take: impl FnOnce(Rows) -> F,
-) -> PyResult<T> {
-    hand_over(Input { streams, current: None, tells_columns: true }, take)
-}
-
-fn hand_over<T: Send, F: Future<Output = Result<T, Error>> + Send>(
-    mut input: Input<'_>,
-    write: impl FnOnce(Rows) -> F,
-) -> PyResult<T> {
-    let py = input.streams.py();
+    let py = streams.py();
     let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
     let rows = stream::poll_fn(move |context| receiver.poll_recv(context));
     let mut write = pin!(write(Rows::stream(rows.map(Ok))));
+    let mut input = Input { streams, current: None };
     // An error returns without polling the write again, so it never takes half its rows for all.
     while let Some(batch) = input.next()? {
         let handed_over = async {
@@ -185,7 +160,6 @@ fn hand_over<T: Send, F: Future<Output = Result<T, Error>> + Send>(
 struct Input<'py> {
     streams: Bound<'py, PyIterator>,
     current: Option<Stream>,
-    tells_columns: bool,
 }
 
 enum Stream {
@@ -209,16 +183,10 @@ impl Input<'_> {
                 return Ok(batch);
             }
             let Some(next) = self.streams.next().transpose()? else { return Ok(None) };
-            let (schema, stream) = match next.cast::<Source>().map(Bound::get) {
-                Ok(source) => (source.schema.clone(), Stream::Own(source.batches()?)),
-                Err(_) => {
-                    import_stream(next.cast()?).map(|it| (it.schema(), Stream::Foreign(it)))?
-                }
-            };
-            self.current = Some(stream);
-            if self.tells_columns {
-                return Ok(Some(RecordBatch::new_empty(schema)));
-            }
+            self.current = Some(match next.cast::<Source>() {
+                Ok(source) => Stream::Own(source.get().batches()?),
+                Err(_) => Stream::Foreign(import_stream(next.cast()?)?),
+            });
         }
     }
 }

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import re
 import signal
 import subprocess
 import threading
@@ -22,7 +21,6 @@ from pyiceberg.catalog.rest import RestCatalog
 
 TOKEN, READ_TOKEN = "this-token-may-write", "this-token-may-read"
 ROOT = Path(__file__).parents[2]
-FORMATS = {2: {}, 3: {"iceberg.format-version": "3"}}
 JVM = Path(__file__).with_name("jvm")
 
 
@@ -51,16 +49,6 @@ class Catalog:
     def __exit__(self, *_):
         self.process.kill()
         self.process.wait()
-
-    def example(self, name, **values):
-        """A file of examples/, with its variables filled in."""
-        ours = {
-            "CATALOG": self.url,
-            "LEDGERLINE_ICEBERG_TOKEN": TOKEN,
-            "S3_ENDPOINT": self.endpoint,
-        }
-        text = (ROOT / "examples" / name).read_text()
-        return re.sub(r"\$\{(?:ENV:)?(\w+)\}", lambda it: str((ours | values)[it[1]]), text)
 
     def pyiceberg(self, token=TOKEN):
         store = {"endpoint": self.endpoint, "region": "us-east-1"}
@@ -101,23 +89,19 @@ class Catalog:
     def forget(self, name):
         """Loses the history of a table's snapshots, as two days without a load would."""
         folder = self.load(name).metadata_location.rsplit("/", 1)[0]
-        self.store().delete_file(f"{folder}/latest.2".removeprefix("s3://"))
+        self.store().delete_file(f"{folder}/latest".removeprefix("s3://"))
         self.restart()
-
-    def import_rows(self, name, *parts):
-        """Imports one file from the store, and lets the catalog serve it."""
-        folder = f"{self.uri}-{name}"
-        path = f"{folder}/0.parquet".removeprefix("s3://")
-        pq.write_table(pa.concat_tables(parts), path, filesystem=self.store())
-        wait_until(lambda: self.store().get_file_info(FileSelector(os.path.dirname(path), True)))
-        self.lake.import_files(name, folder)
-        self.restart("--allow-imports", folder)
 
     def import_and_alter(self, name):
         """Imports a file, and gives the table's rows after each of many changes to its columns."""
         place = {"junk": 1, "x": 2, "y": 3}
         row = {"id": 1, "junk": "a", "gone": [{"n": 4}], "kg": 7.5, "place": place, "note": "b"}
-        self.import_rows(name, pa.Table.from_pylist([row]))
+        folder = f"{self.uri}-{name}"
+        path = f"{folder}/0.parquet".removeprefix("s3://")
+        pq.write_table(pa.Table.from_pylist([row]), path, filesystem=self.store())
+        wait_until(lambda: self.store().get_file_info(FileSelector(os.path.dirname(path), True)))
+        self.lake.import_files(name, folder)
+        self.restart("--allow-imports", folder)
         table = self.lake.table(name)
         for step in [
             lambda: table.drop_column("junk"),
@@ -180,13 +164,6 @@ class Engine:
         os.killpg(self.process.pid, signal.SIGKILL)
         os.close(self.requests)
         self.process.wait()
-
-
-def lengthen(table):
-    """Makes a history too long for every version to be a snapshot. Gives the last version."""
-    for n in range(33):
-        table.configure(properties={"padding": str(n)})
-    return table.version()
 
 
 def by_id(rows):

@@ -50,16 +50,6 @@ def test_from_files_to_time_travel(run, lake, tmp_path):
     assert (run_json("tables"), ids(lake.table("u").scan())) == (["u"], [1, 2])
     run_json("drop", "u")
     assert run("tables").stdout == ""
-    [dropped] = run_json("dropped")
-    run_json("undrop", "u", "--to", "v", "--id", dropped["id"], "--label", "ticket=7")
-    assert ids(lake.table("v").scan()) == [1, 2]
-    assert "ticket=7" in run("history", "v", "--limit", "1").stdout
-
-    (tmp_path / "wider.csv").write_text("id,depot,boxes\n5,007,3\n")
-    run_json("append", "v", "wider.csv", "--merge-schema")
-    assert run_json("scan", "v", "--where", "id = 5") == [
-        {"id": 5, "depot": "007", "kg": None, "boxes": 3}
-    ]
 
 
 @pytest.mark.parametrize(
@@ -113,7 +103,7 @@ def test_a_timeout_may_be_endless(run, table):
 
 
 def test_corruption_has_its_code_and_names_the_object(run, table, folder):
-    table.commit([table.stage(rows(1))])
+    table.append(rows(1))
     (file,) = folder.glob("tables/*/data/*/*")
     file.unlink()
     done = run("scan", "shipments")

@@ -33,9 +33,6 @@ def check(way, seed, count, lake, url=None):
     ("way", "count"),
     [
         (ways.Query, 300),
-        (ways.Parameters, 100),
-        (ways.Frames, 100),
-        (ways.View, 100),
         (ways.Select, 150),
         (ways.Change, 60),
         (ways.Where, 400),

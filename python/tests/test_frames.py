@@ -31,7 +31,7 @@ def days(first, last):
 def table(lake):
     table = lake.create_table("days", days(1, 1).schema)
     table.append(days(1, 4))
-    table.commit([table.stage(days(5, 9))])
+    table.append(days(5, 9))
     table.delete("n = 1")
     return table
 

@@ -17,8 +17,7 @@ def test_only_the_listed_cases_fail(catalog, tmp_path):
     flags += ["overrides-requested-location=true", "supports-names-with-dot=false"]
     java = ["java", *(f"-Drck.{flag}" for flag in flags), "-cp", ROOT / ".tools/jars/kit/*"]
     junit = ["org.junit.platform.console.ConsoleLauncher", "execute", "--reports-dir", tmp_path]
-    suites = ["RESTCompatibilityKitCatalogTests", "RESTCompatibilityKitViewCatalogTests"]
-    kit = [f"--select-class=org.apache.iceberg.rest.{suite}" for suite in suites]
+    kit = ["--select-class", "org.apache.iceberg.rest.RESTCompatibilityKitCatalogTests"]
     subprocess.run([*java, *junit, *kit, "--details=none"], env=os.environ | settings)
 
     cases = list(ElementTree.parse(tmp_path / "TEST-junit-jupiter.xml").iter("testcase"))

@@ -10,15 +10,12 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 from conftest import SCHEMA, ids, rows
-from engines import FORMATS, READ_TOKEN, TOKEN, Catalog, by_id, lengthen, racing
+from engines import READ_TOKEN, TOKEN, Catalog, by_id, racing
 from pyiceberg.exceptions import ForbiddenError, NoSuchTableError, RESTError, UnauthorizedError
 
 
-@pytest.mark.parametrize("format", FORMATS)
-def test_every_kind_of_change_shows(catalog, format):
-    options = {"key": ["id"], "partition_by": ["depot"], "properties": FORMATS[format]}
-    table = catalog.lake.create_table("t", SCHEMA, **options)
-    assert catalog.load("t").format_version == format
+def test_every_kind_of_change_shows(catalog):
+    table = catalog.lake.create_table("t", SCHEMA, key=["id"], partition_by=["depot"])
     catalog.check("t", table.scan())
     steps = [
         lambda: table.append(rows(*range(10))),
@@ -155,51 +152,22 @@ def test_an_incremental_read_has_each_append_once_whatever_came_between_loads(ca
 def test_an_incremental_read_fails_where_appends_are_unknown(catalog):
     limit = {"ledgerline.incremental-commits": "2"}
     table = catalog.lake.create_table("t", SCHEMA, properties=limit)
-    start = lengthen(table)
     for batch in [0, 1], [2, 3, 4], [5]:
         for id in batch:
             table.append(rows(id))
         catalog.check("t", table.scan())
-    assert appended(catalog, start + 5) == [5]
-    for after in None, start + 2:
+    assert appended(catalog, 5) == [5]
+    for start in None, 2:
         with pytest.raises(FileNotFoundError, match="these-appends-are-unknown"):
-            appended(catalog, after)
+            appended(catalog, start)
     loaded = catalog.load("t")
     with pytest.raises(FileNotFoundError, match="not-a-version"):
         loaded.scan(snapshot_id=loaded.current_snapshot().parent_snapshot_id).to_arrow()
 
 
-def test_a_table_can_have_upserted_rows_count_as_appended(catalog):
-    counted = {"ledgerline.incremental-upserts": "true"}
-    table = catalog.lake.create_table("t", SCHEMA, key=["id"], properties=counted)
-    table.append(rows(1, 2))
-    table.upsert(rows(3))
-    table.upsert(rows(2, 4))
-    table.compact()
-    assert appended(catalog, 1) == [2, 3, 4]
-
-
-def test_every_table_that_sql_makes_can_be_served(catalog):
-    catalog.lake.sql("""
-        CREATE TABLE a (id INT, opens TIME);
-        INSERT INTO a VALUES (1, TIME '08:30:00');
-        CREATE TABLE b AS SELECT row_number() OVER () AS id, opens, now() AS made,
-            current_time AS clock, [now()] AS times, now() - now() AS took FROM a""")
-    catalog.check("a", catalog.lake.table("a").scan())
-    [row] = catalog.lake.table("b").scan().to_arrow().to_pylist()
-    assert list(catalog.read("b").values()) == [[row | {"took": 0}]] * 3
-
-    exact = pa.table(
-        {"id": pa.array([2**63], pa.uint64()), "at": pa.array([1], pa.timestamp("ns"))}
-    )
-    catalog.lake.create_table("exact", exact.schema).append(exact)
-    catalog.lake.sql("CREATE TABLE copy AS SELECT * FROM exact")
-    assert catalog.lake.table("copy").scan().to_arrow() == exact
-
-
 def test_a_type_that_iceberg_lacks_is_refused(catalog):
     catalog.lake.create_table("t", pa.schema({"id": pa.uint64()}))
-    with pytest.raises(RESTError, match="cannot be shown"):
+    with pytest.raises(RESTError, match="Iceberg v2 lacks"):
         catalog.load("t")
 
 
@@ -225,41 +193,6 @@ def test_the_past_and_pins(catalog):
     for time, error in [(first.timestamp, "does not exist"), ("2020-01-01", "time-in-the-name")]:
         with pytest.raises(duckdb.Error, match=error):
             db.sql(f"FROM lake.default.a AT (TIMESTAMP => TIMESTAMPTZ '{time}')").fetchall()
-
-
-def test_an_engines_own_time_travel_is_exact_or_fails(catalog):
-    lake, db = catalog.lake, catalog.duckdb()
-    table = lake.create_table("t", SCHEMA, key=["id"])
-    table.append(rows(1, 2))
-    table.upsert(rows(2, 3, depot="bern"))
-    table.rename_column("kg", "weight")
-    table.delete("id = 1")
-    table.compact()
-
-    def check(version, snapshot):
-        expected = by_id(table.scan(version=version).to_arrow())
-        assert by_id(catalog.load("t").scan(snapshot_id=snapshot).to_arrow()) == expected
-        found = db.sql(f"FROM lake.default.t AT (VERSION => {snapshot})").to_arrow_table()
-        assert by_id(found) == expected
-
-    for version in range(1, table.version() + 1):
-        check(version, version)
-    lake.snapshot().pin("early")
-    early, unloaded = table.version(), lengthen(table)
-    pinned = table.upsert({"id": [3]}).version
-    lake.snapshot().pin("audit")
-    table.drop_column("weight")
-    refs = catalog.load("t").refs()
-    assert {name: ref.snapshot_id for name, ref in refs.items()} == {
-        "early": early,
-        "audit": pinned,
-        "main": pinned + 1,
-    }
-    check(pinned, refs["audit"].snapshot_id)
-    with pytest.raises(ValueError, match="not found"):
-        check(unloaded, unloaded)
-    lake.unpin("audit")
-    assert set(catalog.load("t").refs()) == {"early", "main"}
 
 
 def test_a_name_at_a_past_time_is_the_table_that_had_it(catalog):

@@ -10,7 +10,6 @@ from conftest import SCHEMA, ids, rows
 from engines import TOKEN, racing
 from pyiceberg.exceptions import (
     BadRequestError,
-    CommitFailedException,
     NamespaceAlreadyExistsError,
     NamespaceNotEmptyError,
     NoSuchNamespaceError,
@@ -313,42 +312,3 @@ def test_a_rewrite_of_a_version_that_has_expired_is_a_conflict(catalog):
             break
     assert send(catalog, change) == 409
     assert ids(native.scan()) == [1, 2, 3, 4, 5]
-
-
-def test_only_a_request_that_removes_main_replaces_a_table_with_rows(catalog):
-    native = catalog.lake.create_table("t", SCHEMA)
-    url = f"{catalog.url}/v1/namespaces/default/tables/t"
-    updates = [
-        {"action": "set-current-schema", "schema-id": 0},
-        {"action": "set-default-spec", "spec-id": 0},
-    ]
-    post = catalog.pyiceberg()._session.post
-    native.append(rows(1))
-    assert (post(url, json={"updates": updates}).status_code, ids(native.scan())) == (409, [1])
-    updates += [{"action": "remove-snapshot-ref", "ref-name": "main"}]
-    assert (post(url, json={"updates": updates}).status_code, ids(native.scan())) == (200, [])
-
-
-def test_an_engine_does_not_move_a_refused_delete_past_its_rival(catalog):
-    """It would look for whole files to drop, find none, and say that it had succeeded."""
-    native = catalog.lake.create_table("t", SCHEMA, properties={"commit.retry.num-retries": "9"})
-    native.append(rows(1))
-    native.append(rows(2))
-    loaded = catalog.load("t")
-    native.update({"kg": "0"})
-    native.compact()
-    with pytest.raises(CommitFailedException):
-        loaded.delete("id = 1")
-
-
-def test_files_for_a_table_that_has_since_been_replaced_are_refused(catalog):
-    native = catalog.lake.create_table("t", SCHEMA)
-    native.append(rows(1))
-    late = prepare(catalog, "t", lambda t: t.append(rows(2)))
-    native.drop_column("kg")
-    native.add_column(pa.field("kg", pa.float64()))
-    later = prepare(catalog, "t", lambda t: t.append(rows(3)))
-    native.restore(1)
-    assert [send(catalog, late), send(catalog, later)] == [409, 409]
-    catalog.load("t").append(rows(4))
-    assert ids(native.scan(where="kg > 0")) == [1, 4]

@@ -112,48 +112,6 @@ def test_a_change_joined_on_the_key_opens_only_the_files_of_its_keys(
     assert len(rows(duck, "FROM t EXCEPT ALL FROM ours")) == 0
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT t.id, t.kg FROM fixes JOIN t USING (id, leg)",
-        "SELECT f.id, t.kg FROM t RIGHT JOIN fixes f ON t.id = f.id AND t.leg = f.leg",
-        "SELECT f.id, v.kg FROM fixes f LEFT JOIN v ON v.code = f.id AND v.leg = f.leg",
-        "SELECT id FROM fixes f WHERE NOT EXISTS (SELECT 1 FROM t WHERE id = f.id AND leg = f.leg)",
-    ],
-)
-def test_a_query_joined_on_the_key_opens_only_the_files_of_its_keys(
-    indexed: ll.Lake, duck: duckdb.DuckDBPyConnection, tmp_path: Path, query: str
-) -> None:
-    fixes = rows(duck, f"{ROWS.format(40, 70)} UNION ALL {ROWS.format(200_000, 200_005)}")
-    for engine in [indexed, duck]:
-        engine.sql("CREATE VIEW v AS SELECT kg, leg, id AS code FROM t WHERE kg > 25")
-    (tmp_path / "more").rename(tmp_path / "hidden")
-    assert same(indexed.sql(query, tables={"fixes": fixes}), rows(duck, query))
-
-
-@pytest.mark.parametrize("key", [["id"], []], ids=["keyed", "plain"])
-def test_a_small_merge_without_an_index_opens_only_the_files_that_may_match(
-    tmp_path: Path, key: list[str]
-) -> None:
-    lake, schema = ll.open(tmp_path), pa.schema([("id", pa.int64()), ("kg", pa.int64())])
-    table = lake.create_table("t", schema, key=key, properties={"carry": "false"})
-    for first in range(0, 90_000, 30_000):
-        table.append({"id": range(first, first + 30_000), "kg": [0] * 30_000})
-    middle = Path(table.scan().files()[1])
-    hidden = middle.rename(tmp_path / "hidden")
-    # DataFusion's join would tell the scan only the range of so many keys.
-    lake.sql(
-        """MERGE INTO t USING fixes ON t.id = fixes.id
-           WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *""",
-        tables={"fixes": {"id": [*range(-2, 200), *range(89_000, 89_200)], "kg": [1] * 402}},
-    )
-    hidden.rename(middle)
-    assert same(
-        lake.sql("SELECT count(*) AS n, sum(kg) AS kg FROM t"),
-        pa.table({"n": [90_002], "kg": [402]}),
-    )
-
-
 def test_a_change_that_needs_every_row_still_gets_them(
     indexed: ll.Lake, duck: duckdb.DuckDBPyConnection
 ) -> None:

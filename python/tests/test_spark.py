@@ -1,4 +1,4 @@
-"""Spark, with two executor processes, beside native writers. Few tests, as a JVM starts slowly."""
+"""Spark, with two executor processes, beside native writers. One test, as a JVM starts slowly."""
 
 import json
 import time
@@ -9,7 +9,7 @@ import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, ids, rows
-from engines import FORMATS, JVM, ROOT, TOKEN, Engine, EngineError, by_id, lengthen, racing
+from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, racing
 
 
 def start_spark(catalog, folder):
@@ -33,78 +33,10 @@ def check_reads(spark, lake):
     then = spark.sql("FROM lake.default.`history@v1` ORDER BY id")
     assert then == by_id(table.scan(version=1).to_arrow())
     assert spark.call("executors") == 2
-    then = spark.sql("FROM lake.default.history VERSION AS OF 2 ORDER BY id")
-    assert then == by_id(table.scan(version=2).to_arrow())
-    lake.snapshot().pin("audit")
-    table.delete("id > 1")
-    assert len(spark.sql("FROM lake.default.history VERSION AS OF 'audit'")) == 9
-
-
-def check_partitions(spark, catalog):
-    table = catalog.lake.create_table("depots", SCHEMA, key=["id"], partition_by=["depot"])
-    table.append(rows(0, 1, depot="st. gallen"))
-    table.append(rows(2, 3))
-    table.delete("id = 0")
-    overwrite = "INSERT OVERWRITE lake.default.depots VALUES (4, 'st. gallen', 1), (5, NULL, 1)"
-    spark.sql("SET spark.sql.sources.partitionOverwriteMode = dynamic")
-    with racing(lambda _: table.upsert(rows(3))):
-        spark.sql(overwrite)
-    assert (ids(table.scan()), ids(table.scan(where="depot is null"))) == ([2, 3, 4, 5], [5])
-    inside = racing(lambda n: table.upsert(rows(10 + n, depot="st. gallen")))
-    with inside, pytest.raises(EngineError, match="range"):
-        spark.sql(overwrite)
-
-    catalog.import_rows("depots", rows(-1, depot="st. gallen"), rows(-2))
     with pytest.raises(EngineError, match="give a filter"):
-        spark.sql(overwrite)
+        spark.sql("SET spark.sql.sources.partitionOverwriteMode = dynamic")
+        spark.sql("INSERT OVERWRITE lake.default.history VALUES (1, 'bern', 1)")
     spark.sql("RESET spark.sql.sources.partitionOverwriteMode")
-
-
-def check_deletion_vectors(spark, catalog):
-    spark.sql("""CREATE TABLE lake.default.third TBLPROPERTIES ('format-version' = 3)
-                 AS SELECT id, 0 AS n FROM range(0, 9, 1, 1)""")
-    table = catalog.lake.table("third")
-    table.delete("id = 1")
-    spark.sql("UPDATE lake.default.third SET n = 1 WHERE id IN (1, 2, 3)")
-    table.compact()
-    table.delete("id = 3")
-    spark.sql("DELETE FROM lake.default.third WHERE id % 2 = 0 AND n = 0")
-    assert spark.sql("FROM lake.default.third ORDER BY id") == by_id(table.scan().to_arrow())
-    assert (ids(table.scan()), ids(table.scan(where="n = 1"))) == ([2, 5, 7], [2])
-    assert spark.sql("SELECT file_format f FROM lake.default.third.delete_files") == [
-        {"f": "PUFFIN"}
-    ]
-    table.verify()
-
-
-def check_version_2_of_a_busy_version_3(spark, lake):
-    """Spark gives up if a vector that it replaces has changed, and so must ask for version 2."""
-    table = lake.create_table("busy", SCHEMA, key=["id"], properties=FORMATS[3])
-    table.append(rows(*range(2000)))
-    table.upsert(rows(1))
-    for name, value in (row.values() for row in spark.sql("SET")):
-        if name.startswith("spark.sql.catalog.lake"):
-            value = TOKEN if name.endswith("token") else value
-            spark.sql(f"SET `{name.replace('lake', 'second')}` = {value}")
-    spark.sql("SET `spark.sql.catalog.second.header.Ledgerline-Format-Version` = 2")
-    with racing(lambda n: table.upsert(rows(2 + n))):
-        with pytest.raises(EngineError, match="Missing required files"):
-            spark.sql("UPDATE lake.default.busy SET depot = 'bern' WHERE id = 0")
-        spark.sql("UPDATE second.default.busy SET depot = 'bern' WHERE id = 0")
-    assert (ids(table.scan(where="depot = 'bern'")), table.scan().count()) == ([0], 2000)
-
-
-def check_views(spark, lake):
-    lake.create_table("parcels", SCHEMA).append(rows(1, 2, 3))
-    lake.sql("CREATE VIEW heavy AS SELECT id, kg FROM parcels WHERE kg > 10")
-    spark.sql("CREATE VIEW lake.default.elsewhere AS SELECT 1 AS n")
-    with pytest.raises(ll.InvalidInputError, match="spark_catalog"):
-        lake.sql("SELECT * FROM elsewhere").to_arrow()
-    spark.sql("USE lake.default")
-    spark.sql("CREATE VIEW lake.default.few AS SELECT id FROM lake.default.heavy WHERE id < 3")
-    assert spark.sql("FROM lake.default.few") == [{"id": 2}]
-    spark.sql("CREATE OR REPLACE VIEW lake.default.few AS SELECT max(id) n FROM heavy")
-    assert lake.sql("SELECT * FROM few").to_arrow().to_pylist() == [{"n": 3}]
 
 
 def check_incremental_reads(spark, catalog, folder):
@@ -138,8 +70,6 @@ def check_incremental_reads(spark, catalog, folder):
     table.append(rows(8))
     assert follow() == [8]
 
-    lengthen(table)
-    assert follow() == []
     table.configure(properties={"ledgerline.incremental-commits": "1"})
     last = table.append(rows(9))
     with pytest.raises(EngineError, match="these-appends-are-unknown"):
@@ -169,15 +99,10 @@ def check_statements(spark, lake):
     spark.sql("UPDATE lake.default.made SET note = 'old' WHERE id = 2")
     assert [row["note"] for row in by_id(table.scan().to_arrow())] == ["old", "new"]
     spark.sql("INSERT OVERWRITE lake.default.made VALUES (8, 8, '')")
-    before = table.version()
-    spark.sql("""REPLACE TABLE lake.default.made PARTITIONED BY (n)
-                 AS SELECT 'x' AS n, id + 1 AS id, array(id) AS ids FROM lake.default.made""")
-    replaced = [{"n": "x", "id": 9, "ids": [8]}]
-    assert table.scan(where="n = 'x'").to_arrow().to_pylist() == replaced
-    assert spark.sql("SELECT * FROM lake.default.made WHERE n = 'x'") == replaced
-    assert (table.settings().partition_by, ids(table.scan(version=before))) == (["n"], [8])
-    spark.sql("REPLACE TABLE lake.default.made (id long)")
-    assert (table.schema.names, ids(table.scan())) == (["id"], [])
+    for replacement in ["AS FROM lake.default.made", "AS SELECT 1L AS id", "(id long, n long)"]:
+        with pytest.raises(EngineError, match="cannot be replaced"):
+            spark.sql(f"REPLACE TABLE lake.default.made {replacement}")
+    assert ids(table.scan()) == [8]
     spark.sql("DROP TABLE lake.default.made")
 
 
@@ -191,8 +116,10 @@ def check_overwrite(spark, lake):
     with racing(lambda n: table.append(rows(-2 - n))):
         spark.sql(overwrite)
     assert max(ids(table.scan())) == -1
+    spark.sql("SET `spark.sql.iceberg.snapshot-property.ledgerline.replaces` = false")
     with racing(lambda n: table.upsert(rows(1 + n))):
         spark.sql("UPDATE lake.default.days SET kg = 2 WHERE depot = 'bern'")
+    spark.sql("RESET `spark.sql.iceberg.snapshot-property.ledgerline.replaces`")
     assert ids(table.scan(where="kg = 2")) == [-1]
 
     # This rewrites no file, so Spark calls it an append.
@@ -204,45 +131,28 @@ def check_overwrite(spark, lake):
 
 
 def check_merge(spark, lake):
-    """Rows of the very file that it changes are deleted meanwhile, and must stay deleted."""
+    """Rows of the very file that it rewrites are deleted meanwhile, and must stay deleted."""
     shipments = lake.create_table("shipments", SCHEMA, key=["id"])
     shipments.append(rows(*range(1000)))
     corrections = rows(1, 1, 2, 2000, depot="bern").append_column("issued", [[1, 2, 1, 1]])
     corrections = corrections.append_column("cancelled", [[True, False, True, False]])
     lake.create_table("corrections", corrections.schema).append(corrections)
 
-    update = "UPDATE lake.default.shipments SET kg = 0 WHERE id = 1"
-    with racing(lambda _: shipments.upsert(rows(1))), pytest.raises(EngineError, match="same key"):
-        spark.sql(update)
-
-    def change_others(n):
+    def delete(n):
         shipments.delete(f"id = {999 - n}")
-        shipments.upsert(rows(3, 3000 + n))
-        shipments.compact()
 
-    with racing(change_others) as done:
-        spark.sql(update)
-        assert ids(shipments.scan(where="kg = 0")) == [0, 1]
-        spark.sql("DELETE FROM lake.default.shipments WHERE id = 4")
+    with racing(delete) as deleted, pytest.raises(EngineError, match=r"Validation|CommitFailed"):
+        spark.sql("UPDATE lake.default.shipments SET kg = 0 WHERE id = 1")
+
+    def append_or_delete(n):
+        shipments.delete(f"id = {3000 + n - 1}") if n % 2 else shipments.append(rows(3000 + n))
+
+    with racing(append_or_delete) as done:
         assert spark.call("job", ROOT / "examples/nightly_merge.py") == 1
-    kept = range(5, 1000 - len(done))
-    assert ids(shipments.scan()) == [0, 1, 3, *kept, 2000, *(3000 + n for n in done)]
+    last = [3000 + done[-1]] if done[-1] % 2 == 0 else []
+    assert ids(shipments.scan()) == [0, 1, *range(3, 1000 - len(deleted)), 2000, *last]
     assert ids(shipments.scan(where="depot = 'bern'")) == [1, 2000]
-    changes = "CALL lake.system.create_changelog_view('default.shipments')"
-    with pytest.raises(EngineError, match="not supported in changelog scans"):
-        spark.sql(changes)
-        spark.sql("FROM shipments_changes")
     shipments.verify()
-
-
-@pytest.mark.engines
-@pytest.mark.timeout(900)
-def test_partitions_vectors_and_views(catalog, tmp_path):
-    with start_spark(catalog, tmp_path) as spark:
-        check_deletion_vectors(spark, catalog)
-        check_version_2_of_a_busy_version_3(spark, catalog.lake)
-        check_partitions(spark, catalog)
-        check_views(spark, catalog.lake)
 
 
 @pytest.mark.timeout(900)

@@ -2,7 +2,6 @@
 
 import contextlib
 import threading
-import time
 
 import ledgerline as ll
 import pytest
@@ -83,25 +82,3 @@ def test_definitions_and_frames_beside_appends(uri):
     assert ids(lake.sql("SELECT id FROM t")) == [-4, -3, -1, *done]
     copied = ids(lake.table("u").scan())
     assert copied == [-4, -3, -1, *done[: len(copied) - 3]]
-
-
-def test_sql_reads_files_in_a_bucket(uri):
-    lake = ll.open(uri)
-    table = lake.create_table("t", SCHEMA)
-    for first in [0, 10]:
-        table.append(rows(first, first + 1))
-    paths = table.scan().files()
-    pattern = f"{uri}/tables/*/data/**/*.parquet"
-
-    def listed():
-        with contextlib.suppress(ll.NotFoundError):
-            return ids(lake.sql("SELECT id FROM read_parquet(?)", params=[pattern]))
-
-    # A pattern goes by the store's listing, which lags.
-    deadline = time.monotonic() + 60
-    while listed() != [0, 1, 10, 11]:
-        assert time.monotonic() < deadline
-        time.sleep(0.2)
-    assert ids(lake.sql("SELECT id FROM read_parquet(?)", params=[paths[1]])) == [10, 11]
-    with pytest.raises(ll.NotFoundError):
-        lake.sql(f"SELECT * FROM '{uri}/none.csv'")

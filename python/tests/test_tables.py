@@ -92,7 +92,7 @@ def test_names_and_settings(lake):
     )
     lake.create_table("c", SCHEMA)
     lake.rename_table("a", "b")
-    lake.table("b").append(rows(1))
+    table.append(rows(1))
     lake.drop_table("c")
     assert lake.tables() == ["b"]
     assert ids(lake.table("b").scan()) == [1]

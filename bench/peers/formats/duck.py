@@ -24,13 +24,12 @@ class Table:
             f"""CREATE SECRET (TYPE s3, URL_STYLE 'path', USE_SSL false,
                 ENDPOINT '{options["endpoint"].removeprefix("http://")}',
                 KEY_ID '{options["access_key_id"]}', SECRET '{options["secret_access_key"]}');
-            SET enable_progress_bar = false;
             SET ducklake_max_retry_count = 1000000;
             SET ducklake_retry_wait_ms = 20;
             SET ducklake_retry_backoff = 1.1"""
         )
 
-    def attach(self) -> None:
+    def _attach(self) -> None:
         self.db.execute(
             f"""ATTACH IF NOT EXISTS
                 'ducklake:postgres:host=127.0.0.1 port={self.place.postgres_port} user=postgres'
@@ -43,26 +42,26 @@ class Table:
         self.db.execute(f"COPY ({rows}) TO '{self.file}'")
 
     def create(self) -> None:
-        self.attach()
+        self._attach()
         self.db.execute("CREATE TABLE lake.shipments (id BIGINT, day BIGINT)")
         self._write_real_file(File(0))
 
     def open(self) -> None:
         self.db.execute("SET threads = 1")
-        self.attach()
+        self._attach()
 
     def append(self, number: int) -> None:
         self.db.execute(f"CALL ducklake_add_data_files('lake', 'shipments', '{self.file}')")
 
     def files(self) -> int:
-        self.attach()
+        self._attach()
         listed = self.db.sql("SELECT count(*) FROM ducklake_list_files('lake', 'shipments')")
         return listed.fetchone()[0]
 
     def load(self, files: int) -> None:
         """Adds one file, and then copies its catalog rows, as a million calls would take hours."""
         self._write_real_file(File(files // 2))
-        self.attach()
+        self._attach()
         self.append(0)
         low = f"CASE column_id WHEN 1 THEN n * {ROWS} ELSE n / {FILES_PER_DAY} END"
         high = f"{low} + CASE column_id WHEN 1 THEN {ROWS - 1} ELSE 0 END"
@@ -92,6 +91,6 @@ class Table:
         server.close()
 
     def plan(self, column: str, value: int) -> None:
-        self.attach()
+        self._attach()
         found = self.db.sql(f"SELECT id FROM lake.shipments WHERE {column} = {value} LIMIT 1")
         assert found.fetchall(), "the real file should have matched"

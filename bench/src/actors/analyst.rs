@@ -1,5 +1,4 @@
-//! Readers. A read opens a table by name and plans a scan of all of it: its files, its dead rows,
-//! and the keys of its unresolved changes.
+//! Readers. A read opens a table by name and plans a scan of all of it: its files and dead rows.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -78,8 +77,7 @@ async fn read(
         let plans = try_join_all(views.iter().map(|view| view.plan(&all))).await?;
         let seen = tables.iter().zip(views).zip(plans).map(|((table, view), plan)| {
             let rows = plan.files.iter().map(|live| live.file.rows).sum::<u64>() - plan.dead.len();
-            let unresolved_from = plan.superseded.map(|rows| rows.first_version());
-            Seen { table: *table, version: view.version(), rows, unresolved_from, digest: None }
+            Seen { table: *table, version: view.version(), rows, digest: None }
         });
         Ok(seen.collect())
     };
@@ -95,12 +93,9 @@ async fn open(
 ) -> ledgerline::Result<Vec<TableView>> {
     let names: Vec<_> = tables.iter().copied().map(table_name).collect();
     let snapshot = match sought {
-        Sought::Latest
-        | Sought::Snapshot
-        | Sought::Scan
-        | Sought::Columns
-        | Sought::Count
-        | Sought::Filtered => lake.snapshot(Some(&names), None).await?,
+        Sought::Latest | Sought::Snapshot | Sought::Scan => {
+            lake.snapshot(Some(&names), None).await?
+        }
         Sought::Old(tick) => {
             let late_in_tick = process.past.span(tick) + process.past.tick.mul_f64(0.9);
             lake.snapshot(Some(&names), Some(process.plan.dawn + late_in_tick)).await?

@@ -13,9 +13,9 @@ use rustix::process::Signal;
 use super::Process;
 use crate::record::{Began, Record, Struck};
 use crate::stage::signal;
-use crate::workload::{Fault, Victim};
+use crate::workload::{Blow, Fault, Victim};
 
-/// Long enough to tell the hottest table's leader by how many posts it takes.
+/// Long enough to tell the hottest table's sweeper by how much it sweeps.
 const WATCH_S: f64 = 0.3;
 /// How far into a transaction it has usually placed a part and has no verdict yet. A share of the
 /// last one's time, since that is ten times longer with no relay.
@@ -31,9 +31,8 @@ impl Process {
         let (at, process, me) = (self.plan.now(), self.part.name(), std::process::id());
         self.recorder.write(&Record::Struck(Struck { fault, at, process }));
         self.tell_spending();
-        if let Some(end) = fault.blow.ending() {
-            signal(me, end);
-            return Ok(());
+        if let Blow::Kill(_) = fault.blow {
+            signal(me, Signal::KILL);
         }
         let thaw = format!("sleep {}; kill -CONT {me}", fault.for_s);
         let mut waker = Command::new("sh").args(["-c", &thaw]).stderr(Stdio::null()).spawn()?;
@@ -60,16 +59,16 @@ impl Blows {
         Self { process: process.clone(), waiting: Arc::new(Mutex::new(mine)), last_transaction }
     }
 
-    pub async fn strike_leader(&self, lakes: &[Lake]) -> Result<()> {
+    pub async fn strike_sweeper(&self, lakes: &[Lake]) -> Result<()> {
         let (plan, share) = (&self.process.plan, self.process.past.tables.share(0));
-        let taken = || {
+        let swept = || {
             lakes.iter().map(|lake| lake.router().inbox().stats().taken.load(Relaxed)).sum::<u64>()
         };
-        for fault in self.process.faults(&[Victim::Leader]) {
+        for fault in self.process.faults(&[Victim::Sweeper]) {
             plan.sleep_until(fault.at_s - WATCH_S).await;
-            let before = taken();
+            let before = swept();
             plan.sleep_until(fault.at_s).await;
-            if (taken() - before) as f64 > plan.workload.streams.rate * share * WATCH_S / 2.0 {
+            if (swept() - before) as f64 > plan.workload.streams.rate * share * WATCH_S / 2.0 {
                 self.process.suffer(fault)?;
             }
         }

@@ -15,7 +15,6 @@ pub enum Role {
     Writers,
     Analysts,
     Scanner,
-    Subscriber,
     Merges,
     Upkeep,
     Observer,
@@ -32,7 +31,6 @@ impl Role {
             Self::Writers => "writers",
             Self::Analysts => "analysts",
             Self::Scanner => "scanner",
-            Self::Subscriber => "subscribers",
             Self::Merges => "merges",
             Self::Upkeep => "upkeep",
             Self::Observer => "observer",
@@ -85,8 +83,7 @@ pub fn cast(Plan { workload, seed, .. }: &Plan) -> Vec<Part> {
         (Role::Observer, 1),
         (Role::Writers, workload.processes.min(workload.streams.writers)),
         (Role::Analysts, workload.analysts.processes.min(workload.analysts.people)),
-        (Role::Scanner, (workload.changes_by_key() || workload.analysts.scan_every_s > 0.0).into()),
-        (Role::Subscriber, workload.subscribers.processes),
+        (Role::Scanner, workload.changes_by_key().into()),
         (Role::Merges, BATCH_PROCESSES.min(workload.merges.jobs)),
         (Role::Upkeep, BATCH_PROCESSES.min(workload.upkeep.compactors).max(1)),
     ];
@@ -94,8 +91,7 @@ pub fn cast(Plan { workload, seed, .. }: &Plan) -> Vec<Part> {
         .into_iter()
         .flat_map(|(role, of)| (0..of).map(move |index| Part { role, index, of, due: 0.0 }));
 
-    let ends_a_relay = |blow: Blow| blow.victim() == Victim::Relay && blow.ending().is_some();
-    let kills = workload.faults.iter().filter(|it| ends_a_relay(it.blow));
+    let kills = workload.faults.iter().filter(|it| it.blow == Blow::Kill(Victim::Relay));
     let restarts = kills.filter(|kill| kill.for_s > 0.0).map(|kill| kill.at_s + kill.for_s);
     let successors = restarts.zip(workload.commit.relays..);
     let successors = successors.map(|(due, index)| Part { role: Role::Relay, index, of: 1, due });

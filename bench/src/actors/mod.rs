@@ -8,7 +8,6 @@ mod observer;
 mod relay;
 mod scanner;
 mod stream;
-mod subscriber;
 mod upkeep;
 
 use std::path::Path;
@@ -52,7 +51,6 @@ pub async fn act(folder: &Path, part: Part) -> Result<()> {
             Role::Analysts => analyst::analysts(&process).await,
             Role::NewReader => analyst::newcomer(&process).await,
             Role::Scanner => scanner::scan_now_and_then(&process).await,
-            Role::Subscriber => subscriber::subscribe(&process).await,
             Role::Merges => merge::merges(&process).await,
             Role::Upkeep => upkeep::upkeep(&process).await,
             Role::Observer => observer::observe(&process).await,

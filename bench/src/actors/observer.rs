@@ -55,14 +55,10 @@ async fn yardstick(process: &Process, bucket: &dyn Bucket) -> Result<()> {
 async fn backlog(process: &Process, table: &Table) -> Result<()> {
     let view = table.view(Target::Latest).await?;
     let small = view.log_view().small_files(SMALL_BYTES).await?.len();
-    let head = table.lake().logs().log(table.id()).seen().await?;
+    let Some(head) = table.lake().logs().log(table.id()).cached() else { return Ok(()) };
     let covered = head.state.checkpoints.newest().map_or(0, |newest| newest.position);
     let lag = head.state.position - covered;
-    process.gauge([
-        ("checkpoint_lag", lag as f64),
-        ("small_files", small as f64),
-        ("backlog", view.log_view().backlog() as f64),
-    ]);
+    process.gauge([("checkpoint_lag", lag as f64), ("small_files", small as f64)]);
     Ok(())
 }
 

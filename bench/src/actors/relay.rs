@@ -14,11 +14,9 @@ pub async fn serve(process: &Process) -> Result<()> {
     let listen = std::net::TcpListener::bind((host, 0))?.local_addr()?.to_string();
     let address = format!("http://{listen}");
     let listen = Listen { listen, ..Listen::loopback() };
-    let args = Args::new(listen, Some(address.clone()));
-    let (objects, reading) =
-        (process.plan.objects(process.bucket()?), process.plan.objects(process.bucket()?));
+    let args = Args { listen, advertise: Some(address.clone()) };
     tokio::select! {
-        served = ledgerline_relay::http::serve(objects, reading, args, terminated()) => {
+        served = ledgerline_relay::http::serve(process.plan.objects(process.bucket()?), args, terminated()) => {
             Ok(served?)
         }
         failed = await_blows(process, &address) => failed,

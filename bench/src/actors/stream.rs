@@ -50,7 +50,7 @@ pub async fn streams(process: &Arc<Process>) -> Result<()> {
     let writers = writers.collect::<Result<Vec<_>>>()?;
     let lakes: Vec<_> = writers.iter().map(|(writer, _)| writer.lake.clone()).collect();
     let streams = writers.into_iter().map(|(writer, schedule)| writer.stream(schedule));
-    let played = async { tokio::try_join!(together(streams), blows.strike_leader(&lakes)) };
+    let played = async { tokio::try_join!(together(streams), blows.strike_sweeper(&lakes)) };
     tokio::select! {
         biased;
         () = watch_memory(process, lakes.len()) => return Ok(()),
@@ -159,20 +159,17 @@ impl Writer {
 
         let called = plan.now();
         self.uploads.forget();
-        let tables = self.open_tables(began).await;
-        let opening = plan.now() - called;
-        let versions = match tables {
+        let versions = match self.open_tables(began).await {
             Ok(tables) if process.keys.is_some() => {
                 tables[0].apply(rows, Some(IS_GONE)).await.map(|commit| vec![commit.version])
             }
             Ok(tables) => self.append(began, &tables, rows).await?,
             Err(error) => Err(error),
         };
-        let uploaded = self.uploads.last().map_or(called + opening, |time| time - plan.start);
+        let uploaded = self.uploads.last().map_or(called, |time| time - plan.start);
         process.recorder.write(&Record::Ended(Ended {
             tag: began.tag,
             due: began.scheduled + (uploaded - called),
-            opening,
             lag: called - began.scheduled.max(free),
             at: plan.now(),
             basis: None,

@@ -2,15 +2,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use anyhow::Result;
-use arrow::array::{Int64Array, RecordBatch};
-use arrow::compute::filter_record_batch;
-use arrow::compute::kernels::cmp::lt;
-
 use super::replay::Replayed;
 use crate::past::{PINNED_TICK, Past, TICKS};
-use crate::record::{Attempt, Delivery, Outcome, Read, Records, Seen, Sought};
-use crate::rows::{Digest, LIGHT_GRAMS, Lot, Tag, Tally};
+use crate::record::{Attempt, Outcome, Read, Records, Seen, Sought};
+use crate::rows::{Digest, Lot, Tag, Tally};
 
 /// What a new process found in one table.
 #[derive(Clone, Debug, Default)]
@@ -45,31 +40,10 @@ struct Model<'a> {
     lots: BTreeMap<u64, &'a Lot>,
     /// The live rows of each version from `base` on.
     rows: Vec<u64>,
-    /// Their digests, if the table is changed by key, or those of the rows that filtered scans seek.
+    /// Their digests, if the table is changed by key.
     digests: Vec<Digest>,
-    /// How many rows each version after `base` took away by key.
-    superseded: Vec<u64>,
     /// By time: each acknowledgement, with the highest version acknowledged so far.
     acknowledged: Vec<(f64, u64)>,
-}
-
-impl Model<'_> {
-    /// For each version from `base` on, the sum of `digest` over the rows appended so far.
-    fn running_digests(&self, digest: impl Fn(RecordBatch, u64) -> Result<Digest>) -> Vec<Digest> {
-        let tags: HashMap<_, _> = self.versions.iter().map(|(tag, at)| (at, *tag)).collect();
-        let sums = (self.base..).take(self.rows.len()).scan(Digest::default(), |sum, version| {
-            let rows = self.lots.get(&version).map(|lot| lot.on_day(tags[&version], 0));
-            let more = rows.and_then(|rows| digest(rows.ok()?, version).ok());
-            *sum = *sum + more.unwrap_or_default();
-            Some(*sum)
-        });
-        sums.collect()
-    }
-}
-
-fn light(rows: &RecordBatch) -> Result<Digest> {
-    let is_light = lt(rows.column(3), &Int64Array::new_scalar(LIGHT_GRAMS))?;
-    Digest::of_batch(&filter_record_batch(rows, &is_light)?, |_| 0)
 }
 
 struct Audit<'a> {
@@ -84,9 +58,6 @@ pub fn audit(past: &Past, records: &Records, found: &[Found], skew: f64) -> Verd
     let mut audit = Audit { past, records, tables: Vec::new(), verdict: Verdict::default() };
     found.iter().enumerate().for_each(|(table, found)| audit.replay(table, found));
     records.attempts.values().for_each(|attempt| audit.attempt(attempt));
-    if records.reads.iter().any(|read| read.sought == Sought::Filtered) {
-        audit.tables[0].digests = audit.tables[0].running_digests(|rows, _| light(&rows));
-    }
     for Model { acknowledged, .. } in &mut audit.tables {
         acknowledged.sort_by(|a, b| a.0.total_cmp(&b.0));
         (1..acknowledged.len()).for_each(|i| {
@@ -94,7 +65,6 @@ pub fn audit(past: &Past, records: &Records, found: &[Found], skew: f64) -> Verd
         });
     }
     records.reads.iter().for_each(|read| audit.read(read, skew));
-    audit.subscribers();
     audit.processes();
     audit.verdict
 }
@@ -186,7 +156,6 @@ impl<'a> Audit<'a> {
         });
         model.digests = [Digest::default()].into_iter().chain(sums).collect();
         model.rows = model.digests.iter().map(|digest| digest.rows).collect();
-        model.superseded.clone_from(&replayed.superseded);
         self.verdict.rows += model.rows.last().unwrap_or(&0);
         replayed.wrongs().for_each(|wrong| self.wrong(format!("t{table} has {wrong}")));
     }
@@ -261,23 +230,19 @@ impl<'a> Audit<'a> {
             Err(_) => return,
         };
         self.verdict.reads += 1;
-        for &Seen { table, version, rows, unresolved_from, digest } in seen {
+        for &Seen { table, version, rows, digest } in seen {
             let model = &self.tables[table];
             let earlier = model.acknowledged.partition_point(|(at, _)| *at < read.began - skew);
             let newest = model.acknowledged[..earlier].last().map_or(model.base, |(_, v)| *v);
             let is_right = match read.sought {
+                Sought::Latest | Sought::Snapshot | Sought::Scan => version >= newest,
                 Sought::Pinned => version == self.past.version(table, PINNED_TICK + 1),
                 Sought::Old(tick) => version == self.past.version(table, tick + 1),
-                _ => version >= newest,
             };
             let due = match version.checked_sub(model.base) {
                 Some(since) => model.rows.get(since as usize).copied(),
                 None => Some(self.past.rows(version)),
             };
-            let unresolved = unresolved_from.into_iter().flat_map(|first| first..=version);
-            let taken =
-                |version: u64| model.superseded.get(version.checked_sub(model.base + 1)? as usize);
-            let due = due.map(|rows| rows + unresolved.filter_map(taken).sum::<u64>());
             let since = version.checked_sub(model.base);
             let due_digest = since.and_then(|since| model.digests.get(since as usize)).copied();
             if digest.is_some() && digest != due_digest {
@@ -287,7 +252,7 @@ impl<'a> Audit<'a> {
                 let (sought, at) = (read.sought, read.began);
                 self.wrong(format!("at {at:.3} s, {sought:?} of t{table} was version {version}"));
             }
-            if due != Some(rows) && read.sought != Sought::Filtered {
+            if due != Some(rows) {
                 self.wrong(format!("version {version} of t{table} had {rows} rows, not {due:?}"));
             }
         }
@@ -304,27 +269,6 @@ impl<'a> Audit<'a> {
         };
         if let Some((tag, _)) = self.tables[few.table].versions.iter().find(is_torn) {
             self.wrong(format!("the snapshot of {one:?} and {other:?} has half of {tag}"));
-        }
-    }
-
-    /// Each delivery begins where the last ended, and has exactly the rows of its versions.
-    fn subscribers(&mut self) {
-        if self.records.deliveries.is_empty() {
-            return;
-        }
-        let (base, model) = (self.tables[0].base, &self.tables[0]);
-        let sums = model.running_digests(|rows, version| Digest::of_batch(&rows, |_| version));
-        let sum = |version: u64| sums.get(version.checked_sub(base)? as usize).copied();
-        for (number, deliveries) in &self.records.deliveries {
-            if let Some([last, _]) = deliveries.array_windows().find(|[a, b]| a.through != b.after)
-            {
-                self.wrong(format!("subscriber {number} lost its place at {}", last.through));
-            }
-            for &Delivery { after, through, digest, .. } in deliveries {
-                if sum(through).zip(sum(after)).map(|(to, from)| to - from) != Some(digest) {
-                    self.wrong(format!("subscriber {number} got wrong rows after version {after}"));
-                }
-            }
         }
     }
 

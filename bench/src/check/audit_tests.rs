@@ -22,8 +22,8 @@ impl Run {
         run.commit(4, vec![merged], Some(3));
         run.found[0].tally.blocks.remove(&(0, 3));
         let seen = vec![
-            Seen { table: 0, version: 2, rows: 20, unresolved_from: None, digest: None },
-            Seen { table: 1, version: 1, rows: 10, unresolved_from: None, digest: None },
+            Seen { table: 0, version: 2, rows: 20, digest: None },
+            Seen { table: 1, version: 1, rows: 10, digest: None },
         ];
         let (sought, warmth) = (Sought::Snapshot, Warmth::Warm);
         run.records.reads.push(Read {
@@ -48,15 +48,7 @@ impl Run {
         let (kind, process) = (Kind::Append, String::new());
         let began = Began { tag, kind, process, scheduled: at, is_first: false, lots };
         self.records.add(Record::Began(began));
-        self.records.add(Record::Ended(Ended {
-            tag,
-            due: at,
-            opening: 0.0,
-            lag: 0.0,
-            at,
-            basis,
-            outcome,
-        }));
+        self.records.add(Record::Ended(Ended { tag, due: at, lag: 0.0, at, basis, outcome }));
     }
 
     fn ended(&mut self, tag: Tag) -> &mut Ended {
@@ -121,8 +113,7 @@ fn each_wrong_answer_is_named() {
         ("had 19 rows", |run| run.seen()[0].rows = 19),
         ("gave the wrong rows", |run| run.seen()[0].digest = Some(Digest::of(0, 20))),
         ("has half of 2", |run| {
-            run.seen()[1] =
-                Seen { table: 1, version: 0, rows: 0, unresolved_from: None, digest: None }
+            run.seen()[1] = Seen { table: 1, version: 0, rows: 0, digest: None }
         }),
         ("did not finish", |run| run.records.processes.extend([("writers-0".to_owned(), false)])),
     ];
@@ -132,25 +123,4 @@ fn each_wrong_answer_is_named() {
         let wrongs = run.verdict().wrongs;
         assert!(wrongs.iter().any(|wrong| wrong.contains(complaint)), "{complaint}: {wrongs:?}");
     }
-}
-
-#[test]
-fn a_subscriber_must_get_each_version_once_with_its_own_rows() {
-    type Rows = &'static [(Tag, u64)];
-    let wrongs = |deliveries: &[(u64, u64, Rows)]| {
-        let mut run = Run::new();
-        for &(after, through, rows) in deliveries {
-            let digest = rows.iter().fold(Digest::default(), |sum, &(tag, version)| {
-                let rows = Lot::appended(0, tag, 10).on_day(tag, 0).unwrap();
-                sum + Digest::of_batch(&rows, |_| version).unwrap()
-            });
-            let delivery = Delivery { subscriber: 0, after, through, at: 0.0, digest };
-            run.records.add(Record::Delivery(delivery));
-        }
-        run.verdict().wrongs.len()
-    };
-    assert_eq!(wrongs(&[(0, 1, &[(1, 1)]), (1, 2, &[(2, 2)])]), 0);
-    assert_eq!(wrongs(&[(0, 1, &[(1, 1)]), (0, 2, &[(1, 1), (2, 2)])]), 1, "twice");
-    assert_eq!(wrongs(&[(0, 2, &[(1, 1)])]), 1, "lost");
-    assert_eq!(wrongs(&[(0, 2, &[(1, 2), (2, 1)])]), 1, "swapped");
 }

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use super::guards::{Figures, mean};
 use crate::meter::{Bill, Requests};
-use crate::record::Records;
+use crate::record::{Records, Sought};
 use crate::workload::Workload;
 
 /// The processes whose requests are not the price of committing, by how their names begin.
-const ONLOOKERS: [&str; 5] = ["analysts", "new-reader", "scanner", "subscribers", "observer"];
+const ONLOOKERS: [&str; 4] = ["analysts", "new-reader", "scanner", "observer"];
 const SPENDERS: [(&str, &[&str]); 5] = [
     ("writers", &["writers"]),
     ("relays", &["relays"]),
@@ -50,10 +50,7 @@ impl Figures {
         let requests = bills.map(|bill| (bill.writes + bill.reads) as f64);
         self.set("herd.requests_mean", mean(requests.clone()));
         self.set("herd.requests_max", requests.reduce(f64::max));
-        let reads = records.reads.iter().filter(|read| !read.sought.is_scan()).count();
-        let subscribers = workload.subscribers.processes as f64;
-        let gets = later.spent(&["subscribers"]).reads as f64 / subscribers;
-        self.set("subscriber.requests_per_s", gets / (workload.duration_s - workload.start_s));
+        let reads = records.reads.iter().filter(|read| read.sought != Sought::Scan).count();
         let gets = metadata.spent(&ONLOOKERS[..2]).reads;
         self.set("read.requests_mean", (reads > 0).then_some(gets as f64 / reads as f64));
     }
@@ -134,15 +131,7 @@ mod tests {
         let began = Began { tag, kind, process, scheduled: at, is_first: false, lots };
         let outcome = Outcome::Saved(vec![1]);
         records.add(Record::Began(began));
-        records.add(Record::Ended(Ended {
-            tag,
-            due: at,
-            opening: 0.0,
-            lag: 0.0,
-            at,
-            basis: None,
-            outcome,
-        }));
+        records.add(Record::Ended(Ended { tag, due: at, lag: 0.0, at, basis: None, outcome }));
         records.add(Record::Chore(Chore { is_compaction: true, commits: 1, ..Chore::default() }));
         let counts = serde_json::from_str(
             r#"{"put": {"data": 2, "log": 1}, "get": {"data": 110, "log": 25}, "list": {"data": 1}}"#,

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 
-use super::waits::{Waits, counted, streamed, with_opening};
+use super::waits::{Waits, counted, streamed, whole_wait};
 use crate::check::Verdict;
-use crate::record::{Attempt, Kind, Outcome, Records, Sought, Struck};
+use crate::record::{Attempt, Kind, Outcome, Records, Struck};
 use crate::workload::{Surge, Victim, Workload};
 
 /// A stall is looked for this long after a blow, or after the end of a freeze.
 const AFTERMATH_S: f64 = 5.0;
 /// After an outage, a commit that took longer than this was part of the backlog.
-pub const BACKLOGGED_S: f64 = 1.0;
+const BACKLOGGED_S: f64 = 1.0;
 
 /// Named numbers. One that a run does not yield is left out.
 #[derive(Clone, Debug, Default)]
@@ -49,16 +49,10 @@ impl Figures {
         let refused =
             outcomes.filter(|it| matches!(it, Outcome::Conflict(_) | Outcome::Refused(_)));
         self.set("load.refused", refused.count() as f64);
-        let calls = streams.map(|attempt| (attempt.began.scheduled, with_opening(attempt)));
+        let calls = streams.map(|attempt| (attempt.began.scheduled, whole_wait(attempt)));
         self.set("surge.recovery_s", workload.streams.surge.map(|it| recovery(it, span, calls)));
         let struck = records.attempts.len() - counted(records).count();
         self.set("load.of_struck_writers", (struck > 0).then_some(struck as f64));
-
-        let reads = records.reads.iter().filter(|read| read.sought != Sought::Scan);
-        let (asked, served) = (reads.clone().count() as f64, reads.filter(|it| it.seen.is_ok()));
-        self.set("read.refused_percent", 100.0 * (asked - served.clone().count() as f64) / asked);
-        let served = served.filter(|read| read.at <= span).count() as f64;
-        self.set("read.served_per_s", (asked > 0.0).then_some(served / span));
 
         let lags = Waits::of_seconds(ends.map(|(ended, _)| ended.lag));
         self.set("harness.lag_p99_ms", lags.quantile(0.99));
@@ -105,9 +99,9 @@ impl Figures {
                     let scheduled = attempt.began.scheduled;
                     (at - BACKLOGGED_S..later.unwrap_or(f64::MAX) - BACKLOGGED_S)
                         .contains(&scheduled)
-                        && (scheduled < over || with_opening(attempt) > BACKLOGGED_S)
+                        && (scheduled < over || whole_wait(attempt) > BACKLOGGED_S)
                 });
-                let last = backlog.map(|attempt| attempt.began.scheduled + with_opening(attempt));
+                let last = backlog.map(|attempt| attempt.began.scheduled + whole_wait(attempt));
                 self.raise("outage.drain_s".to_owned(), last.fold(over, f64::max) - over);
                 let held_up = records.reads.iter().filter(|read| {
                     read.due < later.unwrap_or(f64::MAX) - BACKLOGGED_S
@@ -133,8 +127,7 @@ impl Figures {
             let values = records.gauges.iter();
             values.filter_map(move |gauge| Some((gauge.at, *gauge.values.get(name)?)))
         };
-        for name in ["checkpoint_lag", "small_files", "backlog", "garbage_files", "metadata_bytes"]
-        {
+        for name in ["checkpoint_lag", "small_files", "garbage_files", "metadata_bytes"] {
             self.set(format!("level.{name}_max"), series(name).map(|(_, v)| v).reduce(f64::max));
             self.set(format!("growth.{name}"), growth(workload, series(name)));
         }

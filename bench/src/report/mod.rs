@@ -30,7 +30,8 @@ pub struct Report<'a> {
 
 impl<'a> Report<'a> {
     pub fn new(plan: &'a Plan, records: &'a Records, verdict: &'a Verdict) -> Self {
-        let (classes, mut figures) = (waits::by_class(records, &plan.workload), Figures::default());
+        let (classes, mut figures) =
+            (waits::by_class(records, plan.workload.start_s), Figures::default());
         for (class, waits) in &classes {
             figures.set(format!("{class}.count"), waits.count() as f64);
             for (name, share) in QUANTILES {
@@ -38,11 +39,6 @@ impl<'a> Report<'a> {
             }
         }
         let tabled = figures.clone();
-        let deliveries = classes.iter().find(|(class, _)| *class == "subscriber");
-        figures.set("subscriber.missed", deliveries.map(|(_, waits)| waits.endless() as f64));
-        for (class, waits) in waits::outside_outages(records, &plan.workload) {
-            figures.set(format!("outside_outage.{class}.p99"), waits.quantile(0.99));
-        }
         figures.add_guards(&plan.workload, records, verdict);
         let guards = figures.0.keys().filter(|name| !tabled.0.contains_key(*name));
         Self { plan, records, verdict, classes, guards: guards.cloned().collect(), figures }

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::guards::BACKLOGGED_S;
 use crate::record::{Attempt, Kind, Outcome, Read, Records, Sought, Struck, Warmth};
-use crate::workload::{Blow, Victim, Workload};
+use crate::workload::Blow;
 
 /// A table with fewer commits has no p99 to speak of. Its slowest still counts in its class.
 const COMMITS_FOR_A_P99: usize = 100;
@@ -40,13 +39,8 @@ fn commit_wait(attempt: &Attempt) -> f64 {
     attempt.saved().map_or(f64::INFINITY, |(ended, _)| ended.at - ended.due)
 }
 
-/// The whole call, from its scheduled time: with the rows' encoding, any upload and the commit.
-fn whole_wait(attempt: &Attempt) -> f64 {
-    with_opening(attempt) - attempt.ended.as_ref().map_or(0.0, |ended| ended.opening)
-}
-
-/// The same, and before it the call that opens the table by name.
-pub fn with_opening(attempt: &Attempt) -> f64 {
+/// The whole call, from its scheduled time: with opening the table, the upload and the commit.
+pub fn whole_wait(attempt: &Attempt) -> f64 {
     attempt.saved().map_or(f64::INFINITY, |(ended, _)| ended.at - attempt.began.scheduled)
 }
 
@@ -58,7 +52,7 @@ fn read_wait(read: &Read) -> f64 {
 pub fn counted(records: &Records) -> impl Iterator<Item = &Attempt> + Clone {
     let hit = |Attempt { began, ended }: &Attempt, struck: &Struck| {
         let over = match struck.fault.blow {
-            Blow::Kill(_) | Blow::Stop(_) => f64::INFINITY,
+            Blow::Kill(_) => f64::INFINITY,
             Blow::Freeze(_) => struck.at + struck.fault.for_s,
         };
         struck.process == began.process
@@ -75,23 +69,7 @@ pub fn streamed(records: &Records) -> impl Iterator<Item = &Attempt> + Clone {
     })
 }
 
-/// For each saved commit of the streams to the hottest table: how long from its scheduled time
-/// until each subscriber had its rows.
-fn deliveries(records: &Records, subscribers: usize) -> Vec<Vec<f64>> {
-    let waits = |attempt: &Attempt| {
-        let mut versions = attempt.began.lots.iter().zip(attempt.saved()?.1);
-        let (_, &version) = versions.find(|(lot, _)| lot.table == 0)?;
-        let had_it = |subscriber| {
-            let all = records.deliveries.get(&subscriber)?;
-            all.get(all.partition_point(|it| it.through < version)).filter(|it| it.after < version)
-        };
-        let wait = |it| had_it(it).map_or(f64::INFINITY, |it| it.at - attempt.began.scheduled);
-        Some(Vec::from_iter((0..subscribers).map(wait)))
-    };
-    streamed(records).filter_map(waits).collect()
-}
-
-pub fn by_class(records: &Records, workload: &Workload) -> Vec<(&'static str, Waits)> {
+pub fn by_class(records: &Records, start_s: f64) -> Vec<(&'static str, Waits)> {
     let of = |kind| counted(records).filter(move |attempt| attempt.began.kind == kind);
     let lost = |attempt: &&Attempt| {
         attempt.ended.as_ref().is_some_and(|ended| matches!(ended.outcome, Outcome::Conflict(_)))
@@ -100,70 +78,41 @@ pub fn by_class(records: &Records, workload: &Workload) -> Vec<(&'static str, Wa
         let reads = records.reads.iter().filter(|r| r.warmth == warmth && sought(r.sought));
         Waits::of_seconds(reads.map(read_wait))
     };
-    let scans = |sought: Sought, when: fn(&&Read) -> bool| {
-        let scans = records.reads.iter().filter(|read| read.sought == sought);
+    let scans = |when: fn(&&Read) -> bool| {
+        let scans = records.reads.iter().filter(|read| read.sought == Sought::Scan);
         Waits::of_seconds(scans.filter(when).map(read_wait))
     };
     let (warm, first) = (|a: &&Attempt| !a.began.is_first, |a: &&Attempt| a.began.is_first);
-    let later = |attempt: &&Attempt| attempt.began.scheduled >= workload.start_s;
-    let deliveries = deliveries(records, workload.subscribers.processes);
-    let slowest = deliveries.iter().filter_map(|each| each.iter().copied().reduce(f64::max));
-    let filtered = records.reads.iter().filter(|read| read.sought == Sought::Filtered);
+    let later = |attempt: &&Attempt| attempt.began.scheduled >= start_s;
     let mut classes = vec![
         ("append", Waits::of_seconds(of(Kind::Append).map(whole_wait))),
-        ("append.with_opening", Waits::of_seconds(of(Kind::Append).map(with_opening))),
         ("append.commit_wait", Waits::of_seconds(of(Kind::Append).map(commit_wait))),
         ("append.warm", Waits::of_seconds(of(Kind::Append).filter(warm).map(whole_wait))),
         ("append.after_start", Waits::of_seconds(of(Kind::Append).filter(later).map(whole_wait))),
         ("append.worst_table", worst_table(of(Kind::Append))),
         ("multi_table", Waits::of_seconds(of(Kind::MultiTable).map(whole_wait))),
-        ("multi_table.with_opening", Waits::of_seconds(of(Kind::MultiTable).map(with_opening))),
         ("multi_table.commit_wait", Waits::of_seconds(of(Kind::MultiTable).map(commit_wait))),
         ("change", Waits::of_seconds(of(Kind::Change).map(whole_wait))),
-        ("change.with_opening", Waits::of_seconds(of(Kind::Change).map(with_opening))),
         ("change.commit_wait", Waits::of_seconds(of(Kind::Change).map(commit_wait))),
         ("change.after_start", Waits::of_seconds(of(Kind::Change).filter(later).map(whole_wait))),
         ("merge", Waits::of_seconds(of(Kind::Merge).filter(|a| !lost(a)).map(commit_wait))),
         (
             "commit.first_to_table",
-            Waits::of_seconds(streamed(records).filter(first).map(with_opening)),
+            Waits::of_seconds(streamed(records).filter(first).map(whole_wait)),
         ),
-        ("commit.new_process", Waits::of_seconds(of(Kind::NewProcess).map(with_opening))),
-        ("commit.herd", Waits::of_seconds(of(Kind::Herd).map(with_opening))),
+        ("commit.new_process", Waits::of_seconds(of(Kind::NewProcess).map(whole_wait))),
+        ("commit.herd", Waits::of_seconds(of(Kind::Herd).map(whole_wait))),
         ("read.latest", reads(Warmth::Warm, |sought| sought == Sought::Latest)),
         ("read.snapshot", reads(Warmth::Warm, |sought| sought == Sought::Snapshot)),
         ("read.pinned", reads(Warmth::Warm, |sought| sought == Sought::Pinned)),
         ("read.old", reads(Warmth::Warm, |sought| matches!(sought, Sought::Old(_)))),
         ("read.first", reads(Warmth::First, |_| true)),
         ("read.new_process", reads(Warmth::NewProcess, |_| true)),
-        ("scan.at_rest", scans(Sought::Scan, |scan| scan.at < 0.0)),
-        ("scan.under_load", scans(Sought::Scan, |scan| scan.began >= 0.0)),
-        ("columns.at_rest", scans(Sought::Columns, |scan| scan.at < 0.0)),
-        ("columns.under_load", scans(Sought::Columns, |scan| scan.began >= 0.0)),
-        ("count.at_rest", scans(Sought::Count, |scan| scan.at < 0.0)),
-        ("count.under_load", scans(Sought::Count, |scan| scan.began >= 0.0)),
-        ("scan.filtered", Waits::of_seconds(filtered.map(read_wait))),
-        ("subscriber", Waits::of_seconds(deliveries.iter().flatten().copied())),
-        ("subscriber.slowest", Waits::of_seconds(slowest)),
+        ("scan.at_rest", scans(|scan| scan.at < 0.0)),
+        ("scan.under_load", scans(|scan| scan.began >= 0.0)),
     ];
     classes.retain(|(_, waits)| waits.count() > 0);
     classes
-}
-
-/// The same classes, less what fell due from just before an outage of the store until its backlog
-/// must have drained. There are none if the run had no outage.
-pub fn outside_outages(records: &Records, workload: &Workload) -> Vec<(&'static str, Waits)> {
-    let outages = records.struck.iter().filter(|it| it.fault.blow.victim() == Victim::Store);
-    let drain = workload.limits.get("outage.drain_s").copied().unwrap_or_default();
-    let spans = outages.map(|it| it.at - BACKLOGGED_S..it.at + it.fault.for_s + drain);
-    let spans = Vec::from_iter(spans);
-    if spans.is_empty() {
-        return Vec::new();
-    }
-    let (mut calm, is_calm) = (records.clone(), |due| !spans.iter().any(|it| it.contains(&due)));
-    calm.attempts.retain(|_, attempt| is_calm(attempt.began.scheduled));
-    calm.reads.retain(|read| is_calm(read.due));
-    by_class(&calm, workload)
 }
 
 fn worst_table<'a>(appends: impl Iterator<Item = &'a Attempt>) -> Waits {

@@ -58,12 +58,9 @@ impl Job {
         let figures = match self {
             Self::Relay(listen) => {
                 let listen = Listen { listen, ..Listen::loopback() };
-                let args = ledgerline_relay::http::Args::new(listen, None);
-                let [objects, reading] = [bucket, connect(lake)?]
-                    .map(|it| Objects::new(it, Env::system(), Policy::default()));
-                return Ok(
-                    ledgerline_relay::http::serve(objects, reading, args, terminated()).await?
-                );
+                let args = ledgerline_relay::http::Args { listen, advertise: None };
+                let objects = Objects::new(bucket, Env::system(), Policy::default());
+                return Ok(ledgerline_relay::http::serve(objects, args, terminated()).await?);
             }
             Self::Plan { filter, version, as_of } => {
                 let target = version.map(Target::Version).or(as_of.map(Target::AsOf));

@@ -113,8 +113,8 @@ impl Driver<'_> {
             _ => return,
         };
         for (process, _, id) in victims {
-            if let Some(end) = fault.blow.ending() {
-                signal(id, end);
+            if let Blow::Kill(_) = fault.blow {
+                signal(id, Signal::KILL);
                 self.store.note_killed(id);
             } else {
                 signal(id, Signal::STOP);

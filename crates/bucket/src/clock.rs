@@ -18,7 +18,7 @@ const QUICK: Duration = Duration::from_secs(1);
 /// How far a quick reading may be wrong, either way.
 const ERROR: Duration = ROUNDING.saturating_add(QUICK);
 /// The store is believed against the wall clock up to this far. S3 refuses requests beyond it.
-pub const MOST_SKEW: Duration = Duration::from_mins(15);
+const MOST_SKEW: Duration = Duration::from_mins(15);
 /// A wall clock that strays this far from the steady one was set, or the machine slept.
 const JUMP: Duration = Duration::from_millis(500);
 const SHORTEST_LIFETIME: Duration = Duration::from_secs(5);

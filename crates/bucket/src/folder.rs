@@ -165,8 +165,7 @@ impl Disk {
         let range = range.unwrap_or(0..u64::MAX);
         let mut bytes = vec![0; range.end.min(metadata.len()).saturating_sub(range.start) as usize];
         file.read_exact_at(&mut bytes, range.start)?;
-        let (length, modified) = (metadata.len(), time(metadata.modified()?));
-        Ok(Some(Object { bytes: bytes.into(), length, modified }))
+        Ok(Some(Object { bytes: bytes.into(), modified: time(metadata.modified()?) }))
     }
 
     fn create(&self, key: &str, bytes: &[u8]) -> io::Result<Creation> {

@@ -15,7 +15,6 @@ mod memory;
 mod objects;
 mod open;
 mod race;
-mod staging;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -26,13 +25,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::Time;
 
-pub use clock::MOST_SKEW;
 pub use env::Env;
 pub use folder::Folder;
 pub use latency::Latency;
 pub use limiter::ReadLimiter;
 pub use memory::Memory;
-pub use objects::{Claim, Hedging, Mirror, Objects, Policy};
+pub use objects::{Claim, Hedging, Objects, Policy};
 pub use open::{open, refuse_credentials};
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
@@ -75,8 +73,6 @@ pub fn is_plain_key(key: &str) -> bool {
 pub struct Object {
     /// The object, or the range of it.
     pub bytes: Bytes,
-    /// The whole object's length.
-    pub length: u64,
     /// When it was written, by the store's clock. May be rounded down to a second.
     pub modified: Time,
 }

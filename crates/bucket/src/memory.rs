@@ -41,18 +41,12 @@ impl Bucket for Memory {
         if objects.contains_key(key) {
             return Ok(Creation::Contested);
         }
-        objects.insert(
-            key.to_owned(),
-            Object { length: bytes.len() as u64, bytes, modified: self.env.now() },
-        );
+        objects.insert(key.to_owned(), Object { bytes, modified: self.env.now() });
         Ok(Creation::Created)
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
-        self.objects.lock().insert(
-            key.to_owned(),
-            Object { length: bytes.len() as u64, bytes, modified: self.env.now() },
-        );
+        self.objects.lock().insert(key.to_owned(), Object { bytes, modified: self.env.now() });
         Ok(())
     }
 

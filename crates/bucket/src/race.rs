@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -60,8 +59,6 @@ pub struct Plan {
     pub deadline: Instant,
     /// How long refusals must go on to be believed.
     pub lasting_refusal: Duration,
-    /// Where the copies run, if not where the caller does.
-    pub runtime: Option<Handle>,
     /// Where to note how long they took, if their size makes them typical.
     pub latency: Option<Arc<Latency>>,
 }
@@ -75,8 +72,7 @@ where
     let wanted = Arc::new(());
     let send = || {
         let request = timed(attempt(), plan.latency.clone());
-        let copy = in_turn(request, plan.places.clone(), plan.stuck, Arc::downgrade(&wanted));
-        plan.runtime.clone().unwrap_or_else(Handle::current).spawn(copy)
+        tokio::spawn(in_turn(request, plan.places.clone(), plan.stuck, Arc::downgrade(&wanted)))
     };
     let mut in_flight: FuturesUnordered<_> = (0..plan.copies).map(|_| send()).collect();
     let (mut delay, mut backoff) = (plan.delay, FIRST_BACKOFF);

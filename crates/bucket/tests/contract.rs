@@ -62,21 +62,3 @@ async fn s3() {
         assert!(matches!(bucket.delete(&["a".to_owned()]).await, Err(Failure::Rejected(_))));
     }
 }
-
-/// Runs on the account of the `AZURE_*` variables, in the container that `LEDGERLINE_TEST_CONTAINER` names.
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs Azure: run it under scripts/with-azurite"]
-async fn azure() {
-    let name = std::env::var("LEDGERLINE_TEST_CONTAINER").unwrap();
-    let bucket = plain(&format!("az://{name}/contract/{:x}", Env::system().random()));
-    contract::check(bucket.clone()).await;
-
-    let in_parts: Bytes = (0..(17u32 << 18)).flat_map(u32::to_le_bytes).collect();
-    bucket.put("large", in_parts.clone()).await.unwrap();
-    assert!(bucket.get("large", None).await.unwrap().unwrap().bytes == in_parts);
-
-    let missing = plain("az://no-such-container/lake");
-    assert!(matches!(missing.get("a", None).await, Err(Failure::Rejected(_))));
-    assert!(matches!(missing.create("a", "x".into()).await, Err(Failure::Rejected(_))));
-    assert!(matches!(missing.list("a/", None).await, Err(Failure::Rejected(_))));
-}

@@ -32,15 +32,11 @@ impl Sweep<'_> {
         if self.now() < dropped.mark.time + retention || is_held(head) {
             return Ok(());
         }
-        if !self.record_unless_outrun(Action::Purge(dropped.mark.version)).await? {
-            return Ok(());
-        }
-        // Pins were accepted until the log itself noted the drop, which it has by now.
-        let noted = self.log.refresh().await?;
+        // Pins are refused only once the log itself has noted the drop.
+        let noted = self.note_verdicts(&self.log, |_| !self.options.dry_run).await?;
         if is_held(&noted) {
             return Ok(());
         }
-        self.purge_adopted(table, &noted).await?;
         self.erase(Some(&noted.state)).await?;
         self.forget(table).await
     }

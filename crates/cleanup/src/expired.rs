@@ -1,6 +1,4 @@
 //! Data files that only expired versions and released pins needed. The log names them all.
-//!
-//! It also names the files that are still needed and lie in segments about to be trimmed.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -30,8 +28,6 @@ pub struct Oldest {
 struct Expiry {
     /// The files that they removed and did not bring back, unless an earlier run dealt with them.
     removed: IdSet,
-    /// The same, whichever run dealt with them.
-    gone: IdSet,
     /// Where the files that they added lie, and their lengths.
     added: BTreeMap<FileId, (Location, u64)>,
     /// The sets of those that the retained checkpoint covers.
@@ -46,10 +42,7 @@ impl Expiry {
         if commit.mark.version > swept {
             self.removed |= &change.remove;
         }
-        self.gone |= &change.remove;
-        let revived = IdSet::from_iter(change.revive.iter().map(|live| live.id));
-        self.removed -= &revived;
-        self.gone -= revived;
+        self.removed -= IdSet::from_iter(change.revive.iter().map(|live| live.id));
         let added = commit.added().chain(change.revive.iter().cloned());
         self.added.extend(added.map(|live| (live.id, (live.file.location, live.file.bytes))));
         if Some(commit.mark.version) <= covered {
@@ -62,11 +55,10 @@ impl Expiry {
 
 impl Sweep<'_> {
     pub async fn delete_expired(&mut self, round: &Round) -> Result<Oldest> {
-        let Expiry { mut removed, gone, added, sets, tail } = self.replay(round).await?;
+        let Expiry { mut removed, added, sets, tail } = self.replay(round).await?;
         let retained = round.retained.as_ref().map(|retained| retained.root.manifest.clone());
         let oldest = Oldest { manifest: retained.unwrap_or_default(), tail };
 
-        self.copy_out_needed(round, &added, gone).await?;
         let mut done = removed.clone();
         self.spare(round, &mut removed).await?;
         let young = removed.iter().filter_map(|id| added.get(&id).cloned()).collect();
@@ -93,39 +85,15 @@ impl Sweep<'_> {
         Ok(oldest)
     }
 
-    /// Copies to the data folder the files that would be lost with the segments that this round trims.
-    ///
-    /// Those of earlier segments were copied before the floor passed them. No later record can
-    /// bring back a file that this leaves, for the same reasons that no deleted one comes back.
-    async fn copy_out_needed(
-        &self,
-        round: &Round,
-        added: &BTreeMap<FileId, (Location, u64)>,
-        mut gone: IdSet,
-    ) -> Result<()> {
-        let Some(retained) = round.retained.as_ref().filter(|_| !self.options.dry_run) else {
-            return Ok(());
-        };
-        let is_trimmed = |location: &Location| matches!(*location, Location::Carried { position, .. } if position <= retained.checkpoint.position);
-        let carried = Vec::from_iter(added.iter().filter(|(_, (at, _))| is_trimmed(at)));
-        gone &= IdSet::from_iter(carried.iter().map(|(id, _)| **id));
-        self.spare(round, &mut gone).await?;
-        let needed = carried.into_iter().filter(|(id, _)| !gone.contains(**id));
-        let queued = queued(&retained.root.state).flat_map(|change| &change.add);
-        let needed = needed.map(|(_, (at, _))| at).chain(queued.map(|file| &file.location));
-        self.log.copy_out(Vec::from_iter(needed)).await
-    }
-
     async fn replay(&self, round: &Round) -> Result<Expiry> {
         let first =
             round.head.floors.checkpoint().map_or(0, |floor| floor.mark.version.saturating_add(1));
         let covered = round.retained.as_ref().map(|retained| retained.checkpoint.mark.version);
-        let swept = if self.is_backup { 0 } else { round.head.state.swept.oldest };
         let mut expiry = Expiry::default();
         let mut batches = pin!(self.log.commits(&round.head, first..=round.fence.oldest));
         while let Some(commits) = batches.try_next().await? {
             for commit in commits {
-                expiry.take(commit, swept, covered);
+                expiry.take(commit, round.head.state.swept.oldest, covered);
             }
         }
         Ok(expiry)
@@ -174,7 +142,6 @@ impl Sweep<'_> {
     }
 
     async fn delete_data(&mut self, round: &Round, files: Vec<(Location, u64)>) -> Result<()> {
-        self.delete_adopted(round.table, &round.head, &files).await?;
         let doomed =
             files.into_iter().filter_map(|(at, bytes)| Some((at.key(round.table)?, bytes)));
         self.delete(Kind::Data, doomed.collect()).await

@@ -23,8 +23,7 @@ impl Sweep<'_> {
         definition: &Definition,
     ) -> Result<()> {
         let listing = Listing::all(table.into(), "index/");
-        // Only a restore or a replace takes a key away.
-        if definition.key.is_empty() && definition.reverted_at == 0 {
+        if definition.key.is_empty() {
             return Ok(());
         } else if head.state.table.dropped || !definition.has_key_index() {
             return self.delete_listed(Kind::Metadata, listing, |_, _| true).await;

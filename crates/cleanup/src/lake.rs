@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_commit::Writer;
 use ledgerline_format::{
     Action, Checkpoint, Error, Fence, LogId, NamedPin, Record, Result, Ruling, Swept, TableId,
     Undecided, layout,
@@ -13,7 +14,7 @@ use ledgerline_log::{Head, Log};
 
 use crate::sweep::{Sweep, outrun};
 use crate::trim::Retained;
-use crate::{Cleaner, Options, Report, vacuum_table};
+use crate::{Options, Report, vacuum_table};
 
 /// The lake log holds no history that users read, so this only has to outlast a slow request.
 const RETENTION: Duration = Duration::from_secs(600);
@@ -23,16 +24,15 @@ const TRIES_TO_NOTE: usize = 8;
 /// Cleans every table, and then the lake log. `progress` hears how many tables are done, of how many.
 ///
 /// A table that fails does not hold up the others. The first error comes back at the end.
-pub async fn vacuum_lake<'a>(
-    cleaner: impl Into<Cleaner<'a>>,
+pub async fn vacuum_lake(
+    writer: &Writer,
     options: Options,
     progress: impl Fn(u64, u64),
 ) -> Result<Report> {
-    let cleaner @ Cleaner { writer, .. } = cleaner.into();
     let tables =
         Vec::from_iter(writer.logs().lake().refresh().await?.state.catalog.names.values().copied());
     let (mut report, mut failure, mut done) = (Report::default(), None, 0);
-    let runs = Vec::from_iter(tables.iter().map(|table| vacuum_table(cleaner, *table, options)));
+    let runs = Vec::from_iter(tables.iter().map(|table| vacuum_table(writer, *table, options)));
     let mut runs = stream::iter(runs).buffer_unordered(TABLES_AT_ONCE);
     while let Some(outcome) = runs.next().await {
         match outcome {
@@ -44,23 +44,19 @@ pub async fn vacuum_lake<'a>(
         done += 1;
         progress(done, tables.len() as u64);
     }
-    let rest = vacuum_lake_log(cleaner, options).await;
+    let rest = vacuum_lake_log(writer, options).await;
     failure.map_or(Ok(()), Err)?;
     report += rest?;
     Ok(report)
 }
 
 /// Cleans all that belongs to no named table: lapsed pin names, dropped tables and the lake log.
-pub async fn vacuum_lake_log<'a>(
-    cleaner: impl Into<Cleaner<'a>>,
-    options: Options,
-) -> Result<Report> {
-    let cleaner @ Cleaner { writer, .. } = cleaner.into();
+pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report> {
     let head = writer.logs().lake().refresh().await?;
     if head.state.position == 0 {
         return Ok(Report::default());
     }
-    let mut sweep = Sweep::begin(cleaner, LogId::Lake, options).await?;
+    let mut sweep = Sweep::begin(writer, LogId::Lake, options).await?;
     let catalog = &head.state.catalog;
     for (name, pin) in &catalog.pins {
         if pin.expires <= sweep.now() {
@@ -75,7 +71,7 @@ pub async fn vacuum_lake_log<'a>(
         sweep.excuse(error, &head).await?;
     }
     for table in catalog.dropped.keys() {
-        sweep.report += vacuum_dropped(cleaner, *table, options).await?;
+        sweep.report += vacuum_dropped(writer, *table, options).await?;
     }
     if is_full {
         sweep.finish_strays(&head).await?;
@@ -87,9 +83,9 @@ pub async fn vacuum_lake_log<'a>(
     Ok(sweep.report)
 }
 
-async fn vacuum_dropped(cleaner: Cleaner<'_>, table: TableId, options: Options) -> Result<Report> {
-    let mut sweep = Sweep::begin(cleaner, table.into(), options).await?;
-    match vacuum_table(cleaner, table, options).await {
+async fn vacuum_dropped(writer: &Writer, table: TableId, options: Options) -> Result<Report> {
+    let mut sweep = Sweep::begin(writer, table.into(), options).await?;
+    match vacuum_table(writer, table, options).await {
         // Another cleaner began to purge it, and may have died.
         Err(Error::NotFound(_)) if sweep.is_gone().await? => {
             sweep.erase(None).await?;
@@ -155,7 +151,7 @@ impl Sweep<'_> {
     }
 
     /// A head of a table's log in which none of these parts lacks a note.
-    async fn note_verdicts(
+    pub async fn note_verdicts(
         &self,
         log: &Log,
         parts: impl Fn(Undecided) -> bool,
@@ -171,25 +167,21 @@ impl Sweep<'_> {
         Err(Error::Unavailable("a table has yet to note its verdicts; try again".to_owned()))
     }
 
-    async fn finish_strays(&mut self, head: &Head) -> Result<()> {
-        for table in self.strays(head).await? {
-            let mut stray = Sweep::begin(self.writer.into(), table.into(), self.options).await?;
-            stray.finish_stray().await?;
-            self.report += stray.report;
-        }
-        Ok(())
-    }
-
     /// Looks for the folders of tables that the lake does not know.
-    pub async fn strays(&self, head: &Head) -> Result<BTreeSet<TableId>> {
+    async fn finish_strays(&mut self, head: &Head) -> Result<()> {
         let catalog = &head.state.catalog;
         let known: BTreeSet<_> = catalog.names.values().chain(catalog.dropped.keys()).collect();
-        let (mut strays, mut after) = (BTreeSet::new(), None);
+        let mut after = None;
         loop {
             let page = self.objects.list("tables/", after.as_deref()).await?;
-            let Some(last) = page.last() else { return Ok(strays) };
-            let tables = page.iter().filter_map(|found| layout::table_of(&found.key));
-            strays.extend(tables.filter(|table| !known.contains(table)));
+            let Some(last) = page.last() else { return Ok(()) };
+            let tables =
+                BTreeSet::from_iter(page.iter().filter_map(|found| layout::table_of(&found.key)));
+            for table in tables.iter().filter(|table| !known.contains(table)) {
+                let mut stray = Sweep::begin(self.writer, (*table).into(), self.options).await?;
+                stray.finish_stray().await?;
+                self.report += stray.report;
+            }
             // '0' is the character after the slash, so this leaps the rest of the folder.
             let leap = layout::table_of(&last.key).map(|table| format!("tables/{table}0"));
             after = Some(leap.unwrap_or_else(|| last.key.clone()));

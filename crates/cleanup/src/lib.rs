@@ -7,8 +7,6 @@
 
 #![warn(clippy::disallowed_methods)]
 
-mod adopted;
-pub mod backup;
 mod dropped;
 mod expired;
 mod index;
@@ -25,7 +23,6 @@ use std::ops::AddAssign;
 
 use serde::Serialize;
 
-pub use adopted::{Cleaner, Outside};
 pub use lake::{vacuum_lake, vacuum_lake_log};
 pub use pins::{pin, pin_named, pins, unpin};
 pub use table::vacuum_table;
@@ -59,7 +56,7 @@ pub struct Report {
     /// Dropped tables that are now gone altogether.
     pub tables_purged: u64,
     /// Times that it left the work to a cleaner that had got further, or to the next run because
-    /// the table was altered or undropped meanwhile.
+    /// the table was altered meanwhile.
     pub outrun: u64,
 }
 

@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use ledgerline_bucket::MOST_SKEW;
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{DataFile, Location, Result, TableId, Time};
+use ledgerline_format::{DataFile, Result, TableId, Time};
 
 use crate::expired::{Oldest, batches, queued};
 use crate::listing::Listing;
@@ -31,7 +30,9 @@ impl Sweep<'_> {
     /// Returns the stamp from which the next run should list.
     pub async fn delete_orphans(&mut self, round: &Round) -> Result<Time> {
         let (log, state) = (self.log.id(), &round.head.state);
-        let queued = queued_keys(round);
+        let queued = Vec::from_iter(queued(state).flat_map(|change| &change.add));
+        let queued =
+            BTreeSet::from_iter(queued.iter().filter_map(|file| file.location.key(round.table)));
         let is_orphan = |key: &str, _| {
             layout::file_name(log, Area::Data, key)
                 .is_some_and(|name| !state.table.has_committed(name) && !queued.contains(key))
@@ -51,18 +52,8 @@ impl Sweep<'_> {
         };
         self.delete_listed(Kind::Orphan, Listing::stamped(log, Area::Data, stamps), is_garbage)
             .await?;
-        // The fence goes by the date that a file's committer was told, and this by the listing's. If
-        // that was a little later, the margin spares the file. If far, the table still remembers it.
-        let (state, folder) = (&round.head.state, format!("{}/foreign/", layout::home(log)));
-        let queued = queued_keys(round);
-        let is_garbage = |key: &str, modified| {
-            let path = key.strip_prefix(&folder).unwrap_or(key).to_owned();
-            let name = Location::Foreign { path, modified }.remembered_as();
-            modified < unused.before - MOST_SKEW - SKEW
-                && !unused.is_referenced(key)
-                && !name.is_some_and(|name| state.table.has_committed(name))
-                && !queued.contains(key)
-        };
+        let is_garbage =
+            |key: &str, modified| modified < unused.before - SKEW && !unused.is_referenced(key);
         self.delete_listed(Kind::Orphan, Listing::all(log, "foreign/"), is_garbage).await
     }
 
@@ -87,12 +78,6 @@ impl Sweep<'_> {
         }
         Ok(Unused { before: root.state.fence.stamp, referenced: hashes })
     }
-}
-
-/// The keys of the files that the log has accepted and that have no version yet.
-fn queued_keys(round: &Round) -> BTreeSet<String> {
-    let files = queued(&round.head.state).flat_map(|change| &change.add);
-    files.filter_map(|file| file.location.key(round.table)).collect()
 }
 
 /// Tells garbage by its key alone, at the price of having read every key that is not.

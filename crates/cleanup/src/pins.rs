@@ -86,14 +86,14 @@ pub async fn unpin(writer: &Writer, name: &str) -> Result<()> {
 
 /// The pins whose lifetime is not over, by name.
 pub async fn pins(logs: &Logs) -> Result<BTreeMap<String, NamedPin>> {
-    let mut pins = BTreeMap::from_iter(logs.names().await?.state.catalog.pins.clone());
+    let mut pins = BTreeMap::from_iter(logs.lake().refresh().await?.state.catalog.pins.clone());
     pins.retain(|_, pin| pin.expires > logs.objects().now_or_earlier());
     Ok(pins)
 }
 
 /// One pin. Its tables can be read by the versions that it gives.
 pub async fn pin_named(logs: &Logs, name: &str) -> Result<NamedPin> {
-    match logs.names().await?.state.catalog.pins.get(name) {
+    match logs.lake().refresh().await?.state.catalog.pins.get(name) {
         Some(pin) if pin.expires > logs.objects().now_or_earlier() => Ok(pin.clone()),
         Some(_) => Err(Error::Expired(format!("the lifetime of the pin {name:?} is over"))),
         None => Err(no_such_pin(name)),

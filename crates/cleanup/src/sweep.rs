@@ -13,7 +13,7 @@ use ledgerline_format::{
 use ledgerline_log::{Floors, Head, Log, Logs};
 
 use crate::listing::Listing;
-use crate::{Cleaner, Options, Outside, Report};
+use crate::{Options, Report};
 
 const KEYS_PER_DELETE: usize = 1000;
 const DELETES: usize = 8;
@@ -38,33 +38,20 @@ pub enum Fate {
 /// One run over one log.
 pub struct Sweep<'a> {
     pub writer: &'a Writer,
-    pub outside: Option<&'a dyn Outside>,
     pub logs: &'a Logs,
     pub objects: &'a Objects,
     pub log: Arc<Log>,
     pub options: Options,
-    /// Whether the log is a backup's, whose `swept` records tell of its source and not of itself.
-    pub is_backup: bool,
     pub report: Report,
 }
 
 impl<'a> Sweep<'a> {
-    pub async fn begin(cleaner: Cleaner<'a>, log: LogId, options: Options) -> Result<Self> {
-        let Cleaner { writer, outside } = cleaner;
+    pub async fn begin(writer: &'a Writer, log: LogId, options: Options) -> Result<Self> {
         let (logs, objects) = (writer.logs(), writer.objects());
         if !options.dry_run {
             objects.prepare_to_write().await?;
         }
-        Ok(Self {
-            writer,
-            outside,
-            logs,
-            objects,
-            log: logs.log(log),
-            options,
-            is_backup: false,
-            report: Report::default(),
-        })
+        Ok(Self { writer, logs, objects, log: logs.log(log), options, report: Report::default() })
     }
 
     /// The only time that cleanup goes by. One wrong clock can make it late, but never early.
@@ -91,12 +78,7 @@ impl<'a> Sweep<'a> {
     /// Appends a fence. False if the table has had a new definition since the fence was chosen,
     /// which leaves the work to the next run.
     pub async fn raise_fence(&mut self, fence: Fence) -> Result<bool> {
-        self.record_unless_outrun(Action::Fence(fence)).await
-    }
-
-    /// Appends a record. False if what it was chosen by no longer holds.
-    pub async fn record_unless_outrun(&mut self, action: Action) -> Result<bool> {
-        match self.submit(action).await? {
+        match self.submit(Action::Fence(fence)).await? {
             Ok(()) => Ok(true),
             Err(Refusal::Outrun) => {
                 self.report.outrun += 1;
@@ -130,19 +112,9 @@ impl<'a> Sweep<'a> {
 
     /// Deletes objects, given with their lengths.
     pub async fn delete(&mut self, kind: Kind, doomed: Vec<(String, u64)>) -> Result<()> {
-        self.delete_in(self.objects, kind, doomed).await
-    }
-
-    /// The same, in any bucket.
-    pub async fn delete_in(
-        &mut self,
-        objects: &Objects,
-        kind: Kind,
-        doomed: Vec<(String, u64)>,
-    ) -> Result<()> {
         let (keys, lengths): (Vec<_>, Vec<_>) = doomed.into_iter().unzip();
         if !self.options.dry_run {
-            let deletes = keys.chunks(KEYS_PER_DELETE).map(|keys| objects.delete(keys));
+            let deletes = keys.chunks(KEYS_PER_DELETE).map(|keys| self.objects.delete(keys));
             stream::iter(Vec::from_iter(deletes)).buffered(DELETES).try_collect::<()>().await?;
         }
         *match kind {

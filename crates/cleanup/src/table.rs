@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_commit::Writer;
 use ledgerline_format::{
-    Action, Checkpoint, Definition, Error, Fence, Mark, Pin, Result, Run, Swept, TableId, Time,
-    Version,
+    Action, Checkpoint, Definition, Error, Fence, Mark, Pin, Result, Run, Swept, TableId, Version,
 };
 use ledgerline_log::{Head, Target, View};
 
 use crate::sweep::{Sweep, outrun};
 use crate::trim::Retained;
-use crate::{Cleaner, Options, Report};
+use crate::{Options, Report};
 
 /// How far apart two processes' readings of the store's clock may be: two seconds each way.
 pub const SKEW: Duration = Duration::from_secs(4);
@@ -21,13 +21,9 @@ const VERSIONS_PER_ROUND: u64 = 1 << 18;
 const PINS_AT_ONCE: usize = 32;
 
 /// Expires a table's old versions and pins, and deletes what nothing needs any more.
-pub async fn vacuum_table<'a>(
-    cleaner: impl Into<Cleaner<'a>>,
-    table: TableId,
-    options: Options,
-) -> Result<Report> {
-    let mut sweep = Sweep::begin(cleaner.into(), table.into(), options).await?;
-    let head = sweep.logs.settled(&sweep.log).await?;
+pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> Result<Report> {
+    let mut sweep = Sweep::begin(writer, table.into(), options).await?;
+    let head = writer.logs().settled(&sweep.log).await?;
     let Some(definition) = head.state.table.definition.clone() else {
         return Err(Error::NotFound(format!("there is no table with the id {table}")));
     };
@@ -39,7 +35,7 @@ pub async fn vacuum_table<'a>(
         return Ok(sweep.report);
     }
     sweep.delete_old_cache(table).await?;
-    let due = sweep.oldest_due(table, &head, &definition).await?;
+    let due = sweep.oldest_due(table, &definition).await?;
     if let Err(error) = sweep.scrub_if_due(&head, due, &definition).await {
         sweep.excuse(error, &head).await?;
     }
@@ -85,31 +81,10 @@ impl Sweep<'_> {
         Fence { stamp, revision: Some(definition.revision), ..Fence::default() }
     }
 
-    /// The oldest version that must stay: the latest of one retention ago, or a subscriber's place.
-    async fn oldest_due(
-        &self,
-        table: TableId,
-        head: &Head,
-        definition: &Definition,
-    ) -> Result<Version> {
-        let then = self.now() - definition.retention;
-        let due = self.version_at(table, then).await?;
-        if due <= head.state.fence.oldest {
-            return Ok(due);
-        }
-        // Read after the clock, so that a place counts if it was saved within its version's retention.
-        let places = Box::pin(self.writer.places(table)).await?.into_values();
-        let held = Vec::from_iter(places.filter(|at| (head.state.fence.oldest..due).contains(at)));
-        if held.is_empty() {
-            return Ok(due);
-        }
-        let limit = self.version_at(table, then - definition.subscriber_hold()?).await?;
-        Ok(held.into_iter().filter(|place| *place >= limit).fold(due, Version::min))
-    }
-
-    /// The version that was the latest at a time, or 0 if that has expired.
-    async fn version_at(&self, table: TableId, time: Time) -> Result<Version> {
-        match self.logs.view(table, Target::AsOf(time)).await {
+    /// The version that was the latest one retention ago. Those before it may go.
+    async fn oldest_due(&self, table: TableId, definition: &Definition) -> Result<Version> {
+        let then = Target::AsOf(self.now() - definition.retention);
+        match self.logs.view(table, then).await {
             Ok(view) => Ok(view.mark.version),
             Err(Error::Expired(_) | Error::NotFound(_)) => Ok(0),
             Err(error) => Err(error),
@@ -190,7 +165,8 @@ impl Sweep<'_> {
         Ok(oldest < due)
     }
 
-    /// Appends the fence, and begins the round behind it. None if the log refuses the fence.
+    /// Appends the fence, and reads all that the round needs to know of the table behind it.
+    /// None if the log refuses the fence.
     async fn fence(
         &mut self,
         table: TableId,
@@ -212,18 +188,6 @@ impl Sweep<'_> {
         if head.state.swept.oldest > fence.oldest || floor > fence.checkpoint {
             return Err(outrun());
         }
-        self.behind(table, fence, head, retained, released).await.map(Some)
-    }
-
-    /// Reads all that a round needs to know of the table behind a fence.
-    pub async fn behind(
-        &self,
-        table: TableId,
-        fence: Fence,
-        head: Arc<Head>,
-        retained: Option<Checkpoint>,
-        released: Vec<Pin>,
-    ) -> Result<Round> {
         let pins = head.state.table.pins.values().chain(head.state.table.released.values());
         let pins = pins.filter(|pin| {
             (pin.mark.version < fence.oldest || pin.base < fence.checkpoint)
@@ -232,7 +196,7 @@ impl Sweep<'_> {
         let pins = Vec::from_iter(pins.map(|pin| self.logs.pinned(&self.log, pin)));
         let pins = stream::iter(pins).buffered(PINS_AT_ONCE).try_collect().await?;
         let retained = self.retained(retained).await?;
-        Ok(Round { table, fence, head, retained, pins, released })
+        Ok(Some(Round { table, fence, head, retained, pins, released }))
     }
 
     /// Deletes all that is found through the old part of the log, which may then be trimmed.

@@ -132,7 +132,6 @@ pub fn trimmed(position: Position, is_kept: bool) -> Fate {
 
 /// The position of the segment with this key.
 pub fn segment_at(log: LogId, key: &str) -> Option<Position> {
-    let key = key.trim_end_matches(layout::DETOUR);
     number(key, 0).filter(|position| layout::segment(log, *position) == key)
 }
 

@@ -24,7 +24,7 @@ const TRIES: usize = 8;
 /// A lost segment looks like the end of the log, so this many positions past the end are probed.
 const PAST_THE_END: u64 = 8;
 
-/// What was checked and found sound, and what could not be checked.
+/// What was checked, and found sound.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Verified {
     /// Segments.
@@ -37,10 +37,6 @@ pub struct Verified {
     pub pins: u64,
     /// Data files that a retained or pinned version has.
     pub files: u64,
-    /// Runs of the key index.
-    pub index_runs: u64,
-    /// Other runs, which lack a part and so could not be checked. Their files are scanned instead.
-    pub incomplete_index_runs: u64,
 }
 
 impl AddAssign for Verified {
@@ -50,8 +46,6 @@ impl AddAssign for Verified {
         self.checkpoints += other.checkpoints;
         self.pins += other.pins;
         self.files += other.files;
-        self.index_runs += other.index_runs;
-        self.incomplete_index_runs += other.incomplete_index_runs;
     }
 }
 
@@ -206,14 +200,8 @@ impl<'a, 'f> Check<'a, 'f> {
         if let Some(keys) = &change.keys {
             fetch(objects, table, keys).await?;
         }
-        if let Some(ages) = &change.ages {
-            fetch(objects, table, ages).await?;
-        }
         if let Some(by_key) = &change.by_key {
             fetch(objects, table, &by_key.keys).await?;
-            if let Some(deleted) = &by_key.deleted {
-                fetch(objects, table, deleted).await?;
-            }
             self.unresolved.push(commit.mark.version);
         }
         if let Some(resolved) = commit.resolves() {

@@ -143,32 +143,6 @@ async fn foreign_files_go_by_their_dates_and_imported_or_unknown_ones_never() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_foreign_file_that_passed_the_fence_by_a_wrong_date_is_kept() {
-    // How late its commit is, and how far ahead it was dated.
-    for (late, error) in [(MINUTE * 10, MINUTE * 10), (HOUR * 3, HOUR * 24 * 365)] {
-        let world = World::new(1);
-        let process = world.process();
-        let table = process.create("t", HOUR, MINUTE).await;
-        world.bucket.put(&format!("tables/{table}/foreign/late"), Bytes::new()).await.unwrap();
-        let modified = process.logs.objects().now() + error;
-        sleep(late).await;
-        process.append(table).await.unwrap();
-        vacuum_table(&process.writer, table, Options::default()).await.unwrap();
-        let log = process.logs.log(table);
-        process.writer.checkpoint(&log, &log.refresh().await.unwrap()).await.unwrap();
-
-        sleep(MINUTE / 2).await;
-        let file = described(Location::Foreign { path: "late".to_owned(), modified });
-        process.commit(table, adding(file), None).await.unwrap();
-        sleep(HOUR - MINUTE / 4).await;
-        for _ in 0..2 {
-            vacuum_table(&process.writer, table, FULL).await.unwrap();
-        }
-        assert_eq!(world.keys(table, "foreign/").await.len(), 1, "{late:?} late");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_restore_keeps_the_files_that_it_brings_back() {
     let world = World::new(1);
     let process = world.process();

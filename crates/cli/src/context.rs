@@ -1,11 +1,10 @@
 //! The options that every command takes, and the lake that they open.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use ledgerline::{CacheOptions, Error, Lake, Options, Table, Via};
+use ledgerline::{Error, Lake, Options, Table, Via};
 
 use crate::failure::Result;
 
@@ -34,9 +33,6 @@ pub struct Context {
     #[arg(long, global = true, value_delimiter = ',', value_name = "A,B")]
     #[arg(env = "LEDGERLINE_ALLOW_IMPORTS", hide_env_values = true)]
     allow_imports: Option<Vec<String>>,
-    /// Label its commits, for their history. May be repeated.
-    #[arg(long, global = true, value_name = "KEY=VALUE", value_parser = pair)]
-    label: Vec<(String, String)>,
     /// How commits travel: auto, direct, inbox or relay.
     #[arg(long, global = true, default_value = "auto", value_name = "WAY")]
     via: Via,
@@ -46,17 +42,6 @@ pub struct Context {
     /// Never send a second copy of a request that is merely slow.
     #[arg(long, global = true)]
     no_hedge: bool,
-    /// How much memory SQL, writes and compactions may take, such as 4GB. What needs more spills
-    /// to $TMPDIR [default: 60% of the machine's].
-    #[arg(long, global = true, value_name = "SIZE", value_parser = crate::size)]
-    memory_limit: Option<u64>,
-    /// How much of data files to keep while reading, such as 500MB [default: 4GiB for a bucket].
-    #[arg(long, global = true, value_name = "SIZE", value_parser = crate::size)]
-    cache: Option<u64>,
-    /// A folder in which to keep that much, for later commands too.
-    #[arg(long, global = true, value_name = "FOLDER")]
-    #[arg(env = "LEDGERLINE_CACHE_DIR", hide_env_values = true)]
-    cache_dir: Option<PathBuf>,
     #[arg(skip)]
     opened: OnceLock<Lake>,
 }
@@ -71,27 +56,24 @@ impl Context {
         if let Some(lake) = self.opened.get() {
             return Ok(lake);
         }
-        let lake = self.open()?;
-        Ok(self.opened.get_or_init(|| lake))
-    }
-
-    /// A new handle on the lake, with connections of its own.
-    pub fn open(&self) -> Result<Lake> {
         let unnamed = || Error::InvalidInput("name a lake with --lake or LEDGERLINE_LAKE".into());
         let defaults = Options::default();
-        let cache = CacheOptions { bytes: self.cache, folder: self.cache_dir.clone() };
         let options = Options {
-            cache: cache.shared_if_given()?,
-            storage_options: pairs("--storage-option", &self.storage_option)?,
+            storage_options: self.storage_options()?,
             allow_imports: self.allow_imports.clone(),
             via: self.via,
             timeout: self.timeout.unwrap_or(defaults.timeout),
             hedge: !self.no_hedge,
-            memory_limit: self.memory_limit,
             ..defaults
         };
         let lake = Lake::open(self.lake.as_ref().ok_or_else(unnamed)?, options)?;
-        Ok(lake.labelled(&self.label.iter().cloned().collect())?)
+        Ok(self.opened.get_or_init(|| lake))
+    }
+
+    /// Not parsed by clap, which would repeat a mistyped secret in its error.
+    fn storage_options(&self) -> Result<BTreeMap<String, String>> {
+        let options: Result<_, _> = self.storage_option.iter().map(|text| pair(text)).collect();
+        Ok(options.map_err(|why| Error::InvalidInput(format!("--storage-option: {why}")))?)
     }
 
     /// The S3 endpoints that the options or the environment name.
@@ -114,18 +96,6 @@ impl Context {
             let _ = tokio::time::timeout(PATIENCE_AT_EXIT, lake.close()).await;
         }
     }
-}
-
-/// A number of bytes, as people write it.
-pub fn size(text: &str) -> Result<u64, &'static str> {
-    let size = text.trim().parse::<bytesize::ByteSize>();
-    size.map(|size| size.as_u64()).map_err(|_| "expected a size such as 512MiB or 4GB")
-}
-
-/// Not parsed by clap, which would repeat a mistyped secret in its error.
-pub fn pairs(flag: &str, texts: &[String]) -> Result<BTreeMap<String, String>> {
-    let options: Result<_, _> = texts.iter().map(|text| pair(text)).collect();
-    Ok(options.map_err(|why| Error::InvalidInput(format!("{flag}: {why}")))?)
 }
 
 pub fn pair(text: &str) -> Result<(String, String), &'static str> {

@@ -21,40 +21,38 @@ type Reader = Box<dyn RecordBatchReader + Send>;
 
 /// A file's columns. Those of a text file are guessed from all its rows.
 pub fn schema(path: &Path) -> Result<SchemaRef> {
-    open(path, None, true).map(|reader| reader.schema()).map_err(|error| unreadable(path, &error))
+    open(path, None).map(|reader| reader.schema()).map_err(|error| unreadable(path, &error))
 }
 
 /// The rows of some files. Text is read as the types of `table`, so `007` stays a string.
-/// With `guesses`, text may have other columns too, whose types are guessed.
-pub fn rows(paths: Vec<PathBuf>, table: SchemaRef, guesses: bool) -> Rows {
+pub fn rows(paths: Vec<PathBuf>, table: SchemaRef) -> Rows {
     let (progress, total) = (Progress::new("reading files").callback(), paths.len() as u64);
     let files = stream::iter(paths.into_iter().zip(0..)).map(move |(path, done)| {
         progress(done, total);
-        let reader =
-            open(&path, Some(&table), guesses).map_err(|error| unreadable(&path, &error))?;
+        let reader = open(&path, Some(&table)).map_err(|error| unreadable(&path, &error))?;
         Result::<_>::Ok(stream::iter(reader).map_err(move |error| unreadable(&path, &error)))
     });
     Rows::stream(files.try_flatten())
 }
 
-fn open(path: &Path, table: Option<&SchemaRef>, guesses: bool) -> Result<Reader, ArrowError> {
+fn open(path: &Path, table: Option<&SchemaRef>) -> Result<Reader, ArrowError> {
     let mut file = BufReader::new(File::open(path)?);
     let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
     Ok(match extension.to_str().unwrap_or_default() {
-        "parquet" | "pq" => Box::new(read_local(file.into_inner(), None, BATCH_ROWS)?),
+        "parquet" | "pq" => Box::new(read_local(file.into_inner(), BATCH_ROWS)?),
         "arrow" | "feather" => Box::new(ipc::reader::FileReader::try_new(file, None)?),
         "csv" => {
             let format = csv::reader::Format::default().with_header(true);
-            let (guessed, _) = format.infer_schema(&mut file, (!guesses).then_some(0))?;
+            let (guessed, _) = format.infer_schema(&mut file, table.map(|_| 0))?;
             file.rewind()?;
             let builder = csv::ReaderBuilder::new(typed(&guessed, table)).with_format(format);
             Box::new(builder.with_batch_size(BATCH_ROWS).build_buffered(file)?)
         }
         "jsonl" | "ndjson" | "json" => {
-            let schema = match table.filter(|_| !guesses) {
+            let schema = match table {
                 Some(table) => typed(table, Some(table)),
                 None => {
-                    typed(&json::reader::infer_json_schema_from_seekable(&mut file, None)?.0, table)
+                    typed(&json::reader::infer_json_schema_from_seekable(&mut file, None)?.0, None)
                 }
             };
             let builder = json::ReaderBuilder::new(schema).with_strict_mode(true);

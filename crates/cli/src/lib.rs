@@ -16,7 +16,6 @@ use std::process::ExitCode;
 use clap::Parser;
 use tokio::runtime::Builder;
 
-pub use context::size;
 pub use logging::log_if_asked;
 pub use progress::Progress;
 

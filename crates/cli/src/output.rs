@@ -52,25 +52,12 @@ impl Context {
         batches: Batches,
         format: Option<Format>,
     ) -> Result<()> {
-        let format = format.unwrap_or(if self.json { Format::Json } else { Format::Table });
-        self.print_more_rows(schema, batches, format, true).await
-    }
-
-    /// The same, for rows that may follow others. CSV has a header only if its columns are new.
-    pub async fn print_more_rows(
-        &self,
-        schema: &SchemaRef,
-        batches: Batches,
-        format: Format,
-        has_new_columns: bool,
-    ) -> Result<()> {
         let json = arrow::json::WriterBuilder::new().with_explicit_nulls(true);
         let mut out = Stdout { buffer: io::BufWriter::new(io::stdout()), error: None };
-        let printed = match format {
+        let printed = match format.unwrap_or(if self.json { Format::Json } else { Format::Table }) {
             Format::Table => return print_pages(schema, batches).await,
             Format::Csv => {
-                let csv = arrow::csv::WriterBuilder::new().with_header(has_new_columns);
-                let mut csv = csv.build(&mut out);
+                let mut csv = arrow::csv::Writer::new(&mut out);
                 csv.write(&RecordBatch::new_empty(schema.clone()))?;
                 each(batches, |batch| csv.write(batch)).await
             }

@@ -36,7 +36,7 @@ pub struct Edit {
 }
 
 impl Edit {
-    pub(crate) fn blind(table: TableId, name: &str, change: Option<Change>) -> Self {
+    fn blind(table: TableId, name: &str, change: Option<Change>) -> Self {
         Self { table, name: name.to_owned(), change: change.map(Arc::new), basis: None }
     }
 
@@ -106,8 +106,7 @@ impl Writer {
         if self.logs().lake().recent(Duration::from_secs(60)).await?.state.position == 0 {
             self.objects().test_racing_writes().await?;
         }
-        let makes_view = definition.view.is_some();
-        let naming = Naming { makes_view, ..Naming::new(table, None, Some(name)) };
+        let naming = Naming { table, from: None, to: Some(name.to_owned()) };
         let (operation, definition) = (Operation::Create, Some(Arc::new(definition)));
         let create = Change { operation, definition, ..rows.into() };
         self.commit_naming(vec![Edit::blind(table, name, Some(create))], Some(naming)).await
@@ -116,38 +115,19 @@ impl Writer {
     /// Renames a table.
     pub async fn rename_table(&self, from: &str, to: &str) -> Result<()> {
         check_name(to)?;
-        self.rename(self.table_id(from).await?, from, to).await
-    }
-
-    /// Renames the table or the view with this id, if it still has the name `from`.
-    pub async fn rename(&self, table: TableId, from: &str, to: &str) -> Result<()> {
-        check_name(to)?;
-        let naming = Naming::new(table, Some(from), Some(to));
+        let table = self.table_id(from).await?;
+        let naming = Naming { table, from: Some(from.to_owned()), to: Some(to.to_owned()) };
         self.commit_naming(vec![Edit::blind(table, from, None)], Some(naming)).await.map(drop)
     }
 
     /// Drops a table. Cleanup removes its files once its retention is over.
     pub async fn drop_table(&self, name: &str) -> Result<()> {
-        self.drop_named(self.table_id(name).await?, name).await
-    }
-
-    /// Drops the table or the view with this id, if it still has this name.
-    pub async fn drop_named(&self, table: TableId, name: &str) -> Result<()> {
+        let table = self.table_id(name).await?;
         let change = Change { operation: Operation::Drop, ..Change::default() };
-        let naming = Naming::new(table, Some(name), None);
+        let naming = Naming { table, from: Some(name.to_owned()), to: None };
         self.commit_naming(vec![Edit::blind(table, name, Some(change))], Some(naming))
             .await
             .map(drop)
-    }
-
-    /// Brings back a dropped table under this name, unless cleanup has begun to purge it.
-    pub async fn undrop_table(&self, table: TableId, name: &str) -> Result<Saved> {
-        check_name(name)?;
-        // A log that is gone already could not say afterwards that it saved nothing.
-        self.logs().log(table).refresh().await?;
-        let change = Change { operation: Operation::Undrop, ..Change::default() };
-        let naming = Naming::new(table, None, Some(name));
-        self.commit_naming(vec![Edit::blind(table, name, Some(change))], Some(naming)).await
     }
 
     /// Appends a bookkeeping record. Saved means that every part ahead of it has a verdict (R6).
@@ -204,17 +184,11 @@ impl Writer {
 
     async fn commit_naming(&self, mut edits: Vec<Edit>, naming: Option<Naming>) -> Result<Saved> {
         check_tables(&edits)?;
-        for change in edits.iter_mut().filter_map(|edit| edit.change.as_mut()) {
-            if change.author.is_none() && self.author().is_some() {
-                Arc::make_mut(change).author = self.author().cloned();
-            }
-        }
         check_size(&edits)?;
         for edit in edits.iter().filter(|_| naming.is_none()) {
             self.route().expect(self, edit.table.into());
         }
         self.objects().prepare_to_stamp().await?;
-        self.upload_if_crowded(&mut edits).await?;
         self.store_large_sets(&mut edits).await?;
         let deadline = Instant::now() + self.options().timeout;
         // Checking a large set of rows or keys for conflicts would hold up the committer. So the
@@ -266,7 +240,7 @@ impl Writer {
     }
 
     async fn move_label(&self, naming: Option<&Naming>) {
-        let Some(Naming { table, from, to, .. }) = naming else { return };
+        let Some(Naming { table, from, to }) = naming else { return };
         let labels = [(from, None), (to, Some(table))];
         let changes =
             labels.iter().filter_map(|(name, id)| Some(self.logs().relabel(name.as_ref()?, *id)));
@@ -305,7 +279,7 @@ pub fn explain(table: &str, refusal: Refusal) -> Error {
             Error::Conflict { table: table.to_owned(), version, reason }
         }
         Refusal::BehindFence | Refusal::NotRetained(_) => Error::Expired(message),
-        Refusal::NoTable | Refusal::NameGone(_) | Refusal::Renamed(_) => Error::NotFound(message),
+        Refusal::NoTable | Refusal::NameGone(_) => Error::NotFound(message),
         Refusal::FileCommitted | Refusal::NameTaken(_) | Refusal::Replayed(..) => {
             Error::AlreadyExists(message)
         }

@@ -1,11 +1,10 @@
 //! What a writer must know of a table before it writes files: its id and its definition.
 //!
-//! Once a process has written, its route may know both, and then it waits behind no reader. Until then
-//! it looks its tables up as a reader would, which needs no right to write.
+//! A route may know both without this process reading the table's log.
 
 use std::sync::Arc;
 
-use ledgerline_format::{Definition, Error, Named, Result, TableId};
+use ledgerline_format::{Definition, Result, TableId};
 use ledgerline_log::{Description, check_name};
 
 use crate::Writer;
@@ -13,26 +12,13 @@ use crate::Writer;
 impl Writer {
     /// The table that has this name now.
     pub async fn table_id(&self, name: &str) -> Result<TableId> {
-        self.named(name).await?.table(name)
-    }
-
-    /// What has this name now.
-    pub async fn named(&self, name: &str) -> Result<Named> {
         check_name(name)?;
-        let guess = match self.route().can_describe() {
-            true => self.logs().recall_table(name).await?,
-            false => self.logs().guess_table(name).await?,
-        };
-        if let Some(id) = guess {
-            match self.describe(id).await {
-                Ok(described) if described.name.as_deref() == Some(name) => {
-                    return Ok(Named::by_definition(id, &described.definition));
-                }
-                Err(error @ Error::Unavailable(_)) => return Err(error),
-                _ => {}
-            }
+        if let Ok(Some(table)) = self.logs().guess_table(name).await
+            && self.describe(table).await.is_ok_and(|it| it.name.as_deref() == Some(name))
+        {
+            return Ok(table);
         }
-        self.logs().names().await?.state.catalog.named(name)
+        self.logs().lake().refresh().await?.state.catalog.table(name)
     }
 
     /// A table's definition as last seen, read afresh only if it has never been seen.
@@ -50,11 +36,12 @@ impl Writer {
     }
 
     async fn describe(&self, table: TableId) -> Result<Description> {
+        let log = self.logs().log(table);
         let description = match self.route().describe(table).await {
             Some(description) => description,
-            None => self.logs().look_up(table).await?,
+            None => self.logs().describe(&log, log.skim().await?).await?,
         };
-        self.logs().log(table).note_definition(description.definition.clone());
+        log.note_definition(description.definition.clone());
         Ok(description)
     }
 }

@@ -528,15 +528,13 @@ impl NextSegment {
             polled_lanes: plan.notice.polled_lanes,
             cursors: plan.notice.cursors.clone(),
             records: Vec::new(),
-            carried: Vec::new(),
         };
         let mut head = tip.clone();
         head.state.begin(&segment);
         Self { segment, head }
     }
 
-    fn push(&mut self, mut record: Record) {
-        self.segment.carry(&mut record);
+    fn push(&mut self, record: Record) {
         self.head.state.record(&record, &mut self.head.tail);
         self.segment.records.push(record);
     }

@@ -33,11 +33,6 @@ pub trait Route: Debug + Send + Sync + 'static {
         tokio::spawn(async move { objects.check_put_if_absent().await });
     }
 
-    /// Whether [`Self::describe`] is likely to have an answer.
-    fn can_describe(&self) -> bool {
-        false
-    }
-
     /// A table's name and definition as they are now, if the far end has the table's log open.
     async fn describe(&self, _table: TableId) -> Option<Description> {
         None
@@ -72,7 +67,6 @@ pub struct Delivery(Arc<Mutex<Copies>>);
 struct Copies {
     out: u32,
     is_cancelled: bool,
-    was_crowded: bool,
 }
 
 impl Delivery {
@@ -88,16 +82,6 @@ impl Delivery {
     pub fn bounced(&self) {
         let mut copies = self.0.lock();
         copies.out = copies.out.saturating_sub(1);
-    }
-
-    /// Notes that a committer had no room to carry the files that a copy enclosed, and uploaded them.
-    pub fn note_crowded(&self) {
-        self.0.lock().was_crowded = true;
-    }
-
-    /// Whether that has been noted. A route passes it on if it can, but need not.
-    pub fn was_crowded(&self) -> bool {
-        self.0.lock().was_crowded
     }
 
     /// Lets no more copies leave, and says whether any is out.

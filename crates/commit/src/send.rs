@@ -53,9 +53,6 @@ impl Writer {
         let logs = Vec::from_iter(edits.iter().map(|edit| edit.table.into()));
         let deliver = self.deliver(&txn, &delivery);
         let ending = self.conclude(id, &logs, deadline, &delivery, deliver).await?;
-        if delivery.was_crowded() {
-            self.0.crowded.note(self.objects(), changed.table);
-        }
         if ending != Ending::Forgotten {
             self.0.clients.end(request);
         }

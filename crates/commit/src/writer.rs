@@ -6,14 +6,13 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use ledgerline_bucket::{Latency, Objects};
-use ledgerline_format::{Answer, Author, FileName, LogId, Request, Result, TableId};
+use ledgerline_format::{Answer, FileName, LogId, Request, Result, TableId};
 use ledgerline_log::Logs;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::enclosed::Crowded;
 use crate::send::Clients;
 use crate::transaction::Turns;
 use crate::worker::Workers;
@@ -30,21 +29,13 @@ pub struct Options {
     pub timeout: Duration,
     /// A checkpoint is due after this many positions.
     pub checkpoint_every: u64,
-    /// A committer carries no more than this of files, for all the requests that wait. By default, a
-    /// store takes about as long to receive so much as to answer a put.
-    pub most_carried_bytes: u64,
     /// Whether this process lives long and commits for many others, as a relay does.
     pub is_server: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self {
-            timeout: Duration::from_secs(60),
-            checkpoint_every: 32,
-            most_carried_bytes: 4 << 20,
-            is_server: false,
-        }
+        Self { timeout: Duration::from_secs(60), checkpoint_every: 32, is_server: false }
     }
 }
 
@@ -65,14 +56,13 @@ pub struct Stats {
     pub checkpoints: AtomicU64,
 }
 
-/// Commits to a lake's logs. Clones share everything but the author that they sign changes with.
+/// Commits to a lake's logs. Clones share everything.
 #[derive(Clone, Debug)]
-pub struct Writer(pub(crate) Arc<Shared>, Option<Arc<Author>>);
+pub struct Writer(pub(crate) Arc<Shared>);
 
 #[derive(Debug)]
 pub(crate) struct Shared {
     pub clients: Clients,
-    pub crowded: Crowded,
     pub turns: Turns,
     pub workers: Workers,
     process: u64,
@@ -89,9 +79,8 @@ pub(crate) struct Shared {
 impl Writer {
     /// Does no I/O.
     pub fn new(logs: Logs, route: Arc<dyn Route>, options: Options) -> Self {
-        let shared = Shared {
+        Self(Arc::new(Shared {
             clients: Clients::default(),
-            crowded: Crowded::default(),
             turns: Turns::default(),
             workers: Workers::default(),
             process: logs.objects().env().random(),
@@ -103,18 +92,7 @@ impl Writer {
             verdict_wait: Latency::new(Duration::from_millis(150)),
             tasks: TaskTracker::new(),
             closing: CancellationToken::new(),
-        };
-        Self(Arc::new(shared), None)
-    }
-
-    /// A handle that gives this author to each change that has none.
-    pub fn signing(&self, author: Option<Arc<Author>>) -> Self {
-        Self(self.0.clone(), author)
-    }
-
-    /// That author.
-    pub fn author(&self) -> Option<&Arc<Author>> {
-        self.1.as_ref()
+        }))
     }
 
     /// The logs, for reading.

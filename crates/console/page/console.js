@@ -178,15 +178,9 @@ function drawHistory({ commits, has_older }) {
   const change = (added, removed) =>
     [added && `+${count(added)}`, removed === null ? "−?" : removed && `−${count(removed)}`].filter(Boolean).join(" ");
   const sibling = (name) => (name === null ? h("span.tag", "dropped") : h("a.tag", { href: href(name) }, name));
-  const by = ({ author, signed }) => {
-    const user = signed && [signed.name, signed.host].filter(Boolean).join("@");
-    const labels = Object.entries(signed?.labels ?? {}).map(([key, value]) => `${key}=${value}`);
-    const notes = [user !== author && user, ...labels].filter(Boolean);
-    return h("div.tags", { title: [author, ...notes].join(" ") }, h("span", `${author}\u00a0`), notes.map((note) => h("span.tag", note)));
-  };
   const row = (commit) => [
     count(commit.version), h("span.faint", date(commit.time)), spell(commit.operation),
-    by(commit),
+    h("span", { title: commit.author }, commit.author),
     ["compact", "resolve"].includes(commit.operation) ? "" : change(commit.rows_added, commit.rows_deleted),
     change(commit.files_added, commit.files_removed), h("div.tags", commit.siblings.map(sibling)),
   ];

@@ -74,12 +74,10 @@ impl Activity {
     }
 }
 
-/// A named writer's name, or else its author's, or else the start of the random id of the client.
+/// A named writer's name, or else the start of the random id of the client.
 pub fn author(commit: &Digest) -> String {
     let unnamed = || format!("client {:08x}", commit.request.client.0 >> 32);
-    let writer = commit.token.as_ref().map(|token| token.name.clone());
-    let author = || commit.author.as_ref().map(|it| it.to_string()).filter(|it| !it.is_empty());
-    writer.or_else(author).unwrap_or_else(unnamed)
+    commit.token.as_ref().map_or_else(unnamed, |token| token.name.clone())
 }
 
 #[cfg(test)]

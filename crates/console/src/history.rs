@@ -1,9 +1,8 @@
 //! A page of a table's commits.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use ledgerline_format::{Author, Operation, Result, Time, Version};
+use ledgerline_format::{Operation, Result, Time, Version};
 use serde::Serialize;
 
 use crate::Subject;
@@ -25,8 +24,6 @@ struct Entry {
     time: Time,
     operation: Operation,
     author: String,
-    /// Its user, host and labels.
-    signed: Option<Arc<Author>>,
     files_added: u64,
     files_removed: u64,
     rows_added: u64,
@@ -52,7 +49,6 @@ impl Subject {
                 time: commit.mark.time,
                 operation: commit.operation,
                 author: author(commit),
-                signed: commit.author.clone(),
                 files_added: commit.files_added,
                 files_removed: commit.files_removed,
                 rows_added: commit.rows_added,

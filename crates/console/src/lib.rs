@@ -52,7 +52,7 @@ impl Subject {
     }
 
     async fn table_id(&self, name: &str) -> Result<TableId> {
-        self.lake().await?.state.catalog.named(name)?.table(name)
+        self.lake().await?.state.catalog.table(name)
     }
 }
 

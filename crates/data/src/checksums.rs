@@ -1,18 +1,16 @@
-//! Checksums in a file's footer: one for each column chunk, the page index, and the footer itself.
+//! Checksums in a file's footer: one for each column chunk, and one for the footer itself.
 //!
 //! A reader fetches whole chunks, or else [pages](crate::pages) with checksums of their own, so it
 //! can check exactly what it reads. Other engines ignore them.
 
 use crc32c::{crc32c, crc32c_append};
-use parquet::errors::{ParquetError, Result};
+use parquet::errors::Result;
 use parquet::file::metadata::{KeyValue, ParquetMetaData};
 
 use crate::encode::OpenFile;
-use crate::footer::Footer;
 use crate::pages::{self, Outline};
 
 const CHUNKS: &str = "ledgerline.chunks.crc32c";
-const INDEX: &str = "ledgerline.index.crc32c";
 const FOOTER: &str = "ledgerline.footer.crc32c";
 const DIGITS: usize = 8;
 
@@ -33,19 +31,12 @@ pub fn finish(
     }));
     let checksums = String::from_iter(chunks.iter().map(|chunk| hex(crc32c(chunk))));
     let pages = outlines.map(|outlines| pages::entry(outlines.into_iter().zip(chunks)));
-    let index = pages.as_ref().map(|_| (INDEX, hex(0)));
-    let ours = index.into_iter().chain([(CHUNKS, checksums), (FOOTER, hex(0))]);
+    let ours = [(CHUNKS, checksums), (FOOTER, hex(0))];
     let ours = ours.map(|(key, value)| KeyValue::new(key.to_owned(), value));
     pages.into_iter().chain(ours).for_each(|entry| file.append_key_value_metadata(entry));
-    let (chunks_end, metadata) = (file.bytes_written(), file.finish()?);
+    let (start, metadata) = (file.bytes_written(), file.finish()?);
 
     let mut bytes = std::mem::take(file.inner_mut());
-    let start = Footer::start("", &bytes, bytes.len() as u64);
-    let start = start.map_err(|error| ParquetError::External(error.into()))? as usize;
-    if let Some(at) = value_of(&bytes[start..], INDEX).filter(|_| chunks_end < start) {
-        let checksum = hex(crc32c(&bytes[chunks_end..start]));
-        bytes[start + at..][..DIGITS].copy_from_slice(checksum.as_bytes());
-    }
     if let Some((at, checksum)) = of_footer(&bytes[start..]) {
         bytes[start + at..][..DIGITS].copy_from_slice(checksum.as_bytes());
     }
@@ -54,7 +45,9 @@ pub fn finish(
 
 /// Where a footer's checksum lies, and what it should be: that of all the rest, to the file's end.
 fn of_footer(footer: &[u8]) -> Option<(usize, String)> {
-    let at = value_of(footer, FOOTER)?;
+    let key = find(footer, FOOTER)?;
+    // Thrift puts a field's header and its length between the key and the value.
+    let at = key + FOOTER.len() + 2;
     let (before, after) = (footer.get(..at)?, footer.get(at + DIGITS..)?);
     Some((at, hex(crc32c_append(crc32c(before), after))))
 }
@@ -62,11 +55,6 @@ fn of_footer(footer: &[u8]) -> Option<(usize, String)> {
 /// Whether a footer claims to have checksums. One damaged key leaves the other.
 pub fn is_present(footer: &[u8]) -> bool {
     [FOOTER, CHUNKS].iter().any(|key| find(footer, key).is_some())
-}
-
-/// Thrift puts a field's header and its length between a key and a short value.
-fn value_of(footer: &[u8], key: &str) -> Option<usize> {
-    find(footer, key).map(|at| at + key.len() + 2)
 }
 
 fn find(footer: &[u8], key: &str) -> Option<usize> {
@@ -80,16 +68,7 @@ pub fn footer_is_intact(footer: &[u8]) -> bool {
 
 /// The checksum of the file's `index`th column chunk.
 pub fn of_chunk(metadata: &ParquetMetaData, index: usize) -> Option<u32> {
-    u32::from_str_radix(entry(metadata, CHUNKS)?.get(index * DIGITS..(index + 1) * DIGITS)?, 16)
-        .ok()
-}
-
-/// The checksum of what lies between the file's last chunk and its footer.
-pub fn of_index(metadata: &ParquetMetaData) -> Option<u32> {
-    u32::from_str_radix(entry(metadata, INDEX)?, 16).ok()
-}
-
-pub fn entry<'a>(metadata: &'a ParquetMetaData, key: &str) -> Option<&'a str> {
     let mut pairs = metadata.file_metadata().key_value_metadata().into_iter().flatten();
-    pairs.find(|pair| pair.key == key)?.value.as_deref()
+    let all = pairs.find(|pair| pair.key == CHUNKS)?.value.as_deref()?;
+    u32::from_str_radix(all.get(index * DIGITS..(index + 1) * DIGITS)?, 16).ok()
 }

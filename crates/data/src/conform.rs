@@ -10,13 +10,10 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Decimal128Type, Field as ArrowField, Fields, SchemaRef};
 use arrow::error::ArrowError;
-use ledgerline_format::{
-    Adoption, Bounds, ColumnId, DataFile, Definition, Field, FormerName, Location, Result, Type,
-    Value,
-};
+use ledgerline_format::{ColumnId, Field, FormerName, Result, Type};
 
 use crate::types::{Form, leaf_type, stored_id};
-use crate::{adopted, define, invalid, widens};
+use crate::{define, invalid, widens};
 
 /// Where arrays come from, which decides how fields are matched and how far values are trusted.
 #[derive(Clone, Copy, Debug)]
@@ -29,32 +26,14 @@ pub enum Origin<'a> {
     File,
     /// By the names that fields had at this revision.
     Import(u32, &'a [FormerName]),
-    /// As the table's source did. The file's bounds have the value of a column that it lacks.
-    Adopted(&'a Adoption, &'a Bounds),
 }
 
-impl<'a> Origin<'a> {
-    /// That of a file in a table.
-    pub fn of(definition: &'a Definition, file: &'a DataFile) -> Self {
-        match (&file.location, &definition.adoption) {
-            (Location::Imported(_), Some(adoption)) => Self::Adopted(adoption, &file.bounds),
-            (Location::Imported(_), None) => Self::Import(file.revision, &definition.former_names),
-            _ => Self::File,
-        }
-    }
-
-    /// The value that every row has in a field that the file lacks, unless that is null.
-    pub fn constant(self, field: &Field) -> Option<&'a Value> {
-        let Self::Adopted(_, bounds) = self else { return None };
-        bounds.get(field.id).filter(|it| it.min == it.max && !it.nulls)?.min.as_ref()
-    }
-
+impl Origin<'_> {
     /// Which of `given` holds `field`, a member of the struct `parent`.
     pub fn find(self, given: &Fields, parent: ColumnId, field: &Field) -> Option<usize> {
         given.iter().position(|candidate| match self {
             Self::User | Self::Table => *candidate.name() == field.name,
             Self::File => stored_id(candidate) == Some(field.id),
-            Self::Adopted(adoption, _) => adopted::is_field(adoption, candidate, field),
             Self::Import(revision, former_names) => {
                 let former = former_names.iter().find(|former| {
                     former.until > revision
@@ -112,9 +91,6 @@ impl Conform<'_> {
         }
         let member = |(field, place): (&Field, Option<usize>)| match place {
             Some(index) => self.array(&arrays[index], field),
-            None if let Some(value) = self.origin.constant(field) => {
-                self.array(&adopted::repeat(value, &field.kind, rows).map_err(invalid)?, field)
-            }
             None if field.nullable => Ok(new_null_array(&self.form.data_type(&field.kind), rows)),
             None => Err(invalid(format!("the required column {:?} is missing", field.name))),
         };

@@ -6,16 +6,8 @@ use std::time::Duration;
 use arrow::datatypes::Schema;
 use ledgerline_format::{Definition, Field, Isolation, Result, Type};
 
-use crate::types::{Form, Numbering, is_nested};
+use crate::types::{Numbering, is_nested};
 use crate::{ROW_ID_COLUMN, WriteOptions, invalid, partition};
-
-/// Each further column makes a clustering less use to the others.
-pub const MOST_CLUSTER_COLUMNS: usize = 8;
-
-pub fn cluster_names(properties: &BTreeMap<String, String>) -> impl Iterator<Item = &str> {
-    let names = properties.get("cluster-by").into_iter().flat_map(|names| names.split(','));
-    names.map(str::trim).filter(|name| !name.is_empty())
-}
 
 /// Everything about a new table but its name and schema.
 #[derive(Clone, Debug)]
@@ -30,7 +22,7 @@ pub struct TableOptions {
     pub grace: Duration,
     /// The weakest isolation that a write may use.
     pub isolation: Isolation,
-    /// Free-form settings. `compression`, `bounds-columns` and `carry` steer writers.
+    /// Free-form settings. `compression` and `bounds-columns` steer writers.
     pub properties: BTreeMap<String, String>,
 }
 
@@ -43,41 +35,11 @@ impl Default for TableOptions {
 
 /// Checks a schema and its options, and numbers the fields.
 pub fn define(schema: &Schema, options: &TableOptions) -> Result<Definition> {
-    define_in_place_of(&Definition::default(), schema, options)
-}
-
-/// The same, with ids that `earlier` has not used. Its columns and partitions that are given again
-/// keep theirs, so that the table's changes can be read across a replace.
-pub fn define_in_place_of(
-    earlier: &Definition,
-    schema: &Schema,
-    options: &TableOptions,
-) -> Result<Definition> {
-    let mut next_column = earlier.next_column;
+    let mut next_column = 1;
     let mut numbering = Numbering(&mut next_column);
-    let mut fields = numbering.fields(schema.fields(), 0)?;
-    for field in &mut fields {
-        let is_same = |old: &&Field| Form::Plain.field(old) == Form::Plain.field(field);
-        if let Some(old) = earlier.fields.iter().find(is_same) {
-            field.clone_from(old);
-        }
-    }
-    let partition = |text: &String| {
-        let new = partition::parse(text, &fields, numbering.next())?;
-        let mut old = earlier.partition_by.iter().cloned();
-        Ok(old
-            .find(|old| (old.source, old.transform) == (new.source, new.transform))
-            .unwrap_or(new))
-    };
+    let fields = numbering.fields(schema.fields(), 0)?;
+    let partition = |text: &String| partition::parse(text, &fields, numbering.next());
     let partition_by = options.partition_by.iter().map(partition).collect::<Result<_>>()?;
-    for (place, name) in cluster_names(&options.properties).enumerate() {
-        if is_nested(&column(&fields, name)?.kind) || place >= MOST_CLUSTER_COLUMNS {
-            let most = MOST_CLUSTER_COLUMNS;
-            return Err(invalid(format!(
-                "cluster-by takes up to {most} columns, none of them nested"
-            )));
-        }
-    }
     let key = options.key.iter().map(|name| Ok(comparable(&fields, name, "a key")?.id));
     let definition = Definition {
         key: key.collect::<Result<_>>()?,
@@ -106,7 +68,6 @@ pub fn check(definition: &Definition) -> Result<()> {
     if has_repeat(&definition.key) || has_repeat(&partitions.collect::<Vec<_>>()) {
         return Err(invalid("a key column or a partition is given twice"));
     }
-    definition.subscriber_hold()?;
     WriteOptions::of(definition).map(drop)
 }
 

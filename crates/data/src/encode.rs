@@ -52,7 +52,8 @@ impl Encoder {
         let parquet = parquet.map_err(invalid)?;
         let mut properties = WriterProperties::builder()
             .set_compression(options.compression)
-            .set_statistics_enabled(EnabledStatistics::Page);
+            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_offset_index_disabled(!shape.definition().has_key_index());
         if shape.definition().has_key_index() {
             properties = properties.set_data_page_size_limit(PAGE_BYTES);
             for column in
@@ -138,12 +139,8 @@ impl Encoder {
     ) -> parquet::errors::Result<(Vec<u8>, ParquetMetaData)> {
         let footer_guess = groups.len() * self.fields.len() * 256;
         let bytes = groups.iter().map(size).sum::<u64>();
-        let outlines = (bytes > SMALL_FILE_BYTES)
-            .then(|| Vec::from_iter(groups.iter().flatten().map(Outline::of)))
-            .filter(|outlines| outlines.iter().any(Outline::has_several_pages));
-        for chunk in groups.iter_mut().flatten().filter(|_| outlines.is_none()) {
-            (chunk.close_mut().column_index, chunk.close_mut().offset_index) = (None, None);
-        }
+        let outlines = Vec::from_iter(groups.iter_mut().flatten().map(Outline::take));
+        let lists_pages = bytes > SMALL_FILE_BYTES && self.shape.definition().has_key_index();
         let buffer = Vec::with_capacity(bytes as usize + footer_guess + bytes as usize / 1024);
         let mut file = OpenFile::new(buffer, self.root.clone(), self.properties.clone())?;
         for group in groups {
@@ -151,7 +148,7 @@ impl Encoder {
             group.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut writer))?;
             writer.close()?;
         }
-        checksums::finish(file, outlines)
+        checksums::finish(file, lists_pages.then_some(outlines))
     }
 }
 

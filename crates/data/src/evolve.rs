@@ -3,10 +3,9 @@
 //! A `path` is a column's name, or names joined by dots for a field within one. The parts of lists
 //! and maps are called `element`, `key` and `value`.
 
-use std::slice::from_ref;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field as ArrowField, FieldRef};
+use arrow::datatypes::{DataType, Field as ArrowField};
 use ledgerline_format::{ColumnId, Definition, Error, Field, FormerName, Result, Type};
 
 use crate::types::{Numbering, is_nested, leaf_type};
@@ -39,56 +38,6 @@ pub fn add(next: &mut Definition, within: Option<&str>, field: &ArrowField) -> R
     next.added_at.extend((first..next.next_column).map(|id| (id, next.revision)));
     note_taken(next, parent, field.name());
     Ok(())
-}
-
-/// Adds those of `columns` that are missing, at any depth, and widens the fields that are narrower.
-/// Any other difference is left for the write of the rows to judge.
-pub fn merge(next: &mut Definition, columns: &[FieldRef]) -> Result<()> {
-    let (first, mut fields) = (next.next_column, std::mem::take(&mut next.fields));
-    merge_members(next, 0, &mut fields, columns)?;
-    next.fields = fields;
-    next.added_at.extend((first..next.next_column).map(|id| (id, next.revision)));
-    Ok(())
-}
-
-fn merge_members(
-    next: &mut Definition,
-    parent: ColumnId,
-    ours: &mut Vec<Field>,
-    theirs: &[FieldRef],
-) -> Result<()> {
-    for field in theirs {
-        if let Some(known) = ours.iter_mut().find(|known| known.name == *field.name()) {
-            merge_field(next, known, field.data_type())?;
-            continue;
-        }
-        let nullable = Arc::new(ArrowField::clone(field).with_nullable(true));
-        ours.extend(Numbering(&mut next.next_column).fields(&[nullable], 0)?);
-        note_taken(next, parent, field.name());
-    }
-    Ok(())
-}
-
-fn merge_field(next: &mut Definition, ours: &mut Field, theirs: &DataType) -> Result<()> {
-    use DataType::{FixedSizeList, LargeList, LargeListView, List, ListView, Map, Struct};
-    match (&mut ours.kind, theirs) {
-        (Type::Struct(members), Struct(fields)) => merge_members(next, ours.id, members, fields),
-        (
-            Type::List(item) | Type::FixedList(item, _),
-            List(of) | LargeList(of) | ListView(of) | LargeListView(of) | FixedSizeList(of, _),
-        ) => merge_field(next, item, of.data_type()),
-        (Type::Map { key, value }, Map(entries, _)) => {
-            let Struct(parts) = entries.data_type() else { return Ok(()) };
-            let mut parts = [key, value].into_iter().zip(parts);
-            parts.try_for_each(|(part, of)| merge_field(next, part, of.data_type()))
-        }
-        (kind, _) => {
-            if let Some(wider) = leaf_type(theirs).filter(|to| widens(kind, to)) {
-                *kind = wider;
-            }
-            Ok(())
-        }
-    }
 }
 
 /// Gives a field another name.
@@ -130,35 +79,14 @@ pub fn widen(next: &mut Definition, path: &str, to: &DataType) -> Result<()> {
     Ok(())
 }
 
-/// Takes the columns, key and partitions of another definition, such as an earlier revision.
-/// If they differ, only files that were written for them may stay.
-pub fn adopt_layout(next: &mut Definition, other: &Definition) {
-    if next.has_layout_of(other) {
-        return;
-    }
+/// Brings back the columns of an earlier revision. Only that revision's files may stay.
+pub fn revert(next: &mut Definition, earlier: &Definition) {
     let (mut now, mut then) = (Vec::new(), Vec::new());
     list_names(&next.fields, 0, next.revision, &mut now);
-    list_names(&other.fields, 0, next.revision, &mut then);
+    list_names(&earlier.fields, 0, next.revision, &mut then);
     next.former_names.extend(now.into_iter().filter(|name| !then.contains(name)));
-    next.fields.clone_from(&other.fields);
-    next.key.clone_from(&other.key);
-    // What cleanup may delete depends on all of the table's history, so that is never taken back.
-    if let (Some(kept), Some(other)) = (next.adoption.as_mut().map(Arc::make_mut), &other.adoption)
-    {
-        (kept.matching, kept.names) = (other.matching, other.names.clone());
-    }
-    next.partition_by.clone_from(&other.partition_by);
-    next.next_column = next.next_column.max(other.next_column);
+    next.fields.clone_from(&earlier.fields);
     (next.reads_from_revision, next.reverted_at) = (next.revision, next.revision);
-}
-
-/// Takes all that a user gives a new table from `wanted`, for a commit that replaces every file.
-pub fn replace(next: &mut Definition, wanted: &Definition) -> Result<()> {
-    adopt_layout(next, wanted);
-    (next.retention, next.grace) = (wanted.retention, wanted.grace);
-    next.isolation = wanted.isolation;
-    next.properties.clone_from(&wanted.properties);
-    Ok(())
 }
 
 fn list_names(fields: &[Field], parent: ColumnId, until: u32, names: &mut Vec<FormerName>) {
@@ -179,29 +107,7 @@ pub fn can_read(fields: &[Field], written: &[Field]) -> bool {
     })
 }
 
-/// `fields`, made wider or nullable where they cannot hold rows that were written with `written`.
-pub fn covering(fields: &[Field], written: &[Field]) -> Vec<Field> {
-    let cover = |field: &Field| {
-        let Some(other) = written.iter().find(|other| other.id == field.id) else {
-            return Field { nullable: true, ..field.clone() };
-        };
-        let within = |members: &[Field]| covering(members, &children(&other.kind));
-        let part = |part: &Field| Box::new(within(from_ref(part)).remove(0));
-        let kind = match &field.kind {
-            Type::Struct(members) => Type::Struct(within(members)),
-            Type::List(item) => Type::List(part(item)),
-            Type::FixedList(item, length) => Type::FixedList(part(item), *length),
-            Type::Map { key, value } => Type::Map { key: part(key), value: part(value) },
-            narrow if widens(narrow, &other.kind) => other.kind.clone(),
-            wide => wide.clone(),
-        };
-        Field { kind, ..field.clone() }
-    };
-    fields.iter().map(cover).collect()
-}
-
-/// The fields that lie directly within a type.
-pub fn children(kind: &Type) -> Vec<Field> {
+fn children(kind: &Type) -> Vec<Field> {
     match kind {
         Type::Struct(fields) => fields.clone(),
         Type::List(item) | Type::FixedList(item, _) => vec![*item.clone()],

@@ -178,5 +178,5 @@ fn frame(schema: &SchemaRef) -> Result<DFSchema> {
 }
 
 fn bad_expression(error: DataFusionError) -> Error {
-    invalid(format!("bad expression: {}", crate::language::explain(&error)))
+    invalid(format!("bad expression: {}", error.strip_backtrace()))
 }

@@ -1,30 +1,40 @@
-//! A Parquet file in a bucket, and what its footer says.
+//! Opens a Parquet file in a bucket, and fetches parts of it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Fields, SchemaRef};
-use bytes::Bytes;
-use futures::future::{BoxFuture, Shared};
+use bytes::{Buf, Bytes};
+use crc32c::crc32c;
+use futures::future::try_join_all;
 use ledgerline_bucket::{Hedging, Objects};
-use ledgerline_format::{ColumnBounds, DataFile, Error, Field, Location, Result};
+use ledgerline_format::{Bounds, ColumnBounds, DataFile, Error, Field, Location, Result};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::page_index::PageIndexBuilder;
 use parquet::file::metadata::{
     FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
 };
+use parquet::file::page_index::offset_index::OffsetIndexMetaData;
+use parquet::file::reader::{ChunkReader, Length};
 
 use crate::conform::{Conform, Origin};
-use crate::fetch::{Opened, Piece, tail_bytes};
 use crate::int96::int96_as_microseconds;
-use crate::pages::{PageIndex, Pages};
+use crate::pages::Pages;
 use crate::types::Form;
 use crate::work::decode;
-use crate::{Shape, adopted, checksums, invalid, stats};
+use crate::{Shape, WriteOptions, checksums, invalid, stats};
 
 /// A file up to this long is read with one request, whatever is wanted of it.
 pub const SMALL_FILE_BYTES: u64 = 2 << 20;
+const TAIL_BYTES: u64 = 128 << 10;
+/// Fetching a gap this long costs less than another request.
+const GAP_BYTES: u64 = 512 << 10;
+/// The same between pages, whose reader is after a few rows and is paying for each byte.
+const PAGE_GAP_BYTES: u64 = 32 << 10;
+const REQUEST_BYTES: u64 = 16 << 20;
 /// Bounds the memory that checking a file takes.
 const CHUNKS_AT_ONCE: usize = 4;
 
@@ -37,103 +47,116 @@ pub struct Source {
     pub objects: Objects,
     /// Its key there.
     pub key: String,
-    /// Present for a small file that need not be an object of its own.
-    pub whole: Option<Whole>,
 }
-
-/// Gives the key of the object in which a file lies, and all of that file.
-pub type Whole = Shared<BoxFuture<'static, Result<(String, Bytes)>>>;
 
 impl Source {
-    /// The object at `key`.
-    pub fn new(objects: Objects, key: String) -> Self {
-        Self { objects, key, whole: None }
-    }
-
-    /// The end of a file of this length, or all of a small one.
-    pub(crate) async fn tail(&mut self, length: u64) -> Result<Bytes> {
-        let Some(whole) = self.whole.take() else {
-            return self.get(length - tail_bytes(length)..length, length).await;
-        };
-        let content;
-        (self.key, content) = whole.await?;
-        self.check_length(content.len() as u64 == length, length).map(|()| content)
-    }
-
-    /// A range of a file of this length that is an object of its own.
-    pub(crate) async fn get(&self, range: Range<u64>, length: u64) -> Result<Bytes> {
+    /// A whole file is asked for without a range, so that one that was cut short is an answer.
+    async fn get(&self, range: Range<u64>, length: u64) -> Result<Bytes> {
         let wanted = range.end - range.start;
-        let object = self.objects.get(&self.key, Some(range), Hedging::Normal).await?;
-        let object = object.ok_or_else(|| Error::missing(&self.key))?;
-        let is_right = object.length == length && object.bytes.len() as u64 == wanted;
-        self.check_length(is_right, length).map(|()| object.bytes)
-    }
-
-    fn check_length(&self, is_right: bool, length: u64) -> Result<()> {
-        let wrong = || Error::corrupt(&self.key, format!("it should be {length} bytes long"));
-        is_right.then_some(()).ok_or_else(wrong)
+        let range = (wanted < length || length > TAIL_BYTES).then_some(range);
+        let object = self.objects.get(&self.key, range, Hedging::Normal).await?;
+        let bytes = object.ok_or_else(|| Error::missing(&self.key))?.bytes;
+        if bytes.len() as u64 != wanted {
+            return Err(Error::corrupt(&self.key, format!("it should be {length} bytes long")));
+        }
+        Ok(bytes)
     }
 }
 
-/// One leaf column of one row group.
+/// The parts of a file that have been fetched, each with its offset.
+#[derive(Clone, Debug)]
+pub struct Fetched {
+    length: u64,
+    parts: Vec<(u64, Bytes)>,
+}
+
+impl Fetched {
+    /// As much as there is from `start` on.
+    fn from(&self, start: u64) -> Option<Bytes> {
+        let rests = self.parts.iter().filter_map(|(offset, bytes)| {
+            let skip = usize::try_from(start.checked_sub(*offset)?).ok()?;
+            (skip <= bytes.len()).then(|| bytes.slice(skip..))
+        });
+        rests.max_by_key(Bytes::len)
+    }
+
+    fn get(&self, range: &Range<u64>) -> Option<Bytes> {
+        self.get_bytes(range.start, usize::try_from(range.end - range.start).ok()?).ok()
+    }
+}
+
+impl Length for Fetched {
+    fn len(&self) -> u64 {
+        self.length
+    }
+}
+
+impl ChunkReader for Fetched {
+    type T = bytes::buf::Reader<Bytes>;
+
+    fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
+        self.from(start).map(Buf::reader).ok_or_else(outside)
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
+        let rest = self.from(start).filter(|rest| rest.len() >= length);
+        rest.map(|rest| rest.slice(..length)).ok_or_else(outside)
+    }
+}
+
+fn outside() -> ParquetError {
+    ParquetError::General("a page lies outside its column".to_owned())
+}
+
+/// One leaf column of one row group, or one page of that.
 #[derive(Debug)]
 pub struct Chunk {
-    pub leaf: usize,
-    pub piece: Piece,
+    leaf: usize,
+    is_page: bool,
+    range: Range<u64>,
+    checksum: Option<u32>,
     pub decoded_bytes: u64,
-    /// None until they are needed, and if the file does not say.
-    pub pages: Option<Pages>,
 }
 
-/// The end of a file.
+impl Chunk {
+    /// Its length in the file.
+    pub fn bytes(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+}
+
+/// A file whose footer has been read.
 #[derive(Debug)]
 pub struct Footer {
+    pub source: Source,
     pub metadata: ArrowReaderMetadata,
-    /// The file's length.
-    pub length: u64,
-    /// Where the footer begins.
-    pub start: u64,
-    /// The file's last bytes, which for a small one are all.
-    tail: Bytes,
-    pub has_checksums: bool,
+    tail: Fetched,
+    has_checksums: bool,
 }
 
 impl Footer {
-    /// Where the footer begins in the file at `key`, which ends in `tail`.
-    pub fn start(key: &str, tail: &[u8], length: u64) -> Result<u64> {
+    pub async fn read(source: Source, location: &Location, length: u64) -> Result<Self> {
+        let start = if length <= SMALL_FILE_BYTES { 0 } else { length - TAIL_BYTES };
+        let mut tail = source.get(start..length, length).await?;
+        let damaged = || Error::corrupt(&source.key, "it does not end as a Parquet file does");
         let ending = tail.last_chunk().and_then(|ending| FooterTail::try_new(ending).ok());
-        let bytes = ending.map(|ending| (ending.metadata_length() + FOOTER_SIZE) as u64);
-        let start = bytes.and_then(|bytes| length.checked_sub(bytes));
-        start.ok_or_else(|| Error::corrupt(key, "it does not end as a Parquet file does"))
-    }
-
-    pub fn parse(key: &str, tail: Bytes, location: &Location, length: u64) -> Result<Self> {
-        let start = Self::start(key, &tail, length)?;
-        let footer = &tail[tail.len().saturating_sub((length - start) as usize)..];
-        // Another engine may copy our entries into a file of its own, where they mean nothing.
-        let has_checksums = checksums::is_present(footer) && location.name().is_some();
-        if has_checksums && !checksums::footer_is_intact(footer) {
-            return Err(Error::corrupt(key, "its footer's checksum does not match"));
+        let footer_bytes = ending.ok_or_else(damaged)?.metadata_length() + FOOTER_SIZE;
+        if footer_bytes > tail.len() {
+            let start = length.checked_sub(footer_bytes as u64).ok_or_else(damaged)?;
+            tail = source.get(start..length, length).await?;
         }
-        let metadata = decode(key, || {
-            let thrift = &footer[..footer.len() - FOOTER_SIZE];
-            let metadata = ParquetMetaDataReader::decode_metadata(thrift)?;
-            arrow_metadata(metadata, ArrowReaderOptions::new())
+        let footer = &tail[tail.len() - footer_bytes..];
+        // Another engine may copy our entries into a file of its own, where they mean nothing.
+        let has_checksums = checksums::is_present(footer) && matches!(location, Location::Own(_));
+        if has_checksums && !checksums::footer_is_intact(footer) {
+            return Err(Error::corrupt(&source.key, "its footer's checksum does not match"));
+        }
+        let metadata = decode(&source.key, || {
+            let thrift = &footer[..footer_bytes - FOOTER_SIZE];
+            arrow_metadata(ParquetMetaDataReader::decode_metadata(thrift)?)
         })?;
-        Ok(Self { metadata, length, start, tail, has_checksums })
-    }
-
-    /// About how much memory it holds.
-    pub fn memory_bytes(&self) -> usize {
-        // The reader's two copies of the schema.
-        let schemas = 2 * self.fields().size();
-        self.tail.len() + self.metadata.metadata().memory_size() + schemas
-    }
-
-    /// A range within the file, if it came with the footer.
-    pub fn in_tail(&self, range: &Range<u64>) -> Option<Bytes> {
-        let skip = range.start.checked_sub(self.length - self.tail.len() as u64)? as usize;
-        Some(self.tail.slice(skip..skip + (range.end - range.start) as usize))
+        let tail = Fetched { length, parts: vec![(length - tail.len() as u64, tail)] };
+        Ok(Self { source, metadata, tail, has_checksums })
     }
 
     pub fn fields(&self) -> &Fields {
@@ -151,36 +174,109 @@ impl Footer {
         let metadata = self.metadata.metadata();
         let bounds =
             || Ok::<_, Error>(stats::by_row_group(metadata, root, &self.fields()[root], field));
-        decode("", bounds).ok()?
+        decode(&self.source.key, bounds).ok()?
     }
 
-    /// The column chunks of these top-level columns in one row group of the file at `key`.
-    pub fn chunks(&self, key: &str, group: usize, roots: &[usize]) -> Result<Vec<Chunk>> {
-        let (schema, metadata) = (self.metadata.parquet_schema(), self.metadata.metadata());
-        let all = metadata.row_group(group).columns().iter().enumerate();
+    /// The column chunks of these top-level columns in one row group.
+    pub fn chunks(&self, group: usize, roots: &[usize]) -> Result<Vec<Chunk>> {
+        let (schema, key) = (self.metadata.parquet_schema(), &self.source.key);
+        let all = self.metadata.metadata().row_group(group).columns().iter().enumerate();
         let wanted = all.filter(|(leaf, _)| roots.contains(&schema.get_column_root_idx(*leaf)));
         let chunks = wanted.map(|(leaf, chunk)| {
             let (start, bytes) = decode(key, || Ok::<_, Error>(chunk.byte_range()))?;
-            let end = start.checked_add(bytes).filter(|end| *end <= self.length);
-            let end = end.ok_or_else(|| Error::corrupt(key, "a column lies outside it"))?;
-            let checksum = self.has_checksums.then(|| {
-                checksums::of_chunk(metadata, group * schema.num_columns() + leaf)
-                    .ok_or_else(|| Error::corrupt(key, "a column has no checksum"))
-            });
-            let piece =
-                Piece { range: start..end, checksum: checksum.transpose()?, is_page: false };
-            let decoded_bytes = chunk.uncompressed_size().unsigned_abs();
-            Ok(Chunk { leaf, piece, decoded_bytes, pages: None })
+            let end = start.checked_add(bytes).filter(|end| *end <= self.tail.length);
+            let index = group * schema.num_columns() + leaf;
+            Ok(Chunk {
+                leaf,
+                is_page: false,
+                checksum: checksums::of_chunk(self.metadata.metadata(), index),
+                range: start..end.ok_or_else(|| Error::corrupt(key, outside()))?,
+                decoded_bytes: chunk.uncompressed_size().unsigned_abs(),
+            })
         });
         chunks.collect()
+    }
+
+    /// Only the pages of a row group's chunks that some ascending rows of it need, and metadata
+    /// with which a decoder passes over the others. None if the file does not list its pages.
+    pub fn pages(
+        &self,
+        group: usize,
+        chunks: &[Chunk],
+        rows: &[u64],
+    ) -> Option<(Vec<Chunk>, ArrowReaderMetadata)> {
+        let metadata = self.has_checksums.then(|| self.metadata.metadata())?;
+        let (mut groups, leaves) =
+            (metadata.row_groups().to_vec(), self.metadata.parquet_schema().num_columns());
+        let (mut index, mut needed) = (PageIndexBuilder::new(groups.len(), leaves), Vec::new());
+        let group_rows = groups[group].num_rows().unsigned_abs();
+        for Chunk { leaf, range, decoded_bytes, .. } in chunks {
+            let column = &mut groups[group].columns_mut()[*leaf];
+            let pages = Pages::of(metadata, (group * leaves + leaf, column), range, group_rows)?;
+            if let Some(unused) = pages.dictionary.as_ref().filter(|page| !page.is_needed(rows)) {
+                let without = column.clone().into_builder().set_dictionary_page_offset(None);
+                *column =
+                    without.set_data_page_offset(unused.bytes.end.cast_signed()).build().ok()?;
+            }
+            let offsets = OffsetIndexMetaData {
+                page_locations: pages.locations(),
+                unencoded_byte_array_data_bytes: None,
+            };
+            index.try_put_offset_index(offsets, group, *leaf).ok()?;
+            let decoded_bytes = decoded_bytes / pages.data.len().max(1) as u64;
+            let pages = pages.dictionary.into_iter().chain(pages.data);
+            needed.extend(pages.filter(|page| page.is_needed(rows)).map(|page| Chunk {
+                leaf: *leaf,
+                is_page: true,
+                range: page.bytes,
+                checksum: Some(page.checksum),
+                decoded_bytes,
+            }));
+        }
+        let paged = ParquetMetaData::new(metadata.file_metadata().clone(), groups).into_builder();
+        let paged = paged.set_page_index(Some(Arc::new(index.try_build().ok()?))).build();
+        Some((needed, ArrowReaderMetadata::try_new(paged.into(), ArrowReaderOptions::new()).ok()?))
+    }
+
+    /// Fetches chunks, with one request for those that lie close together.
+    pub async fn fetch(&self, chunks: &[Chunk]) -> Result<Fetched> {
+        let mut ranges = Vec::<Range<u64>>::new();
+        for Chunk { range, is_page, .. } in chunks {
+            let gap = if *is_page { PAGE_GAP_BYTES } else { GAP_BYTES };
+            match ranges.last_mut() {
+                _ if self.tail.get(range).is_some() => {}
+                Some(last)
+                    if (last.end..last.end + gap).contains(&range.start)
+                        && range.end - last.start <= REQUEST_BYTES =>
+                {
+                    last.end = range.end;
+                }
+                _ => ranges.push(range.clone()),
+            }
+        }
+        let length = self.tail.length;
+        let get = async |range: Range<u64>| {
+            Ok::<_, Error>((range.start, self.source.get(range, length).await?))
+        };
+        let mut parts = try_join_all(ranges.into_iter().map(get)).await?;
+        parts.extend(self.tail.parts.iter().cloned());
+        Ok(Fetched { length, parts })
+    }
+
+    /// Checks fetched chunks against their checksums, if the file has any.
+    pub fn check(&self, chunks: &[Chunk], fetched: &Fetched) -> Result<()> {
+        let is_intact = |Chunk { checksum, range, .. }: &Chunk| {
+            *checksum == Some(crc32c(&fetched.get(range).unwrap_or_default()))
+        };
+        if self.has_checksums && !chunks.iter().all(is_intact) {
+            return Err(Error::corrupt(&self.source.key, "a column's checksum does not match"));
+        }
+        Ok(())
     }
 }
 
 /// How to read a file that anything may have written.
-pub fn arrow_metadata(
-    mut metadata: ParquetMetaData,
-    options: ArrowReaderOptions,
-) -> Result<ArrowReaderMetadata, ParquetError> {
+pub fn arrow_metadata(mut metadata: ParquetMetaData) -> Result<ArrowReaderMetadata, ParquetError> {
     let has_values =
         |group: &RowGroupMetaData| group.columns().iter().any(|it| it.num_values() > 0);
     if metadata.row_groups().iter().any(|group| group.num_rows() <= 0 && has_values(group)) {
@@ -199,10 +295,9 @@ pub fn arrow_metadata(
             file.schema_descr_ptr(),
             file.column_orders().cloned(),
         );
-        let counted = ParquetMetaData::new(file, metadata.row_groups().to_vec()).into_builder();
-        metadata = counted.set_page_index(metadata.page_index().cloned()).build();
+        metadata = ParquetMetaData::new(file, metadata.row_groups().to_vec());
     }
-    int96_as_microseconds(metadata.into(), options)
+    int96_as_microseconds(ArrowReaderMetadata::try_new(metadata.into(), ArrowReaderOptions::new())?)
 }
 
 /// Describes a file that something else wrote, from its footer, if it fits the table. Also gives its
@@ -215,11 +310,11 @@ pub async fn describe(
     location: Location,
     bytes: u64,
 ) -> Result<(DataFile, SchemaRef)> {
-    let Opened { source, footer, .. } = Opened::new(source, &location, bytes, None).await?;
-    let definition = shape.definition();
+    let (footer, definition) = (Footer::read(source, &location, bytes).await?, shape.definition());
     let origin =
         if matches!(location, Location::Imported(_)) { Origin::User } else { Origin::File };
-    let misfit = |problem: String| invalid(format!("{} does not fit: {problem}", source.key));
+    let misfit =
+        |problem: String| invalid(format!("{} does not fit: {problem}", footer.source.key));
     let no_rows = RecordBatch::new_empty(footer.metadata.schema().clone());
     let conform = Conform { origin, form: Form::Plain };
     conform
@@ -237,12 +332,14 @@ pub async fn describe(
             return Err(misfit(format!("it may hold nulls in {:?}", field.name)));
         }
     }
+    let recorded = stats::recorded(shape, WriteOptions::of(definition)?.bounds_columns);
+    let bounds = recorded.filter_map(|f| stats::summarise(shape, f, footer.bounds(origin, f)?));
     let file = DataFile {
         location,
         bytes,
         rows: footer.group_rows().fold(0, u64::saturating_add),
         revision: definition.revision,
-        bounds: adopted::recorded(shape, |field| footer.bounds(origin, field))?,
+        bounds: Bounds(bounds.collect()),
         stored_ids: None,
         amends: false,
     };
@@ -251,16 +348,12 @@ pub async fn describe(
 
 /// Checks a file against its checksums, if it has any, and says how many rows its footer lists.
 pub async fn check_file(source: Source, location: &Location, length: u64) -> Result<u64> {
-    let file = Opened::new(source, location, length, None).await?;
-    let (footer, key) = (&file.footer, &file.source.key);
+    let footer = Footer::read(source, location, length).await?;
     let columns = Vec::from_iter(0..footer.fields().len());
     for group in (0..footer.group_rows().count()).filter(|_| footer.has_checksums) {
-        for chunks in footer.chunks(key, group, &columns)?.chunks(CHUNKS_AT_ONCE) {
-            file.read(chunks.iter().map(|chunk| chunk.piece.clone()).collect()).await?;
+        for chunks in footer.chunks(group, &columns)?.chunks(CHUNKS_AT_ONCE) {
+            footer.check(chunks, &footer.fetch(chunks).await?)?;
         }
-    }
-    if footer.has_checksums {
-        PageIndex::read(&file).await?;
     }
     Ok(footer.group_rows().fold(0, u64::saturating_add))
 }
@@ -268,11 +361,11 @@ pub async fn check_file(source: Source, location: &Location, length: u64) -> Res
 /// The columns of a file of this length that is to be imported.
 pub async fn file_schema(source: Source, length: u64) -> Result<SchemaRef> {
     let location = Location::Imported(source.key.clone());
-    Ok(Opened::new(source, &location, length, None).await?.footer.metadata.schema().clone())
+    Ok(Footer::read(source, &location, length).await?.metadata.schema().clone())
 }
 
 /// Whether any column of a file of this length has a field id.
 pub async fn has_field_ids(source: Source, location: &Location, length: u64) -> Result<bool> {
-    let footer = Opened::new(source, location, length, None).await?.footer;
+    let footer = Footer::read(source, location, length).await?;
     Ok(footer.fields().iter().any(|field| crate::types::stored_id(field).is_some()))
 }

@@ -11,8 +11,6 @@ use crate::ROW_ID_COLUMN;
 
 /// Looking a range up in a set costs about as much as this many single ids.
 const LONG_RUN: usize = 16;
-/// Ids that lie no further apart than this, on average, are looked up in a plain array.
-const MOST_SPREAD: u64 = 32;
 
 fn column(batch: &RecordBatch) -> &[i64] {
     let ids = batch.column_by_name(ROW_ID_COLUMN);
@@ -42,18 +40,6 @@ pub fn gather_ids(set: &mut IdSet, batch: &RecordBatch) {
 
 /// Which of the ids are in `set`.
 pub fn members(ids: &[i64], set: &IdSet) -> BooleanBuffer {
-    let unsigned = || ids.iter().map(|id| id.cast_unsigned());
-    let (low, high) = (unsigned().min().unwrap_or(0), unsigned().max().unwrap_or(0));
-    // Scattered members are far sooner listed than searched for, one id at a time.
-    if high - low < ids.len() as u64 * MOST_SPREAD
-        && (1..ids.len() as u64).contains(&set.range_cardinality(low..=high))
-    {
-        let (mut is_member, mut members) = (vec![false; (high - low) as usize + 1], set.iter());
-        members.advance_to(low);
-        members.take_while(|id| *id <= high).for_each(|id| is_member[(id - low) as usize] = true);
-        let place = |row: usize| (ids[row].cast_unsigned() - low) as usize;
-        return BooleanBuffer::collect_bool(ids.len(), |row| is_member[place(row)]);
-    }
     let mut found = BooleanBufferBuilder::new(ids.len());
     for run in runs(ids) {
         let length = run.size_hint().0;
@@ -81,9 +67,7 @@ mod tests {
         let run = (edge, -60..60_i64, 1..60_i64).prop_map(|(edge, offset, length)| {
             Vec::from_iter((offset..offset + length).map(|step| edge.wrapping_add(step)))
         });
-        prop_oneof![1..3_usize, 0..12_usize]
-            .prop_flat_map(move |count| prop::collection::vec(run.clone(), count))
-            .prop_map(|runs| runs.concat())
+        prop::collection::vec(run, 0..12).prop_map(|runs| runs.concat())
     }
 
     proptest! {

@@ -10,23 +10,19 @@ use parquet::arrow::ARROW_SCHEMA_META_KEY;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::Type as Physical;
 use parquet::errors::Result;
-use parquet::file::metadata::ParquetMetaData;
 
-/// The usual way to read a file, if it has no such column or says which unit it was written from.
-pub fn int96_as_microseconds(
-    metadata: Arc<ParquetMetaData>,
-    options: ArrowReaderOptions,
-) -> Result<ArrowReaderMetadata> {
-    let leaves = metadata.file_metadata().schema_descr().columns().iter();
+/// Changes nothing if the file has no such column, or says itself which unit it was written from.
+pub fn int96_as_microseconds(read: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
+    let leaves = read.parquet_schema().columns().iter();
     let mut are_int96 = leaves.map(|leaf| leaf.physical_type() == Physical::INT96);
-    let mut notes = metadata.file_metadata().key_value_metadata().into_iter().flatten();
+    let mut notes = read.metadata().file_metadata().key_value_metadata().into_iter().flatten();
     if !are_int96.clone().any(|is| is) || notes.any(|note| note.key == ARROW_SCHEMA_META_KEY) {
-        return ArrowReaderMetadata::try_new(metadata, options);
+        return Ok(read);
     }
-    let usual = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new())?;
-    let fields = usual.schema().fields().iter().map(|field| retype(field, &mut are_int96));
+    let fields = read.schema().fields().iter().map(|field| retype(field, &mut are_int96));
     let schema = Schema::new(Fields::from_iter(fields));
-    ArrowReaderMetadata::try_new(metadata, options.with_schema(Arc::new(schema)))
+    let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
+    ArrowReaderMetadata::try_new(read.metadata().clone(), options)
 }
 
 /// Takes one answer from `are_int96` for each leaf, in the file's order.

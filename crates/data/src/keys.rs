@@ -11,9 +11,8 @@ use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use arrow::util::display::array_value_to_string;
-use itertools::Itertools;
 use ledgerline_format::{
-    Bounds, ColumnId, Field, Filter, LiveFile, Result, RowId, Transform, Unresolved, Value, Version,
+    Bounds, ColumnId, Field, Filter, LiveFile, Result, RowId, Transform, Unresolved, Value,
 };
 use siphasher::sip128::{Hasher128, SipHasher13};
 
@@ -25,16 +24,6 @@ pub const MOST_RANGES: usize = 128;
 
 /// The hash of each row's key. `batch` must hold the key's columns, in the table's types.
 pub fn key_hashes(shape: &Shape, batch: &RecordBatch) -> Result<Vec<u128>> {
-    if let Ok(field) = shape.key().exactly_one() {
-        // Twice as fast, as each hasher then stays in registers.
-        let mut hashes = vec![KeyHasher::default().finish(); batch.num_rows()];
-        for_each(column(batch, field)?, |row, cell| {
-            let mut hasher = KeyHasher::default();
-            hasher.add(cell);
-            hashes[row] = hasher.finish();
-        });
-        return Ok(hashes);
-    }
     let mut hashers = vec![KeyHasher::default(); batch.num_rows()];
     for field in shape.key() {
         for_each(column(batch, field)?, |row, cell| hashers[row].add(cell));
@@ -47,7 +36,6 @@ pub fn key_hashes(shape: &Shape, batch: &RecordBatch) -> Result<Vec<u128>> {
 pub struct KeyHasher(SipHasher13);
 
 impl KeyHasher {
-    #[inline]
     pub fn add(&mut self, cell: Cell<'_>) {
         match cell {
             Cell::Whole(whole) => self.0.write(&whole.to_le_bytes()),
@@ -59,7 +47,6 @@ impl KeyHasher {
         }
     }
 
-    #[inline]
     pub fn finish(self) -> u128 {
         self.0.finish128().as_u128()
     }
@@ -223,8 +210,6 @@ pub struct Keys {
     /// Where the hashes with each prefix begin. They are evenly spread, so few share a prefix.
     starts: Vec<usize>,
     prefix_bits: u32,
-    /// For each prefix, two bits for each of its hashes. It is small, and rules out most other hashes.
-    sieve: Vec<u64>,
     filter: Filter,
     bounds: Bounds,
     /// The lowest and highest values of the key's first column.
@@ -236,16 +221,13 @@ impl Keys {
     pub fn new(hashes: Vec<u128>, filter: Filter) -> Self {
         let prefix_bits = (hashes.len() / 4).max(2).ilog2();
         let mut starts = vec![0; (1 << prefix_bits) + 1];
-        let mut sieve = vec![0; 1 << prefix_bits];
         for hash in &hashes {
-            let prefix = (hash >> (128 - prefix_bits)) as usize;
-            starts[prefix + 1] += 1;
-            sieve[prefix] |= sieve_bits(*hash);
+            starts[(hash >> (128 - prefix_bits)) as usize + 1] += 1;
         }
         for prefix in 1..starts.len() {
             starts[prefix] += starts[prefix - 1];
         }
-        Self { hashes, starts, prefix_bits, sieve, filter, bounds: Bounds::default(), span: None }
+        Self { hashes, starts, prefix_bits, filter, bounds: Bounds::default(), span: None }
     }
 
     /// A filter that every row with one of these keys meets.
@@ -286,19 +268,10 @@ impl Keys {
         Ok(found.into())
     }
 
-    /// Where a hash is among [`Self::hashes`].
-    #[inline]
-    pub fn position(&self, hash: u128) -> Option<usize> {
+    fn position(&self, hash: u128) -> Option<usize> {
         let prefix = (hash >> (128 - self.prefix_bits)) as usize;
-        if sieve_bits(hash) & !self.sieve[prefix] != 0 {
-            return None;
-        }
         (self.starts[prefix]..self.starts[prefix + 1]).find(|at| self.hashes[*at] == hash)
     }
-}
-
-fn sieve_bits(hash: u128) -> u64 {
-    1 << (hash % 64) | 1 << (hash / 64 % 64)
 }
 
 /// The rows that unresolved changes by key have taken away.
@@ -308,23 +281,22 @@ pub struct Superseded {
     /// For each key, the id below which its rows are gone.
     below: Vec<RowId>,
     highest: RowId,
-    first: Version,
 }
 
 impl Superseded {
     /// Those of these changes.
     pub fn new(changes: &[Unresolved]) -> Self {
-        let (hashes, below) = last_of_each(changes);
+        let mut pairs = Vec::new();
+        for Unresolved { keys, below, .. } in changes {
+            pairs.extend(keys.as_slice().iter().map(|hash| (*hash, *below)));
+        }
+        pairs.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.cmp(&a.1)));
+        pairs.dedup_by_key(|(hash, _)| *hash);
+        let (hashes, below) = pairs.into_iter().unzip();
         let bounds = Vec::from_iter(changes.iter().map(|change| change.bounds.clone()));
         let filter = Filter::within(&Bounds::at_most(MOST_RANGES, &bounds));
         let highest = changes.iter().map(|change| change.below).max().unwrap_or_default();
-        let first = changes.first().map_or(0, |change| change.version);
-        Self { keys: Arc::new(Keys::new(hashes, filter)), below, highest, first }
-    }
-
-    /// The version of the first of those changes.
-    pub fn first_version(&self) -> Version {
-        self.first
+        Self { keys: Arc::new(Keys::new(hashes, filter)), below, highest }
     }
 
     /// The keys of all those changes.
@@ -333,7 +305,6 @@ impl Superseded {
     }
 
     /// Whether a row is among them, given its key's hash and its id.
-    #[inline]
     pub fn holds(&self, hash: u128, id: RowId) -> bool {
         self.keys.position(hash).is_some_and(|at| id < self.below[at])
     }
@@ -350,33 +321,7 @@ impl Superseded {
         keys: &RecordBatch,
         ids: &[i64],
     ) -> Result<BooleanBuffer> {
-        let hashes = key_hashes(shape, keys)?;
-        let is_spared = |row: usize| !self.holds(hashes[row], ids[row].cast_unsigned());
-        Ok(BooleanBuffer::collect_bool(ids.len(), is_spared))
+        let rows = key_hashes(shape, keys)?.into_iter().zip(ids);
+        Ok(rows.map(|(hash, id)| !self.holds(hash, id.cast_unsigned())).collect())
     }
-}
-
-/// The keys of some changes, ascending, each with the highest `below` of those that have it.
-///
-/// Every reader of a busy table does this for a hundred thousand keys or more. Hashes are evenly
-/// spread, so dealing them out by their first bits leaves little to sort.
-fn last_of_each(changes: &[Unresolved]) -> (Vec<u128>, Vec<RowId>) {
-    let all =
-        || changes.iter().flat_map(|it| it.keys.as_slice().iter().map(|key| (*key, it.below)));
-    let count: usize = changes.iter().map(|change| change.keys.as_slice().len()).sum();
-    let bits = count.max(2).ilog2();
-    let pile = |hash: u128| (hash >> (128 - bits)) as usize;
-    let mut ends = vec![0; 1 << bits];
-    all().for_each(|(hash, _)| ends[pile(hash)] += 1);
-    ends.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
-    let mut pairs = vec![(0, 0); count];
-    all().for_each(|pair| {
-        let end = &mut ends[pile(pair.0)];
-        pairs[*end] = pair;
-        *end += 1;
-    });
-    for (start, end) in [0].iter().chain(&ends).tuple_windows() {
-        pairs[*start..*end].sort_unstable();
-    }
-    pairs.chunk_by(|a, b| a.0 == b.0).map(|same| same[same.len() - 1]).unzip()
 }

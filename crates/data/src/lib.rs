@@ -7,55 +7,45 @@
 //! [`DataFile`]: ledgerline_format::DataFile
 //! [`Filter`]: ledgerline_format::Filter
 
-pub mod adopted;
-mod cache;
 mod checksums;
 mod conform;
 mod define;
-mod deleted;
 mod encode;
 pub mod evolve;
 mod expr;
-mod fetch;
 mod footer;
 mod ids;
 mod int96;
 mod keys;
 pub mod language;
 mod local;
-mod memory;
 mod named;
 mod pages;
 mod partition;
 mod prune;
 mod read;
 mod shape;
-mod sieve;
 mod stats;
 mod types;
 mod value;
 mod work;
 mod write;
 
-pub use cache::{Cache, CacheOptions};
-pub use define::{TableOptions, define, define_in_place_of};
-pub use deleted::{pack_keys, unpack_keys};
+pub use define::{TableOptions, define};
 pub use expr::{Assignments, Predicate, constant};
 pub use footer::{Source, check_file, describe, file_schema, has_field_ids};
 pub use ids::{gather_ids, row_ids};
 pub use keys::{KeyCollector, Keys, Superseded, key_hashes};
 pub use language::parse;
 pub use local::read_local;
-pub use memory::{Memory, machine_bytes};
 pub use named::NamedKeys;
 pub use partition::partition_text;
 pub use prune::{column_of, filter_for};
 pub use read::{Batches, FileBatches, Positions, Reader};
 pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};
 pub use stats::batch_bounds;
-pub use types::{arrow_type, leaf_type, widens};
-pub use work::compute_apart;
-pub use write::{Folder, WriteOptions, Writer, slices, weight};
+pub use types::{arrow_type, widens};
+pub use write::{Folder, WriteOptions, Writer, slices};
 
 use ledgerline_format::Error;
 

@@ -1,40 +1,30 @@
-//! Reads a Parquet file of the user's whose rows are to be queried, or copied into a table.
+//! Reads a Parquet file of the user's whose rows are to be copied into a table.
 
 use std::fs::File;
 use std::iter::from_fn;
 
 use arrow::array::{RecordBatchIterator, RecordBatchReader};
-use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
 use ledgerline_format::Error;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::file::metadata::ParquetMetaDataReader;
 
 use crate::footer::{WRONG_ROWS, arrow_metadata};
 use crate::work::decode;
 
-/// Gives every row that the file's row groups list, or an error. It has only the `wanted` columns,
-/// if those are given.
+/// Gives every row that the file's row groups list, or an error.
 pub fn read_local(
     file: File,
-    wanted: Option<&Schema>,
     batch_rows: usize,
-) -> Result<impl RecordBatchReader + Send + use<>, ArrowError> {
+) -> Result<impl RecordBatchReader + Send, ArrowError> {
     let damaged = |error| match error {
         Error::Corrupt { problem, .. } => ArrowError::ParquetError(problem),
         error => ArrowError::ExternalError(error.into()),
     };
     let open = || {
-        let metadata = ParquetMetaDataReader::new().parse_and_finish(&file)?;
-        let metadata = arrow_metadata(metadata, ArrowReaderOptions::new())?;
+        let metadata = arrow_metadata(ParquetMetaDataReader::new().parse_and_finish(&file)?)?;
         let rows = metadata.metadata().file_metadata().num_rows();
-        let is_wanted = |name: &str| wanted.is_none_or(|it| it.index_of(name).is_ok());
-        let fields = metadata.schema().fields().iter().enumerate();
-        let roots = fields.filter(|(_, field)| is_wanted(field.name())).map(|(root, _)| root);
-        let columns = ProjectionMask::roots(metadata.parquet_schema(), roots);
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
-        let builder = builder.with_projection(columns);
         builder.with_batch_size(batch_rows).build().map(|decoder| (decoder, rows))
     };
     let (mut decoder, mut unread) = decode("", open).map_err(damaged)?;

@@ -7,8 +7,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use ledgerline_format::{ColumnId, Definition, Field, Result, Type};
 
 use crate::conform::{Conform, Origin};
-use crate::define::{MOST_CLUSTER_COLUMNS, cluster_names};
-use crate::types::{Form, is_nested};
+use crate::types::Form;
 use crate::{define, invalid};
 
 /// The id of the column in which a rewritten file stores its rows' ids. Iceberg uses the same.
@@ -62,14 +61,6 @@ impl Shape {
     /// The names of all the columns.
     pub fn names(&self) -> Vec<String> {
         self.definition.fields.iter().map(|field| field.name.clone()).collect()
-    }
-
-    /// The columns of the property `cluster-by`, but for any that has since been dropped or renamed.
-    pub fn cluster_by(&self) -> impl Iterator<Item = &Field> {
-        let Definition { fields, properties, .. } = &**self.definition();
-        let columns =
-            cluster_names(properties).filter_map(|name| fields.iter().find(|it| it.name == name));
-        columns.filter(|field| !is_nested(&field.kind)).take(MOST_CLUSTER_COLUMNS)
     }
 
     /// The columns of the key, in its order.

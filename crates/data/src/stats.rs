@@ -1,15 +1,10 @@
 //! Bounds, from Parquet's statistics or from rows.
 
-use std::ops::Range;
-
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::Field as ArrowField;
 use ledgerline_format::{Bounds, ColumnBounds, Field, Type, Value};
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
-use parquet::errors::ParquetError;
-use parquet::file::metadata::page_index::PageIndexBuilder;
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
-use parquet::file::page_index::column_index::ColumnIndexMetaData;
+use parquet::file::metadata::ParquetMetaData;
 
 use crate::Shape;
 use crate::conform::{Conform, Origin};
@@ -28,95 +23,38 @@ pub fn by_row_group(
     stored: &ArrowField,
     field: &Field,
 ) -> Option<Vec<ColumnBounds>> {
-    let (column, groups) = (Column::of(metadata, root, stored, field)?, metadata.row_groups());
-    let ends = [column.converter.row_group_mins(groups), column.converter.row_group_maxes(groups)];
-    let counts = groups.iter().map(|group| {
-        let chunk = group.column(column.leaf);
-        let nulls = chunk.statistics().and_then(|statistics| statistics.null_count_opt());
-        (group.num_rows().unsigned_abs(), nulls, column.has_sound_ends(chunk))
-    });
-    Some(column.bounds(ends, counts))
-}
-
-/// Reads a file's statistics of one column that is not nested.
-pub struct Column<'a> {
-    pub leaf: usize,
-    field: &'a Field,
-    converter: StatisticsConverter<'a>,
-}
-
-impl<'a> Column<'a> {
-    pub fn of(
-        metadata: &'a ParquetMetaData,
-        root: usize,
-        stored: &'a ArrowField,
-        field: &'a Field,
-    ) -> Option<Self> {
-        let file = metadata.file_metadata();
-        let schema = file.schema_descr();
-        let leaf =
-            (root..schema.num_columns()).find(|leaf| schema.get_column_root_idx(*leaf) == root);
-        let leaf = leaf.filter(|_| !is_nested(&field.kind))?;
-        let converter = StatisticsConverter::from_column_index(leaf, stored, schema).ok()?;
-        let converter = converter.with_column_orders(file.column_orders().map(Vec::as_slice));
-        Some(Self { leaf, field, converter })
-    }
-
-    /// What each page of a chunk holds, given its column index and the rows of each.
-    pub fn by_page(
-        &self,
-        chunk: &ColumnChunkMetaData,
-        index: ColumnIndexMetaData,
-        pages: &[Range<u64>],
-    ) -> Option<Vec<ColumnBounds>> {
-        if index.num_pages() != pages.len() as u64 {
-            return None;
-        }
-        let counts = Vec::from_iter(pages.iter().enumerate().map(|(page, rows)| {
-            let nulls = index.null_count(page).and_then(|nulls| u64::try_from(nulls).ok());
-            (rows.end - rows.start, nulls, self.has_sound_ends(chunk))
-        }));
-        let mut whole = PageIndexBuilder::new(1, self.leaf + 1);
-        whole.try_put_column_index(index, 0, self.leaf).ok()?;
-        let (whole, converter) = (whole.try_build().ok()?, &self.converter);
-        let ends =
-            [converter.data_page_mins(&whole, &[0]), converter.data_page_maxes(&whole, &[0])];
-        Some(self.bounds(ends, counts.into_iter()))
-    }
-
-    /// Parquet's ends leave out NaN, which a comparison may put beyond either.
-    fn has_sound_ends(&self, chunk: &ColumnChunkMetaData) -> bool {
-        let is_float = matches!(self.field.kind, Type::Float32 | Type::Float64);
-        chunk.statistics().is_some_and(|statistics| {
+    let (file, groups) = (metadata.file_metadata(), metadata.row_groups());
+    let schema = file.schema_descr();
+    let leaf = (root..schema.num_columns()).find(|leaf| schema.get_column_root_idx(*leaf) == root);
+    let leaf = leaf.filter(|_| !is_nested(&field.kind))?;
+    let converter = StatisticsConverter::from_column_index(leaf, stored, schema).ok()?;
+    let converter = converter.with_column_orders(file.column_orders().map(Vec::as_slice));
+    let conform = Conform { origin: Origin::File, form: Form::Plain };
+    let ends = |ends: Option<ArrayRef>| conform.array(&ends?, field).ok();
+    let lows = ends(converter.row_group_mins(groups).ok());
+    let highs = ends(converter.row_group_maxes(groups).ok());
+    let is_float = matches!(field.kind, Type::Float32 | Type::Float64);
+    let bounds = groups.iter().enumerate().map(|(index, group)| {
+        let statistics = group.column(leaf).statistics();
+        let nulls = statistics.and_then(|statistics| statistics.null_count_opt());
+        // Parquet's ends leave out NaN, which a comparison may put beyond either.
+        let is_sound = statistics.is_some_and(|statistics| {
             !statistics.is_min_max_deprecated()
                 && (!is_float || statistics.nan_count_opt() == Some(0))
-        })
-    }
-
-    /// `counts` has for each group or page its rows, its nulls, and whether its ends are sound.
-    fn bounds(
-        &self,
-        ends: [Result<ArrayRef, ParquetError>; 2],
-        counts: impl Iterator<Item = (u64, Option<u64>, bool)>,
-    ) -> Vec<ColumnBounds> {
-        let conform = Conform { origin: Origin::File, form: Form::Plain };
-        let [lows, highs] = ends.map(|ends| conform.array(&ends.ok()?, self.field).ok());
-        let bounds = counts.enumerate().map(|(index, (rows, nulls, is_sound))| {
-            let end =
-                |ends: &Option<ArrayRef>| value_at(ends.as_ref().filter(|_| is_sound)?, index);
-            ColumnBounds {
-                column: self.field.id,
-                min: end(&lows),
-                max: end(&highs),
-                nulls: nulls != Some(0),
-                values: nulls != Some(rows),
-            }
         });
-        bounds.collect()
-    }
+        let end = |ends: &Option<ArrayRef>| value_at(ends.as_ref().filter(|_| is_sound)?, index);
+        ColumnBounds {
+            column: field.id,
+            min: end(&lows),
+            max: end(&highs),
+            nulls: nulls != Some(0),
+            values: nulls != u64::try_from(group.num_rows()).ok(),
+        }
+    });
+    Some(bounds.collect())
 }
 
-/// The columns whose bounds a commit records: those that place a row, and the first `count` others.
+/// The columns whose bounds a commit records: keys, partitions, and the first `count` others.
 pub fn recorded(shape: &Shape, count: usize) -> impl Iterator<Item = &Field> {
     let mut others = 0;
     shape.definition().fields.iter().filter(move |field| {
@@ -130,7 +68,6 @@ fn locates(shape: &Shape, field: &Field) -> bool {
     let definition = shape.definition();
     definition.key.contains(&field.id)
         || definition.partition_by.iter().any(|partition| partition.source == field.id)
-        || shape.cluster_by().any(|column| column.id == field.id)
 }
 
 /// One column's bounds over all of a file's row groups, short enough to record.

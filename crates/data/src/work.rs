@@ -5,7 +5,6 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use ledgerline_format::{Error, Result};
-use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::JoinHandle;
 
 /// Less work than this costs more to hand to a thread than to do.
@@ -51,24 +50,6 @@ pub async fn compute<T: Send + 'static>(
     if bytes <= INLINE_BYTES {
         return work();
     }
-    on_own_thread(work).await
-}
-
-/// Computes a step of a read. Many small ones add up, so none runs on a thread of the network's,
-/// unless the runtime has only one, as a simulation's has.
-pub async fn compute_apart<T: Send + 'static>(
-    bytes: u64,
-    work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    match Handle::current().runtime_flavor() {
-        RuntimeFlavor::CurrentThread => compute(bytes, work).await,
-        _ => on_own_thread(work).await,
-    }
-}
-
-pub async fn on_own_thread<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(stopped)?
 }
 

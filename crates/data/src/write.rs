@@ -1,8 +1,7 @@
 //! Streams rows into data files, in bounded memory.
 //!
 //! Rows pass through five stages, each with a limit: they are split by partition, wait for a row
-//! group's worth, are encoded, wait for a file's worth, and are uploaded with one put. A small
-//! write skips the last stage: its files are [enclosed](Location::Enclosed) in its commit.
+//! group's worth, are encoded, wait for a file's worth, and are uploaded with one put.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -21,14 +20,10 @@ use crate::{Shape, invalid, partition};
 const SLICE_ROWS: usize = 64 << 10;
 const SLICE_BYTES: u64 = 8 << 20;
 const GROUP_BYTES: u64 = 16 << 20;
-/// How much may wait in each stage, over all partitions. Beyond it the fullest moves on early.
-const STAGE_BYTES: u64 = 256 << 20;
-/// The stages that hold rows for long: all but the splitting.
-const STAGES: u64 = 4;
+/// Beyond this, over all partitions, the fullest one moves on early.
+const WAITING_BYTES: u64 = 256 << 20;
+const UPLOADING_BYTES: u64 = 256 << 20;
 const MOST_UPLOADS: usize = 64;
-const ENCLOSED_BYTES: u64 = 128 << 10;
-/// About what a file's footer takes for each column.
-const FOOTER_BYTES_PER_COLUMN: u64 = 128;
 
 /// How files are written.
 #[derive(Clone, Copy, Debug)]
@@ -41,10 +36,6 @@ pub struct WriteOptions {
     pub compression: Compression,
     /// How many columns, beyond keys and partitions, get bounds in the log.
     pub bounds_columns: usize,
-    /// Files that come to no more than this together are enclosed, and not uploaded.
-    pub enclosed_bytes: u64,
-    /// How many row groups are encoded at once. The writer's memory grows with it.
-    pub row_groups_at_once: usize,
 }
 
 impl WriteOptions {
@@ -60,21 +51,7 @@ impl WriteOptions {
         let bounds_columns = property("bounds-columns").map_or(Ok(16), str::parse);
         let bounds_columns =
             bounds_columns.map_err(|_| invalid("bounds-columns must be a count"))?;
-        let enclosed_bytes = match property("carry") {
-            None | Some("true") => ENCLOSED_BYTES,
-            Some("false") => 0,
-            Some(_) => return Err(invalid("carry must be true or false")),
-        };
-        let (target_bytes, store_row_ids) = (64 << 20, false);
-        let row_groups_at_once = parallelism();
-        Ok(Self {
-            target_bytes,
-            store_row_ids,
-            compression,
-            bounds_columns,
-            enclosed_bytes,
-            row_groups_at_once,
-        })
+        Ok(Self { target_bytes: 64 << 20, store_row_ids: false, compression, bounds_columns })
     }
 }
 
@@ -108,13 +85,7 @@ impl<T> Piles<T> {
     const EMPTY: Self = Self { piles: BTreeMap::new(), bytes: 0 };
 
     /// Adds to a pile, and takes one out if it has reached `full` or all together are too large.
-    fn add(
-        &mut self,
-        key: Vec<u8>,
-        more: Pile<T>,
-        full: u64,
-        most: u64,
-    ) -> Option<(Vec<u8>, Pile<T>)> {
+    fn add(&mut self, key: Vec<u8>, more: Pile<T>, full: u64) -> Option<(Vec<u8>, Pile<T>)> {
         let empty = Pile { partition: more.partition, items: Vec::new(), bytes: 0 };
         let pile = self.piles.entry(key.clone()).or_insert(empty);
         pile.items.extend(more.items);
@@ -122,7 +93,7 @@ impl<T> Piles<T> {
         self.bytes += more.bytes;
         let key = if pile.bytes >= full {
             key
-        } else if self.bytes > most.max(full) {
+        } else if self.bytes > WAITING_BYTES.max(full) {
             self.piles.iter().max_by_key(|(_, pile)| pile.bytes)?.0.clone()
         } else {
             return None;
@@ -136,9 +107,6 @@ pub struct Writer {
     folder: Folder,
     shape: Shape,
     target_bytes: u64,
-    enclosed_bytes: u64,
-    row_groups_at_once: usize,
-    stage_bytes: u64,
     encoder: Arc<Encoder>,
     splitting: VecDeque<Task<Vec<Share>>>,
     rows: Piles<RecordBatch>,
@@ -154,9 +122,6 @@ impl Writer {
         Ok(Self {
             folder,
             target_bytes: options.target_bytes.max(1),
-            enclosed_bytes: options.enclosed_bytes,
-            row_groups_at_once: options.row_groups_at_once,
-            stage_bytes: STAGE_BYTES,
             encoder: Arc::new(Encoder::new(shape.clone(), options)?),
             shape,
             splitting: VecDeque::new(),
@@ -166,17 +131,6 @@ impl Writer {
             uploading: VecDeque::new(),
             files: Vec::new(),
         })
-    }
-
-    /// Holds no more than about so many bytes, by doing less at once and making smaller files.
-    pub fn within(self, bytes: u64) -> Self {
-        let each = (bytes / STAGES).max(GROUP_BYTES);
-        Self {
-            target_bytes: self.target_bytes.min(each),
-            row_groups_at_once: self.row_groups_at_once.min((each / GROUP_BYTES) as usize),
-            stage_bytes: self.stage_bytes.min(each),
-            ..self
-        }
     }
 
     /// Writes a user's rows, after [`Shape::conform`].
@@ -204,7 +158,7 @@ impl Writer {
         Ok(())
     }
 
-    /// Waits until every file is in the bucket, or enclosed.
+    /// Waits until every file is in the bucket.
     pub async fn finish(mut self) -> Result<Vec<DataFile>> {
         while !self.splitting.is_empty() {
             self.collect_shares().await?;
@@ -215,9 +169,6 @@ impl Writer {
         while !self.encoding.is_empty() {
             self.collect_group().await?;
         }
-        if self.is_small() {
-            return self.enclose();
-        }
         while let Some((_, rest)) = self.groups.piles.pop_first() {
             self.upload(rest).await?;
         }
@@ -225,23 +176,6 @@ impl Writer {
             self.files.push(upload.await?);
         }
         Ok(self.files)
-    }
-
-    /// Whether all its rows are still here, and would make files short enough to enclose.
-    fn is_small(&self) -> bool {
-        let footer = FOOTER_BYTES_PER_COLUMN * self.shape.definition().fields.len() as u64;
-        let bytes = self.groups.bytes + footer * self.groups.piles.len() as u64;
-        self.files.is_empty() && self.uploading.is_empty() && bytes <= self.enclosed_bytes
-    }
-
-    fn enclose(self) -> Result<Vec<DataFile>> {
-        let enclose = |groups: Pile<Group>| {
-            let name = (self.folder.names)();
-            let (content, file) =
-                self.encoder.assemble(groups.items, groups.partition, Location::Own(name))?;
-            Ok(DataFile { location: Location::Enclosed { name, content }, ..file })
-        };
-        self.groups.piles.into_values().map(enclose).collect()
     }
 
     async fn collect_shares(&mut self) -> Result<()> {
@@ -252,9 +186,7 @@ impl Writer {
     async fn pile_up(&mut self, shares: Vec<Share>) -> Result<()> {
         for Share { key, bounds, rows } in shares {
             let more = Pile { partition: bounds, bytes: weight(&rows), items: vec![rows] };
-            if let Some(full) =
-                self.rows.add(key, more, GROUP_BYTES.min(self.target_bytes), self.stage_bytes)
-            {
+            if let Some(full) = self.rows.add(key, more, GROUP_BYTES.min(self.target_bytes)) {
                 self.encode(full).await?;
             }
         }
@@ -268,7 +200,7 @@ impl Writer {
             let bytes = encode::size(&group);
             Ok((key, Pile { partition: rows.partition, items: vec![group], bytes }))
         })));
-        while self.encoding.len() > self.row_groups_at_once
+        while self.encoding.len() > parallelism()
             || self.encoding.front().is_some_and(Task::is_finished)
         {
             self.collect_group().await?;
@@ -279,7 +211,7 @@ impl Writer {
     async fn collect_group(&mut self) -> Result<()> {
         let Some(oldest) = self.encoding.pop_front() else { return Ok(()) };
         let (key, group) = oldest.await?;
-        match self.groups.add(key, group, self.target_bytes, self.stage_bytes) {
+        match self.groups.add(key, group, self.target_bytes) {
             Some((_, full)) => self.upload(full).await,
             None => Ok(()),
         }
@@ -287,7 +219,7 @@ impl Writer {
 
     async fn upload(&mut self, groups: Pile<Group>) -> Result<()> {
         while (self.uploading.len() >= MOST_UPLOADS
-            || self.uploading.iter().map(|(bytes, _)| bytes).sum::<u64>() > self.stage_bytes)
+            || self.uploading.iter().map(|(bytes, _)| bytes).sum::<u64>() > UPLOADING_BYTES)
             && let Some((_, oldest)) = self.uploading.pop_front()
         {
             self.files.push(oldest.await?);
@@ -308,7 +240,7 @@ impl Writer {
 }
 
 /// About how much memory a batch's own rows take.
-pub fn weight(batch: &RecordBatch) -> u64 {
+fn weight(batch: &RecordBatch) -> u64 {
     let column = |array: &arrow::array::ArrayRef| {
         const OVERHEAD: usize = 256;
         OVERHEAD + array.to_data().get_slice_memory_size().unwrap_or_default()

@@ -120,11 +120,7 @@ pub fn check_write(
     basis: Option<&Basis>,
 ) -> Result<RangeInclusive<Version>, Refusal> {
     if let Some(change) = change {
-        let has_nothing_before = change.operation == Operation::Create;
-        require(
-            !change.needs_basis() || basis.is_some() || has_nothing_before,
-            Refusal::Malformed,
-        )?;
+        require(!change.needs_basis() || basis.is_some(), Refusal::Malformed)?;
         if let (Operation::Restore(version), Some(basis)) = (change.operation, basis) {
             require(version <= basis.version, Refusal::Malformed)?;
         }
@@ -160,14 +156,12 @@ fn check_queue(
         let conflict = conflict::check(dependent, read, theirs).map_err(|Unfetched| {
             Obstacle::Fetch(mine.into_iter().chain([theirs]).cloned().collect())
         })?;
-        let redefines = theirs.redefines();
+        let redefines = theirs.definition.is_some() || theirs.operation == Operation::Drop;
         if conflict.is_some() || redefines || mine.is_some_and(|mine| may_repeat(mine, theirs)) {
             return Err(Obstacle::Blocked(entry.undecided()));
         }
     }
-    let minds_name = mine.is_some_and(|mine| mine.opened_as.is_some());
-    let rename = state.queue.iter().find(|entry| minds_name && entry.renames());
-    rename.map_or(Ok(()), |entry| Err(Obstacle::Blocked(entry.undecided())))
+    Ok(())
 }
 
 fn may_repeat(mine: &Change, theirs: &Change) -> bool {
@@ -193,9 +187,7 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
         // Cleanup fences a log that has no table only when it is about to erase the folder.
         return require(state.fence.stamp == Time::default(), Refusal::BehindFence);
     };
-    require(keeps_its_kind(definition, change), Refusal::Malformed)?;
-    let undrops = change.operation == Operation::Undrop;
-    require(table.dropped == undrops && !table.purging, Refusal::NoTable)?;
+    require(!table.dropped, Refusal::NoTable)?;
     let is_repeat = change.new_names().any(|name| table.has_committed(name));
     if let Some(token) = &change.token {
         check_token(state, token, is_repeat)?;
@@ -211,25 +203,12 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
         let outrun = Refusal::Conflict(table.last_resolve, Reason::SameRow);
         require(table.last_resolve <= version, outrun)?;
     }
-    if let Some((theirs, now)) = change.opened_as.as_ref().zip(table.name.as_ref())
-        && theirs != now
-    {
-        return Err(Refusal::Renamed(now.to_string()));
-    }
     let follows =
         |next: &Arc<Definition>| next.revision.checked_sub(1) == Some(definition.revision);
     let fits = change.definition.as_ref().is_none_or(follows)
         && change.add.iter().all(|file| definition.accepts(file))
         && change.by_key.as_ref().is_none_or(|by_key| definition.accepts_keys(by_key.revision));
     require(fits, Refusal::Conflict(table.defined_at, Reason::Definition))
-}
-
-/// A view takes no rows, and a table never becomes a view, nor a view a table.
-fn keeps_its_kind(now: &Definition, change: &Change) -> bool {
-    let is_view = now.view.is_some();
-    let is_about_rows = !matches!(change.operation, Operation::Alter | Operation::Drop);
-    !(is_view && is_about_rows)
-        && change.definition.as_ref().is_none_or(|next| next.view.is_some() == is_view)
 }
 
 fn check_token(state: &State, token: &Token, is_repeat: bool) -> Result<(), Refusal> {
@@ -303,7 +282,7 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             require(pin.base >= state.fence.checkpoint, Refusal::Outrun)?;
             require(pin.snapshot.stamp >= state.fence.stamp, Refusal::BehindFence)
         }
-        Action::Claim { name, epoch, .. } => {
+        Action::Claim { name, epoch } => {
             let is_theirs =
                 |change: &Change| change.token.as_ref().is_some_and(|t| t.name == *name);
             if queued_changes(state).any(|(_, change)| is_theirs(change)) {
@@ -313,17 +292,8 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             require(is_newer, Refusal::Conflict(state.table.mark.version, Reason::Epoch))
         }
         Action::Reserve(wanted) => {
-            // A removal that `tail` has dropped would let files be reserved that are gone.
-            let is_seen = wanted.seen >= tail.start().min(state.table.last_rewrite);
-            require(is_seen || state.table.reserved.know(wanted), Refusal::Behind)?;
             require(state.table.exists(), Refusal::NoTable)?;
             require(state.table.reserved.allow(wanted, state.time, tail), Refusal::Taken)
-        }
-        Action::Purge(version) => {
-            if let Some((entry, _)) = queued_changes(state).next() {
-                return Err(Obstacle::Blocked(entry.undecided()));
-            }
-            require(state.table.dropped && state.table.mark.version == *version, Refusal::Outrun)
         }
         Action::Namespace(edit) => {
             require(is_valid_name(&edit.name), Refusal::Malformed)?;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Attached, Bounds, IdSet, KeySet, LiveFile, Piece, RowId, Version};
+use crate::{Attached, Bounds, KeySet, LiveFile, Piece, RowId, Version};
 
 /// The 128-bit hashes of some keys. Stored ascending and little-endian. Cheap to clone.
 #[derive(Clone, Debug, Default)]
@@ -59,18 +59,6 @@ impl<'de> Deserialize<'de> for KeyHashes {
     }
 }
 
-/// The values of some keys. Each part is an Arrow IPC stream of one batch of the key's columns.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct KeyValues(pub Vec<Bytes>);
-
-impl KeyValues {
-    /// Their length.
-    pub fn bytes(&self) -> usize {
-        self.0.iter().map(Bytes::len).sum()
-    }
-}
-
 /// The part of a [`crate::Change`] that makes it a change by key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ByKey {
@@ -80,30 +68,12 @@ pub struct ByKey {
     pub count: u64,
     /// The revision of the definition by whose column names they were given.
     pub revision: u32,
-    /// Those of its keys that it deletes, for subscribers. The others are in its files that amend.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub deleted: Option<Attached<KeyValues>>,
 }
 
 impl ByKey {
     /// For keys that have yet to be moved to a file, if they are many.
     pub fn new(keys: KeyHashes, revision: u32) -> Self {
-        let count = keys.as_slice().len() as u64;
-        Self { count, keys: Attached::Inline(keys), revision, deleted: None }
-    }
-}
-
-/// When the rows that a resolve kills were superseded: for each, by ascending id, how many versions
-/// before the one that it resolves. With it, the readers of those versions need not look for keys.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Ages(pub Vec<u64>);
-
-impl Ages {
-    /// Those of a resolve's rows that are at least so old. None unless each row has an age.
-    pub fn at_least(&self, age: u64, kill: &IdSet) -> Option<IdSet> {
-        let rows = kill.iter().zip(&self.0).filter(|(_, its)| **its >= age).map(|(row, _)| row);
-        (self.0.len() as u64 == kill.len()).then(|| rows.collect())
+        Self { count: keys.as_slice().len() as u64, keys: Attached::Inline(keys), revision }
     }
 }
 

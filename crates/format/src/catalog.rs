@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::tenure::Tenures;
 use crate::{
-    Answer, Error, Named, Position, Record, Refusal, Result, TableId, Ticket, Time, TxnId,
-    Undecided, Version, is_valid_name, pairs,
+    Answer, Error, Position, Record, Refusal, Result, TableId, Ticket, Time, TxnId, Undecided,
+    Version, is_valid_name, pairs,
 };
 
 /// A verdict is remembered for at least this long.
@@ -28,20 +28,10 @@ const ABRIDGED_VERDICTS: usize = 128;
 pub struct Naming {
     /// The table.
     pub table: TableId,
-    /// The name that it gives up. None for a table that is created or undropped.
+    /// The name that it gives up. None for a new table.
     pub from: Option<String>,
     /// The name that it takes. None for a dropped table.
     pub to: Option<String>,
-    /// Whether it is a new view.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub makes_view: bool,
-}
-
-impl Naming {
-    /// For a table that is created, or for a table or a view that is renamed or dropped.
-    pub fn new(table: TableId, from: Option<&str>, to: Option<&str>) -> Self {
-        Self { table, from: from.map(Into::into), to: to.map(Into::into), makes_view: false }
-    }
 }
 
 /// A request for a commit verdict, made once all of a transaction's parts are saved.
@@ -142,11 +132,8 @@ pub struct NamespaceEdit {
 /// The lake as of one position.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
-    /// The tables and the views.
+    /// The tables.
     pub names: OrdMap<String, TableId>,
-    /// Which of them are views, and which of the dropped.
-    #[serde(default, skip_serializing_if = "OrdSet::is_empty")]
-    pub views: OrdSet<TableId>,
     /// When they got their names, and which they had before.
     #[serde(default)]
     pub(crate) tenures: Tenures,
@@ -171,21 +158,10 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    /// The table or the view that has this name.
+    /// The table that has this name.
     pub fn table(&self, name: &str) -> Result<TableId> {
         let missing = || Error::NotFound(format!("there is no table named {name:?}"));
         self.names.get(name).copied().ok_or_else(missing)
-    }
-
-    /// The same, and which of the two it is.
-    pub fn named(&self, name: &str) -> Result<Named> {
-        let id = self.table(name)?;
-        Ok(if self.views.contains(&id) { Named::View(id) } else { Named::Table(id) })
-    }
-
-    /// The tables by name, without the views.
-    pub fn tables(&self) -> impl Iterator<Item = (&String, &TableId)> {
-        self.names.iter().filter(|(_, id)| !self.views.contains(*id))
     }
 
     /// A part's verdict, or `Forgotten` if it will get none from here on, or nothing yet.
@@ -218,12 +194,6 @@ impl Catalog {
             time: self.time,
             ..Self::default()
         }
-    }
-
-    /// Every table that has a name, awaits its purge, or may be about to get a name.
-    pub fn known_tables(&self) -> BTreeSet<TableId> {
-        let waiting = self.waiting.values().flat_map(|proposal| proposal.tables.iter());
-        self.names.values().chain(self.dropped.keys()).chain(waiting).copied().collect()
     }
 
     pub(crate) fn is_waiting(&self, txn: TxnId) -> bool {
@@ -298,11 +268,9 @@ impl Catalog {
         self.time = *time;
         let Some(naming) = naming else { return };
         self.tenures.note(naming, *time);
-        self.views.extend(naming.makes_view.then_some(naming.table));
         if let Some(from) = &naming.from {
             self.names.remove(from);
         }
-        self.dropped.remove(&naming.table);
         match &naming.to {
             Some(to) => drop(self.names.insert(to.clone(), naming.table)),
             None => drop(self.dropped.insert(naming.table, *time)),
@@ -314,12 +282,6 @@ impl Catalog {
             Some(properties) => self.namespaces.insert(name.clone(), properties.clone()),
             None => self.namespaces.remove(name),
         };
-    }
-
-    pub(crate) fn forget_dropped(&mut self, table: TableId) {
-        if self.dropped.remove(&table).is_some() {
-            self.views.remove(&table);
-        }
     }
 
     pub(crate) fn forget_pin(&mut self, name: &str, id: u64) {

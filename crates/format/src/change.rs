@@ -4,14 +4,13 @@ use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{self, Area};
 use crate::{
-    Ages, Attached, Author, Bounds, ByKey, Definition, FileId, FileName, Filter, IdSet, KeySet,
-    List, Position, RequestId, RowId, SetEdit, TableId, Time, Version,
+    Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, IdSet, KeySet, List, Position,
+    RequestId, RowId, SetEdit, TableId, Time, Version,
 };
 
 /// Where a data file lies.
@@ -20,20 +19,6 @@ use crate::{
 pub enum Location {
     /// In the table's data folder, under a name of ours.
     Own(FileName),
-    /// In a segment of the table's log, or in the data folder once cleanup has trimmed that (R13).
-    Carried {
-        /// Its name, in either place.
-        name: FileName,
-        /// The segment's position.
-        position: Position,
-    },
-    /// In a request, and not yet in the bucket. No segment has this location.
-    Enclosed {
-        /// Its name, wherever it comes to lie.
-        name: FileName,
-        /// The whole file.
-        content: Bytes,
-    },
     /// In the table's folder, under a unique name that another engine chose.
     Foreign {
         /// Its path within the table's `foreign/` folder.
@@ -46,43 +31,14 @@ pub enum Location {
 }
 
 impl Location {
-    /// Its name, if Ledgerline wrote it.
-    pub fn name(&self) -> Option<FileName> {
-        match self {
-            Self::Own(name) | Self::Carried { name, .. } | Self::Enclosed { name, .. } => {
-                Some(*name)
-            }
-            Self::Foreign { .. } | Self::Imported(_) => None,
-        }
-    }
-
-    /// Its key within the lake, unless it was imported. A carried file need not have been copied there.
+    /// Its key within the lake, unless it was imported.
     pub fn key(&self, table: TableId) -> Option<String> {
         match self {
+            Self::Own(name) => Some(layout::file(table.into(), Area::Data, *name)),
             Self::Foreign { path, .. } => {
                 Some(format!("{}/foreign/{path}", layout::home(table.into())))
             }
-            _ => self.name().map(|name| layout::file(table.into(), Area::Data, name)),
-        }
-    }
-
-    /// Whether one segment carries both, so that one request fetches both.
-    pub fn lies_with(&self, other: &Self) -> bool {
-        matches!((self, other), (Self::Carried { position: a, .. }, Self::Carried { position: b, .. }) if a == b)
-    }
-
-    /// Whether it is only in memory so far.
-    pub fn is_enclosed(&self) -> bool {
-        matches!(self, Self::Enclosed { .. })
-    }
-
-    /// What a table remembers any other than an imported file by. A foreign one's is from its path.
-    pub fn remembered_as(&self) -> Option<FileName> {
-        match *self {
-            Self::Foreign { ref path, modified } => {
-                Some(FileName { stamp: modified, origin: xxh3_64(path.as_bytes()), number: 0 })
-            }
-            _ => self.name(),
+            Self::Imported(_) => None,
         }
     }
 
@@ -93,8 +49,9 @@ impl Location {
 
     fn stamp(&self) -> Option<Time> {
         match self {
+            Self::Own(name) => Some(name.stamp),
             Self::Foreign { modified, .. } => Some(*modified),
-            _ => self.name().map(|name| name.stamp),
+            Self::Imported(_) => None,
         }
     }
 
@@ -170,7 +127,6 @@ pub enum Operation {
     Create,
     Alter,
     Drop,
-    Undrop,
     #[default]
     Append,
     Import,
@@ -181,8 +137,6 @@ pub enum Operation {
     Overwrite,
     /// Brings back the rows of this version.
     Restore(Version),
-    /// Puts new rows in place of all, perhaps with other columns, another key or other partitions.
-    Replace,
     /// Moves rows between files and changes none.
     Compact,
     /// Marks as dead the rows that changes by key have superseded, and so changes none.
@@ -193,11 +147,6 @@ impl Operation {
     /// Whether it is upkeep, after which the table shows the same rows.
     pub fn keeps_rows(self) -> bool {
         matches!(self, Self::Compact | Self::Resolve)
-    }
-
-    /// Whether it says anew which files are live and which rows are dead, whatever came before.
-    pub fn resets(self) -> bool {
-        matches!(self, Self::Restore(_) | Self::Replace)
     }
 }
 
@@ -249,13 +198,10 @@ pub struct Change {
     /// For [`Operation::Resolve`]: `kill` has all that changes by key up to this version superseded.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resolves: Option<Version>,
-    /// For [`Operation::Resolve`], if it tells: when each row in `kill` was superseded.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub ages: Option<Attached<Ages>>,
     /// Together these cover every row that it takes away, by `kill`, by `remove` or by key.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub taken: Vec<Bounds>,
-    /// The rows that an overwrite replaces. A restore or a replace has [`Filter::ALL`].
+    /// The rows that an overwrite replaces. A restore replaces [`Filter::ALL`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replaces: Option<Filter>,
     /// The table's new definition.
@@ -264,18 +210,9 @@ pub struct Change {
     /// Makes the change exactly-once for a named writer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token: Option<Token>,
-    /// What the writer of `token` wants back when it resumes. The table keeps its last.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub bookmark: Option<Arc<str>>,
     /// Remembered as the name of a new file is, so that a repeat is known even if it adds none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<FileName>,
-    /// The name by which its writer knows the table. It is refused if the table has another now.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub opened_as: Option<Arc<str>>,
-    /// Who made it.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub author: Option<Arc<Author>>,
 }
 
 impl From<Vec<DataFile>> for Change {
@@ -302,11 +239,6 @@ impl Change {
             && self.replaces.is_none())
     }
 
-    /// Whether it changes what the table is, or whether it is, so that other writes must wait for it.
-    pub fn redefines(&self) -> bool {
-        self.definition.is_some() || matches!(self.operation, Operation::Drop | Operation::Undrop)
-    }
-
     /// Whether it kills, replaces or upserts rows.
     pub fn changes_rows(&self) -> bool {
         !self.is_blind() && !self.operation.keeps_rows()
@@ -321,18 +253,20 @@ impl Change {
     pub fn set_files(&self) -> impl Iterator<Item = FileName> {
         let ids = [&self.kill, &self.retire].into_iter().flatten().filter_map(Attached::file);
         let keys = self.keys.iter().filter_map(Attached::file);
-        let by_key = self.by_key.iter().flat_map(|it| {
-            it.keys.file().into_iter().chain(it.deleted.as_ref().and_then(Attached::file))
-        });
-        let imported = self.imported.iter().filter_map(Attached::file);
-        let ages = self.ages.iter().filter_map(Attached::file);
-        ids.chain(keys).chain(by_key).chain(imported).chain(ages)
+        let by_key = self.by_key.iter().filter_map(|by_key| by_key.keys.file());
+        ids.chain(keys).chain(by_key).chain(self.imported.iter().filter_map(Attached::file))
     }
 
     /// The names by which a table remembers its new data files, so that none is committed twice:
-    /// removing one copy would then delete both.
+    /// removing one copy would then delete both. A foreign file's name is made from its path.
     pub(crate) fn new_names(&self) -> impl Iterator<Item = FileName> {
-        let files = self.add.iter().filter_map(|file| file.location.remembered_as());
+        let files = self.add.iter().filter_map(|file| match file.location {
+            Location::Own(name) => Some(name),
+            Location::Foreign { ref path, modified } => {
+                Some(FileName { stamp: modified, origin: xxh3_64(path.as_bytes()), number: 0 })
+            }
+            Location::Imported(_) => None,
+        });
         files.chain(self.idempotency_key)
     }
 
@@ -341,8 +275,8 @@ impl Change {
         let first = self.add.iter().next().filter(|_| self.operation == Operation::Create)?;
         let is_import = matches!(first.location, Location::Imported(_));
         let operation = if is_import { Operation::Import } else { Operation::Append };
-        let (definition, author) = (self.definition.clone(), self.author.clone());
-        let create = Self { operation: Operation::Create, definition, author, ..Self::default() };
+        let definition = self.definition.clone();
+        let create = Self { operation: Operation::Create, definition, ..Self::default() };
         Some((create, Self { operation, definition: None, ..self.clone() }))
     }
 
@@ -356,23 +290,12 @@ impl Change {
     pub(crate) fn is_well_formed(&self) -> bool {
         let mut files = self.add.iter().chain(self.revive.iter().map(|live| &live.file));
         let mut seen = HashSet::with_capacity(self.listed());
-        // Only a committer can say that its segment carries a file.
-        let can_be_new = |file: &DataFile| match &file.location {
-            Location::Carried { .. } => false,
-            Location::Enclosed { content, .. } => content.len() as u64 == file.bytes,
-            _ => true,
-        };
         files.all(|file| {
             (1..1 << 40).contains(&file.rows)
                 && file.location.stays_inside()
-                && seen.insert(file.location.name().ok_or(&file.location))
-        }) && self.add.iter().all(can_be_new)
-            && !self.revive.iter().any(|live| live.file.location.is_enclosed())
-            && (self.revive.is_empty() || matches!(self.operation, Operation::Restore(_)))
-            && (self.bookmark.is_none() || self.token.is_some())
+                && seen.insert(&file.location)
+        }) && (self.revive.is_empty() || matches!(self.operation, Operation::Restore(_)))
             && (self.definition.is_some() || self.operation != Operation::Create)
-            && (self.replaces.is_some() || self.operation != Operation::Replace)
-            && self.author.as_ref().is_none_or(|author| author.fits())
             && self.resolves.is_some() == (self.operation == Operation::Resolve)
             && (self.resolves.is_none() || self.add.is_empty() && self.remove.is_empty())
             && (self.by_key.is_none() || !self.needs_basis() && !self.operation.keeps_rows())
@@ -391,7 +314,7 @@ pub struct Mark {
 }
 
 /// A change with its place in the table.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Commit {
     /// Its version and time.
     pub mark: Mark,
@@ -408,10 +331,10 @@ pub struct Commit {
 }
 
 impl Commit {
-    /// It leaves no change by key unresolved up to this version. A reset says which rows are dead.
+    /// It leaves no change by key unresolved up to this version. A restore says which rows are dead.
     pub fn resolves(&self) -> Option<Version> {
         match self.change.operation {
-            operation if operation.resets() => Some(self.mark.version),
+            Operation::Restore(_) => Some(self.mark.version),
             _ => self.change.resolves,
         }
     }

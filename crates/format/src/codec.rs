@@ -22,7 +22,7 @@ const PLAIN: u8 = 0;
 const ZSTD: u8 = 1;
 const PACK_FROM_BYTES: usize = 2048;
 /// Keeps a hostile object from unpacking into all of memory.
-pub const MAX_BODY_BYTES: u64 = 1 << 30;
+const MAX_BODY_BYTES: u64 = 1 << 30;
 /// A body that says it is no longer than this gets its memory at once.
 const ONE_STEP_BYTES: u64 = 4 << 20;
 
@@ -157,8 +157,6 @@ kinds! {
     b'I' => crate::IdSet,
     b'K' => crate::KeySet,
     b'V' => crate::KeyHashes,
-    b'O' => crate::KeyValues,
-    b'a' => crate::Ages,
     b'U' => crate::SetEdit,
     b'P' => crate::Pinned,
 }

@@ -59,7 +59,7 @@ pub fn check(
     };
     let is_replaced = match &mine.replaces {
         // Which old rows a change by key took, its keys tell better than its bounds.
-        Some(range) if theirs.by_key.is_some() && !resets(mine) => {
+        Some(range) if theirs.by_key.is_some() && !is_restore(mine) => {
             theirs.add.iter().any(|file| range.may_match(&file.bounds))
         }
         _ => replaces(mine, theirs) || replaces(theirs, mine),
@@ -86,22 +86,17 @@ pub fn check(
 /// All that [`check`] needs of a change that came first. None if only a read can conflict with it,
 /// and only through [`rows_touched`].
 pub(crate) fn footprint(change: &Change) -> Option<Change> {
-    if change.is_blind() && !resets(change) {
+    if change.is_blind() && !is_restore(change) {
         return None;
     }
     let mut footprint = Change {
         definition: None,
         token: None,
-        bookmark: None,
         imported: None,
-        ages: None,
         idempotency_key: None,
-        opened_as: None,
-        author: None,
         ..change.clone()
     };
     footprint.revive.truncate(1);
-    footprint.by_key.iter_mut().for_each(|by_key| by_key.deleted = None);
     if change.operation == Operation::Compact {
         footprint.add.clear();
     }
@@ -116,7 +111,7 @@ pub(crate) fn footprint(change: &Change) -> Option<Change> {
 
 /// Whether it can conflict with a change that only moves rows.
 pub(crate) fn minds_compaction(change: &Change) -> bool {
-    !change.remove.is_empty() || resets(change)
+    !change.remove.is_empty() || is_restore(change)
 }
 
 /// Together these cover the rows that it adds or takes away.
@@ -124,8 +119,8 @@ pub(crate) fn rows_touched(change: &Change) -> impl Iterator<Item = &Bounds> {
     change.add.iter().map(|file| &file.bounds).chain(&change.taken)
 }
 
-fn resets(change: &Change) -> bool {
-    change.operation.resets()
+fn is_restore(change: &Change) -> bool {
+    matches!(change.operation, Operation::Restore(_))
 }
 
 fn is_resolve(change: &Change) -> bool {
@@ -135,12 +130,13 @@ fn is_resolve(change: &Change) -> bool {
 /// Whether `change` may add or take away a row that meets `filter`.
 fn touches(change: &Change, filter: &Filter) -> bool {
     let mut rows = rows_touched(change);
-    resets(change) || !change.operation.keeps_rows() && rows.any(|bounds| filter.may_match(bounds))
+    is_restore(change)
+        || !change.operation.keeps_rows() && rows.any(|bounds| filter.may_match(bounds))
 }
 
 fn replaces(replacer: &Change, other: &Change) -> bool {
-    // A reset says which rows are dead, so even a compaction's view of them is out of date.
-    resets(replacer)
+    // A restore sets which rows are dead, so even a compaction's view of them is out of date.
+    is_restore(replacer)
         || replacer.replaces.as_ref().is_some_and(|range| {
             touches(other, range) || other.replaces.as_ref().is_some_and(|o| o.may_overlap(range))
         })

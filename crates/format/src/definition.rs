@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::slice::from_ref;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Adoption, ColumnId, DataFile, Error, Result, SqlView};
+use crate::{ColumnId, DataFile, Error, Result};
 
 /// The optional features that this release understands.
 const KNOWN_FEATURES: &[&str] = &[];
@@ -19,7 +18,7 @@ pub struct Definition {
     pub revision: u32,
     /// No name has passed from one field to another since this revision.
     pub reads_from_revision: u32,
-    /// The last revision that put other fields in place of all, as a restore may.
+    /// The last revision that brought back earlier fields.
     #[serde(default)]
     pub reverted_at: u32,
     /// The columns, in order.
@@ -48,12 +47,6 @@ pub struct Definition {
     pub reader_features: Vec<String>,
     /// Features without which the table must not be written or cleaned.
     pub writer_features: Vec<String>,
-    /// Present if the table took the files of a table in another format.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub adoption: Option<Arc<Adoption>>,
-    /// Makes it the definition of a view, which has no fields and takes no rows.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub view: Option<Arc<SqlView>>,
 }
 
 /// The first revision of a table with no columns, and the usual settings.
@@ -75,8 +68,6 @@ impl Default for Definition {
             properties: BTreeMap::new(),
             reader_features: Vec::new(),
             writer_features: Vec::new(),
-            adoption: None,
-            view: None,
         }
     }
 }
@@ -85,26 +76,6 @@ impl Definition {
     /// Whether the table has a key, and its property `key-index` is not `false`.
     pub fn has_key_index(&self) -> bool {
         !self.key.is_empty() && self.properties.get("key-index").is_none_or(|it| it != "false")
-    }
-
-    /// Whether both have the same fields, key, partitions and adoption, and so the same kind of files.
-    pub fn has_layout_of(&self, other: &Self) -> bool {
-        (&self.fields, &self.key, &self.partition_by, &self.adoption)
-            == (&other.fields, &other.key, &other.partition_by, &other.adoption)
-    }
-
-    /// How long past its retention a version is kept for a named subscriber that still needs it.
-    pub fn subscriber_hold(&self) -> Result<Duration> {
-        let Some(seconds) = self.properties.get("subscriber-hold-seconds") else {
-            return Ok(Duration::from_hours(7 * 24));
-        };
-        let wrong = |_| Error::InvalidInput("subscriber-hold-seconds must be a count".to_owned());
-        seconds.parse().map(Duration::from_secs).map_err(wrong)
-    }
-
-    /// Whether its property `auto-compact` is not `false`.
-    pub fn is_auto_compacted(&self) -> bool {
-        self.properties.get("auto-compact").is_none_or(|it| it != "false")
     }
 
     /// Fails if the table uses a feature without which this release must not read it.

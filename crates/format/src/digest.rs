@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attached, Author, Commit, Mark, Operation, RequestId, TableId, Token};
+use crate::{Attached, Commit, Mark, Operation, RequestId, TableId, Token};
 
 /// What history says of a commit. Its size does not depend on how much the commit did.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,9 +27,6 @@ pub struct Digest {
     pub rows_killed: Option<u64>,
     /// Its named writer and batch.
     pub token: Option<Token>,
-    /// Who made it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub author: Option<Arc<Author>>,
     /// All the tables of its transaction.
     pub tables: Arc<[TableId]>,
 }
@@ -50,7 +47,6 @@ impl From<&Commit> for Digest {
                 Some(Attached::File { .. }) => None,
             },
             token: change.token.clone(),
-            author: change.author.clone(),
             tables: tables.clone(),
         }
     }

@@ -10,37 +10,6 @@ pub const SHARDS: u64 = 16;
 /// The list of running relays. Overwritten at will, and never trusted.
 pub const ROSTER: &str = "lake/relays";
 
-/// In a backup: the address of the lake that it copies.
-pub const BACKUP_SOURCE: &str = "lake/backups/source";
-
-/// In a backup: whether a round was published or is void.
-pub fn round(round: u64) -> String {
-    format!("lake/backups/{:x}/{round:016x}", round % SHARDS)
-}
-
-/// In a backup: the copy of an imported file.
-pub fn imported(table: TableId, uri: &str) -> String {
-    let hash = xxhash_rust::xxh3::xxh3_128(uri.as_bytes());
-    format!("{}/imported/{:x}/{hash:032x}.parquet", home(table.into()), hash as u64 % SHARDS)
-}
-
-/// What follows a key that a void round has filled, to make the key that takes its place.
-pub const DETOUR: char = '+';
-
-/// Whether a backup may stage an object at this key, which is so for segments and floors.
-pub fn can_be_staged(key: &str) -> bool {
-    let mut parts = key.split('/');
-    let home = match parts.next() {
-        Some("lake") => 0,
-        Some("tables") => 1,
-        _ => return false,
-    };
-    matches!(parts.nth(home), Some("log" | "floor"))
-}
-
-/// An empty object that relays rewrite while they have many readers.
-pub const PULSE: &str = "lake/echoes/pulse";
-
 /// The folders of uniquely named files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Area {
@@ -91,16 +60,6 @@ pub fn kept(log: LogId) -> String {
 /// One of the objects that writers use to test the bucket and to read its clock.
 pub fn probe(choice: u64) -> String {
     format!("lake/probes/{:x}/probe", choice % SHARDS)
-}
-
-/// The folder of the passes for one log, or for the whole lake, with a trailing slash.
-pub fn passes(log: Option<LogId>) -> String {
-    log.map_or_else(|| "passes/".to_owned(), |log| home(log) + "/passes/")
-}
-
-/// One of the objects by which a relay shows a reader that they use the same bucket.
-pub fn echo(choice: u64) -> String {
-    format!("lake/echoes/{:x}/{:02x}", choice % SHARDS, choice / SHARDS % 256)
 }
 
 /// The hint.

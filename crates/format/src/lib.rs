@@ -9,11 +9,8 @@
 #![warn(clippy::disallowed_methods)]
 
 mod admit;
-mod adoption;
-mod author;
 mod bounds;
 mod by_key;
-mod carry;
 mod catalog;
 mod change;
 mod checkpoint;
@@ -33,7 +30,6 @@ mod record;
 mod request;
 mod reservation;
 mod sets;
-mod sql_view;
 mod state;
 mod table;
 mod tail;
@@ -42,11 +38,8 @@ mod transaction;
 mod write_set;
 
 pub use admit::{Admission, CLOCK_LEAD, ORDER_LEAD, admit, check_write};
-pub use adoption::{Adoption, Matching};
-pub use author::{Author, MOST_AUTHOR_BYTES};
 pub use bounds::{Bounds, ColumnBounds, Filter, Value};
-pub use by_key::{Ages, ByKey, KeyHashes, KeyValues, Unresolved, UnresolvedPiece, backlog_weight};
-pub use carry::Contents;
+pub use by_key::{ByKey, KeyHashes, Unresolved, UnresolvedPiece, backlog_weight};
 pub use catalog::{
     Catalog, GENERATION, NamedPin, NamespaceEdit, Naming, Proposal, Ruling, Verdict,
 };
@@ -70,7 +63,6 @@ pub use record::{Action, Fence, Lane, Part, Pin, Pinned, Record, Refusal, Segmen
 pub use request::{Answer, Basis, Question, Request, Ticket, Undecided, Write};
 pub use reservation::{LEASE, Reservation, Reservations};
 pub use sets::{Attached, IdSet, KeySet};
-pub use sql_view::{Named, Representation, SqlView, ViewVersion};
 pub use state::{Entry, OUTCOME_MEMORY, Outcome, State};
 pub use table::{Stream, Table};
 pub use tail::Tail;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Checkpoint, Contents, Definition, FileName, Manifest, Mark, NamedPin, NamespaceEdit,
-    Position, Proposal, RequestId, Reservation, TableId, Time, Verdict, Version,
+    Change, Checkpoint, Definition, FileName, Manifest, Mark, NamedPin, NamespaceEdit, Position,
+    Proposal, RequestId, Reservation, TableId, Time, Verdict, Version,
 };
 
 /// The number of an inbox lane.
@@ -37,9 +37,6 @@ pub struct Segment {
     pub cursors: Vec<(Lane, u64)>,
     /// Its records, in order.
     pub records: Vec<Record>,
-    /// The data files that follow its frame. Replay does not fetch them.
-    #[serde(skip)]
-    pub carried: Contents,
 }
 
 /// A decision that a committer took.
@@ -109,14 +106,9 @@ pub enum Action {
         name: String,
         /// Higher than any that it has had.
         epoch: u64,
-        /// Whether its last batch is forgotten too, so that its sequence may begin again.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        forgets: bool,
     },
     /// Asks other compactors to leave some files alone for a while.
     Reserve(Reservation),
-    /// Makes final the drop that has this version, so that cleanup may erase the table.
-    Purge(Version),
     /// In the lake log: names a set of pins.
     NamePin(String, NamedPin),
     /// In the lake log: frees the name, if it still stands for the pins with this id.
@@ -214,11 +206,8 @@ pub enum Refusal {
     /// The name no longer stands for this table.
     #[error("there is no table named {0:?}")]
     NameGone(String),
-    /// The table has this name now, and not the one by which the writer knows it.
-    #[error("the table has been renamed to {0:?}; open it again")]
-    Renamed(String),
     /// Another checkpoint with the same parent came first, or another edit of a namespace, or a new
-    /// definition came before a fence, or an undrop before a purge.
+    /// definition came before a fence.
     #[error("another came first")]
     Outrun,
     /// Another compactor has some of the files.

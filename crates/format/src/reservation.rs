@@ -41,11 +41,6 @@ impl Reservations {
         taken.all(|files| files.is_disjoint(&wanted.files))
     }
 
-    /// Whether it renews or gives up one that is held, and so needs no proof that its files are live.
-    pub(crate) fn know(&self, wanted: &Reservation) -> bool {
-        wanted.files.is_empty() || self.0.iter().any(|(held, _)| held.id == wanted.id)
-    }
-
     pub(crate) fn make(&mut self, reservation: &Reservation, now: Time) {
         self.0.retain(|(other, until)| *until > now && other.id != reservation.id);
         if !reservation.files.is_empty() {

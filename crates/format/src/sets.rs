@@ -14,8 +14,7 @@ pub type IdSet = roaring::RoaringTreemap;
 /// The 64-bit hashes of the keys that a write touched. Stored ascending and little-endian.
 #[derive(Clone, Debug, Default)]
 pub struct KeySet {
-    /// Shared by its copies, as a merge may claim many millions.
-    hashes: Arc<Vec<u64>>,
+    hashes: Vec<u64>,
     sieve: OnceLock<Sieve>,
 }
 
@@ -103,7 +102,7 @@ impl FromIterator<u64> for KeySet {
         let mut hashes = Vec::from_iter(hashes);
         hashes.sort_unstable();
         hashes.dedup();
-        Self { hashes: hashes.into(), sieve: OnceLock::new() }
+        Self { hashes, sieve: OnceLock::new() }
     }
 }
 
@@ -122,7 +121,7 @@ impl<'de> Deserialize<'de> for KeySet {
         if !rest.is_empty() || !hashes.is_sorted() {
             return Err(D::Error::custom("key hashes must be whole and ascending"));
         }
-        Ok(Self { hashes: hashes.into(), sieve: OnceLock::new() })
+        Ok(Self { hashes, sieve: OnceLock::new() })
     }
 }
 

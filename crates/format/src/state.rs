@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, Lane, Mark, Part, Position,
-    Question, Record, Refusal, Request, RequestId, Result, Ruling, Segment, Stream, Swept, Table,
-    Ticket, Time, TxnId, Undecided, Verdict, pairs,
+    Question, Record, Refusal, Request, RequestId, Result, Ruling, Segment, Swept, Table, Ticket,
+    Time, TxnId, Undecided, Verdict, pairs,
 };
 
 /// How long past the fence a log remembers an [`Outcome::Recorded`], which no history shows.
@@ -73,12 +73,6 @@ impl Entry {
     /// Its transaction, if it has one.
     pub fn txn(&self) -> Option<TxnId> {
         self.part.as_ref().map(|part| TxnId { request: self.id, attempt: part.attempt })
-    }
-
-    /// Whether it is a rename, which is the only transaction that changes nothing in one table.
-    pub(crate) fn renames(&self) -> bool {
-        matches!(self.action, Action::Nothing)
-            && self.part.as_ref().is_some_and(|part| part.tables.len() == 1)
     }
 
     /// Present if it is a part with no verdict.
@@ -353,17 +347,14 @@ impl State {
             }
             Action::Pin(pin) => drop(self.table.pins.insert(pin.id, pin.clone())),
             Action::Unpin(pin) => self.table.release(*pin),
-            Action::Claim { name, epoch, forgets } => {
-                let stream = self.table.streams.entry(name.clone()).or_default();
-                *stream =
-                    Stream { epoch: *epoch, ..if *forgets { Stream::default() } else { *stream } };
+            Action::Claim { name, epoch } => {
+                self.table.streams.entry(name.clone()).or_default().epoch = *epoch;
             }
             Action::Reserve(reservation) => self.table.reserved.make(reservation, self.time),
-            Action::Purge(_) => self.table.purging = true,
             Action::NamePin(name, pin) => drop(self.catalog.pins.insert(name.clone(), pin.clone())),
             Action::ForgetPin(name, id) => self.catalog.forget_pin(name, *id),
             Action::Namespace(edit) => self.catalog.edit_namespace(edit),
-            Action::Purged(table) => self.catalog.forget_dropped(*table),
+            Action::Purged(table) => drop(self.catalog.dropped.remove(table)),
         }
     }
 

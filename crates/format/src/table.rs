@@ -7,8 +7,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Commit, Definition, Error, FileId, FileName, Mark, Operation, Pin, Position, RequestId,
-    Reservations, Result, RowId, Swept, TableId, Time, Version, pairs,
+    Change, Commit, Definition, FileId, FileName, Mark, Operation, Pin, Position, RequestId,
+    Reservations, RowId, Swept, TableId, Time, Version, pairs,
 };
 
 /// What a table remembers of a named writer.
@@ -47,9 +47,6 @@ pub struct Table {
     pub defined_at: Version,
     /// Whether the last commit dropped it.
     pub dropped: bool,
-    /// Whether that drop is final.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub purging: bool,
     /// The last commit that changed rows.
     pub last_row_change: Version,
     /// The last commit that was not blind.
@@ -57,16 +54,10 @@ pub struct Table {
     /// The last commit that resolved changes by key, which a restore does too.
     #[serde(default)]
     pub last_resolve: Version,
-    /// The last commit that is an import.
-    #[serde(default)]
-    pub last_import: Version,
-    /// The commits that are restores or replaces, from [`Swept::oldest`] on.
+    /// The commits that are restores, from [`Swept::oldest`] on.
     pub restores: OrdSet<Version>,
     /// The named writers.
     pub streams: OrdMap<String, Stream>,
-    /// The last [`Change::bookmark`] of each named writer that has left one.
-    #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
-    pub bookmarks: OrdMap<String, Arc<str>>,
     /// The pins in force, by id.
     #[serde(with = "pairs")]
     pub pins: OrdMap<u64, Pin>,
@@ -95,16 +86,6 @@ impl Table {
         self.name.as_deref() == Some(name) && self.named_at <= since
     }
 
-    /// Fails if it has been renamed since it was opened by this name.
-    pub fn check_name(&self, opened_as: &str) -> Result<()> {
-        match self.name.as_deref().filter(|now| *now != opened_as) {
-            Some(now) => Err(Error::NotFound(format!(
-                "the table {opened_as:?} has been renamed to {now:?}; open it again"
-            ))),
-            None => Ok(()),
-        }
-    }
-
     /// A pin in force on this version.
     pub fn pin_on(&self, version: Version) -> Option<&Pin> {
         self.pins.values().find(|pin| pin.mark.version == version)
@@ -117,8 +98,7 @@ impl Table {
 
     /// Leaves out what grows with the number of writers. Replay only adds to those maps.
     pub(crate) fn abridged(&self) -> Self {
-        let (streams, bookmarks, origins) = Default::default();
-        Self { streams, bookmarks, origins, ..self.clone() }
+        Self { streams: OrdMap::new(), origins: OrdMap::new(), ..self.clone() }
     }
 
     /// Gives a change its version, time and ids.
@@ -169,7 +149,6 @@ impl Table {
             stream.epoch = stream.epoch.max(token.epoch);
             stream.saved = Some((token.sequence, self.mark));
             stream.request = Some(request);
-            self.bookmarks.extend(change.bookmark.clone().map(|it| (token.name.clone(), it)));
         }
         if !change.is_blind() {
             self.last_rewrite = version;
@@ -177,17 +156,13 @@ impl Table {
         if change.changes_rows() {
             self.last_row_change = version;
         }
-        if change.operation == Operation::Resolve || change.operation.resets() {
+        if matches!(change.operation, Operation::Resolve | Operation::Restore(_)) {
             self.last_resolve = version;
         }
-        if change.operation.resets() {
+        if let Operation::Restore(_) = change.operation {
             self.restores.insert(version);
         }
-        if change.operation == Operation::Import {
-            self.last_import = version;
-        }
         self.dropped |= change.operation == Operation::Drop;
-        self.dropped &= change.operation != Operation::Undrop;
     }
 
     pub(crate) fn release(&mut self, pin: u64) {

@@ -30,7 +30,7 @@ pub(crate) struct Tenures {
 }
 
 impl Tenures {
-    pub fn note(&mut self, Naming { table, from, to, .. }: &Naming, time: Time) {
+    pub fn note(&mut self, Naming { table, from, to }: &Naming, time: Time) {
         let since = self.since.remove(table).unwrap_or_default();
         self.ended.extend(from.clone().map(|name| Tenure {
             name,
@@ -83,14 +83,6 @@ impl Catalog {
         let former = tenures.ended_after(time).filter(|tenure| tenure.since <= time);
         names.extend(former.map(|tenure| (tenure.name.clone(), tenure.table)));
         Ok(names)
-    }
-
-    /// The dropped tables whose files remain, with their last names, most recently dropped first.
-    pub fn dropped_tables(&self) -> impl Iterator<Item = (TableId, &str)> {
-        let is_drop = |it: &&Tenure| {
-            self.dropped.get(&it.table) == Some(&it.until) && !self.views.contains(&it.table)
-        };
-        self.tenures.ended.iter().rev().filter(is_drop).map(|it| (it.table, it.name.as_str()))
     }
 
     /// The table that had this name at a time.

@@ -82,8 +82,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
     let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     let listen = Listen { listen: address.to_string(), ..Listen::loopback() };
-    let args =
-        ledgerline_iceberg::Args { listen, token: None, read_token: None, table_tokens: None };
+    let args = ledgerline_iceberg::Args { listen, token: None, read_token: None };
     let apart = Lake::open(&uri, Options::default())?;
     tokio::spawn(ledgerline_iceberg::serve(apart, args, std::future::pending()));
 

@@ -5,7 +5,6 @@ use ledgerline::Error;
 use ledgerline_serve::Access;
 
 use crate::failure::{Failure, Result};
-use crate::grants::Granted;
 
 #[derive(Clone, Copy)]
 pub struct Tokens {
@@ -29,8 +28,7 @@ impl Tokens {
     }
 
     pub fn admit(&self, request: &Request) -> Result<()> {
-        let is_granted = request.extensions().get::<Granted>().is_some();
-        if is_granted || self.write.is_some_and(|write| write.check(request).is_ok()) {
+        if self.write.is_some_and(|write| write.check(request).is_ok()) {
             return Ok(());
         }
         match self.read.check(request) {

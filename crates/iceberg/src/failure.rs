@@ -19,21 +19,12 @@ pub enum Failure {
     NotLocal,
     #[error("this token may only read")]
     ReadOnly,
-    #[error("this token is only for reading or writing certain tables")]
-    NotGranted,
     #[error("Namespace does not exist: {0}")]
     NoNamespace(String),
-    #[error("View does not exist: {0}")]
-    NoView(String),
-    /// A table or a view has the name. Some clients look for the words that say which.
-    #[error("{0}")]
-    Taken(String),
     #[error("Namespace already exists: {0}")]
     NamespaceExists(String),
     #[error("Namespace {0} is not empty")]
     NotEmpty(String),
-    #[error("Invalid view version: Cannot add multiple queries for dialect {0}")]
-    DialectTwice(String),
     #[error("the property {0:?} is both set and removed")]
     SetAndRemoved(String),
     /// The table is no longer as the engine requires. It may load it again and retry.
@@ -58,14 +49,7 @@ impl Failure {
     pub fn about(self, table: &str) -> Self {
         match self {
             Self::Lake(Error::NotFound(why)) => Error::NotFound(format!("{table}: {why}")).into(),
-            other => other,
-        }
-    }
-
-    /// The same for a view.
-    pub fn about_view(self, view: &str) -> Self {
-        match self {
-            Self::Lake(Error::NotFound(_)) => Self::NoView(view.to_owned()),
+            Self::Lake(Error::AlreadyExists(_)) => Error::AlreadyExists(table.to_owned()).into(),
             other => other,
         }
     }
@@ -82,12 +66,8 @@ impl Failure {
         use StatusCode as Is;
         match self {
             Self::NoToken => (Is::UNAUTHORIZED, "NotAuthorizedException"),
-            Self::ReadOnly | Self::NotGranted | Self::NotLocal => {
-                (Is::FORBIDDEN, "ForbiddenException")
-            }
+            Self::ReadOnly | Self::NotLocal => (Is::FORBIDDEN, "ForbiddenException"),
             Self::NoNamespace(_) => (Is::NOT_FOUND, "NoSuchNamespaceException"),
-            Self::NoView(_) => (Is::NOT_FOUND, "NoSuchViewException"),
-            Self::DialectTwice(_) => (Is::BAD_REQUEST, "IllegalArgumentException"),
             Self::NotEmpty(_) => (Is::CONFLICT, "NamespaceNotEmptyException"),
             Self::SetAndRemoved(_) => (Is::UNPROCESSABLE_ENTITY, "UnprocessableEntityException"),
             Self::Outdated(_) | Self::Lake(Error::Conflict { .. }) => {
@@ -97,7 +77,7 @@ impl Failure {
                 (Is::INTERNAL_SERVER_ERROR, "CommitStateUnknownException")
             }
             Self::Lake(Error::NotFound(_)) => (Is::NOT_FOUND, "NoSuchTableException"),
-            Self::NamespaceExists(_) | Self::Taken(_) | Self::Lake(Error::AlreadyExists(_)) => {
+            Self::NamespaceExists(_) | Self::Lake(Error::AlreadyExists(_)) => {
                 (Is::CONFLICT, "AlreadyExistsException")
             }
             Self::Lake(Error::InvalidInput(_) | Error::Expired(_)) => {

@@ -2,18 +2,14 @@
 //!
 //! ```text
 //! routes ─ mirror/   a version of a table as Iceberg's metadata, cached in the bucket
-//!        ├ write/    an engine's commit as one of ours
-//!        └ views/    the lake's SQL views
+//!        └ write/    an engine's commit as one of ours
 //! ```
 //!
 //! The log is the only truth. Whatever this crate stores may be lost at any moment, at the cost of
 //! some time and of the engines' rewrites that are under way. No data file is copied.
 
 mod access;
-mod caller;
 mod failure;
-mod format;
-mod grants;
 mod mirror;
 mod names;
 mod namespaces;
@@ -21,16 +17,12 @@ mod notes;
 mod properties;
 mod routes;
 mod schema;
-mod spec;
-mod vector;
-mod views;
 mod write;
 
 use ledgerline::{Lake, Result};
 use ledgerline_serve::Listen;
 
 use crate::access::Tokens;
-use crate::grants::Grants;
 use crate::mirror::Mirrors;
 
 /// How to run the catalog.
@@ -45,9 +37,6 @@ pub struct Args {
     /// The bearer token that may only read.
     #[arg(long, env = "LEDGERLINE_ICEBERG_READ_TOKEN", hide_env_values = true)]
     pub read_token: Option<String>,
-    /// More tokens, each for some tables: [{"token": "...", "read": ["a"], "write": ["b"]}].
-    #[arg(long, value_name = "FILE")]
-    pub table_tokens: Option<std::path::PathBuf>,
 }
 
 /// What the handlers share.
@@ -59,10 +48,6 @@ struct Catalog {
 /// Serves the catalog until `stop` is done.
 pub async fn serve(lake: Lake, args: Args, stop: impl Future<Output = ()>) -> Result<()> {
     let tokens = Tokens::new(args.token.as_deref(), args.read_token.as_deref())?;
-    let others = Vec::from_iter(args.token.iter().chain(&args.read_token));
-    let grants = Grants::read(lake.clone(), args.table_tokens.as_deref(), &others)?;
     let server = args.listen.bind(tokens.are_required()).await?;
-    server
-        .run(routes::router(Catalog { lake, mirrors: Mirrors::new() }, tokens, grants), stop)
-        .await
+    server.run(routes::router(Catalog { lake, mirrors: Mirrors::new() }, tokens), stop).await
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use itertools::{Either, Itertools};
 use ledgerline::Error;
 use ledgerline_format::{Action, Catalog as Names, LogId, NamespaceEdit, Refusal};
 
@@ -15,10 +14,9 @@ use crate::properties::Properties;
 const MOST_PROPERTY_BYTES: usize = 16 << 10;
 const ATTEMPTS: usize = 8;
 
-/// The tables, views and namespaces of a lake, at one moment.
+/// The tables and namespaces of a lake, at one moment.
 pub struct Listing {
     pub tables: Vec<String>,
-    pub views: Vec<String>,
     names: Names,
 }
 
@@ -26,7 +24,7 @@ impl Listing {
     /// The levels of each declared namespace and of each table's. Their prefixes exist too.
     fn leaves(&self) -> impl Iterator<Item = Vec<&str>> {
         let declared = self.names.namespaces.keys().map(|name| name.split('.').collect());
-        let implied = self.tables.iter().chain(&self.views).map(|table| names::split(table).0);
+        let implied = self.tables.iter().map(|table| names::split(table).0);
         declared.chain(implied).chain([vec![DEFAULT]])
     }
 
@@ -49,38 +47,17 @@ impl Listing {
 
 impl Catalog {
     pub async fn listing(&self, when: &When) -> Result<Listing> {
-        let names = self.lake.logs().names().await?.state.catalog.clone();
-        let all = match when {
-            When::At(target) => Vec::from_iter(names.names_at(target.time())?),
-            When::Pinned(name) => {
-                let now = self.lake.logs().objects().now();
-                let pin = names.pins.get(name).filter(|pin| pin.expires > now);
-                let pin =
-                    pin.ok_or_else(|| Failure::NoNamespace(format!("there is no pin {name:?}")))?;
-                pin.tables.iter().map(|(name, (id, _))| (name.clone(), *id)).collect()
+        let names = self.lake.logs().lake().refresh().await?.state.catalog.clone();
+        let name = match when {
+            When::Pinned(name) => name,
+            When::At(target) => {
+                let tables = names.names_at(target.time())?.keys().cloned().collect();
+                return Ok(Listing { tables, names });
             }
         };
-        let (views, tables) =
-            all.into_iter().partition_map(|(name, id)| match names.views.contains(&id) {
-                true => Either::Left(name),
-                false => Either::Right(name),
-            });
-        Ok(Listing { tables, views, names })
-    }
-
-    /// Whether a `Table` or a `View` has a name that is taken.
-    pub async fn holder_of(&self, name: &str) -> &'static str {
-        let is_view =
-            self.listing(&NOW).await.is_ok_and(|it| it.views.iter().any(|view| view == name));
-        if is_view { "View" } else { "Table" }
-    }
-
-    /// Puts a failure to create a `kind` of thing in the words that clients look for.
-    pub async fn explain_taken(&self, failure: Failure, name: &str, kind: &str) -> Failure {
-        let Failure::Lake(Error::AlreadyExists(_)) = failure else { return failure };
-        let holder = self.holder_of(name).await;
-        let likeness = if holder == kind { "" } else { " with same name" };
-        Failure::Taken(format!("{holder}{likeness} already exists: {name}"))
+        let pin = self.lake.pins().await?.into_iter().find(|pin| pin.name == *name);
+        let pin = pin.ok_or_else(|| Failure::NoNamespace(format!("there is no pin {name:?}")))?;
+        Ok(Listing { tables: pin.versions.into_keys().collect(), names })
     }
 
     /// Fails if there is no such namespace.
@@ -103,11 +80,7 @@ impl Catalog {
         }
         let forget = |listing: &Listing| {
             listing.properties(namespace)?;
-            let has_tables = listing
-                .tables
-                .iter()
-                .chain(&listing.views)
-                .any(|table| namespace.member(table).is_some());
+            let has_tables = listing.tables.iter().any(|table| namespace.member(table).is_some());
             match has_tables || !listing.children(&namespace.levels).is_empty() {
                 true => Err(Failure::NotEmpty(namespace.name())),
                 false => Ok(None),

@@ -89,15 +89,7 @@ pub fn keep_comments(wanted: &Schema, definition: &mut Definition) -> Result<()>
     Ok(())
 }
 
-/// Each comment in a schema, with its field's id.
-pub fn comments(schema: &Schema) -> Vec<(ColumnId, String)> {
-    with_nested(&schema.fields)
-        .into_iter()
-        .filter_map(|it| Some((it.id, it.doc.clone()?)))
-        .collect()
-}
-
-pub fn with_nested(columns: &[Column]) -> Vec<&Column> {
+fn with_nested(columns: &[Column]) -> Vec<&Column> {
     columns.iter().flat_map(|column| [vec![column], within(&column.kind)].concat()).collect()
 }
 

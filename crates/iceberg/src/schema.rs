@@ -1,22 +1,15 @@
 //! Schemas and values, both ways. Field ids are the same on both sides. No I/O.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::datatypes::{
-    DataType, Field as ArrowField, Schema as ArrowSchema, TimeUnit as ArrowUnit,
-};
-use itertools::Itertools;
+use arrow::datatypes::{DataType, Field as ArrowField, TimeUnit as ArrowUnit};
 use ledgerline_format::{ColumnId, Definition, Field, TimeUnit, Type, Value};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::failure::{Result, invalid, unsupported};
+use crate::failure::{Result, unsupported};
 use crate::notes;
-
-/// Spark numbers a view's columns from 0. Iceberg keeps the highest ids for itself.
-const FIELD_IDS: Range<ColumnId> = 0..1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename = "struct", rename_all = "kebab-case")]
@@ -29,7 +22,6 @@ pub struct Schema {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
 pub struct Column {
     pub id: ColumnId,
     pub name: String,
@@ -38,11 +30,6 @@ pub struct Column {
     pub kind: Kind,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doc: Option<String>,
-    /// Only so that they are refused.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    initial_default: Option<serde_json::Value>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    write_default: Option<serde_json::Value>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,33 +58,11 @@ impl Schema {
     /// Fails for a table with a column that engines would misread. Hiding the column instead would
     /// let a rewrite lose it.
     pub fn of(definition: &Definition) -> Result<Self> {
-        let fields = columns(&|id| notes::comment(definition, id), &definition.fields)?;
+        let fields = columns(definition, &definition.fields)?;
         let is_required = |id| fields.iter().any(|column| column.id == id && column.required);
         let key = Some(definition.key.clone()).filter(|key| key.iter().copied().all(is_required));
         let identifier_field_ids = key.unwrap_or_default();
         Ok(Self { schema_id: definition.revision, fields, identifier_field_ids })
-    }
-
-    pub fn of_fields(schema_id: u32, fields: &[Field], comment: Comments) -> Result<Self> {
-        Ok(Self { schema_id, fields: columns(comment, fields)?, identifier_field_ids: Vec::new() })
-    }
-
-    pub fn to_arrow(&self) -> Result<ArrowSchema> {
-        Ok(ArrowSchema::new(self.fields.iter().map(Column::to_arrow).collect::<Result<Vec<_>>>()?))
-    }
-
-    /// Its columns, under its own ids.
-    pub fn to_fields(&self) -> Result<Vec<Field>> {
-        let mut fields = ledgerline_data::define(&self.to_arrow()?, &Default::default())?.fields;
-        let mut ids = Vec::new();
-        fields
-            .iter_mut()
-            .zip(&self.fields)
-            .for_each(|(it, ours)| renumber(it, ours.id, &ours.kind, &mut ids));
-        if !ids.iter().all_unique() || !ids.iter().all(|id| FIELD_IDS.contains(id)) {
-            return Err(invalid("a field's id is out of range, or given twice"));
-        }
-        Ok(fields)
     }
 
     /// The name of a top-level column.
@@ -109,76 +74,32 @@ impl Schema {
     }
 }
 
-/// Gives the comment on a field.
-type Comments<'a> = &'a dyn Fn(ColumnId) -> Option<String>;
-
-fn columns(comment: Comments, fields: &[Field]) -> Result<Vec<Column>> {
+fn columns(definition: &Definition, fields: &[Field]) -> Result<Vec<Column>> {
     let column = |field: &Field| {
         let (id, name, required) = (field.id, field.name.clone(), !field.nullable);
         Ok(Column {
             id,
             name,
             required,
-            kind: Kind::of(comment, field)?,
-            doc: comment(id),
-            initial_default: None,
-            write_default: None,
+            kind: Kind::of(definition, field)?,
+            doc: notes::comment(definition, id),
         })
     };
     fields.iter().map(column).collect()
 }
 
-/// Gives a field, and those within it, the ids of their Iceberg counterparts, and lists those.
-fn renumber(field: &mut Field, id: ColumnId, kind: &Kind, ids: &mut Vec<ColumnId>) {
-    field.id = id;
-    ids.push(id);
-    match (&mut field.kind, kind) {
-        (Type::Struct(members), Kind::Struct { fields }) => {
-            members
-                .iter_mut()
-                .zip(fields)
-                .for_each(|(it, ours)| renumber(it, ours.id, &ours.kind, ids));
-        }
-        (Type::List(item), Kind::List { element_id, element, .. }) => {
-            renumber(item, *element_id, element, ids)
-        }
-        (Type::Map { key, value }, Kind::Map { key_id, key: k, value_id, value: v, .. }) => {
-            renumber(key, *key_id, k, ids);
-            renumber(value, *value_id, v, ids);
-        }
-        _ => {}
-    }
-}
-
 impl Column {
-    /// The highest of its id and those of its lists' and maps' parts, short of any struct.
-    pub fn highest_id(&self) -> ColumnId {
-        fn within(kind: &Kind) -> ColumnId {
-            match kind {
-                Kind::List { element_id, element, .. } => within(element).max(*element_id),
-                Kind::Map { key_id, key, value_id, value, .. } => {
-                    within(key).max(within(value)).max(*key_id.max(value_id))
-                }
-                Kind::Struct { .. } | Kind::Primitive(_) => 0,
-            }
-        }
-        within(&self.kind).max(self.id)
-    }
-
     pub fn to_arrow(&self) -> Result<ArrowField> {
-        if self.initial_default.is_some() || self.write_default.is_some() {
-            return Err(unsupported("a column has no default but null"));
-        }
         Ok(ArrowField::new(&self.name, self.kind.to_arrow()?, !self.required))
     }
 }
 
 impl Kind {
-    fn of(comment: Comments, field: &Field) -> Result<Self> {
-        let part = |field| Self::of(comment, field).map(Box::new);
+    fn of(definition: &Definition, field: &Field) -> Result<Self> {
+        let part = |field| Self::of(definition, field).map(Box::new);
         let name = match &field.kind {
             Type::Struct(fields) => {
-                return Ok(Self::Struct { fields: columns(comment, fields)? });
+                return Ok(Self::Struct { fields: columns(definition, fields)? });
             }
             Type::List(item) | Type::FixedList(item, _) => {
                 let (element, element_required) = (part(item)?, !item.nullable);
@@ -195,8 +116,7 @@ impl Kind {
             }
             Type::Boolean => "boolean",
             Type::Int8 | Type::Int16 | Type::Int32 | Type::Uint8 | Type::Uint16 => "int",
-            // Iceberg has no such type, but Parquet holds a duration as a plain count of its unit.
-            Type::Int64 | Type::Duration(_) => "long",
+            Type::Int64 => "long",
             Type::Float32 => "float",
             Type::Float64 => "double",
             Type::Decimal { precision, scale } => &format!("decimal({precision}, {scale})"),
@@ -210,9 +130,7 @@ impl Kind {
             }
             kind => {
                 let (name, kind) = (&field.name, ledgerline_data::arrow_type(kind));
-                return Err(unsupported(format!(
-                    "{name:?} is {kind}, which engines cannot be shown"
-                )));
+                return Err(unsupported(format!("{name:?} is {kind}, which Iceberg v2 lacks")));
             }
         };
         Ok(Self::Primitive(name.to_owned()))
@@ -280,9 +198,7 @@ pub fn bound(kind: &Type, value: &Value) -> Option<Vec<u8>> {
         (Type::Timestamp { unit, .. }, Value::Int(count)) => {
             count.checked_mul(micros_in(*unit))?.to_le_bytes().into()
         }
-        (Type::Int64 | Type::Time(_) | Type::Duration(_), Value::Int(long)) => {
-            long.to_le_bytes().into()
-        }
+        (Type::Int64 | Type::Time(_), Value::Int(long)) => long.to_le_bytes().into(),
         (_, Value::Int(int)) => i32::try_from(*int).ok()?.to_le_bytes().into(),
         (_, Value::Wide(_)) => return None,
     })
@@ -298,19 +214,13 @@ fn shortest(number: i128) -> Vec<u8> {
 /// It is right for files from `reads_from_revision` on. Since then no name has changed hands.
 /// Dropped fields are in it too, as some engines misread a file with a column that it lacks.
 pub fn name_mapping(definition: &Definition) -> serde_json::Value {
-    mapping(
-        definition,
-        (0, false),
-        definition.fields.iter().map(|f| (f.name.as_str(), f)).collect(),
-    )
-    .into()
+    mapping(definition, 0, definition.fields.iter().map(|f| (f.name.as_str(), f)).collect()).into()
 }
 
 /// The entries for what `parent` holds, which is `fields`, and for what it once held.
-/// The parts of a list or a map have fixed names, and other adopted fields those of their source.
 fn mapping(
     definition: &Definition,
-    (parent, is_part): (ColumnId, bool),
+    parent: ColumnId,
     fields: Vec<(&str, &Field)>,
 ) -> Vec<serde_json::Value> {
     let former = definition.former_names.iter();
@@ -318,11 +228,7 @@ fn mapping(
     let mut names = BTreeMap::<ColumnId, Vec<&str>>::new();
     let present = fields.iter().map(|(name, field)| (field.id, *name));
     for (id, name) in former.map(|former| (former.id, former.name.as_str())).chain(present) {
-        let adopted = definition.adoption.as_ref().map(|adoption| adoption.names_of(id));
-        match adopted.filter(|_| !is_part) {
-            Some(adopted) => drop(names.insert(id, adopted.collect())),
-            None => names.entry(id).or_default().push(name),
-        }
+        names.entry(id).or_default().push(name);
     }
     let entry = |(id, names): (ColumnId, Vec<&str>)| {
         let kind = fields.iter().find(|(_, field)| field.id == id).map(|(_, field)| &field.kind);
@@ -332,7 +238,7 @@ fn mapping(
             Some(Type::Map { key, value }) => vec![("key", key), ("value", value)],
             _ => Vec::new(),
         };
-        match mapping(definition, (id, !matches!(kind, Some(Type::Struct(_)))), parts) {
+        match mapping(definition, id, parts) {
             parts if parts.is_empty() => json!({"field-id": id, "names": names}),
             parts => json!({"field-id": id, "names": names, "fields": parts}),
         }

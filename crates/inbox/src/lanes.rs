@@ -1,7 +1,6 @@
 //! Finding a free slot in an inbox, by cursors that are a moment old.
 
 use std::collections::BTreeMap;
-use std::future::ready;
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, TryStreamExt};
@@ -10,10 +9,9 @@ use ledgerline_format::{Lane, LogId, Result, layout};
 
 use crate::leader::{DOORBELL, NARROWEST};
 
-/// How many lanes are tried at once.
+/// How many lanes are tried at once, and how far past its cursor each is followed.
 const CANDIDATES: usize = 2;
-/// How far past its cursor a lane is followed. A fuller one shows a crowd, for which the leader widens the inbox.
-const DEEPEST: u64 = 3;
+const DEEPEST: u64 = 16;
 
 /// A lane, and a slot of it.
 pub(crate) type Slot = (Lane, u64);
@@ -51,7 +49,7 @@ impl Letter {
             return Ok(Some(slot));
         }
         // Two losses in a row would be the p99, and a request that arrives twice is saved once.
-        let retry = async || self.put(self.walk(self.any_lane()).await?).await;
+        let retry = async || self.put(self.find_free().await?).await;
         let mut retries = FuturesUnordered::from_iter([retry(), retry()]);
         while let Some(slot) = retries.try_next().await? {
             if slot.is_some() {
@@ -70,13 +68,9 @@ impl Letter {
 
     /// A get takes half the time of a put that loses, at a twelfth of the price.
     async fn find_free(&self) -> Result<Option<Slot>> {
-        let walks =
-            FuturesUnordered::from_iter((0..CANDIDATES).map(|_| self.walk(self.any_lane())));
-        walks.try_filter_map(|slot| ready(Ok(slot))).try_next().await
-    }
-
-    fn any_lane(&self) -> Lane {
-        (self.objects.env().random() % u64::from(self.width.max(NARROWEST))) as Lane
+        let any = || (self.objects.env().random() % u64::from(self.width.max(NARROWEST))) as Lane;
+        let mut walks = FuturesUnordered::from_iter((0..CANDIDATES).map(|_| self.walk(any())));
+        Ok(walks.try_next().await?.flatten())
     }
 
     async fn walk(&self, lane: Lane) -> Result<Option<Slot>> {

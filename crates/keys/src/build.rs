@@ -73,45 +73,10 @@ impl Index {
     /// Drops the runs that are damaged or of no more use, and covers the live files that no run
     /// does, if they are enough to be worth it. Says how many rows it indexed.
     pub async fn extend(&self, live: &Live, source: &impl KeySource) -> Result<u64> {
-        let _alone = self.builder.extending.lock().await;
-        let files = self.uncovered(live, source).await?;
-        let rows = files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add);
-        let _turn = self.builder.turn(rows).await;
-        self.cover(live, files, source).await
-    }
-
-    /// The same for only the newest small files, without waiting for a long build.
-    ///
-    /// It is for a resolver, who would otherwise open each of a stream's files again and again.
-    pub async fn extend_to_small(&self, live: &Live, source: &impl KeySource) -> Result<u64> {
-        let (mut files, mut rows) = (self.uncovered(live, source).await?, 0);
-        files.reverse();
-        files.retain(|live| {
-            let fits =
-                live.file.rows < LARGE_JOB && rows < self.store.sizes.sort_entries as u64 / 2;
-            rows += if fits { live.file.rows } else { 0 };
-            fits
-        });
-        self.cover(live, files, source).await
-    }
-
-    async fn uncovered<'a>(
-        &self,
-        live: &'a Live,
-        source: &impl KeySource,
-    ) -> Result<Vec<&'a LiveFile>> {
+        let (_alone, sizes) = (self.builder.extending.lock().await, self.store.sizes);
         let covered = self.publish(live, None).await?.files();
         let is_new = |live: &&LiveFile| !covered.contains(live.id) && source.may_read(live);
-        Ok(live.files.iter().filter(is_new).collect())
-    }
-
-    async fn cover(
-        &self,
-        live: &Live,
-        mut files: Vec<&LiveFile>,
-        source: &impl KeySource,
-    ) -> Result<u64> {
-        let sizes = self.store.sizes;
+        let mut files = Vec::from_iter(live.files.iter().filter(is_new));
         if sizes.cost_of(files.clone()) < sizes.least_rows {
             return Ok(0);
         }
@@ -196,6 +161,7 @@ impl Index {
         source: &impl KeySource,
     ) -> Result<Run> {
         let rows = files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add);
+        let _turn = self.builder.turn(rows).await;
         let mut run = self.new_run(live, files.iter().map(|live| live.id).collect());
         let (mut batches, mut waiting, mut spills) =
             (source.entries(files), Vec::new(), Vec::new());

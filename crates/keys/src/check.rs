@@ -10,14 +10,6 @@ use crate::part::{Entry, Part};
 use crate::root::{Live, Run};
 use crate::{Index, KeySource, compute};
 
-/// How many of an index's runs are right, and how many lack a part.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[allow(missing_docs)]
-pub struct Checked {
-    pub sound: u64,
-    pub incomplete: u64,
-}
-
 /// For each file, a sum over its entries that does not depend on their order.
 #[derive(Default)]
 struct Digests(BTreeMap<FileId, u128>);
@@ -46,9 +38,8 @@ impl Index {
     /// Checks every run by itself, and against the keys of the live files that it covers.
     ///
     /// Fails with [`Error::Corrupt`], naming the first bad object. A run that lacks a part is
-    /// only counted, since an old root may rightly list one that has been merged away.
-    pub async fn verify(&self, live: &Live, source: &impl KeySource) -> Result<Checked> {
-        let mut checked = Checked::default();
+    /// passed over, since an old root may rightly list one that has been merged away.
+    pub async fn verify(&self, live: &Live, source: &impl KeySource) -> Result<()> {
         for run in self.store.read_root().await?.unwrap_or_default().runs {
             let listed = match self.digests(&run).await {
                 Err(error)
@@ -57,7 +48,6 @@ impl Index {
                         .iter()
                         .any(|part| error == Error::missing(&self.store.key(part))) =>
                 {
-                    checked.incomplete += 1;
                     continue;
                 }
                 listed => listed?,
@@ -71,9 +61,8 @@ impl Index {
                 let problem = format!("it misplaces keys of the file {file}; delete it to rebuild");
                 return Err(Error::corrupt(&layout::index_root(self.store.table), problem));
             }
-            checked.sound += 1;
         }
-        Ok(checked)
+        Ok(())
     }
 
     /// Reads every run, and takes the damaged ones out, so that [`Self::extend`] makes them anew.

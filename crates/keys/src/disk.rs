@@ -4,9 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Write};
-use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +12,7 @@ use ledgerline_format::FileName;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::part::{Blocks, Entry, Part, Span, blocks_by_fences};
+use crate::part::{Entry, Part, Span, blocks_by_fences};
 
 /// A part that no lookup has used for this long is given up.
 const IDLE: Duration = Duration::from_mins(10);
@@ -25,7 +23,7 @@ const READ_BYTES: (usize, usize) = (4 << 10, 1 << 20);
 #[derive(Debug)]
 pub struct Local {
     part: Part,
-    file: File,
+    file: Mutex<File>,
     fences: Vec<u64>,
 }
 
@@ -33,7 +31,7 @@ impl Local {
     pub fn write(part: Part, bytes: &[u8], fences: Vec<u64>) -> io::Result<Self> {
         let mut file = tempfile::tempfile()?;
         file.write_all(bytes)?;
-        Ok(Self { part, file, fences })
+        Ok(Self { part, file: Mutex::new(file), fences })
     }
 
     fn bytes(&self) -> u64 {
@@ -42,25 +40,18 @@ impl Local {
 
     /// The entries of some ascending hashes. None if the disk has failed.
     pub fn find(&self, hashes: &[u128]) -> Option<Vec<Entry>> {
-        let (mut bytes, mut found) = (Vec::new(), Vec::new());
+        let (mut file, mut bytes, mut found) = (self.file.lock(), Vec::new(), Vec::new());
         let blocks_of = |hash| blocks_by_fences(&self.fences, hash);
         for Span { blocks, hashes } in self.part.spans(hashes, blocks_of, READ_BYTES) {
-            let blocks = self.read(&blocks, &mut bytes)?;
+            let range = self.part.bytes(&blocks);
+            bytes.resize((range.end - range.start) as usize, 0);
+            file.seek(SeekFrom::Start(range.start))
+                .and_then(|_| file.read_exact(&mut bytes))
+                .ok()?;
+            let blocks = self.part.open(&blocks, &bytes).ok()?;
             found.extend(hashes.iter().flat_map(|hash| blocks.find(*hash)));
         }
         Some(found)
-    }
-
-    /// The entries of some blocks. None if the disk has failed.
-    pub fn entries(&self, blocks: &Range<u32>) -> Option<Vec<Entry>> {
-        Some(self.read(blocks, &mut Vec::new())?.entries().collect())
-    }
-
-    fn read<'a>(&'a self, blocks: &Range<u32>, bytes: &'a mut Vec<u8>) -> Option<Blocks<'a>> {
-        let range = self.part.bytes(blocks);
-        bytes.resize((range.end - range.start) as usize, 0);
-        self.file.read_exact_at(bytes, range.start).ok()?;
-        self.part.open(blocks, bytes).ok()
     }
 }
 

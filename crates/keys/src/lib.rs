@@ -37,7 +37,6 @@ use crate::disk::Disk;
 use crate::root::Root;
 use crate::store::Store;
 
-pub use check::Checked;
 pub use lookup::{Found, Reuse};
 pub use part::Entry;
 pub use root::Live;

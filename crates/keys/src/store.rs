@@ -78,17 +78,7 @@ impl Store {
             let starts = part.all_blocks().step_by(step as usize);
             pieces.extend(starts.map(|start| (*part, start..end.min(start + step))));
         }
-        stream::iter(pieces).then(move |(part, blocks)| self.nearest_entries(part, blocks)).boxed()
-    }
-
-    async fn nearest_entries(&self, part: Part, blocks: Range<u32>) -> Result<Vec<Entry>> {
-        if let Some(local) = self.disk.get(part.name) {
-            let (count, blocks) = (blocks.len() * part.block_entries as usize, blocks.clone());
-            if let Some(entries) = compute(count, move || Ok(local.entries(&blocks))).await? {
-                return Ok(entries);
-            }
-        }
-        self.entries(part, blocks).await
+        stream::iter(pieces).then(move |(part, blocks)| self.entries(part, blocks)).boxed()
     }
 
     pub async fn copy_to_disk(&self, part: Part) -> Result<()> {

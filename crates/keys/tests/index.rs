@@ -237,8 +237,7 @@ async fn a_damaged_object_is_reported_and_like_a_missing_one_is_rebuilt() {
         match world.index().verify(&table.live, &KEYS).await {
             Err(Error::Corrupt { key, .. }) => assert!(key == objects[place] && !is_deleted),
             other => {
-                let is_root = objects[place].ends_with("root");
-                assert!(is_deleted && other.unwrap().incomplete == u64::from(!is_root));
+                assert!(other.is_ok() && is_deleted)
             }
         }
         assert_eq!(unindexed(&world.index(), &table.live).await, 3);

@@ -1,16 +1,11 @@
 //! A table's commits.
 
-use std::fmt::Display;
-use std::sync::Arc;
-
 use futures::TryStreamExt;
 use ledgerline_format::Digest;
 use ledgerline_log::Head;
 use serde::{Serialize, Serializer};
 
-use crate::{
-    Author, CommitId, Error, Operation, Result, Table, TableId, Target, Time, Token, Version,
-};
+use crate::{CommitId, Error, Operation, Result, Table, TableId, Target, Time, Token, Version};
 
 /// One commit, as the log tells it.
 #[derive(Clone, Debug, Serialize)]
@@ -36,13 +31,11 @@ pub struct HistoryEntry {
     pub rows_deleted: Option<u64>,
     /// Its named writer and batch.
     pub writer: Option<Token>,
-    /// Who made it, with its labels.
-    pub author: Option<Arc<Author>>,
     /// All the tables of its transaction. Empty for a commit to one table.
     pub tables: Vec<TableId>,
 }
 
-pub(crate) fn as_text<S: Serializer>(id: &impl Display, serializer: S) -> Result<S::Ok, S::Error> {
+fn as_text<S: Serializer>(id: &CommitId, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_str(id)
 }
 
@@ -59,7 +52,6 @@ impl HistoryEntry {
             bytes_added: commit.bytes_added,
             rows_deleted: commit.rows_killed,
             writer: commit.token,
-            author: commit.author,
             tables: commit.tables.to_vec(),
         }
     }
@@ -84,7 +76,7 @@ impl Table {
         }
     }
 
-    pub(crate) async fn digests(&self, head: &Head, limit: usize) -> Result<Vec<Digest>> {
+    async fn digests(&self, head: &Head, limit: usize) -> Result<Vec<Digest>> {
         let (logs, state) = (self.lake.logs(), &head.state);
         let (latest, oldest) = (state.table.mark.version, state.fence.oldest);
         let mut first = latest.saturating_add(1).saturating_sub(limit as u64);

@@ -8,14 +8,14 @@ use ledgerline_data::{
     NamedKeys, Positions, Predicate, ROW_ID_COLUMN, Reader, key_hashes, row_ids,
 };
 use ledgerline_format::{FileId, Filter, Totals, Unresolved};
-use ledgerline_keys::{Checked, Entry, Found, Index, KeySource, Live, Reuse};
+use ledgerline_keys::{Entry, Found, Index, KeySource, Live, Reuse};
 
 use crate::{LiveFile, Plan, Result, Table, TableView, Target};
 
 /// A build takes only its share of the machine, as others may be running.
 const BUILDS_AT_ONCE: usize = 8;
 /// How many files are opened at once for their keys. Most of a stream's are tiny.
-const SMALL_FILES_AT_ONCE: usize = 512;
+const SMALL_FILES_AT_ONCE: usize = 128;
 const SMALL_FILE_BYTES: u64 = 256 << 10;
 
 impl Table {
@@ -62,13 +62,6 @@ impl TableView {
         index.extend(&self.live().await?, self).await
     }
 
-    /// Indexes the newest small files, which takes about a second at most.
-    pub(crate) async fn extend_index_to_small(&self) -> Result<u64> {
-        let Some(index) = self.key_index() else { return Ok(0) };
-        self.definition().check_writable()?;
-        index.extend_to_small(&self.live().await?, self).await
-    }
-
     /// Merges the index's runs until they are few.
     pub(crate) async fn merge_index(&self) -> Result<()> {
         let Some(index) = self.key_index() else { return Ok(()) };
@@ -78,8 +71,8 @@ impl TableView {
     }
 
     /// Checks the index against the keys of this version's files.
-    pub(crate) async fn verify_index(&self) -> Result<Checked> {
-        let Some(index) = self.key_index() else { return Ok(Checked::default()) };
+    pub(crate) async fn verify_index(&self) -> Result<()> {
+        let Some(index) = self.key_index() else { return Ok(()) };
         index.verify(&self.live().await?, self).await
     }
 
@@ -150,7 +143,7 @@ impl KeySource for TableView {
         }
         // With no dead rows, each file's rows all come, and in order.
         let mut next = (FileId::MAX, 0);
-        let batches = self.read_by_file(reader, Plan { files, ..Plan::default() });
+        let batches = self.read_by_file(reader, Plan { files, dead: Arc::default() });
         let entries = batches.and_then(move |(file, batch)| {
             let first = if next.0 == file { next.1 } else { 0 };
             next = (file, first + batch.num_rows() as u64);

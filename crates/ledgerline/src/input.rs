@@ -18,9 +18,6 @@ use crate::alter::is_out_of_date;
 /// The most that is kept of a write's rows, in case it must be made again.
 const KEPT_BYTES: usize = 64 << 20;
 
-/// A write is made again only when another has changed the definition, so this takes a crowd of those.
-const ATTEMPTS: usize = 32;
-
 /// Rows to write. They are taken a batch at a time, so there may be more than fit in memory.
 pub struct Rows(pub(crate) Batches);
 
@@ -48,31 +45,23 @@ impl Rows {
         });
         let has_ended = Arc::new(AtomicBool::new(false));
         let ending = has_ended.clone();
-        let mut result = write(Self::stream(stream::poll_fn(move |context| {
+        let result = write(Self::stream(stream::poll_fn(move |context| {
             let next = batches.poll_next_unpin(context);
             ending.store(matches!(next, Poll::Ready(None)), Relaxed);
             next
         })))
         .await;
         let whole = kept.lock().take().filter(|_| has_ended.load(Relaxed));
-        for _ in 1..ATTEMPTS {
-            let is_due = result.as_ref().is_err_and(is_out_of_date);
-            let Some(batches) = whole.as_ref().filter(|_| is_due) else { break };
-            result = write(batches.clone().into()).await;
+        match (result, whole) {
+            (Err(error), Some(batches)) if is_out_of_date(&error) => write(batches.into()).await,
+            (result, _) => result,
         }
-        result
     }
 }
 
 impl From<Batches> for Rows {
     fn from(batches: Batches) -> Self {
         Self(batches)
-    }
-}
-
-impl From<Rows> for Batches {
-    fn from(rows: Rows) -> Self {
-        rows.0
     }
 }
 

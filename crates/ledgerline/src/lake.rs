@@ -5,23 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use futures::FutureExt;
-use futures::future::ready;
 use ledgerline_bucket::{Bucket, Env, Objects, Policy, ReadLimiter};
 use ledgerline_commit::Writer;
-use ledgerline_data::{Cache, CacheOptions, Folder, Memory, Shape, Source, define};
+use ledgerline_data::{Folder, Shape, Source, define};
 use ledgerline_format::Location;
 use ledgerline_keys::Indexes;
 use ledgerline_log::{Logs, Observed};
 use ledgerline_relay::{Network, Router};
-use tokio::runtime::Handle;
 
 use crate::import::Outside;
 use crate::stage::Stager;
-use crate::{
-    Author, Commit, CommitId, Error, Labels, LiveFile, Result, Rows, Table, TableId, TableOptions,
-    Via, author,
-};
+use crate::{Commit, CommitId, Error, Result, Rows, Table, TableId, TableOptions, Via};
 
 /// As good as for ever, and still safe to add to a clock.
 const LONGEST_TIMEOUT: Duration = Duration::from_hours(24 * 365);
@@ -35,18 +29,12 @@ pub struct Options {
     ///
     /// Set it in a process whose credentials reach further than those of the lake's writers.
     pub allow_imports: Option<Vec<String>>,
-    /// Who its commits say that they are by. If none is given, [`Lake::open`] takes this process's
-    /// user and host, and [`Lake::new`] names nobody.
-    pub author: Option<Author>,
     /// How commits reach a committer.
     pub via: Via,
     /// How long a commit, or any one request to the bucket, may take.
     pub timeout: Duration,
     /// Whether to send a second copy of a slow request.
     pub hedge: bool,
-    /// About how many bytes its statements, writes and compactions may take between them. What
-    /// needs more spills to the temporary folder. None is 60% of the machine's memory.
-    pub memory_limit: Option<u64>,
     /// A checkpoint is due after this many positions of a log.
     pub checkpoint_every: u64,
     /// How large the parts of new manifests are. Tests make them tiny.
@@ -60,12 +48,6 @@ pub struct Options {
     pub limiter: Option<ReadLimiter>,
     /// What this handle's writes are dated after. If none is given, it is shared as the limiter is.
     pub observed: Option<Observed>,
-    /// What scans and queries keep of data files. If none is given, [`Lake::open`] takes the
-    /// process's usual one for a bucket, but none for a folder, which the system caches.
-    /// Under a `memory_limit`, that one holds an eighth as much.
-    pub cache: Option<Cache>,
-    /// Where requests run. Give one if queries have a runtime of their own, which they keep busy.
-    pub runtime: Option<Handle>,
 }
 
 impl Default for Options {
@@ -74,19 +56,15 @@ impl Default for Options {
         Self {
             storage_options: BTreeMap::new(),
             allow_imports: None,
-            author: None,
             via: Via::default(),
             timeout: commit.timeout,
             hedge: Policy::default().hedge,
-            memory_limit: None,
             checkpoint_every: commit.checkpoint_every,
             manifest_shape: ledgerline_manifest::Shape::USUAL,
             index_sizes: ledgerline_keys::Sizes::USUAL,
             network: None,
             limiter: None,
             observed: None,
-            cache: None,
-            runtime: None,
         }
     }
 }
@@ -99,11 +77,6 @@ impl Options {
         let address = address(uri);
         self.limiter.get_or_insert_with(|| ReadLimiter::shared(&address));
         self.observed.get_or_insert_with(|| Observed::shared(&address));
-        let scheme = uri.split_once("://").map(|(scheme, _)| scheme);
-        if self.cache.is_none() && !matches!(scheme, None | Some("file" | "memory")) {
-            let bytes = self.memory_limit.map(|limit| limit / 8);
-            self.cache = Cache::shared(&CacheOptions { bytes, folder: None }).ok();
-        }
     }
 
     fn policy(&self) -> Policy {
@@ -120,16 +93,15 @@ fn address(uri: &str) -> String {
 
 /// A handle on a lake. Clones share caches and committers.
 #[derive(Clone)]
-pub struct Lake(Arc<Shared>, Writer);
+pub struct Lake(Arc<Shared>);
 
 struct Shared {
     /// Empty, or ends in a slash.
     uri: String,
+    writer: Writer,
     router: Arc<Router>,
     outside: Outside,
     indexes: Indexes,
-    memory: Memory,
-    cache: Option<Cache>,
 }
 
 impl Lake {
@@ -140,7 +112,6 @@ impl Lake {
         let bucket = ledgerline_bucket::open(uri, &options.storage_options)?;
         let objects = Objects::new(bucket, Env::system(), options.policy());
         options.share_with_handles_on(uri);
-        options.author.get_or_insert_with(author::of_this_process);
         if options.network.is_none() && !uri.starts_with("memory:") {
             options.network = Some(ledgerline_relay::http::Http::new(objects.clone()));
         }
@@ -153,27 +124,17 @@ impl Lake {
     }
 
     fn at(uri: String, objects: Objects, options: Options) -> Self {
-        let Options { via, timeout, checkpoint_every, manifest_shape, network, cache, .. } =
-            options;
-        let objects = objects.sharing(options.limiter.unwrap_or_default()).on(options.runtime);
+        let Options { via, timeout, checkpoint_every, manifest_shape, network, .. } = options;
+        let objects = objects.sharing(options.limiter.unwrap_or_default());
         let observed = options.observed.unwrap_or_default();
         let timeout = timeout.min(LONGEST_TIMEOUT);
-        let outside = Outside::new(options.allow_imports, options.storage_options, &objects);
+        let outside = Outside::new(options.allow_imports, options.storage_options);
         let indexes = Indexes::new(objects.clone(), options.index_sizes);
-        let memory = Memory::new(options.memory_limit);
-        let author = options.author.map(Arc::new);
         let router = Router::new(objects.clone(), via, network);
-        let options =
-            ledgerline_commit::Options { timeout, checkpoint_every, ..Default::default() };
-        let logs = Logs::with(objects, manifest_shape, observed, router.proxy());
-        let writer = Writer::new(logs, router.clone(), options).signing(author);
-        Self(Arc::new(Shared { uri, router, outside, indexes, memory, cache }), writer)
-    }
-
-    /// A handle whose commits carry these labels, as do those of its tables and transactions.
-    pub fn labelled(&self, labels: &Labels) -> Result<Self> {
-        let author = author::labelled(self.writer().author(), labels)?;
-        Ok(Self(self.0.clone(), self.writer().signing(author)))
+        let options = ledgerline_commit::Options { timeout, checkpoint_every, is_server: false };
+        let logs = Logs::with_observed(objects, manifest_shape, observed);
+        let writer = Writer::new(logs, router.clone(), options);
+        Self(Arc::new(Shared { uri, writer, router, outside, indexes }))
     }
 
     /// Where it lies, with a trailing slash. Empty for a lake made with [`Self::new`].
@@ -183,12 +144,12 @@ impl Lake {
 
     /// Its logs, for tools that work below the level of rows.
     pub fn logs(&self) -> &Logs {
-        self.1.logs()
+        self.0.writer.logs()
     }
 
     /// What commits to them, for the same tools.
     pub fn writer(&self) -> &Writer {
-        &self.1
+        &self.0.writer
     }
 
     /// How its commits reach a committer.
@@ -196,21 +157,8 @@ impl Lake {
         &self.0.router
     }
 
-    /// How its [`Options::memory_limit`] is spent.
-    pub fn memory(&self) -> &Memory {
-        &self.0.memory
-    }
-
-    pub(crate) fn outside(&self) -> &Outside {
-        &self.0.outside
-    }
-
     pub(crate) fn indexes(&self) -> &Indexes {
         &self.0.indexes
-    }
-
-    pub(crate) fn cache(&self) -> Option<&Cache> {
-        self.0.cache.as_ref()
     }
 
     /// Creates a table, whose version 0 is empty.
@@ -221,7 +169,7 @@ impl Lake {
         options: &TableOptions,
     ) -> Result<Table> {
         let saved = self.writer().create_table(name, define(schema, options)?).await?;
-        Ok(self.table_opened_as(saved.id.table, name))
+        Ok(self.table_by_id(saved.id.table, name))
     }
 
     /// Creates a table with `rows` as its version 1. One request saves both, or neither.
@@ -242,36 +190,29 @@ impl Lake {
         Ok(Commit { rows_added, ..Commit::at(saved.id, saved.marks[0]) })
     }
 
-    /// Fails if this name is in use now, which spares the work of filling a table.
+    /// Fails if a table has this name now, which spares the work of filling another.
     pub async fn require_free(&self, name: &str) -> Result<()> {
-        match self.writer().named(name).await {
+        match self.table(name).await {
             Ok(_) => Err(Error::AlreadyExists(format!("the name {name:?} is in use"))),
             Err(Error::NotFound(_)) => Ok(()),
             Err(error) => Err(error),
         }
     }
 
-    /// The table that has this name now. Once it is renamed, the handle reads only its past.
+    /// The table that has this name now. The handle stays with it if it is renamed.
     pub async fn table(&self, name: &str) -> Result<Table> {
-        Ok(self.table_opened_as(self.writer().table_id(name).await?, name))
+        Ok(self.table_by_id(self.writer().table_id(name).await?, name))
     }
 
-    /// The handle that [`Self::table`] gave for this name. Makes no request.
-    pub fn table_opened_as(&self, id: TableId, name: &str) -> Table {
-        Table { minds_name: true, ..self.table_by_id(id, name) }
-    }
-
-    /// A handle that stays with its table whatever that is named. Makes no request.
-    /// `name` is used in errors.
+    /// A handle on a table whose id is known. Makes no request. `name` is used in errors.
     pub fn table_by_id(&self, id: TableId, name: &str) -> Table {
-        let (lake, name) = (self.clone(), name.into());
-        Table { lake, id, name, minds_name: false, token: None, since: None, merges_schema: false }
+        Table { lake: self.clone(), id, name: name.into(), token: None, since: None }
     }
 
-    /// All the tables, by name, with handles as from [`Self::table_by_id`].
+    /// All the tables, by name.
     pub async fn tables(&self) -> Result<Vec<Table>> {
-        let head = self.logs().names().await?;
-        Ok(head.state.catalog.tables().map(|(name, id)| self.table_by_id(*id, name)).collect())
+        let head = self.logs().lake().refresh().await?;
+        Ok(head.state.catalog.names.iter().map(|(name, id)| self.table_by_id(*id, name)).collect())
     }
 
     /// Renames a table. Its history and its files stay as they are.
@@ -279,7 +220,7 @@ impl Lake {
         self.writer().rename_table(from, to).await
     }
 
-    /// Drops a table. It can be undropped until its retention is over, and then cleanup removes it.
+    /// Drops a table. Cleanup removes its files once its retention is over.
     pub async fn drop_table(&self, name: &str) -> Result<()> {
         self.writer().drop_table(name).await
     }
@@ -299,45 +240,18 @@ impl Lake {
     /// Where to read a data file from.
     pub fn source(&self, table: TableId, location: &Location) -> Result<Source> {
         let objects = self.logs().objects();
-        let key = location.key(table).unwrap_or_default();
-        let whole = match location {
-            Location::Imported(uri) => {
-                return self.0.outside.source(table, uri, self.uri(), objects);
-            }
-            Location::Own(_) | Location::Foreign { .. } => None,
-            Location::Enclosed { content, .. } => {
-                Some(ready(Ok((key.clone(), content.clone()))).boxed())
-            }
-            Location::Carried { name, position } => {
-                let file = self.logs().log(table).carried(*name, *position);
-                Some(async move { file.read().await }.boxed())
-            }
-        };
-        Ok(Source { objects: objects.clone(), key, whole: whole.map(FutureExt::shared) })
-    }
-
-    /// Where to read a file that is none of the lake's from, if [`Options::allow_imports`] lets it.
-    pub fn outside_file(&self, uri: &str) -> Result<Source> {
-        self.source(TableId(0), &Location::Imported(uri.to_owned()))
-    }
-
-    /// The URI or path by which other tools can open a data file, once it is [copied out](Self::copy_out).
-    pub fn path(&self, table: TableId, location: &Location) -> String {
-        match location {
-            Location::Imported(uri) => match self.0.outside.copies.key(table, uri) {
-                Some(copy) => format!("{}{copy}", self.uri()),
-                None => uri.clone(),
-            },
-            inside => format!("{}{}", self.uri(), inside.key(table).unwrap_or_default()),
+        match (location.key(table), location) {
+            (None, Location::Imported(uri)) => self.0.outside.source(uri, self.uri(), objects),
+            (key, _) => Ok(Source { objects: objects.clone(), key: key.unwrap_or_default() }),
         }
     }
 
-    /// Gives each of these files an object of its own, if only a segment of the log has it so far.
-    /// In a backup, also finds the copies of the imported ones.
-    pub async fn copy_out(&self, table: TableId, files: &[LiveFile]) -> Result<()> {
-        self.0.outside.copies.find(self.logs().objects(), table, files).await?;
-        let locations = Vec::from_iter(files.iter().map(|live| &live.file.location));
-        self.logs().log(table).copy_out(locations).await
+    /// The URI or path by which other tools can open a data file.
+    pub fn path(&self, table: TableId, location: &Location) -> String {
+        match location {
+            Location::Imported(uri) => uri.clone(),
+            inside => format!("{}{}", self.uri(), inside.key(table).unwrap_or_default()),
+        }
     }
 
     /// Whether [`Options::allow_imports`] lets this process read a data file.

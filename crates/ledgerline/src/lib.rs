@@ -24,15 +24,11 @@
 
 #![warn(clippy::disallowed_methods)]
 
-mod adopt;
 mod alter;
-mod author;
-mod backup;
 mod by_key;
 mod changes;
 mod compact;
 mod draft;
-mod dropped;
 mod edit;
 mod history;
 mod import;
@@ -42,13 +38,10 @@ mod lake;
 mod maintain;
 mod pins;
 mod provider;
-mod replace;
-mod reserve;
 mod restore;
 mod scan;
 mod settings;
 mod snapshot;
-mod sql_views;
 mod stage;
 mod table;
 mod transaction;
@@ -56,23 +49,19 @@ mod upkeep;
 mod view;
 mod writers;
 
-pub use adopt::{AdoptOptions, AdoptReport, vector as deletion_vector};
-pub use author::Labels;
-pub use changes::{Changes, SubscribeOptions, Subscription};
+pub use changes::Changes;
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
-pub use dropped::DroppedTable;
 pub use edit::{Edit, Editing};
 pub use history::HistoryEntry;
 pub use import::{ImportOptions, ImportReport};
 pub use input::{Expression, Rows};
 pub use lake::{Lake, Options};
-pub use ledgerline_backup::{Backup, Report as BackupReport};
 pub use ledgerline_cleanup::{Options as VacuumOptions, Report as VacuumReport, Verified};
-pub use ledgerline_data::{Batches, Cache, CacheOptions, TableOptions, partition_text};
+pub use ledgerline_data::{Batches, TableOptions, partition_text};
 pub use ledgerline_format::conflict::Reason;
 pub use ledgerline_format::{
-    Author, CommitId, Definition, Error, Isolation, LiveFile, Operation, Representation, Result,
-    SqlView, TableId, Time, Token, Version, ViewVersion,
+    CommitId, Definition, Error, Isolation, LiveFile, Operation, Result, TableId, Time, Token,
+    Version,
 };
 pub use ledgerline_log::Target;
 pub use ledgerline_relay::Via;
@@ -82,7 +71,6 @@ pub use provider::{from_datafusion, to_datafusion};
 pub use scan::{Scan, ScanOptions};
 pub use settings::Settings;
 pub use snapshot::Snapshot;
-pub use sql_views::NamedView;
 pub use stage::Staged;
 pub use table::{Commit, Table};
 pub use transaction::{Transaction, TransactionTable};

@@ -8,7 +8,7 @@ use ledgerline_cleanup as cleanup;
 use ledgerline_format::NamedPin;
 use serde::Serialize;
 
-use crate::{Error, Lake, Result, Snapshot, Time, Version};
+use crate::{Error, Lake, Result, Snapshot, TableView, Time, Version};
 
 const TABLES_AT_ONCE: usize = 64;
 /// More than a reader's clock is ever wrong by.
@@ -21,7 +21,7 @@ pub struct Pin {
     pub name: String,
     /// When its lifetime is over.
     pub expires: Time,
-    /// The version of each of its tables and SQL views, by the names that they had.
+    /// The version of each of its tables, by the names that they had.
     pub versions: BTreeMap<String, Version>,
 }
 
@@ -36,8 +36,7 @@ impl Snapshot {
     /// Keeps these versions readable and restorable for `lifetime`, even if a table is dropped.
     pub async fn pin(&self, name: &str, lifetime: Duration) -> Result<Pin> {
         let views = self.tables.iter().map(|(name, table)| (name.clone(), table.view.clone()));
-        let views = views.chain(self.views.clone()).collect();
-        let pin = cleanup::pin(self.lake.writer(), name, &views, lifetime).await?;
+        let pin = cleanup::pin(self.lake.writer(), name, &views.collect(), lifetime).await?;
         Ok(Pin::new(name.to_owned(), pin))
     }
 
@@ -94,8 +93,11 @@ impl Lake {
         }
         tables.retain(|name, _| names.is_none_or(|names| names.contains(name)));
         let views = stream::iter(tables).map(|(name, (id, version))| async move {
-            Result::<_>::Ok((name, self.logs().view_pinned(id, version, named.id).await?))
+            let view = self.logs().view_pinned(id, version, named.id).await?;
+            let view = TableView::new(self.table_by_id(id, &name), view);
+            Result::<_>::Ok((name, view))
         });
-        Ok(Snapshot::new(self, views.buffer_unordered(TABLES_AT_ONCE).try_collect().await?))
+        let tables = views.buffer_unordered(TABLES_AT_ONCE).try_collect().await?;
+        Ok(Snapshot { lake: self.clone(), tables })
     }
 }

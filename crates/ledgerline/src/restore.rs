@@ -48,9 +48,9 @@ impl Table {
             replaces: Some(Filter::ALL),
             ..Change::default()
         };
-        if !then.definition().has_layout_of(now.definition()) {
+        if then.definition().fields != now.definition().fields {
             let revert = |next: &mut _| {
-                evolve::adopt_layout(next, then.definition());
+                evolve::revert(next, then.definition());
                 Ok(())
             };
             change.definition = Some(Arc::new(evolve::revise(now.definition(), revert)?));
@@ -64,7 +64,7 @@ impl Table {
 }
 
 /// The live files, the dead rows, and the hashes of what was imported.
-pub(crate) async fn contents(view: &TableView) -> Result<(Vec<LiveFile>, IdSet, IdSet)> {
+async fn contents(view: &TableView) -> Result<(Vec<LiveFile>, IdSet, IdSet)> {
     let (view, every_file, every_id) = (view.log_view(), Filter::ALL, [0..=u64::MAX]);
     futures::try_join!(view.files(&every_file), view.dead_rows(&every_id), view.imported(&every_id))
 }

@@ -8,7 +8,7 @@ use ledgerline_format::DataFile;
 use ledgerline_format::codec::{self, Framed};
 use serde::{Deserialize, Serialize};
 
-use crate::{LiveFile, Result, Rows, Table, TableId, invalid};
+use crate::{Result, Rows, Table, TableId, invalid};
 
 /// Files that are ready to be committed to one table, once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,15 +40,13 @@ impl Staged {
     }
 }
 
-/// Writes a user's rows to files, which it uploads or, if they are small, encloses.
+/// Uploads a user's rows.
 pub(crate) struct Stager {
     table: Table,
     folder: Folder,
     pub shape: Shape,
     /// Whether the shape is only the last one seen, so that rows may fit a newer one.
     may_be_stale: bool,
-    /// How much of what a commit may enclose is taken already.
-    enclosed_bytes: u64,
 }
 
 impl Stager {
@@ -63,18 +61,7 @@ impl Stager {
         };
         let (shape, folder) = futures::try_join!(shape, table.lake.folder(table.id))?;
         shape.definition().check_writable()?;
-        Ok(Self { table: table.clone(), folder, shape, may_be_stale, enclosed_bytes: 0 })
-    }
-
-    /// For a commit that has these files already.
-    pub fn beside(self, files: &[LiveFile]) -> Self {
-        let enclosed = files.iter().filter(|live| live.file.location.is_enclosed());
-        Self { enclosed_bytes: enclosed.map(|live| live.file.bytes).sum(), ..self }
-    }
-
-    /// Uploads even the smallest file.
-    pub fn uploading(self) -> Self {
-        Self { enclosed_bytes: u64::MAX, ..self }
+        Ok(Self { table: table.clone(), folder, shape, may_be_stale })
     }
 
     /// `inspect` sees every row, in the table's shape, before it is written.
@@ -112,9 +99,7 @@ impl Stager {
     }
 
     pub fn writer(&self) -> Result<Writer> {
-        let mut options = WriteOptions::of(self.shape.definition())?;
-        options.enclosed_bytes = options.enclosed_bytes.saturating_sub(self.enclosed_bytes);
-        let writer = Writer::new(self.folder.clone(), self.shape.clone(), options)?;
-        Ok(writer.within(self.table.lake.memory().write_behind_bytes()))
+        let options = WriteOptions::of(self.shape.definition())?;
+        Writer::new(self.folder.clone(), self.shape.clone(), options)
     }
 }

@@ -10,7 +10,7 @@ use ledgerline_log::Head;
 use crate::draft::{self, Draft, Keyed};
 use crate::stage::Stager;
 use crate::{
-    CommitId, Definition, Error, Expression, Labels, Lake, Result, Rows, Scan, ScanOptions, Staged,
+    CommitId, Definition, Error, Expression, Lake, Result, Rows, Scan, ScanOptions, Staged,
     TableId, TableView, Target, Time, Token, Version,
 };
 
@@ -44,11 +44,8 @@ pub struct Table {
     pub(crate) lake: Lake,
     pub(crate) id: TableId,
     pub(crate) name: Arc<str>,
-    /// Whether it refuses to write, or to read the latest version, once the table has another name.
-    pub(crate) minds_name: bool,
     pub(crate) token: Option<Token>,
     pub(crate) since: Option<Version>,
-    pub(crate) merges_schema: bool,
 }
 
 impl Table {
@@ -69,12 +66,12 @@ impl Table {
 
     /// Its latest version.
     pub async fn version(&self) -> Result<Version> {
-        Ok(self.latest().await?.state.table.mark.version)
+        Ok(self.head().await?.state.table.mark.version)
     }
 
     /// Its latest schema and settings.
     pub async fn definition(&self) -> Result<Arc<Definition>> {
-        self.latest().await?.state.table.definition.clone().ok_or_else(|| self.gone())
+        self.head().await?.state.table.definition.clone().ok_or_else(|| self.gone())
     }
 
     /// Its latest schema.
@@ -86,11 +83,7 @@ impl Table {
     ///
     /// At a time when another table had the name that this one was opened by, it is that table.
     pub async fn view(&self, target: Target) -> Result<TableView> {
-        let logs = self.lake.logs();
-        let view = match target {
-            Target::Latest if !self.minds_name => logs.view(self.id, target).await?,
-            _ => logs.view_opened_as(self.id, &self.name, target).await?,
-        };
+        let view = self.lake.logs().view_opened_as(self.id, &self.name, target).await?;
         Ok(TableView::new(Self { id: view.table, ..self.clone() }, view))
     }
 
@@ -115,31 +108,14 @@ impl Table {
         Self { since: Some(version), ..self.clone() }
     }
 
-    /// A handle whose commits carry these labels.
-    pub fn labelled(&self, labels: &Labels) -> Result<Self> {
-        Ok(Self { lake: self.lake.labelled(labels)?, ..self.clone() })
-    }
-
-    /// A handle whose appends, upserts, applies and overwrites add the columns that the table lacks,
-    /// and widen those that are narrower, in the same commit. They go by their first batch.
-    pub fn merge_schema(&self) -> Self {
-        Self { merges_schema: true, ..self.clone() }
-    }
-
     /// Adds rows. This reads nothing, and conflicts with no change of rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<Commit> {
-        let append = |rows| async move {
-            let mut draft = Draft::alone(self);
-            let rows = draft.fit(self, rows, None).await?;
-            draft.append(rows).await?;
-            draft::commit_one(draft).await
-        };
-        rows.into().write(append).await
+        rows.into().write(|rows| async { self.commit([self.stage(rows).await?]).await }).await
     }
 
     /// Uploads rows without adding them. Commit them, from any process, within the grace period.
     pub async fn stage(&self, rows: impl Into<Rows>) -> Result<Staged> {
-        Stager::new(self, None).await?.uploading().stage(rows.into(), |_, _| Ok(())).await
+        Stager::new(self, None).await?.stage(rows.into(), |_, _| Ok(())).await
     }
 
     /// Adds staged rows, as one commit.
@@ -171,7 +147,6 @@ impl Table {
     async fn change_by_key(&self, how: Keyed<'_>, rows: Rows) -> Result<Commit> {
         let change = |rows| async move {
             let mut draft = Draft::alone(self);
-            let rows = draft.fit(self, rows, Some(how)).await?;
             draft.change_by_key(how, rows, self.since).await?;
             draft::commit_one(draft).await
         };
@@ -203,33 +178,15 @@ impl Table {
         filter: Option<Expression>,
     ) -> Result<Commit> {
         let mut draft = Draft::alone(self);
-        let rows = draft.fit(self, rows.into(), None).await?;
-        draft.overwrite(rows, filter).await?;
+        draft.overwrite(rows.into(), filter).await?;
         draft::commit_one(draft).await
     }
 
     /// Its log, with every commit acknowledged before this call.
     pub(crate) async fn head(&self) -> Result<Arc<Head>> {
         let logs = self.lake.logs();
-        self.existing(logs.settled(&logs.log(self.id)).await?)
-    }
-
-    /// The same, but perhaps abridged.
-    async fn latest(&self) -> Result<Arc<Head>> {
-        let logs = self.lake.logs();
-        self.existing(logs.latest(&logs.log(self.id)).await?)
-    }
-
-    fn existing(&self, head: Arc<Head>) -> Result<Arc<Head>> {
-        if self.minds_name {
-            head.state.table.check_name(&self.name)?;
-        }
+        let head = logs.settled(&logs.log(self.id)).await?;
         if head.state.table.exists() { Ok(head) } else { Err(self.gone()) }
-    }
-
-    /// The name that its changes require the table to have.
-    pub(crate) fn opened_as(&self) -> Option<Arc<str>> {
-        self.minds_name.then(|| self.name.clone())
     }
 
     fn gone(&self) -> Error {

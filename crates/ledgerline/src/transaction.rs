@@ -5,14 +5,13 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use futures::stream::BoxStream;
-use ledgerline_commit::PLACES;
 use parking_lot::Mutex;
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 
 use crate::draft::{self, Draft, Keyed, SharedCut};
 use crate::{
-    Commit, Edit, Editing, Error, Expression, Isolation, Labels, Lake, Result, Rows, Scan, Staged,
-    Table, TableId, TableView, Token, Version, invalid,
+    Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Staged, Table,
+    TableId, TableView, Token, Version, invalid,
 };
 
 /// Empty once the transaction has ended.
@@ -56,13 +55,11 @@ impl Transaction {
             return Err(invalid("a transaction cannot span two lakes"));
         }
         let (token, since) = (table.token.clone(), table.since);
-        let labels = table.lake.writer().author().map(|author| author.labels.clone());
-        let table = Table { lake: self.lake.clone(), token: None, since: None, ..table.clone() };
+        let table = self.lake.table_by_id(table.id, table.name());
         let draft = || Some(Draft::new(&table, Some(self.cut.clone()), self.isolation));
         let mut tables = self.tables.lock();
         let slot = tables.as_mut().ok_or_else(ended)?.entry(table.id);
         let slot = slot.or_insert_with(|| Arc::new(draft().into())).clone();
-        let table = table.labelled(&labels.unwrap_or_default())?;
         Ok(TransactionTable { table, slot, token, since })
     }
 
@@ -71,8 +68,7 @@ impl Transaction {
     /// Gives the commit of each table that was written to, by name. There may be up to 100 tables.
     /// A serializable transaction that only read several tables conflicts if what it read has changed.
     pub async fn commit(&self) -> Result<BTreeMap<String, Commit>> {
-        let mut commits = draft::commit(self.end().await?).await?;
-        commits.retain(|(table, _)| table.name() != PLACES);
+        let commits = draft::commit(self.end().await?).await?;
         Ok(commits.into_iter().map(|(table, commit)| (table.name().to_owned(), commit)).collect())
     }
 
@@ -121,16 +117,6 @@ impl TransactionTable {
         Self { since: Some(version), ..self.clone() }
     }
 
-    /// A handle whose writes add these labels to the transaction's commit in this table.
-    pub fn labelled(&self, labels: &Labels) -> Result<Self> {
-        Ok(Self { table: self.table.labelled(labels)?, ..self.clone() })
-    }
-
-    /// A handle whose writes may add and widen columns: see [`Table::merge_schema`].
-    pub fn merge_schema(&self) -> Self {
-        Self { table: self.table.merge_schema(), ..self.clone() }
-    }
-
     /// The columns that its writes go by. Unlike [`Self::view`], this is no read of the table.
     pub async fn schema(&self) -> Result<SchemaRef> {
         self.draft().await?.schema().await
@@ -159,8 +145,7 @@ impl TransactionTable {
     /// Adds rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
-        let rows = draft.fit(&self.table, rows.into(), None).await?;
-        draft.append(rows).await.map(|()| draft.set_token(self.token.as_ref()))
+        draft.append(rows.into()).await.map(|()| draft.set_token(self.token.as_ref()))
     }
 
     /// Adds staged rows. Makes no request.
@@ -189,7 +174,6 @@ impl TransactionTable {
 
     async fn change_by_key(&self, how: Keyed<'_>, rows: Rows) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
-        let rows = draft.fit(&self.table, rows, Some(how)).await?;
         let changed = draft.change_by_key(how, rows, self.since).await;
         changed.map(|()| draft.set_token(self.token.as_ref()))
     }
@@ -213,8 +197,7 @@ impl TransactionTable {
     /// Replaces the rows for which `filter` is true, or else all.
     pub async fn overwrite(&self, rows: impl Into<Rows>, filter: Option<Expression>) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
-        let rows = draft.fit(&self.table, rows.into(), None).await?;
-        draft.overwrite(rows, filter).await.map(|()| draft.set_token(self.token.as_ref()))
+        draft.overwrite(rows.into(), filter).await.map(|()| draft.set_token(self.token.as_ref()))
     }
 
     /// Takes away rows by their ids and writes others, all or none. Counts the rows affected.
@@ -224,16 +207,12 @@ impl TransactionTable {
     }
 
     async fn draft(&self) -> Result<MappedMutexGuard<'_, Draft>> {
-        let draft = MutexGuard::try_map(self.slot.lock().await, Option::as_mut);
-        let mut draft = draft.map_err(|_| ended())?;
-        draft.forget_failed_write();
-        Ok(draft)
+        MutexGuard::try_map(self.slot.lock().await, Option::as_mut).map_err(|_| ended())
     }
 
     async fn draft_to_write(&self) -> Result<MappedMutexGuard<'_, Draft>> {
-        let mut draft = self.draft().await?;
+        let draft = self.draft().await?;
         draft.check_token(self.token.as_ref())?;
-        draft.take_labels(&self.table)?;
         Ok(draft)
     }
 }

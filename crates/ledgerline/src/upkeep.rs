@@ -12,7 +12,7 @@ impl Table {
     ///
     /// Any number of these may run at once, beside any writers.
     pub async fn vacuum(&self, options: VacuumOptions) -> Result<VacuumReport> {
-        cleanup::vacuum_table(self.lake.cleaner(), self.id, options).await
+        cleanup::vacuum_table(self.lake.writer(), self.id, options).await
     }
 
     /// Checks the log, checkpoints, data files and key index against each other, by reading them all.
@@ -22,13 +22,8 @@ impl Table {
         let check = |file| self.verify_file(file).boxed();
         let verified = cleanup::verify(self.lake.logs(), self.id.into(), &check).await?;
         match async { self.view(Target::Latest).await?.verify_index().await }.await {
-            Ok(runs) => Ok(Verified {
-                index_runs: runs.sound,
-                incomplete_index_runs: runs.incomplete,
-                ..verified
-            }),
             // It has been dropped, or cleanup has overtaken the check.
-            Err(Error::NotFound(_) | Error::Expired(_)) => Ok(verified),
+            Ok(()) | Err(Error::NotFound(_) | Error::Expired(_)) => Ok(verified),
             Err(error) => Err(error),
         }
     }
@@ -44,10 +39,6 @@ impl Table {
 }
 
 impl Lake {
-    pub(crate) fn cleaner(&self) -> cleanup::Cleaner<'_> {
-        cleanup::Cleaner { writer: self.writer(), outside: Some(self) }
-    }
-
     /// Cleans every table, purges the dropped ones that are due, and trims the lake's own log.
     ///
     /// `progress` hears how many tables are done, and of how many.
@@ -56,15 +47,14 @@ impl Lake {
         options: VacuumOptions,
         progress: impl Fn(u64, u64),
     ) -> Result<VacuumReport> {
-        cleanup::vacuum_lake(self.cleaner(), options, progress).await
+        cleanup::vacuum_lake(self.writer(), options, progress).await
     }
 
-    /// Checks the lake's own log, and then that of every table and view.
+    /// Checks the lake's own log, and then every table.
     pub async fn verify(&self, progress: impl Fn(u64, u64)) -> Result<Verified> {
         let no_files = |_| async { Ok(()) }.boxed();
         let mut verified = cleanup::verify(self.logs(), LogId::Lake, &no_files).await?;
-        let names = self.logs().lake().refresh().await?.state.catalog.names.clone();
-        let tables = Vec::from_iter(names.iter().map(|(name, id)| self.table_by_id(*id, name)));
+        let tables = self.tables().await?;
         for (done, table) in (1..).zip(&tables) {
             verified += table.verify().await?;
             progress(done, tables.len() as u64);

@@ -1,25 +1,18 @@
 //! A table at one version, with a transaction's own writes laid over it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
-use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use itertools::Itertools;
+use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{
-    Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, Source, Superseded,
-    gather_ids,
+    Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, gather_ids,
 };
 use ledgerline_format::{Filter, IdSet, Location, RowId, RowIds};
 use ledgerline_log::View;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::by_key::Known;
 use crate::{Definition, Error, Expression, LiveFile, Result, Table, Time, Version};
-
-/// For this long a version that the log has shown is taken not to have expired.
-const FRESH: Duration = Duration::from_secs(1);
 
 /// What a transaction has done to a table so far.
 #[derive(Clone, Debug, Default)]
@@ -37,15 +30,13 @@ impl Overlay {
 /// The filters of a serializable transaction's reads.
 pub(crate) type Reads = Arc<Mutex<Vec<Filter>>>;
 
-/// Files to read, and the rows to leave out of them.
+/// Files to read, and the dead rows among them.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     /// The files, oldest first.
     pub files: Vec<LiveFile>,
     /// Their dead rows, and perhaps others.
     pub dead: Arc<IdSet>,
-    /// The rows that changes by key have taken away besides, which only their keys tell.
-    pub superseded: Option<Arc<Superseded>>,
 }
 
 /// A table at one version. It never moves. It is also a DataFusion `TableProvider`.
@@ -59,8 +50,6 @@ pub struct TableView {
     pub(crate) overlay: Arc<Overlay>,
     pub(crate) reads: Option<Reads>,
     pub(crate) known: Arc<Known>,
-    /// When the log last showed that the version has not expired. None if it uses no cache.
-    pub(crate) seen: Option<Arc<Mutex<Instant>>>,
 }
 
 impl TableView {
@@ -68,8 +57,7 @@ impl TableView {
     pub fn new(table: Table, view: View) -> Self {
         let shape = Shape::new(view.definition.clone());
         let (positions, overlay, known) = Default::default();
-        let seen = Some(Arc::new(Instant::now().into()));
-        Self { table, view, shape, positions, overlay, reads: None, known, seen }
+        Self { table, view, shape, positions, overlay, reads: None, known }
     }
 
     /// The table that it is a version of.
@@ -117,30 +105,26 @@ impl TableView {
         Ok(files)
     }
 
-    /// Those files, with the rows to leave out of them. Reads no data file.
+    /// Those files with their dead rows, the superseded ones included.
     pub async fn plan(&self, filter: &Filter) -> Result<Plan> {
-        let (plan, superseded) = futures::try_join!(self.plan_marked(filter), self.superseded())?;
-        Ok(Plan { superseded: superseded.cloned(), ..plan })
+        let (plan, _) = futures::try_join!(self.plan_marked(filter), self.superseded())?;
+        self.with_superseded(plan).await
     }
 
-    /// A plan for some of its files, in which the superseded rows are among the dead.
+    /// The dead rows of some of its files, the superseded ones included.
     pub async fn plan_for(&self, files: Vec<LiveFile>) -> Result<Plan> {
-        let mut plan = self.marked_in(files).await?;
-        let superseded = self.superseded_in(&plan).await?;
-        *Arc::make_mut(&mut plan.dead) |= superseded;
-        Ok(plan)
+        self.with_superseded(self.marked_in(files).await?).await
     }
 
-    /// Like [`Self::plan`], but if it can, it spares `reader` the keys that it has no other use for.
-    pub(crate) async fn plan_to_read(&self, filter: &Filter, reader: &Reader) -> Result<Plan> {
-        let mut plan = self.plan(filter).await?;
-        if !reader.reads_key()
-            && let Some(superseded) = self.superseded_without_scan(&plan).await?
-        {
-            *Arc::make_mut(&mut plan.dead) |= superseded;
-            plan.superseded = None;
-        }
-        Ok(plan)
+    /// Gives the same rows as [`Self::plan`] without a first pass over the keys: the reader leaves
+    /// the superseded rows out as it goes.
+    pub(crate) async fn plan_to_read(
+        &self,
+        filter: &Filter,
+        reader: Reader,
+    ) -> Result<(Reader, Plan)> {
+        let (plan, superseded) = futures::try_join!(self.plan_marked(filter), self.superseded())?;
+        Ok((superseded.cloned().into_iter().fold(reader, Reader::without_superseded), plan))
     }
 
     /// Like [`Self::plan`], with only the rows that are marked dead.
@@ -152,28 +136,14 @@ impl TableView {
         let everywhere = [0..=u64::MAX];
         let (files, dead) =
             futures::try_join!(self.files(filter), self.view.dead_rows(&everywhere))?;
-        Ok(Plan { files, dead: Arc::new(dead | &self.overlay.killed), superseded: None })
+        Ok(Plan { files, dead: Arc::new(dead | &self.overlay.killed) })
     }
 
     /// Like [`Self::plan_for`], with only the rows that are marked dead.
     pub(crate) async fn marked_in(&self, files: Vec<LiveFile>) -> Result<Plan> {
         let ranges: Vec<_> = files.iter().map(LiveFile::row_range).collect();
         let dead = self.view.dead_rows(&ranges).await? | &self.overlay.killed;
-        Ok(Plan { files, dead: Arc::new(dead), superseded: None })
-    }
-
-    /// Has a reader use the lake's cache, unless the version may have expired: it must then fail
-    /// for want of its files, whoever has read them before.
-    pub(crate) async fn cached(&self, reader: Reader) -> Reader {
-        let Some((cache, seen)) = self.table.lake.cache().zip(self.seen.as_ref()) else {
-            return reader;
-        };
-        let now = Instant::now();
-        if now > *seen.lock() + FRESH {
-            let Ok(_) = Box::pin(self.view.reopen()).await else { return reader };
-            *seen.lock() = now;
-        }
-        reader.through(cache.clone(), self.table.id)
+        Ok(Plan { files, dead: Arc::new(dead) })
     }
 
     /// Streams a plan's live rows.
@@ -182,14 +152,16 @@ impl TableView {
     }
 
     /// Like [`Self::read`], and says which file each batch is from.
-    pub fn read_by_file(&self, reader: Reader, plan: Plan) -> FileBatches {
-        let Plan { mut files, dead, superseded } = plan;
-        let reader = superseded.into_iter().fold(reader, Reader::without_superseded);
+    pub fn read_by_file(&self, reader: Reader, Plan { mut files, dead }: Plan) -> FileBatches {
         files.retain(|live| match live.row_ids() {
             RowIds::Counted(ids) => dead.range_cardinality(ids) < live.file.rows,
             RowIds::Stored(_) => true,
         });
-        let (sources, view) = (self.table.sources(files), Arc::new(self.clone()));
+        let (table, view) = (self.table.clone(), Arc::new(self.clone()));
+        let sources = stream::iter(files).map(move |live| {
+            let source = table.lake.source(table.id, &live.file.location)?;
+            Ok((live, source))
+        });
         let batches = reader.without(dead).at(self.positions.clone()).read_by_file(sources);
         let explain = move |error| {
             let view = view.clone();
@@ -231,10 +203,10 @@ impl TableView {
         Ok(ids)
     }
 
-    /// How many live rows it holds. Reads no data file, unless it has to look for superseded rows.
+    /// How many live rows it holds. Reads no data file, unless a change by key is unresolved.
     pub(crate) async fn rows(&self) -> Result<u64> {
         if !self.overlay.removed.is_empty() {
-            let Plan { files, dead, .. } = self.plan_for(self.files(&Filter::ALL).await?).await?;
+            let Plan { files, dead } = self.plan(&Filter::ALL).await?;
             return Ok(self.row_ids(&files).await?.difference_len(&dead));
         }
         let all = [0..=RowId::MAX];
@@ -262,28 +234,6 @@ impl TableView {
         if !reads.contains(filter) {
             reads.push(filter.clone());
         }
-    }
-}
-
-impl Table {
-    /// Some of its files, each with where to read it from.
-    pub(crate) fn sources(
-        &self,
-        files: Vec<LiveFile>,
-    ) -> impl Stream<Item = Result<(LiveFile, Source)>> + use<> {
-        let table = self.clone();
-        let mut files = files.into_iter().peekable();
-        let together = std::iter::from_fn(move || {
-            let first = files.next()?;
-            let place = first.file.location.clone();
-            let rest = files.peeking_take_while(|next| next.file.location.lies_with(&place));
-            // Sources share a segment only while they exist together, so all are made at once.
-            Some(Vec::from_iter([first].into_iter().chain(rest).map(|live| {
-                let source = table.lake.source(table.id, &live.file.location)?;
-                Ok((live, source))
-            })))
-        });
-        stream::iter(together.flatten())
     }
 }
 

@@ -1,12 +1,14 @@
 //! Named writers, whose batches are saved exactly once.
 
-use ledgerline_format::Stream;
+use ledgerline_commit::explain;
+use ledgerline_format::{Action, Refusal};
 use serde::Serialize;
 
-use crate::{Result, Table, Version, invalid};
+use crate::{Error, Result, Table, Version, invalid};
 
 /// The table keeps every writer's name for ever.
 const LONGEST_NAME: usize = 255;
+const CLAIM_ATTEMPTS: usize = 16;
 
 /// What a table remembers of a named writer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -19,26 +21,31 @@ pub struct WriterState {
     pub version: Option<Version>,
 }
 
-impl WriterState {
-    fn of(Stream { epoch, saved, .. }: Stream) -> Self {
-        let (sequence, version) = saved.map(|(last, mark)| (last, mark.version)).unzip();
-        Self { epoch, sequence, version }
-    }
-}
-
 impl Table {
     /// Where a named writer has got to.
     pub async fn writer(&self, name: &str) -> Result<WriterState> {
         check_name(name)?;
-        self.lake.writer().named_writer(self.id, name).await.map(WriterState::of)
+        let stream = self.head().await?.state.table.streams.get(name).copied().unwrap_or_default();
+        let (sequence, version) = stream.saved.map(|(last, mark)| (last, mark.version)).unzip();
+        Ok(WriterState { epoch: stream.epoch, sequence, version })
     }
 
     /// Shuts out every earlier instance of a named writer.
     ///
     /// Write with the epoch returned, and resume after the sequence returned.
     pub async fn claim_writer(&self, name: &str) -> Result<WriterState> {
-        check_name(name)?;
-        self.lake.writer().claim_writer(self.id, name).await.map(WriterState::of)
+        for _ in 0..CLAIM_ATTEMPTS {
+            let epoch = self.writer(name).await?.epoch.saturating_add(1);
+            let claim = Action::Claim { name: name.to_owned(), epoch };
+            // The old instance may have saved more before the claim stopped it.
+            let resume = self.writer(name);
+            match self.lake.writer().commit_record_then(self.id.into(), claim, resume).await? {
+                Ok(state) => return Ok(WriterState { epoch, ..state }),
+                Err(Refusal::Conflict(..)) => {}
+                Err(refusal) => return Err(explain(self.name(), refusal)),
+            }
+        }
+        Err(Error::Unavailable(format!("others keep claiming the writer {name:?}; try again")))
     }
 }
 
@@ -46,7 +53,5 @@ pub(crate) fn check_name(name: &str) -> Result<()> {
     if (1..=LONGEST_NAME).contains(&name.len()) {
         return Ok(());
     }
-    Err(invalid(format!(
-        "the name of a writer or a subscriber takes from 1 to {LONGEST_NAME} bytes"
-    )))
+    Err(invalid(format!("a writer's name takes from 1 to {LONGEST_NAME} bytes")))
 }

@@ -20,7 +20,6 @@ use ledgerline_format::{
 use ledgerline_manifest::CommitColumns;
 use serde::{Deserialize, Serialize};
 
-use crate::read::Origin;
 use crate::{Base, Head, Log};
 
 const MOST_BYTES: usize = 2 << 20;
@@ -106,6 +105,6 @@ impl Log {
         tail.extend(commits);
         let checkpoint = Some(checkpoint);
         self.keep(Base { checkpoint, manifest, definition, earlier, pin: None, stretch });
-        Some(Head { state, tail, origin: Origin::Summary, ..Head::default() })
+        Some(Head { state, tail, is_abridged: true, ..Head::default() })
     }
 }

@@ -2,7 +2,6 @@
 //!
 //! A [`Log`] finds its [`Head`] by probing positions, and never by listing. [`Logs`] has them all, and
 //! gives a [`View`] of a table at any retained version, or of several at one instant.
-//! Where there is a [`Proxy`], readers ask it and leave the bucket alone.
 //!
 //! A head counts only once a later read of the floor has shown that its position was not trimmed
 //! (R1). Every function here returns such a *confirmed* head, unless it says otherwise.
@@ -14,12 +13,9 @@ mod hint;
 mod log;
 mod logs;
 mod read;
-mod rounds;
 
 pub use log::{Base, Log};
 pub use logs::Logs;
 pub use read::{
-    Batch, CarriedFile, Cut, Description, Floors, Follower, Head, LONGEST_HOLD, News, Observed,
-    Proxy, Query, Replay, Report, Run, Target, View, check_name, trimmed,
+    Cut, Description, Floors, Head, Observed, Replay, Run, Target, View, check_name, trimmed,
 };
-pub use rounds::Rounds;

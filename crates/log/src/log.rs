@@ -7,16 +7,14 @@ use std::time::Duration;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Checkpoint, Checkpoints, Definition, Error, LogId, Manifest, Pin, Result, Root, Stretch,
+    Checkpoint, Checkpoints, Definition, Error, LogId, Manifest, Pin, Position, Result, Root,
+    Segment, Stretch, Tail,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::Rounds;
 use crate::bases::Bases;
-use crate::read::{
-    FIRST_GUESS_BYTES, Fetches, Floors, Head, Need, Observed, Origin, Watch, on_own_task, stopping,
-};
+use crate::read::{Floors, Head, Need, Observed, on_own_task, stopping};
 
 /// A process that skims a log a third time within this span does better to follow it. Twice is no
 /// sign of that: it takes one look to open a table and another to read it.
@@ -41,9 +39,6 @@ pub struct Base {
     pub stretch: Option<Arc<Stretch>>,
 }
 
-/// The newest confirmed head, and when it was last known to be the newest.
-type Known = Option<(Arc<Head>, Instant)>;
-
 /// A log, shared by everything in the process that uses it.
 #[derive(Debug)]
 pub struct Log {
@@ -52,10 +47,9 @@ pub struct Log {
     pub(crate) objects: Objects,
     /// Shared by all the lake's logs.
     pub(crate) observed: Observed,
-    /// The same log of another handle, with which it shares `known`, `bases` and `watch`.
-    _twin: Option<Arc<Log>>,
-    known: Arc<Mutex<Known>>,
-    /// The newest head that serves only readers: it is abridged, or has verdicts that the log lacks.
+    /// The newest confirmed head, and when it was last known to be the newest.
+    known: Mutex<Option<(Arc<Head>, Instant)>>,
+    /// The last abridged head, less its commits.
     skimmed: Mutex<Option<Arc<Head>>>,
     /// Held by the one reader who waits for a turn, or has it. The rest will share what it reads.
     first_reader: tokio::sync::Mutex<()>,
@@ -64,42 +58,29 @@ pub struct Log {
     refresh_calls: AtomicU64,
     /// How many of those calls the last refresh is fresh enough for.
     refreshed_for: AtomicU64,
-    probes: Rounds<Arc<Head>>,
-    bases: Arc<Mutex<Bases>>,
+    rechecking: tokio::sync::Mutex<()>,
+    bases: Mutex<Bases>,
     told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
-    pub(crate) watch: Arc<Watch>,
-    /// How much of a segment to fetch, so as to get its frame and little of its files.
-    pub(crate) frame_guess: AtomicU64,
-    pub(crate) fetches: Fetches,
 }
 
 impl Log {
-    pub(crate) fn new(
-        id: LogId,
-        objects: Objects,
-        observed: Observed,
-        twin: Option<Arc<Self>>,
-    ) -> Arc<Self> {
+    pub(crate) fn new(id: LogId, objects: Objects, observed: Observed) -> Arc<Self> {
         Arc::new_cyclic(|me| Self {
             me: me.clone(),
             id,
             objects,
             observed,
-            known: twin.as_ref().map(|twin| twin.known.clone()).unwrap_or_default(),
+            known: Mutex::default(),
             skimmed: Mutex::default(),
             first_reader: tokio::sync::Mutex::default(),
             refreshing: tokio::sync::Mutex::default(),
             refresh_calls: AtomicU64::default(),
             refreshed_for: AtomicU64::default(),
-            probes: Rounds::default(),
-            bases: twin.as_ref().map(|twin| twin.bases.clone()).unwrap_or_default(),
+            rechecking: tokio::sync::Mutex::default(),
+            bases: Mutex::default(),
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),
-            watch: twin.as_ref().map(|twin| twin.watch.clone()).unwrap_or_default(),
-            frame_guess: FIRST_GUESS_BYTES.into(),
-            fetches: Fetches::default(),
-            _twin: twin,
         })
     }
 
@@ -118,25 +99,19 @@ impl Log {
         self.read_head(Need::Prompt).await
     }
 
-    /// As [`Self::refresh`], for a server, which is asked often and knows most segments already.
-    /// The probe starts whether or not its result is awaited.
-    pub fn probe_head(&self) -> impl Future<Output = Result<Arc<Head>>> + use<> {
-        let log = self.me.upgrade();
-        self.probes.join(async move { Box::pin(log.ok_or_else(stopping)?.probe_alone()).await })
-    }
-
-    async fn probe_alone(&self) -> Result<Arc<Head>> {
+    /// As [`Self::refresh`], for a process that writes most of this log's segments itself. If the
+    /// log has not moved it takes two requests and not six, and otherwise a round longer.
+    pub async fn recheck(&self) -> Result<Arc<Head>> {
         let is_quiet = |head: &Arc<Head>| self.objects.now().since(head.state.time) > LIVELY;
-        // If a quiet log has not moved, two requests show it and not six.
+        // A crowd does better to share one refresh.
         if let Some(head) = self.cached().filter(is_quiet)
+            && let Ok(_alone) = self.rechecking.try_lock()
             && let Ok(None) = self.segment(head.state.position + 1, Hedging::Prompt).await
-            && let floors = self.floors(head.floors, Hedging::Prompt).await?
-            && !floors.cover(head.state.position)
+            && !self.floors(head.floors, Hedging::Prompt).await?.cover(head.state.position)
         {
-            return Ok(self.share(Arc::new(Head { floors, ..Head::clone(&head) }), false));
+            return Ok(head);
         }
-        let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
-        Ok(self.share(Arc::new(self.read_confirmed(from, Need::Whole).await?), false))
+        self.refresh().await
     }
 
     /// As [`Self::refresh`], for a reader, who may have to wait its turn.
@@ -145,29 +120,14 @@ impl Log {
     }
 
     /// As [`Self::refresh_in_turn`], but the head may be abridged: good only for views and descriptions.
-    pub(crate) async fn skim(&self) -> Result<Arc<Head>> {
+    pub async fn skim(&self) -> Result<Arc<Head>> {
         self.read_head(Need::Summary).await
     }
 
     /// The newest head seen so far, whole or abridged. Enough to find an older version by.
     pub(crate) fn last_seen(&self) -> Option<Arc<Head>> {
         let skimmed = self.skimmed.lock().clone();
-        skimmed.into_iter().chain(self.cached()).max_by_key(|head| head.progress())
-    }
-
-    /// The same, read now if there is none. It is no older than any view that this process has had.
-    pub async fn seen(&self) -> Result<Arc<Head>> {
-        match self.last_seen() {
-            Some(head) => Ok(head),
-            None => self.refresh().await,
-        }
-    }
-
-    /// Keeps a confirmed head that must not reach a committer.
-    pub(crate) fn note_skimmed(&self, head: Arc<Head>) {
-        self.observed.note(head.state.newest_time());
-        let mut skimmed = self.skimmed.lock();
-        *skimmed = skimmed.take().into_iter().chain([head]).max_by_key(|head| head.progress());
+        skimmed.into_iter().chain(self.cached()).max_by_key(|head| head.state.position)
     }
 
     async fn read_head(&self, need: Need) -> Result<Arc<Head>> {
@@ -198,25 +158,21 @@ impl Log {
             return Ok(head);
         }
         let calls = self.refresh_calls.load(Ordering::SeqCst);
+        let from = self.cached().map(|head| (Head::clone(&head), self.staleness()));
         let is_polling = skims[0].is_some_and(|at| asked < at + POLLING);
         let need = if is_polling && need == Need::Summary { Need::Whole } else { need };
-        let mut from = self.cached().map(|head| (head, self.staleness()));
-        if need == Need::Summary {
-            let skimmed = self.skimmed.lock().clone().filter(|it| it.origin == Origin::Summary);
-            let skimmed = skimmed.zip(skims[1].map(|at| at.elapsed()));
-            from = skimmed.into_iter().chain(from).max_by_key(|(head, _)| head.state.position);
-        }
-        let from = from.map(|(head, staleness)| (Head::clone(&head), staleness));
         // Boxed because nearly every future holds this one, some several times over.
         let head = Box::pin(self.read_confirmed(from, need)).await?;
-        if head.origin == Origin::Summary {
-            let head = Arc::new(head);
-            self.note_skimmed(head.clone());
+        if head.is_abridged {
+            self.observed.note(head.state.newest_time());
+            let tail = Tail::new(head.state.table.mark.version);
+            let kept = Head { state: head.state.clone(), tail, ..head };
+            *self.skimmed.lock() = Some(Arc::new(kept));
             *skims = [skims[1], Some(Instant::now())];
-            return Ok(head);
+            return Ok(Arc::new(head));
         }
         // In this order, or a caller could take the last head for this one.
-        let head = self.share(Arc::new(head), false);
+        let head = self.publish(Arc::new(head));
         self.refreshed_for.store(calls, Ordering::SeqCst);
         Ok(head)
     }
@@ -250,13 +206,8 @@ impl Log {
         self.known.lock().as_ref().map_or(Duration::MAX, |(_, checked)| checked.elapsed())
     }
 
-    /// Shares a confirmed head of this process's committer, and returns the newest one known.
+    /// Shares a confirmed head, and returns the newest one known.
     pub fn publish(&self, head: Arc<Head>) -> Arc<Head> {
-        self.share(head, true)
-    }
-
-    fn share(&self, head: Arc<Head>, is_own: bool) -> Arc<Head> {
-        self.watch.show(&head, is_own);
         self.observed.note(head.state.newest_time());
         let mut known = self.known.lock();
         let newest = match known.take() {
@@ -265,6 +216,11 @@ impl Log {
         };
         *known = Some((newest.clone(), Instant::now()));
         newest
+    }
+
+    /// The segment at a position. It counts for nothing until a floor read confirms it.
+    pub async fn segment(&self, position: Position, hedging: Hedging) -> Result<Option<Segment>> {
+        self.objects.read(&layout::segment(self.id, position), hedging).await
     }
 
     /// The key of a checkpoint's root.

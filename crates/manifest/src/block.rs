@@ -9,7 +9,6 @@ use crate::columns::{BoundsColumns, Codes, Numbers, Strings};
 const OWN: u8 = 0;
 const FOREIGN: u8 = 1;
 const IMPORTED: u8 = 2;
-const CARRIED: u8 = 3;
 
 /// Its methods give `None` only for a row that a well-formed block could not have.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -28,8 +27,6 @@ pub struct Block {
     highest_ids: Numbers,
     #[serde(default)]
     amends: Codes,
-    #[serde(default)]
-    positions: Numbers,
     pub bounds: BoundsColumns,
 }
 
@@ -67,16 +64,12 @@ impl Block {
         let name = self.names.get(row)?;
         let stamp = || Some(Time(self.stamps.get(row)?.cast_signed()));
         let text = || String::from_utf8(name.to_vec()).ok();
-        let own = || {
-            Some(FileName {
+        Some(match self.locations.get(row) {
+            OWN => Location::Own(FileName {
                 stamp: stamp()?,
                 origin: u64::from_le_bytes(name.try_into().ok()?),
                 number: self.numbers.get(row)?.try_into().ok()?,
-            })
-        };
-        Some(match self.locations.get(row) {
-            OWN => Location::Own(own()?),
-            CARRIED => Location::Carried { name: own()?, position: self.positions.get(row)? },
+            }),
             FOREIGN => Location::Foreign { path: text()?, modified: stamp()? },
             IMPORTED => Location::Imported(text()?),
             _ => return None,
@@ -99,16 +92,11 @@ impl Block {
         if file.amends {
             self.amends.set(row, 1);
         }
-        if let Some(name) = file.location.name() {
-            self.stamps.set(row, name.stamp.0.cast_unsigned());
-            self.numbers.set(row, name.number.into());
-            self.names.set(row, &name.origin.to_le_bytes());
-        }
         match &file.location {
-            Location::Own(_) | Location::Enclosed { .. } => {}
-            Location::Carried { position, .. } => {
-                self.locations.set(row, CARRIED);
-                self.positions.set(row, *position);
+            Location::Own(name) => {
+                self.stamps.set(row, name.stamp.0.cast_unsigned());
+                self.numbers.set(row, name.number.into());
+                self.names.set(row, &name.origin.to_le_bytes());
             }
             Location::Foreign { path, modified } => {
                 self.locations.set(row, FOREIGN);

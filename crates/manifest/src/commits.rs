@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::Block;
 use crate::columns::Numbers;
 
-/// Commits, with a row for each. A reader of rows needs no `author` or `opened_as`, so they are left out.
+/// Commits, with a row for each.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct CommitColumns {
     versions: Numbers,
@@ -86,8 +86,7 @@ impl CommitColumns {
         commit.added().for_each(|live| self.files.push(&live));
         self.ends.set(row, self.files.ids().len() as u64);
         if !tables.is_empty() || !only_appends(change) {
-            let (add, opened_as, author) = Default::default();
-            let change = Change { add, opened_as, author, ..Change::clone(change) };
+            let change = Change { add: Default::default(), ..Change::clone(change) };
             self.rest.push(Rest { row, tables: tables.clone(), change });
         }
     }

@@ -5,7 +5,6 @@
 
 use bytes::Bytes;
 use ledgerline_format::IdSet;
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::ranges::{Ranges, extent};
@@ -59,13 +58,8 @@ impl Stored {
             Self::Roaring(set) => Some(ranges.select(set)),
             Self::Gaps(gaps) if !ranges.overlap(&(gaps.first..=gaps.last)) => Some(IdSet::new()),
             Self::Gaps(gaps) => {
-                // A bitmap takes ascending ids several times faster than a set of bitmaps does.
-                let ids = gaps.ids()?;
-                let bitmaps = ids.chunk_by(|a, b| a >> 32 == b >> 32).map(|ids| {
-                    let bitmap = RoaringBitmap::from_sorted_iter(ids.iter().map(|id| *id as u32));
-                    Some(((ids[0] >> 32) as u32, bitmap.ok()?))
-                });
-                Some(ranges.select(&IdSet::from_bitmaps(bitmaps.collect::<Option<Vec<_>>>()?)))
+                let ids = gaps.ids()?.into_iter().filter(|id| ranges.overlap(&(*id..=*id)));
+                IdSet::from_sorted_iter(ids).ok()
             }
         }
     }
@@ -77,12 +71,10 @@ impl Gaps {
         let (mut ids, mut id, mut at) = (vec![self.first], self.first, 0);
         while id < self.last {
             let start = at;
-            let mut word = self.from(at)?;
-            while word == 0 {
+            while self.from(at)? == 0 {
                 at += MOST_LOW_BITS as usize;
-                word = self.from(at)?;
             }
-            at += word.trailing_zeros() as usize;
+            at += self.from(at)?.trailing_zeros() as usize;
             let high = ((at - start) as u64).checked_mul(1 << low_bits)?;
             let low = if low_bits > 0 { self.from(at + 1)? & mask(low_bits) } else { 0 };
             id = id.checked_add(high | low)?.checked_add(1)?;
@@ -93,7 +85,6 @@ impl Gaps {
     }
 
     /// At least 57 bits from this one on, with zeros past the end. None if it is past the end.
-    #[inline]
     fn from(&self, at: usize) -> Option<u64> {
         let rest = self.bits.get(at / 8..).filter(|rest| !rest.is_empty())?;
         let word = rest.first_chunk().copied().unwrap_or_else(|| {

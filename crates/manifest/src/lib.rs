@@ -32,7 +32,7 @@ use futures::try_join;
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
     Commit, Filter, IdSet, LiveFile, Manifest, Result, RowId, SCRUB_AGE, SetEdit, TableId, Time,
-    Unresolved, Version,
+    Unresolved,
 };
 
 use crate::block::Block;
@@ -45,8 +45,7 @@ use crate::wanted::Wanted;
 pub use commits::CommitColumns;
 pub use ledgerline_format::Totals;
 pub use sets::{
-    attach_ages, attach_edit, attach_file, attach_ids, attach_keys, detach_large_sets, fetch,
-    holds_large_sets,
+    attach_edit, attach_file, attach_ids, attach_keys, detach_large_sets, fetch, holds_large_sets,
 };
 
 /// How large the parts of new manifests are. Readers need not know.
@@ -186,11 +185,6 @@ impl Manifests {
         Backlog::new(base, tail).weight()
     }
 
-    /// The version of the newest of those changes.
-    pub fn last_unresolved(base: &Manifest, tail: &[Commit]) -> Option<Version> {
-        Backlog::new(base, tail).last()
-    }
-
     /// The hashes, within `ranges`, of the files that were ever imported.
     pub async fn imported(
         &self,
@@ -211,7 +205,7 @@ impl Manifests {
 
     /// Reads every frame of a manifest from the bucket, whatever the cache holds.
     pub async fn check(&self, table: TableId, manifest: &Manifest) -> Result<()> {
-        let uncached = Self::new(self.0.objects.clone().mirrored(None));
+        let uncached = Self::new(self.0.objects.clone());
         let pieces = uncached.pieces(table);
         for run in &manifest.runs {
             pieces.check_run(run).await?;

@@ -6,15 +6,13 @@ use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Ages, Attached, ByKey, Change, IdSet, KeyHashes, KeySet, KeyValues, Result, SetEdit, TableId,
+    Attached, ByKey, Change, IdSet, KeyHashes, KeySet, Result, SetEdit, TableId,
 };
 
 use crate::layers::weight;
 
 /// A larger set would slow the segment that carries it, and so every commit in that segment.
 const INLINE_BYTES: usize = 16 << 10;
-/// Room for as many deleted keys as that holds hashes, if they are no longer than a UUID in text.
-const INLINE_VALUE_BYTES: usize = INLINE_BYTES * 3;
 
 /// The content of a set, read from its file the first time.
 pub async fn fetch<'a, T: Framed>(
@@ -58,11 +56,6 @@ pub async fn attach_keys(
     attach(objects, table, key_bytes(&set), set).await.map(Some)
 }
 
-/// Like [`attach_ids`], for the ages of a resolve's rows.
-pub async fn attach_ages(objects: &Objects, table: TableId, ages: Ages) -> Result<Attached<Ages>> {
-    attach(objects, table, ages.0.len() * size_of::<u16>(), ages).await
-}
-
 /// Like [`attach_ids`], for the edit that turns one set into another.
 pub async fn attach_edit(
     objects: &Objects,
@@ -91,11 +84,6 @@ pub fn holds_large_sets(change: &Change) -> bool {
     let by_key = inline(change.by_key.as_ref().map(|by_key| &by_key.keys)).map(hash_bytes);
     let sizes = ids.map(IdSet::serialized_size).chain(inline(change.keys.as_ref()).map(key_bytes));
     sizes.chain(by_key).any(|bytes| bytes > INLINE_BYTES)
-        || inline(change.by_key.as_ref().and_then(|it| it.deleted.as_ref())).is_some_and(is_long)
-}
-
-fn is_long(values: &KeyValues) -> bool {
-    values.bytes() > INLINE_VALUE_BYTES
 }
 
 fn inline<T>(set: Option<&Attached<T>>) -> Option<&T> {
@@ -116,20 +104,12 @@ pub async fn detach_large_sets(
         Some(Attached::Inline(set)) => attach_keys(objects, table, set).await,
         other => Ok(other),
     };
-    let hashes = async |set| match set {
-        Attached::Inline(set) => attach(objects, table, hash_bytes(&set), set).await,
-        other => Ok(other),
-    };
-    let values = async |set| match set {
-        Some(Attached::Inline(set)) if is_long(&set) => {
-            attach_file(objects, table, set).await.map(Some)
+    let by_key = async |by_key| match by_key {
+        Some(ByKey { keys: Attached::Inline(set), count, revision }) => {
+            let keys = attach(objects, table, hash_bytes(&set), set).await?;
+            Ok(Some(ByKey { keys, count, revision }))
         }
         other => Ok(other),
-    };
-    let by_key = async |by_key: Option<ByKey>| {
-        let Some(by_key) = by_key else { return Ok(None) };
-        let (keys, deleted) = futures::try_join!(hashes(by_key.keys), values(by_key.deleted))?;
-        Ok(Some(ByKey { keys, deleted, ..by_key }))
     };
     let (kill, retire, keys, by_key) = futures::try_join!(
         ids(change.kill),

@@ -42,12 +42,6 @@ impl<'a> Backlog<'a> {
         Self { resolved, pieces: &base.unresolved[first..], commits: commits.collect() }
     }
 
-    /// The version of the newest.
-    pub fn last(&self) -> Option<Version> {
-        let recent = self.commits.last().map(|(commit, _)| commit.mark.version);
-        recent.or(self.pieces.last().map(|listed| listed.last))
-    }
-
     /// Zero only if there are none. It counts all of a piece that is partly resolved.
     pub fn weight(&self) -> u64 {
         let recent = self.commits.iter().map(|(_, by_key)| backlog_weight(by_key.count));

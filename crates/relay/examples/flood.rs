@@ -38,10 +38,6 @@ impl Network for Tap {
         pending().await
     }
 
-    async fn read(&self, _: &Member, _: Bytes) -> Result<Bytes, Unreachable> {
-        pending().await
-    }
-
     async fn health(&self, _: &Member) -> Option<Health> {
         Some(Health { is_up: true, ..Health::default() })
     }
@@ -86,8 +82,8 @@ async fn main() {
     let [callers, files, is_random, patience] = numbers[..] else { panic!("give four numbers") };
     let memory = Arc::new(Memory::new(Env::system()));
     let bucket = Faulty::new(memory.clone(), Env::system(), Faults::default());
-    let args = Args::new(Listen::loopback(), None);
-    tokio::spawn(serve(objects(bucket.clone()), objects(bucket.clone()), args, pending()));
+    let args = Args { listen: Listen::loopback(), advertise: None };
+    tokio::spawn(serve(objects(bucket.clone()), args, pending()));
     sleep(Duration::from_millis(500)).await;
     let relay = roster(&objects(memory.clone())).await.unwrap().remove(0);
 

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::pacer::LONGEST_INTERVAL;
@@ -18,10 +17,6 @@ pub(super) struct Contact {
     replied: Mutex<Option<Instant>>,
     /// When the last ping ended, and what came of it.
     pinged: Mutex<Option<(Instant, Health)>>,
-    /// The longest that a ping has lately taken.
-    slowest_ping: Mutex<Duration>,
-    /// Wakes the calls under way when it becomes suspect.
-    pub suspected: Notify,
     /// Held during a ping.
     pub pinging: tokio::sync::Mutex<()>,
 }
@@ -39,15 +34,6 @@ impl Contact {
     pub fn note_ping(&self, health: Health) {
         let interval = health.interval.min(LONGEST_INTERVAL);
         *self.pinged.lock() = Some((Instant::now(), Health { interval, ..health }));
-    }
-
-    pub fn note_ping_time(&self, taken: Duration) {
-        let slowest = &mut *self.slowest_ping.lock();
-        *slowest = taken.max(slowest.mul_f64(0.99));
-    }
-
-    pub fn slowest_ping(&self) -> Duration {
-        *self.slowest_ping.lock()
     }
 
     pub fn last_ping(&self) -> Option<(Instant, Health)> {

@@ -67,7 +67,7 @@ mod tests {
     use super::*;
 
     fn call(mib: usize) -> Bytes {
-        let action = Action::Claim { name: "a".repeat(mib << 20), epoch: 0, forgets: false };
+        let action = Action::Claim { name: "a".repeat(mib << 20), epoch: 0 };
         let id = RequestId { stamp: Time(0), client: ClientId(0), sequence: 0 };
         let writes = vec![(TableId(1), action, None)];
         let request = Request::Coordinate(Transaction { id, writes, naming: None, after: Time(0) });

@@ -2,21 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::{join_all, select};
+use futures::future::join_all;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_commit::Delivery;
 use ledgerline_format::{LogId, Result, codec, layout};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::contact::Contact;
 use super::roster::Roster;
-use super::{Call, Health, Member, Network, News, Reply};
+use super::{Call, Health, Member, Network, Reply};
 
 /// How often a process that is committing reads the roster. Relays pass on what is not theirs, so
 /// while they all answer an old roster costs only a hop.
@@ -26,12 +24,6 @@ const SUSPECT_ROSTER_LIFE: Duration = Duration::from_secs(1);
 /// A call that takes longer than this is followed by pings, to tell a slow relay from a dead one.
 pub(super) const PING_AFTER: Duration = Duration::from_millis(250);
 const PING_TIMEOUT: Duration = Duration::from_millis(350);
-/// A relay gives a peer less time, down to this, if that usually answers at once.
-const LEAST_PING_TIMEOUT: Duration = Duration::from_millis(70);
-/// A writer asks so many relays for news of the others. One of them may be the one that fails.
-const INFORMANTS: usize = 2;
-/// It stops asking once it has made no commit for about this long.
-const LISTEN_FOR: Duration = Duration::from_secs(60);
 /// A bucket that takes longer than this to answer is no better than a silent relay.
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(2);
 /// Even a relay that answers pings is given up on after this long.
@@ -45,7 +37,7 @@ const ANNOUNCE_EVERY: Duration = Duration::from_secs(120);
 #[derive(Debug)]
 pub(crate) struct Relays {
     objects: Objects,
-    pub(super) network: Arc<dyn Network>,
+    network: Arc<dyn Network>,
     /// Present if this process is one.
     pub(super) me: Option<Member>,
     known: Mutex<Known>,
@@ -62,9 +54,6 @@ struct Known {
     suspects: BTreeSet<Member>,
     contacts: BTreeMap<Member, Arc<Contact>>,
     announced: BTreeMap<LogId, Instant>,
-    /// The relays that it asks for news, and when it last chose them.
-    informants: BTreeMap<Member, AbortOnDropHandle<()>>,
-    chose_informants: Option<Instant>,
 }
 
 impl Known {
@@ -92,25 +81,6 @@ impl Relays {
     /// Whether this process has begun to write.
     pub fn is_in_use(&self) -> bool {
         !self.known.lock().announced.is_empty()
-    }
-
-    /// Whether it knows of a relay that answers.
-    pub fn has_any(&self) -> bool {
-        self.known.lock().trusted().next().is_some()
-    }
-
-    /// Whether the roster had any, answering or not.
-    pub fn lists_any(&self) -> bool {
-        !self.known.lock().roster.relays.is_empty()
-    }
-
-    /// A relay has just read this log for this process, and so needs no announcement. A process makes
-    /// its first all the same, which gets its pass ready.
-    pub(super) fn note_open(&self, log: LogId) {
-        let announced = &mut self.known.lock().announced;
-        if !announced.is_empty() {
-            announced.insert(log, Instant::now());
-        }
     }
 
     /// Has the log's relay open it, while the caller is still uploading.
@@ -167,21 +137,14 @@ impl Relays {
     }
 
     fn refresh_in_background(self: &Arc<Self>) {
-        let known = self.known.lock();
+        let mut known = self.known.lock();
         let life = match () {
             () if !known.suspects.is_empty() => SUSPECT_ROSTER_LIFE,
             () if known.roster.relays.is_empty() => EMPTY_ROSTER_LIFE,
             () => ROSTER_LIFE,
         };
         let is_stale = known.read_at.is_some_and(|at| at.elapsed() > life);
-        drop(known);
-        if is_stale {
-            self.reread_roster();
-        }
-    }
-
-    fn reread_roster(self: &Arc<Self>) {
-        if !std::mem::replace(&mut self.known.lock().is_rereading, true) {
+        if is_stale && !std::mem::replace(&mut known.is_rereading, true) {
             let relays = self.clone();
             tokio::spawn(async move {
                 let _ = relays.read_roster().await;
@@ -193,7 +156,7 @@ impl Relays {
 
     /// Trusts again the suspects that answer.
     fn recall_suspects(self: &Arc<Self>) {
-        let (relays, suspects) = (self.clone(), self.known.lock().suspects.clone());
+        let (relays, suspects) = (self.clone(), self.suspects());
         let recall = async move |relay: &Member| {
             if relays.ask_health(relay).await == Some(true) {
                 relays.set_suspect(relay, false);
@@ -211,58 +174,24 @@ impl Relays {
         Ok(roster)
     }
 
-    /// Makes sure that a writer will be told when a relay fails: see [`crate::lookout`].
-    fn keep_informed(self: &Arc<Self>) {
-        let known = &mut *self.known.lock();
-        let is_recent = |at: Instant| at.elapsed() < SUSPECT_ROSTER_LIFE;
-        if self.is_one() || known.chose_informants.is_some_and(is_recent) {
-            return;
-        }
-        known.chose_informants = Some(Instant::now());
-        let mut others = known.roster.relays.clone();
-        known.informants.retain(|relay, task| others.contains(relay) && !task.is_finished());
-        others.retain(|relay| !known.informants.contains_key(relay));
-        while known.informants.len() < INFORMANTS && !others.is_empty() {
-            let relay = others.swap_remove(self.objects.env().random() as usize % others.len());
-            let task =
-                tokio::spawn(listen(Arc::downgrade(self), self.network.clone(), relay.clone()));
-            known.informants.insert(relay, AbortOnDropHandle::new(task));
-        }
-    }
-
-    /// Follows a change in what another relay thinks of its peers.
-    ///
-    /// That is no proof, as two relays may only be cut off from each other. So one is trusted again
-    /// if it answers a ping, and a suspect is not believed, which could leave no relay at all.
-    fn hear(self: &Arc<Self>, informant: &Member, last: Option<&News>, news: &News) {
-        let listed = self.known.lock().roster.relays.clone();
-        for relay in listed.iter().filter(|_| !self.is_suspect(informant)) {
-            let was_well = last.is_none_or(|last| last.0.contains(&relay.id()));
-            if news.0.contains(&relay.id()) != was_well {
-                self.set_suspect(relay, was_well);
-            }
-        }
-        if news.0.iter().any(|id| listed.iter().all(|relay| relay.id() != *id)) {
-            self.reread_roster();
-        }
+    pub(super) fn suspects(&self) -> BTreeSet<Member> {
+        self.known.lock().suspects.clone()
     }
 
     /// Finds out whether a relay is worth waiting for, and remembers it.
     ///
     /// All who ask meanwhile share the answer, or a slow relay would get a ping for every call.
-    pub(super) async fn ping(&self, relay: &Member) -> Health {
+    pub(super) async fn ping(&self, relay: &Member) -> bool {
         let (asked, contact) = (Instant::now(), self.contact(relay));
         let _alone = contact.pinging.lock().await;
         match contact.last_ping() {
-            Some((ended, last)) if ended > asked => {
-                return Health { is_up: !self.is_suspect(relay), ..last };
-            }
+            Some((ended, _)) if ended > asked => return !self.is_suspect(relay),
             Some((ended, last)) if !self.is_one() => sleep_until(ended + last.interval).await,
             _ => {}
         }
         let health = self.judge(relay).await;
         contact.note_ping(health);
-        health
+        health.is_up
     }
 
     pub(super) fn contact(&self, relay: &Member) -> Arc<Contact> {
@@ -276,13 +205,8 @@ impl Relays {
     /// Gives up on a relay only if the bucket answers sooner than it does. Otherwise a slow store or
     /// network would make every writer leave at once, and load the store still more.
     async fn judge(&self, relay: &Member) -> Health {
-        let (began, contact) = (Instant::now(), self.contact(relay));
-        let patience = match self.is_one() && !contact.has_queue() {
-            true => (contact.slowest_ping() * 3).clamp(LEAST_PING_TIMEOUT, PING_TIMEOUT),
-            false => PING_TIMEOUT,
-        };
         let mut health = pin!(self.network.health(relay));
-        let answer = match timeout(patience, &mut health).await {
+        let answer = match timeout(PING_TIMEOUT, &mut health).await {
             Ok(answer) => answer,
             Err(_) => tokio::select! {
                 biased;
@@ -295,10 +219,7 @@ impl Relays {
         };
         let is_up = match answer.map(|health| health.is_up) {
             Some(true) => {
-                contact.note_reply();
-                if !self.is_suspect(relay) {
-                    contact.note_ping_time(began.elapsed());
-                }
+                self.contact(relay).note_reply();
                 true
             }
             Some(false) => {
@@ -333,28 +254,24 @@ impl Relays {
         matches!(timeout(within, get).await, Ok(Ok(_)))
     }
 
-    pub(super) fn set_suspect(&self, relay: &Member, is_suspect: bool) {
-        let known = &mut *self.known.lock();
+    fn set_suspect(&self, relay: &Member, is_suspect: bool) {
+        let suspects = &mut self.known.lock().suspects;
         if !is_suspect {
-            known.suspects.remove(relay);
-        } else if known.suspects.insert(relay.clone()) {
-            known.contacts.get(relay).inspect(|contact| contact.suspected.notify_waiters());
+            suspects.remove(relay);
+        } else if suspects.insert(relay.clone()) {
             tracing::info!(relay = relay.address, "a relay stopped answering");
         }
     }
 
     /// A relay's reply, or None once it is suspect.
     pub(super) async fn call(
-        self: &Arc<Self>,
+        &self,
         relay: &Member,
         call: &Call,
         delivery: &Delivery,
     ) -> Option<Reply> {
         if !delivery.send() {
             return None;
-        }
-        if matches!(call, Call::Announce(_) | Call::Submit { .. }) {
-            self.keep_informed();
         }
         let reply = tokio::select! {
             biased;
@@ -371,26 +288,9 @@ impl Relays {
             }
         });
         let reply = reply.ok().and_then(|bytes| codec::decode(&bytes).ok());
-        if let Some(Reply::NoPass(_)) = reply {
-            delivery.bounced();
-            return reply;
-        }
         self.set_suspect(relay, reply.is_none());
         if reply.as_ref().is_some_and(|reply| !matches!(reply, Reply::Busy | Reply::Ready)) {
             self.contact(relay).note_reply();
-        }
-        reply
-    }
-
-    /// The same for a read.
-    pub(super) async fn read(&self, relay: &Member, call: Bytes) -> Option<Bytes> {
-        let reply = tokio::select! {
-            biased;
-            reply = self.network.read(relay, call) => reply.ok(),
-            () = self.watch(relay) => None,
-        };
-        if reply.is_none() {
-            self.set_suspect(relay, true);
         }
         reply
     }
@@ -403,28 +303,13 @@ impl Relays {
             // Ping less often as the silence grows: if the store is the cause, each ping adds to its load.
             let pause = PING_AFTER.max(silence() / 4);
             sleep(pause).await;
-            !self.is_suspect(relay) && (silence() < pause / 2 || self.ping(relay).await.is_up)
+            !self.is_suspect(relay) && (silence() < pause / 2 || self.ping(relay).await)
         };
-        let own_findings = async {
-            let mut deadline = began + CALL_TIMEOUT;
-            while timeout_at(deadline, is_alive()).await == Ok(true) {
-                if contact.has_queue() {
-                    deadline = (Instant::now() + CALL_TIMEOUT).min(began + QUEUED_CALL_TIMEOUT);
-                }
+        let mut deadline = began + CALL_TIMEOUT;
+        while timeout_at(deadline, is_alive()).await == Ok(true) {
+            if contact.has_queue() {
+                deadline = (Instant::now() + CALL_TIMEOUT).min(began + QUEUED_CALL_TIMEOUT);
             }
-        };
-        select(pin!(contact.suspected.notified()), pin!(own_findings)).await;
-    }
-}
-
-/// Takes in the news that `informant` has, for as long as this process goes on committing.
-async fn listen(relays: Weak<Relays>, network: Arc<dyn Network>, informant: Member) {
-    let mut last = None;
-    while let Some(news) = network.news(&informant, last.as_ref().unwrap_or(&News::default())).await
-        && let Some(relays) = relays.upgrade()
-        && relays.known.lock().chose_informants.is_some_and(|at| at.elapsed() < LISTEN_FOR)
-    {
-        relays.hear(&informant, last.as_ref(), &news);
-        last = Some(news);
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! A relay holds nothing that is not in the bucket, and it is only ever one more racing committer.
 //! So everything here, from the roster to the choice of a relay, may be wrong at no cost but time.
 //! Only its answers are believed, and so a [`Network`] must prove where they come from.
-//! `Router` is the writer's end and `Relay` the server's; `reads` has both ends of a read. Only the module `http` has sockets.
+//! `Router` is the writer's end and `Relay` the server's. Only the module `http` has sockets.
 
 #![warn(clippy::disallowed_methods)]
 
@@ -12,14 +12,11 @@ mod contact;
 pub mod http;
 mod intake;
 mod known;
-mod lookout;
 mod pacer;
-mod reads;
 mod room;
 mod roster;
 mod route;
 mod server;
-mod throttle;
 
 use std::fmt::Debug;
 use std::time::Duration;
@@ -32,8 +29,6 @@ use ledgerline_log::Description;
 use serde::{Deserialize, Serialize};
 
 use self::known::Relays;
-pub use self::lookout::News;
-pub use self::reads::ReadService;
 pub use self::room::{Place, Room};
 pub use self::roster::{Member, roster};
 pub use self::route::{Router, Via};
@@ -42,25 +37,11 @@ pub use self::server::Relay;
 /// A relay whose calls wait longer than this for it is overloaded.
 const LONG_QUEUE: Duration = Duration::from_millis(250);
 
-/// How long a pass is good for, from when it was written.
-const PASS_LIFETIME: Duration = Duration::from_hours(1);
-
-/// What a pass is for: one log, or with None the whole lake.
-type Scope = Option<LogId>;
-
 /// Carries calls to relays. A reply that it returns must be that very relay's, to that very call.
 #[async_trait]
 pub trait Network: Debug + Send + Sync + 'static {
     /// Hands `call` to [`Relay::serve`] at `relay`, and returns its reply. May hang for ever.
     async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable>;
-
-    /// The same for [`ReadService::serve`].
-    async fn read(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable>;
-
-    /// Ends once anything is heard from a relay's machine, however busy that is, even a refusal.
-    async fn knock(&self, relay: &Member) {
-        self.health(relay).await;
-    }
 
     /// What [`Relay::health`] says at `relay`, unless it cannot be asked. May hang for ever.
     ///
@@ -70,13 +51,6 @@ pub trait Network: Debug + Send + Sync + 'static {
         let is_up = matches!(codec::decode(&reply).ok()?, Reply::Ready);
         Some(Health { is_up, ..Health::default() })
     }
-
-    /// What [`Relay::news`] says at `relay`, unless it cannot be asked. May hang for ever.
-    async fn news(&self, relay: &Member, known: &News) -> Option<News> {
-        let reply = self.call(relay, codec::encode(&Call::News(known.clone()))).await.ok()?;
-        let Reply::News(news) = codec::decode(&reply).ok()? else { return None };
-        news
-    }
 }
 
 /// A relay's answer to a ping.
@@ -84,8 +58,6 @@ pub trait Network: Debug + Send + Sync + 'static {
 pub struct Health {
     /// Whether it is serving, and can reach the bucket.
     pub is_up: bool,
-    /// Whether it has lately been sent commits.
-    pub is_busy: bool,
     /// How long calls are waiting for it to have time for them.
     pub queue: Duration,
     /// How long to wait before pinging it again.
@@ -108,8 +80,6 @@ pub struct Unreachable {
 enum Call {
     /// Are you there, and can you reach the bucket?
     Ping,
-    /// Which relays are well? Answer when they are other than these.
-    News(News),
     /// A commit to this log is coming.
     Announce(LogId),
     /// What are this table's name and definition?
@@ -118,33 +88,11 @@ enum Call {
     Submit { log: LogId, request: Request, forwarded: bool },
 }
 
-impl Call {
-    /// The logs that its caller must be allowed to write to.
-    ///
-    /// A transaction's verdict needs no pass for the lake log, since the relay asks for that itself.
-    /// Whoever may write to that log can drop any table.
-    fn logs(&self) -> Vec<LogId> {
-        match self {
-            Self::Ping | Self::News(_) => Vec::new(),
-            Self::Describe(table) => vec![(*table).into()],
-            Self::Submit { request: Request::Coordinate(txn), .. } => {
-                let names = txn.naming.is_some() || txn.writes.is_empty();
-                let tables = txn.writes.iter().map(|(table, ..)| (*table).into());
-                tables.chain(names.then_some(LogId::Lake)).collect()
-            }
-            Self::Announce(log) | Self::Submit { log, .. } => vec![*log],
-        }
-    }
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Reply {
     Ready,
-    News(Option<News>),
     Answer(Answer),
-    /// An answer to a request whose files there was no room to carry.
-    Crowded(Answer),
     Description(Description),
     /// Come back soon.
     Busy,
@@ -152,16 +100,10 @@ enum Reply {
     Gone,
     /// Try elsewhere.
     Failed(String),
-    /// From the caller's own [`Network`]: the bucket refused it a pass, so the call was not sent.
-    NoPass(String),
 }
 
 impl Framed for Health {
     const KIND: u8 = b'p';
-}
-
-impl Framed for News {
-    const KIND: u8 = b'q';
 }
 
 impl Framed for Call {

@@ -16,11 +16,6 @@ pub struct Member {
 }
 
 impl Member {
-    /// A number that stands for this process, and does not give away its address.
-    pub fn id(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&[self.address.as_bytes(), &self.public_key].concat())
-    }
-
     /// Rendezvous hashing: a log belongs to the member with the highest score, so that a member
     /// which comes or goes moves no logs but its own.
     pub fn score(&self, log: LogId) -> u64 {

@@ -5,17 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::Bytes;
-use ledgerline_bucket::{Hedging, Objects};
+use ledgerline_bucket::Objects;
 use ledgerline_commit::{Delivery, Route, Writer};
-use ledgerline_format::{Answer, Error, LogId, Request, Result, TableId, layout};
+use ledgerline_format::{Answer, Error, LogId, Request, Result, TableId};
 use ledgerline_inbox::{Inbox, Use};
-use ledgerline_log::{Description, Proxy};
-use tokio::sync::OnceCell;
+use ledgerline_log::Description;
 use tokio::time::Instant;
 
 use crate::known::{CALL_TIMEOUT, PING_AFTER};
-use crate::reads::ReadClient;
 use crate::{Call, Network, Relays, Reply};
 
 /// How long a request stays with the bucket before it goes back to a relay that answers again.
@@ -61,7 +58,6 @@ pub struct Router {
     via: Via,
     relays: Option<Arc<Relays>>,
     inbox: Inbox,
-    may_decide: OnceCell<()>,
 }
 
 /// What came of asking the relays.
@@ -84,20 +80,11 @@ impl Route for Router {
     ) -> Result<Answer> {
         let call =
             Call::Submit { log, request: request.clone(), forwarded: from.options().is_server };
-        let by_bucket = async || {
-            if let Request::Coordinate(_) = request {
-                self.check_may_decide().await?;
-            }
-            self.inbox.submit(from, log, request.clone(), delivery).await
-        };
+        let by_bucket = || self.inbox.submit(from, log, request.clone(), delivery);
         let mut stay = FIRST_STAY;
         loop {
             match self.insist(log, &call, delivery).await? {
                 Asked::Replied(Reply::Answer(answer)) => return Ok(answer),
-                Asked::Replied(Reply::Crowded(answer)) => {
-                    delivery.note_crowded();
-                    return Ok(answer);
-                }
                 // Go back to a relay as soon as one answers: an inbox with a backlog is far slower.
                 Asked::Nobody => tokio::select! {
                     biased;
@@ -116,18 +103,11 @@ impl Route for Router {
         }
     }
 
-    /// The call needs a pass for writing, so a process makes it only if it writes.
-    fn can_describe(&self) -> bool {
-        self.relays.as_ref().is_some_and(|relays| relays.is_in_use() && relays.has_any())
-    }
-
+    /// A call needs a pass, so a process asks only if it writes, or says that it will by its `Via`.
     async fn describe(&self, table: TableId) -> Option<Description> {
-        let relays = self.relays.as_ref().filter(|relays| relays.is_in_use())?;
+        self.relays.as_ref().filter(|relays| self.via == Via::Relay || relays.is_in_use())?;
         match self.ask(table.into(), &Call::Describe(table), &Delivery::default()).await {
-            Asked::Replied(Reply::Description(description)) => {
-                relays.note_open(table.into());
-                Some(description)
-            }
+            Asked::Replied(Reply::Description(description)) => Some(description),
             _ => None,
         }
     }
@@ -147,30 +127,12 @@ impl Router {
         relays: Option<Arc<Relays>>,
     ) -> Arc<Self> {
         let inbox = Inbox::new(if via == Via::Direct { Use::Sparingly } else { Use::Freely });
-        Arc::new(Self { objects, via, relays, inbox, may_decide: OnceCell::new() })
-    }
-
-    /// The way for this process's readers to ask its relays, unless it never looks for any.
-    pub fn proxy(&self) -> Option<Arc<dyn Proxy>> {
-        Some(Arc::new(ReadClient::new(self.objects.clone(), self.relays.clone()?)))
+        Arc::new(Self { objects, via, relays, inbox })
     }
 
     /// The route that it takes when it takes no relay.
     pub fn inbox(&self) -> &Inbox {
         &self.inbox
-    }
-
-    /// Fails unless this process may write to the lake log. If it placed a transaction's parts and
-    /// could then get no verdict, it would hold up their tables. Free after the first time.
-    async fn check_may_decide(&self) -> Result<()> {
-        let key = layout::passes(Some(LogId::Lake)) + "probe";
-        let check = || self.objects.put(&key, Bytes::new(), Hedging::Normal);
-        match self.may_decide.get_or_try_init(check).await {
-            Err(Error::Denied(why)) => Err(Error::Denied(format!(
-                "with no relay, a transaction or a change of names must write under lake/: {why}"
-            ))),
-            checked => checked.copied(),
-        }
     }
 
     async fn await_relay(&self, log: LogId, stay: Duration) {
@@ -191,7 +153,6 @@ impl Router {
                 Asked::Replied(Reply::Gone) => {
                     return Err(Error::NotFound("the table was dropped".to_owned()));
                 }
-                Asked::Replied(Reply::NoPass(why)) => return Err(Error::Denied(why)),
                 Asked::Failed(why) if must => return Err(Error::Unavailable(why)),
                 Asked::Nobody if must => self.objects.pause(PING_AFTER).await,
                 asked => return Ok(asked),
@@ -213,7 +174,7 @@ impl Router {
                 }
                 // Wait for a busy relay. Claiming positions beside it would only slow the log.
                 Some(Reply::Busy) => {
-                    if relays.ping(&relay).await.is_up {
+                    if relays.ping(&relay).await {
                         self.objects.pause(backoff).await;
                         backoff = LONGEST_BACKOFF.min(backoff * 2);
                     }

@@ -1,24 +1,23 @@
 //! Being a relay.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{ready, try_join_all};
+use futures::future::join_all;
 use ledgerline_commit::{Delivery, Options, Route, Writer};
-use ledgerline_format::{Answer, Error, LogId, Request, Result, Transaction, Write, codec};
+use ledgerline_format::{Answer, Error, Request, Result, Transaction, Write, codec};
 use ledgerline_log::Logs;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::intake::Intake;
-use super::lookout::Lookout;
 use super::pacer::Pacer;
 use super::roster::Roster;
-use super::{Call, Health, LONG_QUEUE, Member, Network, News, Place, Relays, Reply};
-use crate::{ReadService, Router, Via};
+use super::{Call, Health, LONG_QUEUE, Member, Network, Place, Relays, Reply};
+use crate::{Router, Via};
 
 const HEARTBEAT: Duration = Duration::from_millis(300);
 /// A peer that has answered no ping for this long is struck from the roster.
@@ -29,8 +28,6 @@ const CUT_OFF_AFTER: Duration = Duration::from_millis(1000);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long it goes without hedging once it has told of a long queue.
 const THRIFT: Duration = Duration::from_secs(1);
-/// Its peers watch it closely for this long after a commit.
-const BUSY_FOR: Duration = Duration::from_secs(5);
 
 /// A relay, without its sockets.
 #[derive(Debug)]
@@ -39,11 +36,8 @@ pub struct Relay {
     router: Arc<Router>,
     relays: Arc<Relays>,
     me: Member,
-    reads: Arc<ReadService>,
     intake: Intake,
     pacer: Pacer,
-    lookout: Lookout,
-    last_commit: Mutex<Option<Instant>>,
     /// Whether it has put itself on the roster, and is not leaving.
     is_listed: AtomicBool,
 }
@@ -51,34 +45,11 @@ pub struct Relay {
 impl Relay {
     /// A relay that is listed as `me`. It serves once [`Self::run`] has reached the bucket.
     pub fn new(logs: Logs, options: Options, network: Arc<dyn Network>, me: Member) -> Self {
-        let reads = ReadService::new(&logs, logs.objects().clone(), network.clone(), me.clone());
-        Self::with_reads(logs, options, network, me, reads)
-    }
-
-    /// One whose reads have their own ways to the bucket and to its peers.
-    pub fn with_reads(
-        logs: Logs,
-        options: Options,
-        network: Arc<dyn Network>,
-        me: Member,
-        reads: ReadService,
-    ) -> Self {
         let relays = Relays::new(logs.objects().clone(), network, Some(me.clone()));
         let router = Router::with_relays(logs.objects().clone(), Via::Auto, Some(relays.clone()));
         let writer = Writer::new(logs, router.clone(), Options { is_server: true, ..options });
         let (intake, pacer) = (Intake::new(), Pacer::new());
-        Self {
-            writer,
-            router,
-            relays,
-            me,
-            reads: Arc::new(reads),
-            intake,
-            pacer,
-            lookout: Lookout::default(),
-            last_commit: Mutex::default(),
-            is_listed: AtomicBool::new(false),
-        }
+        Self { writer, router, relays, me, intake, pacer, is_listed: AtomicBool::new(false) }
     }
 
     /// The handle through which it commits.
@@ -89,11 +60,6 @@ impl Relay {
     /// Its route to other relays, and to the inboxes of writers who cannot call it.
     pub fn router(&self) -> &Arc<Router> {
         &self.router
-    }
-
-    /// What answers its readers.
-    pub fn reads(&self) -> &Arc<ReadService> {
-        &self.reads
     }
 
     /// Whether it is on the roster and in touch with the bucket.
@@ -107,14 +73,7 @@ impl Relay {
         if queue > LONG_QUEUE {
             self.writer.objects().be_thrifty(THRIFT);
         }
-        let is_busy = self.last_commit.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
-        Health { is_up: self.is_healthy().await, is_busy, queue, interval: self.pacer.book() }
-    }
-
-    /// The relays that it takes to be well, once they are other than `known`, or after a while anyway.
-    /// None if it is leaving.
-    pub async fn news(&self, known: &News) -> Option<News> {
-        self.lookout.news(known).await
+        Health { is_up: self.is_healthy().await, queue, interval: self.pacer.book() }
     }
 
     /// Whether it has started, is not leaving, and can reach the bucket.
@@ -126,16 +85,9 @@ impl Relay {
     /// Keeps itself on the roster and dead peers off it. Returns if it cannot start, as with
     /// wrong credentials, or if another relay has its address. It outlasts any other trouble.
     pub async fn run(&self) -> Error {
-        tokio::select! {
-            biased;
-            error = self.keep_roster() => error,
-            never = self.lookout.run(&self.relays, self.reads.relays(), &self.me) => match never {},
-        }
-    }
-
-    async fn keep_roster(&self) -> Error {
+        let mut silent = BTreeMap::new();
         loop {
-            match self.heartbeat().await {
+            match self.heartbeat(&mut silent).await {
                 Ok(()) => {}
                 Err(Error::Unavailable(why)) => tracing::warn!(why, "the bucket is out of reach"),
                 Err(error @ Error::AlreadyExists(_)) => return error,
@@ -146,12 +98,9 @@ impl Relay {
         }
     }
 
-    async fn heartbeat(&self) -> Result<()> {
+    async fn heartbeat(&self, silent: &mut BTreeMap<Member, Instant>) -> Result<()> {
         let objects = self.writer.objects();
         objects.prepare_to_write().await?;
-        if !self.is_listed.load(Relaxed) {
-            self.reads.prepare().await?;
-        }
         let listed = self.relays.read_roster().await?;
         // An entry with this address and another key is that of an earlier start, unless it answers.
         let address = &self.me.address;
@@ -166,26 +115,37 @@ impl Relay {
             }
         }
         let is_kept = |peer: &&Member| {
-            peer.address != self.me.address && self.lookout.silence(peer) < STRIKE_AFTER
+            peer.address != self.me.address
+                && silent.get(peer).is_none_or(|at| at.elapsed() < STRIKE_AFTER)
         };
         let mut members: Vec<_> =
             listed.relays.iter().filter(is_kept).chain([&self.me]).cloned().collect();
         members.sort();
         members.dedup();
-        let roster = Roster { relays: members };
-        self.lookout.list(&roster.relays);
+        let roster = Roster { relays: members.clone() };
         if roster != listed {
             roster.write(objects).await?;
             self.relays.read_roster().await?;
         }
         self.is_listed.store(true, Relaxed);
+
+        let peers = members.iter().filter(|peer| **peer != self.me);
+        join_all(peers.map(|peer| self.relays.ping(peer))).await;
+        let since =
+            |peer: Member| (peer.clone(), silent.get(&peer).copied().unwrap_or_else(Instant::now));
+        *silent = self
+            .relays
+            .suspects()
+            .into_iter()
+            .filter(|peer| members.contains(peer))
+            .map(since)
+            .collect();
         Ok(())
     }
 
     /// Takes itself off the roster. Stop [`Self::run`] first.
     pub async fn leave(&self) -> Result<()> {
         self.is_listed.store(false, Relaxed);
-        self.lookout.list(&[]);
         let mut roster = self.relays.read_roster().await?;
         roster.relays.retain(|member| *member != self.me);
         roster.write(self.writer.objects()).await
@@ -193,23 +153,10 @@ impl Relay {
 
     /// Answers a call from someone who has shown that they may write to the lake.
     pub async fn serve(&self, call: &[u8]) -> Bytes {
-        self.serve_within(call, |_| ready(Ok(true))).await
-    }
-
-    /// Answers a call from someone who may write only to the logs that they have passes for.
-    pub async fn serve_within<F>(&self, call: &[u8], has_pass: impl Fn(LogId) -> F) -> Bytes
-    where
-        F: Future<Output = Result<bool>>,
-    {
-        let reply = async {
-            let (call, place) = self.intake.admit(call).await?;
-            let passes = try_join_all(call.logs().into_iter().map(has_pass)).await?;
-            if passes.contains(&false) {
-                return Err(Error::Denied("the caller has no pass for that log".to_owned()));
-            }
-            Box::pin(self.answer(call, place)).await
+        let reply = match self.intake.admit(call).await {
+            Ok((call, place)) => self.answer(call, place).await,
+            Err(error) => Err(error),
         };
-        let reply = reply.await;
         codec::encode(&reply.unwrap_or_else(|error| match error {
             Error::NotFound(_) => Reply::Gone,
             Error::Unavailable(_) => Reply::Busy,
@@ -228,7 +175,6 @@ impl Relay {
             Call::Ping => {
                 return Err(Error::Unavailable("the relay cannot reach the bucket".to_owned()));
             }
-            Call::News(known) => return Ok(Reply::News(self.news(&known).await)),
             Call::Announce(log) => {
                 let log = self.writer.logs().log(log);
                 tokio::spawn(async move { log.recent(Duration::from_secs(3600)).await });
@@ -236,11 +182,10 @@ impl Relay {
             }
             Call::Describe(table) => {
                 let (logs, log) = (self.writer.logs(), self.writer.logs().log(table));
-                return logs.describe(&log, log.probe_head().await?).await.map(Reply::Description);
+                return logs.describe(&log, log.recheck().await?).await.map(Reply::Description);
             }
             Call::Submit { log, request, forwarded } => (log, request, forwarded),
         };
-        *self.last_commit.lock() = Some(Instant::now());
         let writer = &self.writer;
         if let Request::Coordinate(Transaction { id, .. }) | Request::Write(Write { id, .. }) =
             &request
@@ -248,13 +193,14 @@ impl Relay {
             writer.objects().hear_of(id.stamp);
         }
         writer.objects().prepare_to_write().await?;
-        let delivery = Delivery::default();
         let answer = match request {
             Request::Coordinate(txn) => self.coordinate(txn, place).await,
-            _ if forwarded => self.router.inbox().submit(writer, log, request, &delivery).await,
-            _ => writer.submit(log, request, &delivery).await,
+            _ if forwarded => {
+                self.router.inbox().submit(writer, log, request, &Delivery::default()).await
+            }
+            _ => writer.ask(log, request).await,
         };
-        answer.map(if delivery.was_crowded() { Reply::Crowded } else { Reply::Answer })
+        answer.map(Reply::Answer)
     }
 
     /// The lake log's relay coordinates all transactions. That puts their parts in the same order in

@@ -10,13 +10,12 @@ use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Verb};
 use ledgerline_bucket::{Bucket, Env, Memory};
-use ledgerline_format::{DataFile, Error, Location, TableId};
-use ledgerline_relay::http::{Args, Http};
-use ledgerline_relay::{Network, News, Via, roster};
+use ledgerline_format::{DataFile, Location, TableId};
+use ledgerline_relay::http::Http;
+use ledgerline_relay::{Network, Via, roster};
 use ledgerline_scenarios::{Process, edit};
-use ledgerline_serve::Listen;
 use reqwest::StatusCode;
-use running::{objects, start, start_with, writer};
+use running::{objects, start, writer};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn it_is_found_through_the_bucket_and_leaves_the_roster_when_stopped() {
@@ -42,30 +41,10 @@ async fn it_is_found_through_the_bucket_and_leaves_the_roster_when_stopped() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_call_for_news_is_held_until_a_peer_comes_or_goes_or_the_relay_stops() {
-    let first = start().await;
-    let network = Http::new(objects(first.memory.clone()));
-    let news = async |known: &News| network.news(&first.member, known).await;
-    let alone = news(&News::default()).await.unwrap();
-
-    let args = Args::new(Listen::loopback(), None);
-    let (both, second) = tokio::join!(news(&alone), start_with(first.memory.clone(), args));
-    let both = both.filter(|both| *both != alone).unwrap();
-    second.stop.send(()).unwrap();
-    assert_eq!(news(&both).await.as_ref(), Some(&alone));
-
-    let stop = async {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        first.stop.send(()).unwrap();
-    };
-    assert_eq!(tokio::join!(news(&alone), stop).0, None);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn only_someone_who_can_write_to_the_lake_gets_in() {
     let relay = start().await;
     writer(&relay.memory).create("t").await;
-    let passes = relay.memory.list("passes/write/", None).await.unwrap();
+    let passes = relay.memory.list("lake/passes/", None).await.unwrap();
     let listed = passes[0].key.rsplit('/').next().unwrap();
     let post = || reqwest::Client::new().post(format!("{}/v1/call", relay.member.address));
     for request in [post(), post().bearer_auth("guess"), post().bearer_auth(listed)] {
@@ -81,55 +60,6 @@ async fn only_someone_who_can_write_to_the_lake_gets_in() {
     };
     assert!(!call(read_only).await.may_have_arrived);
     assert!(call(another_lake).await.reason.contains("does not know this pass"));
-}
-
-/// A writer that the bucket lets write only within these folders.
-fn confined(memory: &Arc<Memory>, folders: Vec<String>) -> Process {
-    let process = writer(memory);
-    process.bucket.script(move |verb, key| {
-        let is_open =
-            key.starts_with("lake/probes/") || folders.iter().any(|it| key.starts_with(it));
-        (verb != Verb::Get && !is_open).then_some(Fault::Rejected)
-    });
-    process
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_writer_of_some_tables_commits_to_those_and_to_nothing_else() {
-    let relay = start().await;
-    let owner = writer(&relay.memory);
-    let [a, b, other] = [owner.create("a").await, owner.create("b").await, owner.create("c").await];
-    let me = confined(&relay.memory, [a, b].map(|table| format!("tables/{table}/")).into());
-    assert_eq!(me.append(&[a]).await.unwrap().marks[0].version, 1);
-    assert_eq!(me.append(&[a, b]).await.unwrap().marks[0].version, 2);
-    let (alone, with_a) = ([other], [a, other]);
-    let (alone, with_a, drop) =
-        tokio::join!(me.append(&alone), me.append(&with_a), me.writer.drop_table("a"));
-    for refused in [alone.err(), with_a.err(), drop.err()] {
-        assert!(matches!(refused, Some(Error::Denied(_))), "{refused:?}");
-    }
-    assert_eq!(me.append(&[a]).await.unwrap().marks[0].version, 3);
-}
-
-/// The writer believes that it has a pass for both tables, and so sends what it should not.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_relay_checks_a_pass_for_each_table_of_a_transaction() {
-    let relay = start().await;
-    let owner = writer(&relay.memory);
-    let (mine, other) = (owner.create("a").await, owner.create("b").await);
-    let me = confined(&relay.memory, [mine, other].map(|table| format!("tables/{table}/")).into());
-    me.append(&[mine, other]).await.unwrap();
-    for pass in relay.memory.list(&format!("tables/{other}/passes/"), None).await.unwrap() {
-        relay.memory.delete(&[pass.key]).await.unwrap();
-    }
-    // A relay that has not seen those passes.
-    relay.stop.send(()).unwrap();
-    relay.stopped.await.unwrap().unwrap();
-    let args = Args::new(Listen::loopback(), None);
-    let _next = start_with(relay.memory, args).await;
-    assert_eq!(me.append(&[mine]).await.unwrap().marks[0].version, 2);
-    assert!(me.append(&[mine, other]).await.is_err());
-    assert_eq!(owner.append(&[other]).await.unwrap().marks[0].version, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -97,7 +97,7 @@ async fn a_process_on_a_dead_relays_port_acknowledges_nothing() {
     assert!(Http::new(objects(memory.clone())).health(&dead).await.is_none());
 
     // Another relay neither believes it when it forwards calls, nor keeps it on the roster.
-    let args = Args::new(Listen::loopback(), None);
+    let args = Args { listen: Listen::loopback(), advertise: None };
     let (live, me) = (start_with(memory.clone(), args).await, writer(&memory));
     for name in 0..16 {
         let table = me.create(&format!("t{name}")).await;
@@ -122,7 +122,7 @@ async fn a_relay_that_starts_again_on_its_port_gets_its_writers_back() {
     let http = Http::new(objects(memory.clone()));
     let old = first.member.clone();
     drop(kill(first).await);
-    let second = start_with(memory.clone(), Args::new(listen, None)).await;
+    let second = start_with(memory.clone(), Args { listen, advertise: None }).await;
     assert_eq!(roster(&objects(memory.clone())).await.unwrap(), [second.member]);
     assert!(http.health(&old).await.is_none());
     assert_eq!(me.append(&[table]).await.unwrap().marks[0].version, 1);
@@ -150,7 +150,7 @@ struct Tapped {
 async fn tapped() -> Tapped {
     let tap = Listen::loopback().bind(true).await.unwrap();
     let behind = Listen::loopback().bind(true).await.unwrap().url();
-    let args = Args::new(listen_at(&behind), Some(tap.url()));
+    let args = Args { listen: listen_at(&behind), advertise: Some(tap.url()) };
     let relay = start_with(Arc::new(Memory::new(Env::system())), args).await;
     let (trick, heard) = (Arc::new(Mutex::new(Trick::Listen)), Arc::<Mutex<Vec<_>>>::default());
     let tapped =
@@ -222,7 +222,7 @@ async fn what_is_overheard_commits_nothing_new() {
     }
     assert_eq!(version(&relay.memory, table).await, 1);
 
-    let args = Args::new(Listen::loopback(), None);
+    let args = Args { listen: Listen::loopback(), advertise: None };
     let other = start_with(relay.memory.clone(), args).await;
     assert_eq!(heard[0].clone().send_to(&other.member.address).await.0, StatusCode::UNAUTHORIZED);
 }
@@ -230,13 +230,8 @@ async fn what_is_overheard_commits_nothing_new() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_relay_does_not_take_the_address_of_one_that_lives() {
     let first = start().await;
-    let args = Args::new(Listen::loopback(), Some(first.member.address.clone()));
-    let second = serve(
-        objects(first.memory.clone()),
-        objects(first.memory.clone()),
-        args,
-        std::future::pending(),
-    );
+    let args = Args { listen: Listen::loopback(), advertise: Some(first.member.address.clone()) };
+    let second = serve(objects(first.memory.clone()), args, std::future::pending());
     let ended = tokio::time::timeout(Duration::from_secs(20), second).await.unwrap();
     assert!(matches!(ended, Err(Error::AlreadyExists(_))), "{ended:?}");
     assert_eq!(roster(&objects(first.memory.clone())).await.unwrap(), [first.member]);

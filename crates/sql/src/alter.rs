@@ -9,7 +9,7 @@ use ledgerline_data::evolve;
 
 use crate::create::{Setting, stored_type};
 use crate::engine::Engine;
-use crate::names::{DEFAULT_SCHEMA, in_lake, reference, table_name};
+use crate::statement::plain_name;
 use crate::{refuse, unsupported};
 
 #[derive(Debug)]
@@ -42,15 +42,13 @@ impl Alter {
             ("this kind of table", alter.table_type.is_some()),
         ])?;
         let what = match &alter.operations[..] {
-            [AlterTableOperation::RenameTable { table_name: to }] => {
-                let (RenameTableNameKind::To(name) | RenameTableNameKind::As(name)) = to;
-                // As elsewhere, a table that is given a bare name stays in its schema.
-                let from = reference(&alter.name)?;
-                What::Rename(in_lake(&reference(name)?, from.schema().unwrap_or(DEFAULT_SCHEMA)))
+            [AlterTableOperation::RenameTable { table_name }] => {
+                let (RenameTableNameKind::To(name) | RenameTableNameKind::As(name)) = table_name;
+                What::Rename(plain_name(name)?)
             }
             operations => What::Redefine(operations.iter().map(Step::new).collect::<Result<_>>()?),
         };
-        Ok(Self { table: table_name(&alter.name)?, if_exists: alter.if_exists, what })
+        Ok(Self { table: plain_name(&alter.name)?, if_exists: alter.if_exists, what })
     }
 
     pub async fn run(self, lake: &Lake, engine: &Engine) -> Result<()> {

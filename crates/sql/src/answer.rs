@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::prelude::DataFrame;
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Result};
 use ledgerline_data::language::unwound;
 
@@ -45,13 +45,21 @@ impl Answer {
         &self.schema
     }
 
-    /// Its rows. A panic in DataFusion becomes an error.
+    /// Its rows.
     pub fn stream(&self) -> Batches {
         let Some(frame) = with_room(|| self.query.as_deref().cloned()) else {
             return stream::iter(self.report.clone().map(Ok)).boxed();
         };
+        self.guard(stream::once(frame.execute_stream()).try_flatten())
+    }
+
+    /// Gives a run of its query its schema, and turns a panic into an error.
+    pub(crate) fn guard(
+        &self,
+        batches: impl Stream<Item = datafusion::error::Result<RecordBatch>> + Send + 'static,
+    ) -> Batches {
         let schema = self.schema.clone();
-        let mut batches = stream::once(frame.execute_stream()).try_flatten().boxed();
+        let mut batches = batches.boxed();
         let batches =
             stream::poll_fn(move |context| with_room(|| batches.poll_next_unpin(context)));
         let batches = AssertUnwindSafe(batches).catch_unwind().map(|it| it.map_err(unwound)?);

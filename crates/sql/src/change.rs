@@ -8,7 +8,8 @@ use datafusion::sql::sqlparser::ast::{
 use ledgerline::{Operation, Result};
 
 use crate::engine::template;
-use crate::names::{alias_of, plain_name, quoted, reference, table_name};
+use crate::statement::plain_name;
+use crate::tables::{alias_of, quoted};
 use crate::{invalid, refuse, unsupported};
 
 /// The name of the table being changed, seen with its row ids.
@@ -150,10 +151,10 @@ impl Change {
         let TableFactor::Table { name, alias, args: None, .. } = &mut target.relation else {
             return Err(unsupported("changing anything but a table"));
         };
-        let (table, called) = (table_name(name)?, reference(name)?);
-        let alias = alias.get_or_insert_with(|| alias_of(called.table()));
+        let table = plain_name(name)?;
+        let alias = alias.get_or_insert_with(|| alias_of(&table));
         refuse(&[
-            ("changing an old version or a file", table.contains('@')),
+            ("changing an old version", table.contains('@')),
             ("changing a join", !target.joins.is_empty()),
             ("renaming the columns of the table to change", !alias.columns.is_empty()),
         ])?;
@@ -252,7 +253,7 @@ fn marked(source: TableFactor) -> Result<(String, TableFactor)> {
     let name = match &source {
         TableFactor::Table { alias: Some(alias), .. }
         | TableFactor::Derived { alias: Some(alias), .. } => alias.name.value.clone(),
-        TableFactor::Table { name, .. } => reference(name)?.table().to_owned(),
+        TableFactor::Table { name, .. } => plain_name(name)?,
         _ => return Err(invalid("a merge's source must be a table, or a query with a name")),
     };
     let mut subquery = template(&format!("SELECT *, true AS {IN_SOURCE}"))?;

@@ -1,4 +1,4 @@
-//! `CREATE [OR REPLACE] TABLE`, with or without a query for its first rows.
+//! `CREATE TABLE`, with or without a query for its first rows.
 
 use std::time::Duration;
 
@@ -9,19 +9,16 @@ use datafusion::sql::sqlparser::ast::{
     self, CastKind, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption,
     TableConstraint,
 };
-use ledgerline::{Error, Isolation, Lake, Result, Rows, TableOptions, TableView, Target};
+use ledgerline::{Error, Isolation, Lake, Result, TableOptions};
 
 use crate::engine::{Engine, select};
-use crate::names::table_name;
-use crate::sources::Sources;
-use crate::wanted::Wanted;
+use crate::statement::plain_name;
 use crate::{failed, invalid, refuse, unsupported};
 
 #[derive(Debug)]
 pub struct Create {
     name: String,
     if_not_exists: bool,
-    or_replace: bool,
     columns: Vec<ColumnDef>,
     options: TableOptions,
     query: Option<Box<ast::Query>>,
@@ -31,7 +28,6 @@ impl Create {
     pub fn new(create: CreateTable) -> Result<Self> {
         let understood = CreateTableBuilder::new(create.name.clone())
             .if_not_exists(create.if_not_exists)
-            .or_replace(create.or_replace && !create.if_not_exists)
             .columns(create.columns.clone())
             .constraints(create.constraints.clone())
             .partition_by(create.partition_by.clone())
@@ -61,45 +57,12 @@ impl Create {
             }
             other => return Err(unsupported(other)),
         }
-        let CreateTable { name, if_not_exists, or_replace, columns, query, .. } = create;
-        Ok(Self { name: table_name(&name)?, if_not_exists, or_replace, columns, options, query })
+        let CreateTable { name, if_not_exists, columns, query, .. } = create;
+        Ok(Self { name: plain_name(&name)?, if_not_exists, columns, options, query })
     }
 
-    pub async fn run(mut self, wanted: Wanted, sources: &Sources, engine: &Engine) -> Result<()> {
-        let lake = sources.lake();
-        // Its query may read this table too, and must not see an earlier version than this.
-        let replaced = self.replaced(lake).await?;
-        sources.load(wanted, engine).await?;
-        let (schema, rows) = self.contents(engine).await?;
-        let (name, options) = (&self.name, &self.options);
-        let created = match (replaced, rows) {
-            (Some(old), rows) => old
-                .replace(&schema, options, rows.unwrap_or_else(|| Vec::new().into()))
-                .await
-                .map(drop),
-            (None, Some(rows)) => {
-                lake.create_table_as(name, &schema, options, rows).await.map(drop)
-            }
-            (None, None) => lake.create_table(name, &schema, options).await.map(drop),
-        };
-        match created {
-            Err(Error::AlreadyExists(_)) if self.if_not_exists => Ok(()),
-            created => created,
-        }
-    }
-
-    async fn replaced(&self, lake: &Lake) -> Result<Option<TableView>> {
-        if !self.or_replace {
-            return Ok(None);
-        }
-        match lake.table(&self.name).await {
-            Err(Error::NotFound(_)) => Ok(None),
-            table => table?.view(Target::Latest).await.map(Some),
-        }
-    }
-
-    /// Its columns, and its rows if it has a query.
-    async fn contents(&mut self, engine: &Engine) -> Result<(Schema, Option<Rows>)> {
+    /// The tables that its query reads must be in `engine`.
+    pub async fn run(mut self, lake: &Lake, engine: &Engine) -> Result<()> {
         let mut fields = Vec::new();
         for ColumnDef { name, data_type, options } in &self.columns {
             let is_required = options.iter().any(|option| option.option == ColumnOption::NotNull);
@@ -109,18 +72,29 @@ impl Create {
                 !is_required,
             ));
         }
-        let Some(query) = self.query.take() else { return Ok((self.schema(fields), None)) };
-        let mut plan = engine.plan(ast::Statement::Query(query)).await?;
-        if !fields.is_empty() {
-            plan = fit(plan, &fields)?;
-        } else if let Some(portable) = crate::portable::columns(&plan)? {
-            plan = fit(plan, &portable)?;
+        let created = match self.query.take() {
+            None => {
+                lake.create_table(&self.name, &self.schema(fields), &self.options).await.map(drop)
+            }
+            Some(query) => {
+                let mut plan = engine.plan(ast::Statement::Query(query)).await?;
+                if !fields.is_empty() {
+                    plan = fit(plan, &fields)?;
+                }
+                let rows = engine.answer(plan)?;
+                if fields.is_empty() {
+                    fields.extend(rows.schema().fields().iter().map(|field| (**field).clone()));
+                }
+                let schema = self.schema(fields);
+                lake.create_table_as(&self.name, &schema, &self.options, rows.stream())
+                    .await
+                    .map(drop)
+            }
+        };
+        match created {
+            Err(Error::AlreadyExists(_)) if self.if_not_exists => Ok(()),
+            created => created,
         }
-        let rows = engine.answer(plan)?;
-        if fields.is_empty() {
-            fields.extend(rows.schema().fields().iter().map(|field| (**field).clone()));
-        }
-        Ok((self.schema(fields), Some(rows.stream().into())))
     }
 
     fn schema(&self, mut fields: Vec<Field>) -> Schema {

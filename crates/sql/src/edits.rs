@@ -23,15 +23,15 @@ use ledgerline_data::language::assigned;
 
 use crate::change::{Action, Branch, Change, IN_SOURCE, Side, TARGET};
 use crate::engine::{Engine, select};
-use crate::names::quoted;
-use crate::{claims, failed, invalid, unsupported};
+use crate::tables::quoted;
+use crate::{claims, failed, invalid, lookups, unsupported};
 
 const BRANCH: &str = "_branch";
 
 /// Gives the number of rows that were inserted, updated or deleted.
 pub async fn apply(change: Change, table: &TransactionTable, engine: &Engine) -> Result<u64> {
     let view = table.view().await?;
-    engine.add(TARGET.into(), Arc::new(WithIds::new(&view)))?;
+    engine.add(TARGET, WithIds::new(&view))?;
     let (old, new) = (old_columns(&change, &view), new_columns(&change, &view));
     let plan = plan(&change, &view, &old, &new, engine).await?;
     // Two merges that insert the same thing meet at its key. Without one, nothing else tells.
@@ -48,7 +48,11 @@ pub async fn apply(change: Change, table: &TransactionTable, engine: &Engine) ->
         true => claims::named_keys(&plan, &change.alias, view.shape(), engine).await?,
         false => Vec::new(),
     };
-    let edits = answer.stream().map(move |batch| split(&batch?, &old, &new));
+    let rows = match lookups::narrow(&plan, &view, engine).await? {
+        Some(narrowed) => answer.guard(engine.run_optimized(&narrowed).await?),
+        None => answer.stream(),
+    };
+    let edits = rows.map(move |batch| split(&batch?, &old, &new));
     let sets = |name: &str| change.branches.iter().any(|branch| branch.may_set(name));
     let is_merge = change.operation == Operation::Merge;
     let claims_keys = key.iter().any(|field| is_merge || sets(&field.name));
@@ -212,7 +216,7 @@ impl Branch {
 /// A table with its row ids as a last column.
 #[derive(Debug)]
 pub struct WithIds {
-    pub view: TableView,
+    view: TableView,
     schema: SchemaRef,
 }
 

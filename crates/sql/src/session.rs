@@ -1,6 +1,5 @@
 //! Runs statements, and remembers the transaction that is open between them.
 
-use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,19 +14,16 @@ use futures::TryStreamExt;
 use ledgerline::{Error, Isolation, Lake, Result, Rows, Snapshot, Transaction, TransactionTable};
 
 use crate::engine::Engine;
-use crate::names::{DEFAULT_SCHEMA, in_lake};
-use crate::sources::{Scope, Sources};
 use crate::stack::with_room;
 use crate::statement::{Kind, check_transactions};
-use crate::wanted::Wanted;
-use crate::{Answer, Frame, Params, Statement, edits, invalid, parse, unsupported};
+use crate::tables::{Scope, Wanted};
+use crate::{Answer, Statement, edits, invalid, parse, unsupported};
 
 /// One user's statements, in turn. Dropping it rolls back any transaction that it began.
 #[derive(Debug)]
 pub struct Session {
     lake: Lake,
     scope: Scope,
-    frames: BTreeMap<String, Frame>,
     /// Whether the scope is a transaction that `BEGIN` began, and how it stands.
     begun: Option<Standing>,
 }
@@ -42,31 +38,18 @@ enum Standing {
 impl Session {
     /// Each statement sees the lake as it is then, and commits alone unless it follows `BEGIN`.
     pub fn new(lake: Lake) -> Self {
-        Self::of(lake, Scope::Latest)
+        Self { lake, scope: Scope::Latest, begun: None }
     }
 
     /// Only queries, which all see this snapshot.
     pub fn over(snapshot: Snapshot) -> Self {
-        Self::of(snapshot.lake().clone(), Scope::Snapshot(snapshot))
+        Self { lake: snapshot.lake().clone(), scope: Scope::Snapshot(snapshot), begun: None }
     }
 
     /// Statements that are part of a transaction, which its owner commits.
     pub fn within(transaction: Transaction) -> Self {
-        Self::of(transaction.lake().clone(), Scope::Transaction(transaction))
-    }
-
-    fn of(lake: Lake, scope: Scope) -> Self {
-        Self { lake, scope, frames: BTreeMap::new(), begun: None }
-    }
-
-    /// Its lake.
-    pub fn lake(&self) -> &Lake {
-        &self.lake
-    }
-
-    /// Lets its statements read some rows under a name, in place of any table that has that name.
-    pub fn add_frame(&mut self, name: &str, frame: Frame) {
-        self.frames.insert(name.to_owned(), frame);
+        let lake = transaction.lake().clone();
+        Self { lake, scope: Scope::Transaction(transaction), begun: None }
     }
 
     /// Whether a `BEGIN` awaits its `COMMIT` or `ROLLBACK`.
@@ -75,16 +58,16 @@ impl Session {
     }
 
     /// Parses statements that stand by themselves: each `BEGIN` among them must be ended too.
-    pub fn script(text: &str, params: &Params) -> Result<Vec<Statement>> {
-        let statements = parse(text, params)?;
+    pub fn script(text: &str) -> Result<Vec<Statement>> {
+        let statements = parse(text)?;
         check_transactions(&statements).map(|()| statements)
     }
 
     /// Runs a script up to its first error, and gives the answer to its last statement.
-    pub async fn run_script(mut self, text: &str, params: &Params) -> Result<Answer> {
+    pub async fn run_script(mut self, text: &str) -> Result<Answer> {
         let mut answer = Err(invalid("there is no statement to run"));
         let mut has_written = false;
-        for statement in Self::script(text, params)? {
+        for statement in Self::script(text)? {
             answer = Ok(self.run_in_script(statement, &mut has_written).await?);
         }
         answer
@@ -152,84 +135,59 @@ impl Session {
     }
 
     async fn execute(&self, kind: Kind, wanted: Wanted) -> Result<Answer> {
-        let (lake, engine) = (&self.lake, Engine::new(self.lake.memory())?);
-        let sources = Sources::new(lake, self.scope.clone(), &self.frames);
-        let nothing = |()| Answer::nothing();
+        let (lake, engine) = (&self.lake, Engine::new()?);
         match (kind, &self.scope) {
-            (Kind::Query(query), _) => {
-                sources.load(wanted, &engine).await?;
+            (Kind::Query(query), scope) => {
+                wanted.load(lake, scope, &engine).await?;
                 engine.answer(engine.plan(*query).await?)
             }
-            (Kind::ShowTables, scope) => {
-                let all = scope.names(lake).await?;
-                Answer::report([("table", names(all.iter().map(|(name, _)| name)))])
+            (Kind::ShowTables, Scope::Snapshot(snapshot)) => {
+                Answer::report([("table", names(snapshot.tables().keys()))])
+            }
+            (Kind::ShowTables, _) => {
+                Answer::report([("table", names(lake.tables().await?.iter().map(|t| t.name())))])
             }
             (_, Scope::Snapshot(_)) => Err(invalid("a snapshot can only be read")),
-            (Kind::Alter(alter), _) => alter.run(lake, &engine).await.map(nothing),
-            (Kind::Create(create), _) => create.run(wanted, &sources, &engine).await.map(nothing),
-            (Kind::CreateView(create), _) => create.run(&sources).await.map(nothing),
-            (Kind::Schema(change), _) => change.run(lake).await.map(nothing),
-            (Kind::Drop { name, is_view, if_exists }, _) => {
-                drop_named(lake, &name, is_view, if_exists).await.map(nothing)
+            (Kind::Alter(alter), _) => alter.run(lake, &engine).await.map(|()| Answer::nothing()),
+            (Kind::Create(create), scope) => {
+                wanted.load(lake, scope, &engine).await?;
+                create.run(lake, &engine).await.map(|()| Answer::nothing())
             }
+            (Kind::Drop { table, if_exists }, _) => match lake.drop_table(&table).await {
+                Err(Error::NotFound(_)) if if_exists => Ok(Answer::nothing()),
+                dropped => dropped.map(|()| Answer::nothing()),
+            },
             (write, Scope::Transaction(transaction)) => {
-                let rows = self.stage(write, wanted, transaction, &engine).await?;
+                let rows = stage(write, wanted, transaction, &engine).await?;
                 Answer::report([("rows", numbers([rows]))])
             }
             (write, Scope::Latest) => {
                 let transaction = lake.transaction(Isolation::default());
-                let rows = self.stage(write, wanted, &transaction, &engine).await?;
+                let rows = stage(write, wanted, &transaction, &engine).await?;
                 let versions = transaction.commit().await?.into_values().map(|c| c.version);
                 Answer::report([("rows", numbers([rows])), ("version", numbers(versions))])
             }
         }
     }
-
-    /// Makes a write within a transaction, and counts its rows.
-    async fn stage(
-        &self,
-        write: Kind,
-        wanted: Wanted,
-        within: &Transaction,
-        engine: &Engine,
-    ) -> Result<u64> {
-        let name = match &write {
-            Kind::Insert { table, .. } => in_lake(table, DEFAULT_SCHEMA),
-            Kind::Change(change) => change.table.clone(),
-            Kind::Truncate(table) => table.clone(),
-            _ => return Err(invalid("this transaction is ended by whoever began it, not by SQL")),
-        };
-        if self.frames.contains_key(&name) {
-            return Err(invalid(format!(
-                "{name:?} is one of the frames that were given, which can only be read"
-            )));
-        }
-        let table = within.table(&name).await?;
-        let sources = Sources::new(&self.lake, Scope::Transaction(within.clone()), &self.frames);
-        sources.load(wanted, engine).await?;
-        match write {
-            Kind::Insert { table: target, statement } => {
-                // Unless it has been loaded, only its columns are needed, and those are no read.
-                engine.add(target, Arc::new(EmptyTable::new(table.schema().await?)))?;
-                insert(*statement, &table, engine).await
-            }
-            Kind::Change(change) => edits::apply(*change, &table, engine).await,
-            _ => {
-                let rows = table.scan(None, None).await?.count().await?;
-                table.overwrite(Vec::new(), None).await.map(|()| rows)
-            }
-        }
-    }
 }
 
-async fn drop_named(lake: &Lake, name: &str, is_view: bool, if_exists: bool) -> Result<()> {
-    match if is_view { lake.drop_view(name).await } else { lake.drop_table(name).await } {
-        // `IF EXISTS` does not excuse taking a table for a view, or a view for a table.
-        Err(missing @ Error::NotFound(_)) if if_exists => match lake.require_free(name).await {
-            Err(Error::AlreadyExists(_)) => Err(missing),
-            free => free,
-        },
-        dropped => dropped,
+/// Makes a write within a transaction, and counts its rows.
+async fn stage(write: Kind, wanted: Wanted, within: &Transaction, engine: &Engine) -> Result<u64> {
+    if let Kind::Insert { table, .. } = &write
+        && !wanted.reads(table)
+    {
+        engine.add(table, EmptyTable::new(within.table(table).await?.schema().await?))?;
+    }
+    wanted.load(within.lake(), &Scope::Transaction(within.clone()), engine).await?;
+    match write {
+        Kind::Insert { table, statement } => {
+            insert(*statement, &within.table(&table).await?, engine).await
+        }
+        Kind::Change(change) => {
+            let table = within.table(&change.table).await?;
+            edits::apply(*change, &table, engine).await
+        }
+        _ => Err(invalid("this transaction is ended by whoever began it, not by SQL")),
     }
 }
 

@@ -6,11 +6,6 @@
 /// The most ANDs and ORs in a statement.
 pub const MOST_CONNECTIVES: usize = 4000;
 
-/// A query or a table takes as much stack as this many ANDs.
-pub const RELATION_SIZE: usize = 4;
-/// The most ANDs and ORs, or their worth in queries and tables, in all the views of a statement.
-pub const MOST_IN_VIEWS: usize = 4000;
-
 /// The stack for each thread of a runtime that runs queries. Only what is used takes memory.
 pub const STACK_BYTES: usize = 128 << 20;
 

@@ -22,7 +22,7 @@ use datafusion::sql::sqlparser::ast::{
     self, JoinOperator, TableFactor, TableWithJoins, VisitMut, VisitorMut,
 };
 
-use crate::names::quoted;
+use crate::tables::quoted;
 
 /// Puts brackets around each such join, since a [`RelationPlanner`] is shown no other joins, and
 /// gives each bare name of a `USING` list its table, which the planner would not always find.

@@ -90,17 +90,7 @@ class Grammar:
         column, table = self.chance.choice(columns), self.chance.choice(tables)
         if table != "_" and self.chance.random() < 0.6:
             return Node(kind, Rule(column.name if self.bare else f"{table}.{column.name}"))
-        return Node(kind, self.constant(column, self.chance.randrange(len(column.values))))
-
-    def constant(self, column, at):
-        return Rule(literal(column.values[at]))
-
-
-class WithParameters(Grammar):
-    """Where DuckDB is given the third value of `kg`, we are given `$kg_2`."""
-
-    def constant(self, column, at):
-        return Rule(f"${column.name}_{at}", literal(column.values[at]))
+        return Node(kind, Rule(literal(self.chance.choice(column.values))))
 
 
 def literal(value):

@@ -1,6 +1,5 @@
 """The ways into a lake. Each makes random cases, and gives a case's rows and DuckDB's."""
 
-import re
 import warnings
 
 import duckdb_extensions
@@ -8,15 +7,10 @@ import polars as pl
 import pyarrow as pa
 from pyiceberg import expressions as iceberg
 from pyiceberg.catalog.rest import RestCatalog
-from pyiceberg.expressions.visitors import ResidualEvaluator
 
 from .filters import COMPARISONS, Filter
-from .grammar import Grammar, WithParameters
+from .grammar import Grammar
 from .tables import COLUMNS, columns_without, connect
-
-# PyIceberg raises TypeError when it simplifies a filter for a partition whose value is null. Only
-# its count() uses the result, so here it keeps the whole filter. It still skips files by partition.
-ResidualEvaluator.residual_for = lambda self, partition: self.expr
 
 # The catalog refuses the first three. Engines that read Arrow or Parquet do not hold NaN greatest.
 NOT_FOR_ICEBERG = ("ticked", "took", "huge", "odd")
@@ -71,37 +65,6 @@ class Query(Way):
 
     def found(self, case):
         return self.lake.sql(case.sql()).to_arrow()
-
-
-class Parameters(Query):
-    """lake.sql({sql!r}, params=...)"""
-
-    @classmethod
-    def case(cls, chance):
-        return WithParameters(chance, cls.columns).grow("query")
-
-    def found(self, case):
-        values = {column.name: column.values for column in self.columns}
-        used = re.findall(r"\$(\w+)_(\d+)", case.sql())
-        params = {f"{name}_{at}": values[name][int(at)] for name, at in used}
-        return self.lake.sql(case.sql(), params=params).to_arrow()
-
-
-class Frames(Query):
-    """lake.sql({sql!r}, tables=...), with t from pyarrow and s from Polars"""
-
-    def found(self, case):
-        t, s = (self.lake.table(name).scan() for name in "ts")
-        return self.lake.sql(case.sql(), tables={"t": t.to_arrow(), "s": s.to_polars()}).to_arrow()
-
-
-class View(Query):
-    """lake.sql("CREATE VIEW v AS " + {sql!r} + "; SELECT * FROM v")"""
-
-    def found(self, case):
-        return self.lake.sql(
-            f"CREATE OR REPLACE VIEW v AS {case.sql()}; SELECT * FROM v"
-        ).to_arrow()
 
 
 class Change(Way):

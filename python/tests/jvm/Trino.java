@@ -1,4 +1,3 @@
-import static com.google.common.base.Throwables.getStackTraceAsString;
 import static io.trino.testing.TestingSession.testSessionBuilder;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -30,7 +29,7 @@ public class Trino {
                 var rows = trino.execute(json.readValue(line, String[].class)[1]).getMaterializedRows();
                 reply = Map.of("result", rows.stream().map(MaterializedRow::getFields).toList());
             } catch (RuntimeException error) {
-                reply = Map.of("error", getStackTraceAsString(error));
+                reply = Map.of("error", error + ": " + error.getCause());
             }
             out.println("reply " + json.writeValueAsString(reply));
         }

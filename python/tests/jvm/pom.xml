@@ -18,14 +18,6 @@
       </dependencies>
     </profile>
     <profile>
-      <id>delta</id>
-      <dependencies>
-        <dependency>
-          <groupId>io.delta</groupId><artifactId>delta-spark_4.1_2.13</artifactId><version>4.4.1</version>
-        </dependency>
-      </dependencies>
-    </profile>
-    <profile>
       <id>trino</id>
       <dependencies>
         <dependency>
@@ -39,76 +31,6 @@
         </dependency>
         <dependency>
           <groupId>io.trino</groupId><artifactId>trino-spi</artifactId><version>483</version>
-        </dependency>
-      </dependencies>
-    </profile>
-    <profile>
-      <id>flink</id>
-      <dependencies>
-        <dependency>
-          <groupId>org.apache.iceberg</groupId><artifactId>iceberg-flink-runtime-2.1</artifactId><version>1.12.0</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.iceberg</groupId><artifactId>iceberg-aws-bundle</artifactId><version>1.12.0</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.flink</groupId><artifactId>flink-clients</artifactId><version>2.1.1</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.flink</groupId><artifactId>flink-table-api-java-bridge</artifactId><version>2.1.1</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.flink</groupId><artifactId>flink-table-runtime</artifactId><version>2.1.1</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.flink</groupId><artifactId>flink-table-planner-loader</artifactId><version>2.1.1</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.flink</groupId><artifactId>flink-connector-base</artifactId><version>2.1.1</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.flink</groupId><artifactId>flink-connector-files</artifactId><version>2.1.1</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.hadoop</groupId><artifactId>hadoop-client-api</artifactId><version>3.4.3</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.hadoop</groupId><artifactId>hadoop-client-runtime</artifactId><version>3.4.3</version>
-        </dependency>
-        <dependency>
-          <groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><version>1.7.36</version>
-        </dependency>
-      </dependencies>
-    </profile>
-    <profile>
-      <id>connect</id>
-      <dependencies>
-        <dependency>
-          <groupId>org.apache.kafka</groupId><artifactId>kafka_2.13</artifactId><version>4.1.2</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.kafka</groupId><artifactId>connect-runtime</artifactId><version>4.1.2</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.iceberg</groupId><artifactId>iceberg-kafka-connect</artifactId><version>1.12.0</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.iceberg</groupId><artifactId>iceberg-aws</artifactId><version>1.12.0</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.iceberg</groupId><artifactId>iceberg-aws-bundle</artifactId><version>1.12.0</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.iceberg</groupId><artifactId>iceberg-parquet</artifactId><version>1.12.0</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.hadoop</groupId><artifactId>hadoop-client-api</artifactId><version>3.4.3</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.hadoop</groupId><artifactId>hadoop-client-runtime</artifactId><version>3.4.3</version>
-        </dependency>
-        <dependency>
-          <groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><version>1.7.36</version>
         </dependency>
       </dependencies>
     </profile>

@@ -43,12 +43,7 @@ def send(target, tag, step, **token):
         case ["drop", lane, earlier]:
             return target.delete(rows.of_append(earlier, lane))
         case ["put", low, count, n]:
-            return target.upsert(rows.keyed(tag, low, count, n), **token)
-        case ["apply", low, count, n]:
-            return target.apply(rows.applied(tag, low, count, n), deleted="gone", **token)
-        case ["remove", low, count]:  # it leaves no row to carry its tag
-            keys = {"id": np.arange(low, low + count)}
-            return target.delete(keys=keys, labels={"tag": str(tag)}, **token)
+            return target.upsert(rows.keyed(tag, low, count, n))
         case ["bump", low, count]:
             return target.update({"n": "n + 1", "tag": str(tag)}, where=rows.in_range(low, count))
         case ["delete", low, count]:
@@ -88,8 +83,7 @@ class Client:
         prefix = "read_only_" if read_only else ""
         options = {key: place.keys[prefix + key] for key in ("access_key_id", "secret_access_key")}
         options |= {"endpoint": place.endpoints, "region": "us-east-1"}
-        # A cache would hide a file that cleanup should not have deleted.
-        self.lake = ll.open(place.uri, options, via=via, timeout=timeout, cache=0)
+        self.lake = ll.open(place.uri, options, via=via, timeout=timeout)
         self.note = recorder.note
         self.via, self.role, self._tables = via, role, {}
 
@@ -110,12 +104,10 @@ class Client:
             self.note("failed", what=what, began=began, **facts, **failure(error))
             sleep(0.1)
 
-    def write(self, name, step, tag=None, stale=False, since=None, **token):
+    def write(self, name, step, tag=None, stale=False, **token):
         """One step as one commit. Gives the outcome: saved, refused or unknown."""
         tag, table = tag or new_tag(), self.table(name)
         facts = {"tag": tag, "steps": {name: [step]}, "token": token, "stale": stale}
-        if since is not None:
-            facts, token = facts | {"saw": {name: since}}, token | {"since": since}
         return self._attempt(lambda: {name: send(table, tag, step, **token)}, now(), facts)
 
     def stage_and_commit(self, name, step, work):
@@ -239,7 +231,6 @@ class Client:
                 entry = entries[version]
                 facts = {"id": entry.id, "time": entry.timestamp.timestamp()}
                 facts |= {"operation": entry.operation, "restored": entry.restored_version}
-                facts |= {"label": int(entry.labels["tag"])} if "tag" in entry.labels else {}
                 facts |= changes.get(version, {"added": [], "removed": [], "change": rows.EMPTY})
                 self.note("version", table=name, version=version, **facts)
         return max(after, through)

@@ -2,16 +2,12 @@
 
 import json
 import os
-import re
 import shlex
 import threading
 import time
-import urllib.request
 from argparse import Namespace
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack
 from functools import partial
-from http.client import HTTPException
-from itertools import pairwise
 from pathlib import Path
 
 from .. import options as shared
@@ -117,28 +113,6 @@ def _servers(options, cluster):
     return relays, [*catalogs, *maintainers]
 
 
-@contextmanager
-def _counting_queries(relays, recorder):
-    """Adds up how many queries the relays say that they have answered, through their restarts."""
-    counts, done = {relay.address: [0] for relay in relays}, threading.Event()
-
-    def watch():
-        while not done.wait(1):
-            for address, seen in counts.items():
-                with suppress(OSError, HTTPException):
-                    text = urllib.request.urlopen(f"http://{address}/metrics", timeout=1).read()
-                    seen.append(int(re.search(rb"relay_read_seconds_count (\d+)", text)[1]))
-
-    threading.Thread(target=watch, daemon=True).start()
-    try:
-        yield
-    finally:
-        done.set()
-    if relays:
-        steps = (step for seen in counts.values() for step in pairwise(seen))
-        recorder.note("relayed", queries=sum(b - a if b >= a else b for a, b in steps))
-
-
 def _note_crashes(processes, recorder):
     for process in processes:
         if (process.exit_code() or -9) not in (-9, -15):
@@ -164,7 +138,6 @@ def _under_faults(options, cluster, recorder):
         (relays, servers), sites = _servers(options, cluster), ["east", "west"]
         for server in relays + servers:
             stack.callback(server.kill)
-        stack.enter_context(_counting_queries(relays, recorder))
         endpoints = [cluster.endpoints(site) for site in sites]
         start = _starter(options, cluster.keys, cluster.folder, endpoints, stack)
         clients, undead, auditors = _clients(options, start, recorder)

@@ -137,8 +137,6 @@ class History:
                     self._place(tag, table, version)
 
     def _authors(self, table, entry, untagged):
-        if "label" in entry:
-            return [entry["label"]]
         if entry["operation"] != "restore":
             # An engine rewrites whole files, so the other rows in them go and come back.
             new = entry.get("only added", [])

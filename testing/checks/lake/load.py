@@ -2,12 +2,9 @@
 
 from . import (
     actors,
-    backups,
-    by_key,
     crowds,
     doubters,
     historians,
-    hoarders,
     keepers,
     keyed,
     lifecycle,
@@ -15,7 +12,6 @@ from . import (
     ordering,
     readers,
     sql,
-    subscribers,
     upkeep,
     zombies,
 )
@@ -52,10 +48,6 @@ SIZES = {
     "couriers": (0, 0, "writers to one table after another; twice as many take snapshots"),
     "historians": (0, 0, "readers of the past of tables that they rename, swap and drop"),
     "doubters": (0, 0, "callers who lose the store at each step of each kind of call"),
-    "changers": (0, 0, "clients that change and get rows by key"),
-    "subscribers": (0, 0, "subscribers with no name, and as many with one"),
-    "hoarders": (0, 0, "readers of small files whose segments have been trimmed"),
-    "backups": (0, 0, "backups that follow the lake, and are killed every few seconds"),
     "crowd": (0, 0, "readers in one process of one thread, each with its own handle"),
     "crowd_reads": (20, 20, "their reads a second"),
     "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
@@ -121,8 +113,6 @@ def faces(options):
 def notes(options):
     """The kinds of event without which this site's part of a run shows nothing."""
     counts = {"sought": options.keepers, "reread": options.historians, "outcome": options.doubters}
-    counts |= dict.fromkeys(["heard", "resumed"], options.subscribers) | {"got": options.changers}
-    counts |= {"outlasted": options.hoarders, "backup verified": options.backups}
     return [kind for kind, count in counts.items() if _mine(options, count)]
 
 
@@ -163,9 +153,6 @@ def cast(options, kind):
     counts |= {keepers.Keeper: options.keepers, keepers.ColdStream: options.cold}
     counts |= {ordering.Courier: options.couriers, ordering.Surveyor: 2 * options.couriers}
     counts |= {historians.Historian: options.historians, doubters.Doubter: options.doubters}
-    counts |= dict.fromkeys([subscribers.Subscriber, subscribers.Copier], options.subscribers)
-    counts |= {by_key.Changer: options.changers, hoarders.Hoarder: options.hoarders}
-    counts |= {backups.Backer: options.backups}
     everyone = [(who, number) for who, count in counts.items() for number in _mine(options, count)]
     cleaners = options.cleaners // min(2, int(options.share.split("/")[1])) * keeps_notes(options)
     cold = options.cold * keeps_notes(options)

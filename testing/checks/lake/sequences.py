@@ -30,7 +30,7 @@ def add_command(command):
 
 @cache
 def _lake(via, options):
-    return ll.open("s3://corvid/lake", dict(options), via=via, cache=0)
+    return ll.open("s3://corvid/lake", dict(options), via=via)
 
 
 def _perform(via, options, name, calls):

@@ -22,7 +22,6 @@ BUSY = [*HOT, "stream2", "stream3", "stream4", "stream5", *BANKS, *YARDS]
 ACCOUNTS, OPENING_BALANCE = 12, 1000
 COUNTERS = 4  # the keys from 0 that are only ever bumped
 LONG = 3600
-UNJUDGED = ("race", "_subscribers")  # how the names of tables with no model begin
 OLD_VERSIONS_TO_READ = 40
 FEW_TABLES = 50  # with more, nobody vacuums the whole lake
 # The record holds one attempt at each commit, so PyIceberg must not make another by itself.
@@ -105,7 +104,7 @@ def finish(place, recorder):
 
     _each(BUSY, recorded(last_write))
     with client.doing("finish"):
-        names = [name for name in patiently(client.lake.tables) if not name.startswith(UNJUDGED)]
+        names = [name for name in patiently(client.lake.tables) if not name.startswith("race")]
         began = now()
         snapshot = patiently(lambda: client.lake.snapshot(names))
         client.note("snapshot", versions=snapshot.versions, began=began, how="last")

@@ -9,18 +9,10 @@ from . import rows
 from .history import Highest, History
 from .model import Model
 from .rate import WINDOW, Rate
-from .verify_followers import backed_up, resumed, subscribed
 from .verify_time import dated, ordered, repeatable, unexpired, writable
 from .waits import Waits
 
 PASSING_ERRORS = {"UnavailableError", "CommitUnknownError"}
-COUNTED = {
-    "got": "reads by key",
-    "resumed": "named subscribers resumed",
-    "outlasted": "pins read after their segments were trimmed",
-    "backup verified": "killed backups verified",
-}
-CLAIMERS = {"namedstream", "copier", "zombie"}
 UNPINNERS = {"unpin", "repinner", "shuffler", "keeper"}  # `unpin` takes several steps
 
 
@@ -126,7 +118,7 @@ def exact(history):
 
 
 def conflicts(history):
-    """Of two commits that conflict, one loses. Appends and lone changes by key never do."""
+    """Of two commits that conflict, one loses. Plain appends conflict with nothing."""
     yield from (evidence for kind, evidence in history.replayed if kind == "conflicts")
     for table, count in Counter(event["table"] for event in history.events["created"]).items():
         if count > 1:
@@ -136,9 +128,6 @@ def conflicts(history):
         lost = attempt["reply"].get("error") == "ConflictError"
         if lost and verbs == {"append"} and not attempt["token"]:
             yield f"an append lost a conflict: {history.writes[attempt['tag']]}"
-        lone = attempt.get("face", "python") == "python" and "saw" not in attempt
-        if lost and lone and verbs <= {"put", "apply", "remove"}:
-            yield f"a change by key that read nothing lost: {history.writes[attempt['tag']]}"
 
 
 def serializable(history):
@@ -339,7 +328,7 @@ def sound(history):
     for event in history.events["failed"]:
         allowed = PASSING_ERRORS | {"ExpiredError"}
         allowed |= {"NotFoundError"} if event["what"] in ("read", "unpin") else set()
-        allowed |= {"ConflictError"} if event["what"] in CLAIMERS else set()
+        allowed |= {"ConflictError"} if event["what"] in ("namedstream", "zombie") else set()
         is_unpin = event["what"] in UNPINNERS and "unpin it again" in event.get("message", "")
         allowed |= {"IndeterminateError"} if is_unpin else set()
         allowed |= {"InvalidInputError"} if history.shut_out(event, event["began"]) else set()
@@ -398,7 +387,7 @@ def timely(history):
 CHECKERS = [
     saved, receipts, once, named_writers, exact, conflicts, serializable, statements, lifecycles,
     all_or_none, bank, fresh, times, kept, sound, sustained, timely, ordered, repeatable, unexpired,
-    dated, writable, truthful, unrobbed, subscribed, resumed, backed_up,
+    dated, writable, truthful, unrobbed,
 ]  # fmt: skip
 
 
@@ -420,8 +409,6 @@ def _doubts(history, trimmed):
     for kind in {kind for load in history.events["load"] for kind in load.get("notes", [])}:
         if not history.events[kind]:
             yield f"the load was to note a `{kind}`, and never got that far"
-    if any(not event["queries"] for event in history.events["relayed"]):
-        yield "no read went through a relay"
     meddled = history.events["meddled"]
     for mode in {e["mode"] for e in meddled} - {e["mode"] for e in meddled if e["counts"]}:
         yield f"the meddlers' `{mode}` met no request"
@@ -440,9 +427,6 @@ def _figures(history):
         figures[
             " ".join(filter(None, ["writes", reply["outcome"], how or reply.get("error")]))
         ] += 1
-        if attempt.get("role") == "Changer":
-            kind = "with since" if "saw" in attempt else "alone"
-            figures[f"changes by key {kind}: {reply.get('error', reply['outcome'])}"] += 1
         figures[f"saved via {attempt['via']}"] += reply["outcome"] == "saved"
         figures[f"saved in {attempt.get('face', 'python')}"] += reply["outcome"] == "saved"
     for write in history.writes.values():
@@ -470,10 +454,6 @@ def _figures(history):
         figures[f"doubts: {event.get('error', 'no error')}, {event['told']}"] += 1
     figures["past states read again"] = len(history.events["reread"])
     figures["things sought after frozen cleaners"] = len(history.events["sought"])
-    figures["versions heard"] = sum(e["through"] - e["after"] for e in history.events["heard"])
-    figures["queries that relays answered"] = sum(e["queries"] for e in history.events["relayed"])
-    for kind, figure in COUNTED.items():
-        figures[figure] = len(history.events[kind])
     figures["verified"] = len(history.events["verified"])
     return figures
 

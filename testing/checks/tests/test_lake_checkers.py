@@ -37,7 +37,6 @@ class Record:
         self.find("send", tag=NAMED)["token"] = {"writer": "w", "sequence": 4}
         self.events.remove(self.find("reply", attempt=UNHEARD))
         self.send(21, LOSER, {"a": [["put", 0, 1, 99]]})
-        self.find("send", tag=LOSER)["saw"] = {"a": 1}
         self.note("reply", 22, attempt=LOSER, outcome="refused", error="ConflictError")
         self.note("claim", 46, began=45, writer="w", sequence=4)
         read = {"table": "a", "version": 2, "part": None, "digest": after["a"], "count": 1}
@@ -290,56 +289,6 @@ def meddle(counts):
     return lambda record: record.note("meddled", 5, mode="impostor", counts=counts)
 
 
-def hear(*spans, asked=2, changed=lambda changes: changes):
-    """A subscriber of `a` is given some spans of its three appends."""
-
-    def doctor(record):
-        appends = {3: APPEND, 4: NAMED, 5: UNHEARD}
-        for after, through in spans:
-            changes = [[v, record.batch(tag)] for v, tag in appends.items() if after < v <= through]
-            facts = {"after": after, "through": through, "changes": changed(changes)}
-            record.note("heard", 70, table="a", subscription="s", began=45, asked=asked, **facts)
-
-    return doctor
-
-
-def resume(place, gaps=(), copied=()):
-    """A subscriber saved its place at 3, and then tried to at 4."""
-
-    def doctor(record):
-        for kind, at, version in [("placing", 35, 3), ("placed", 36, 3), ("placing", 45, 4)]:
-            record.note(kind, at, name="n", place=version)
-        record.note("resumed", 61, began=60, name="n", place=place, gaps=gaps, copied=list(copied))
-
-    return doctor
-
-
-def back_up(*cuts):
-    def doctor(record):
-        for at, cut in enumerate(cuts, 60):
-            record.note("backup" if cut else "no backup", at, copy="c", versions=cut)
-            record.note("snapshot", at, began=at, how="backup", versions=cut)
-
-    return doctor
-
-
-def remove(since=None, error=None):
-    """The account of `b`, which the transfer set at version 2, is deleted by its key."""
-
-    def doctor(record):
-        steps, change = ["remove", 0, 1], rows.minus(rows.EMPTY, digest((0, TRANSFER, 13)))
-        if error:
-            record.send(70, 9, {"b": [steps]})
-            record.note("reply", 71, attempt=9, outcome="refused", error=error)
-        else:
-            record.commit(70, 9, b=(3, steps, change))
-            record.find("version", table="b", version=3).update(added=[], label=9)
-            record.find("snapshot", how="last")["versions"]["b"] = 3
-        record.find("send", tag=9).update({"saw": {"b": since}} if since else {})
-
-    return doctor
-
-
 RAISED, TORN = (19, {"retention": 3600}), {"a": 2, "b": 3}
 OPENING = {"a": digest((0, SEED_A, 10)), "b": digest((0, SEED_B, 10))}
 LAST, LATEST = {"how": "last"}, {"how": "latest"}
@@ -387,8 +336,6 @@ DOCTORED = {
         "own write unseen": lambda r: r.note("own write", 5, wrote=[1, 1, 1], digest=[0, 0, 0]),
     },
     "conflicts": {
-        "since misses a change": remove(since=1),
-        "a lone change by key loses": remove(error="ConflictError"),
         "a lost update": overtake,
         "an append loses": refuse_append("ConflictError"),
         "created twice": lambda record: [record.note("created", 5, table="t") for _ in range(2)],
@@ -419,7 +366,6 @@ DOCTORED = {
         "a refusal in the calm": call(151, 152, "UnavailableError"),
     },
     "all or none": {
-        "a torn backup": back_up({"a": 2, "b": 1}),
         "a torn snapshot": change("snapshot", LATEST, versions={"a": 2, "b": 1}),
         "a part is missing": change(
             "send", {"tag": UNHEARD}, steps={name: [["append", 1, 2]] for name in "ab"}
@@ -499,42 +445,11 @@ DOCTORED = {
         "forgotten, and half there": tell("IndeterminateError", [], forgettable=True),
     },
     "unrobbed": {"a pass serves a thief": meddle({"stolen credentials accepted at /commit": 1})},
-    "subscribed": {
-        "a gap": hear((2, 3), (4, 5)),
-        "a span twice": hear((2, 4), (3, 5)),
-        "a late start": hear((3, 5)),
-        "a stale start": hear((2, 5), asked=None),
-        "a commit is left out": hear((2, 5), changed=lambda changes: changes[1:]),
-        "out of order": hear((2, 5), changed=lambda changes: changes[::-1]),
-        "part of a commit": hear((2, 3), changed=lambda _: [[3, digest((0, APPEND, 0))]]),
-        "a version that never was": hear((2, 6)),
-    },
-    "resumed": {
-        "a saved place is lost": resume(2),
-        "a place that nobody saved": resume(5),
-        "a place without its writes": resume(4, copied=[3]),
-        "writes twice": resume(4, gaps=[[3, 2]], copied=[4]),
-        "an old instance saves": lambda r: r.note("usurped", 60, name="n", through=4),
-        "a place holds nothing": lambda r: r.note(
-            "failed", 700, began=500, what="copier", error="ExpiredError"
-        ),
-    },
-    "backed up": {
-        "the copy goes back": back_up({"a": 3, "b": 2}, {"a": 2, "b": 2}),
-        "the copy is emptied": back_up({"a": 3, "b": 2}, {}),
-    },
 }
 
 
 HONEST = {
     "as it is": lambda record: None,
-    "every change is heard": hear((2, 3), (3, 5)),
-    "heard from the latest": hear((4, 5), asked=None),
-    "the last place was not saved": resume(3, copied=[3]),
-    "the last place was saved unbeknown": resume(4, copied=[4]),
-    "a backup that is behind": back_up({}, {"a": 1, "b": 1}, {"a": 3, "b": 2}),
-    "nothing changed since": remove(since=2),
-    "refused for a change since": remove(since=1, error="ConflictError"),
     "an old batch has expired": replay(at=700, next_batch=True),
     "a part without the name has expired": replay_transfer(at=700, unnamed=["a"]),
     "the next batch came with the name": replay_after_a_transaction(unnamed=["b"]),
@@ -586,9 +501,6 @@ def test_a_run_that_missed_its_aim_does_not_pass():
     assert verify(record.events).show() == 2
     record = Record()
     meddle({})(record)
-    assert verify(record.events).show() == 2
-    record = Record()
-    record.note("relayed", 800, queries=0)
     assert verify(record.events).show() == 2
 
 

@@ -14,7 +14,6 @@ STORE_FAULTS = "kill_node,one_way_partition,old_disk_without_witness,empty_disk,
 LAKE_FAULTS = "kill_node,lost_replies,freeze_client,kill_relay,kill_all_but_the_store,skew_client"
 ZOMBIES = "--freeze 15 --zombies 4 --zombie-cases 8 --moments 5"
 FACES = "--sql 1 --engines 1 --movers 1 --maintainers 1 --retention 600"
-FACES += " --changers 1 --subscribers 1"
 FACE_FAULTS = "kill_node,lost_replies,kill_client,kill_server,stop_server"
 MEDDLED = "--keepers 1 --cold 1 --couriers 1 --historians 1 --doubters 2 --engines 1"
 RUNS = {

@@ -1,7 +1,7 @@
 //! What a new process pays to open a table by name, in simulated time on the `s3` profile.
 //!
 //! ```text
-//! cargo run --release -p ledgerline-scenarios --example first_call -- 20000
+//! cargo run --release -p ledgerline-log --example first_call -- 20000
 //! ```
 //! The argument is the number of tables. The hot one takes transactions as well as appends, so the
 //! lake log is busy too. Requests are those of the new process, and the relay's read of its pass.
@@ -16,7 +16,6 @@ use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Faulty, Profile};
 use ledgerline_bucket::{Hedging, Objects, Policy};
-use ledgerline_format::Filter;
 use ledgerline_log::Target;
 use ledgerline_relay::{Health, Member, Network, Unreachable, Via};
 use ledgerline_scenarios::{Process, Wires, World, edit};
@@ -40,10 +39,6 @@ impl Network for WithPass {
         self.0.call(to, call).await
     }
 
-    async fn read(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
-        self.0.read(to, call).await
-    }
-
     async fn health(&self, to: &Member) -> Option<Health> {
         self.0.health(to).await
     }
@@ -56,37 +51,19 @@ fn newcomer(world: &World) -> Process {
     Process::new(objects, bucket, Via::Auto, Some(network))
 }
 
-/// Opens a table, and plans a scan of it.
-async fn read(me: &Process, name: &str, what: &str) {
-    let (mut names, mut as_of) = (vec![name.to_owned()], None);
-    match what {
-        "open, then read" => {
-            let table = me.writer.table_id(name).await.unwrap();
-            let view = me.logs.view(table, Target::Latest).await.unwrap();
-            return drop(view.files(&Filter::ALL).await.unwrap());
-        }
-        "snapshot" => names.push("other".to_owned()),
-        "past" => as_of = Some(me.logs.objects().now() - Duration::from_secs(8)),
-        _ => {}
-    }
-    for view in me.logs.snapshot(Some(&names), as_of).await.unwrap().values() {
-        view.files(&Filter::ALL).await.unwrap();
-    }
-}
-
-/// Prints the median and the ninth decile of the wait, the mean and the most requests, and the bytes read.
-async fn measure(world: &World, name: &str, what: &str) {
+/// Prints the median and the ninth decile of the wait, and the mean requests and bytes read.
+async fn measure(world: &World, name: &str, writes: bool) {
     let sample = async |number| {
         sleep(Duration::from_millis(100) * number).await;
         let (me, began) = (newcomer(world), Instant::now());
-        if what == "commit" {
-            let table = me.writer.table_id(name).await.unwrap();
+        let table = me.writer.table_id(name).await.unwrap();
+        if writes {
             me.writer.definition(table).await.unwrap();
             let change = me.staged(table).await;
             me.logs.objects().put("rows", Bytes::new(), Hedging::Normal).await.unwrap();
             me.writer.commit(vec![edit(table, change)]).await.unwrap();
         } else {
-            read(&me, name, what).await;
+            me.logs.view(table, Target::Latest).await.unwrap();
         }
         let counts = me.bucket.take_counts();
         (began.elapsed().as_millis(), counts.gets + counts.creates + counts.puts, counts.bytes_read)
@@ -94,10 +71,10 @@ async fn measure(world: &World, name: &str, what: &str) {
     let mut samples = join_all((0..SAMPLES).map(sample)).await;
     samples.sort_unstable();
     let (requests, bytes) = samples.iter().fold((0, 0), |sum, it| (sum.0 + it.1, sum.1 + it.2));
-    let (count, most) = (samples.len(), samples.iter().map(|it| it.1).max().unwrap());
+    let (count, what) = (samples.len(), if writes { "commit" } else { "read" });
     let (median, ninth) = (samples[count / 2].0, samples[count * 9 / 10].0);
     let (requests, kb) = (requests / count as u64, bytes / count as u64 / 1000);
-    println!("  {name} {what}: {median} / {ninth} ms, {requests} requests ({most}), {kb} KB");
+    print!(" | {name} {what}: {median} / {ninth} ms, {requests} requests, {kb} KB");
 }
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
@@ -119,10 +96,9 @@ async fn main() {
             world.start_relay("r").await;
         }
         sleep(Duration::from_secs(10)).await;
-        println!("{relays}");
-        for what in ["commit", "read", "open, then read", "snapshot", "past"] {
-            measure(&world, "hot", what).await;
-        }
-        measure(&world, "t2", "read").await;
+        print!("{relays}");
+        measure(&world, "hot", true).await;
+        measure(&world, "hot", false).await;
+        println!();
     }
 }

@@ -1,6 +1,6 @@
 //! What a snapshot of busy tables costs, in simulated time on a store with S3's latencies.
 //!
-//! `cargo run -p ledgerline-scenarios --example snapshots -- [relay]`
+//! `cargo run -p ledgerline-log --example snapshots`
 
 #![allow(clippy::unwrap_used, reason = "a measurement")]
 
@@ -31,11 +31,7 @@ fn main() {
 async fn measure(count: usize, writers: usize, lead: Duration) {
     let mut world = World::new(Profile::S3, 1);
     world.hedge = false;
-    let has_relay = std::env::args().nth(1).is_some_and(|word| word == "relay");
-    if has_relay {
-        world.start_relay("relay").await;
-    }
-    let reader = world.process(Via::Auto);
+    let reader = world.process(Via::Direct);
     let founder = world.process(Via::Direct);
     let tables = join_all((0..count).map(async |at| founder.create(&format!("t{at:03}")).await));
     let tables = tables.await;
@@ -51,8 +47,7 @@ async fn measure(count: usize, writers: usize, lead: Duration) {
     // Nobody writes to the middle table, so each round reads its floor once.
     let (rounds, quiet) = (Arc::new(AtomicU64::new(0)), format!("{}/floor/", tables[count / 2]));
     let counter = rounds.clone();
-    let prober = if has_relay { world.wires.bucket_of("relay") } else { reader.bucket.clone() };
-    prober.script(move |_, key| {
+    reader.bucket.script(move |_, key| {
         counter.fetch_add(key.contains(&quiet).into(), Relaxed);
         None
     });
@@ -63,7 +58,7 @@ async fn measure(count: usize, writers: usize, lead: Duration) {
         sleep(Duration::from_millis(500)).await;
         let began = Instant::now();
         rounds.store(0, Relaxed);
-        prober.take_counts();
+        reader.bucket.take_counts();
         match reader.logs.snapshot(None, None).await {
             Ok(views) => {
                 let versions = Vec::from_iter(views.values().map(|view| view.mark.version));
@@ -73,7 +68,7 @@ async fn measure(count: usize, writers: usize, lead: Duration) {
             Err(_) => refused += 1,
         }
         let millis = began.elapsed().as_millis() as u64;
-        let cost = [rounds.load(Relaxed), millis, prober.take_counts().gets];
+        let cost = [rounds.load(Relaxed), millis, reader.bucket.take_counts().gets];
         costs.iter_mut().zip(cost).for_each(|(all, one)| all.push(one));
     }
     let costs = costs.map(|mut all| {

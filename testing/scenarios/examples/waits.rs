@@ -3,18 +3,15 @@
 //! ```text
 //! cargo run --release -p ledgerline-scenarios --example waits -- relays=2 tables=2000 multi=0.05
 //! ```
-//! Settings: writers, rate, seconds, tables, multi, relays, freeze (the hot table's relay freezes
-//! every so many seconds, and five later a new one starts), crash and stop (the same, by SIGKILL and
-//! SIGTERM), cut_off (writers with no way to relays),
+//! Settings: writers, rate, seconds, tables, multi, relays, freeze (a second at which the hot
+//! table's relay freezes, five before a new one starts), cut_off (writers with no way to relays),
 //! outage (for so many seconds, from the tenth), hang (1 holds its requests, where 0 fails them),
 //! uploads (1 puts a data file for each commit), cold (1 counts the opening and upload of a writer's
-//! first), newcomers (so many more processes make one cold commit each, and count their requests),
-//! herd (1 starts those together), burst (1 fires all writers together), direct (so many writers), wide (1 is the black-box
+//! first), burst (1 fires all writers together), direct (so many writers), wide (1 is the black-box
 //! check's load: a writer has a home table, and a transaction about four), capacity (the store's
 //! requests a second), kill (a second at which the busiest leader dies), every (prints the rate
 //! saved in each span of so many seconds), insist (1 is `Via::Relay`), hedge, narrow, near (1 adds
-//! no latency), kb (the length of each commit's file), carry (0 uploads it first), bursts (the share
-//! of the writers who also fire together every tenth second), seed.
+//! no latency), seed.
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
@@ -23,12 +20,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_bucket::{Env, Hedging};
-use ledgerline_commit::Edit;
-use ledgerline_format::{Location, TableId};
-use ledgerline_relay::{Via, roster};
+use ledgerline_format::TableId;
+use ledgerline_relay::Via;
 use ledgerline_scenarios::{Process, World, edit};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -77,13 +73,6 @@ impl Wait {
     }
 }
 
-/// The seconds at which a relay is struck.
-fn blows() -> Vec<f64> {
-    let every = setting("freeze", 0.0) + setting("crash", 0.0) + setting("stop", 0.0);
-    let times = (1..).map(|number| f64::from(number) * every);
-    times.take_while(|at| 0.0 < *at && *at < setting("seconds", 60.0)).collect()
-}
-
 /// Uploads keep to their schedule whatever becomes of the commits, and shape a process's timers.
 async fn upload(me: Process, gap: Duration) {
     loop {
@@ -93,19 +82,6 @@ async fn upload(me: Process, gap: Duration) {
             async move { objects.put("data", bytes::Bytes::new(), Hedging::Normal).await },
         );
     }
-}
-
-/// Gives a commit's file its content, within the time of the call.
-async fn with_rows(me: &Process, mut edit: Edit) -> Edit {
-    let content = bytes::Bytes::from(vec![0; setting("kb", 0.0) as usize * 1000]);
-    let file = &mut Arc::make_mut(edit.change.as_mut().unwrap()).add[0];
-    if !content.is_empty() && setting("carry", 1.0) > 0.0 {
-        let name = file.location.name().unwrap();
-        (file.bytes, file.location) = (content.len() as u64, Location::Enclosed { name, content });
-    } else if !content.is_empty() {
-        me.logs.objects().put("data", content, Hedging::Normal).await.unwrap();
-    }
-    edit
 }
 
 async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) -> Vec<Wait> {
@@ -143,26 +119,12 @@ async fn write(me: Process, via: Via, tables: Arc<[TableId]>, start: Instant) ->
             me.logs.objects().put("data", bytes::Bytes::new(), Hedging::Normal).await.unwrap();
         }
         sleep_until(due_at).await;
-        let edits = join_all(edits.into_iter().map(|edit| with_rows(&me, edit))).await;
         let is_saved = due_at.elapsed().as_secs() < 30 && me.writer.commit(edits).await.is_ok();
         let ms = if is_saved { due_at.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY };
         waits.push(Wait { class, due, ms });
-        let next = due + if is_burst { gap } else { gap * (0.75 + 0.5 * uniform(&env)) };
-        let (burst, share) = ((due / 10.0).floor() * 10.0 + 10.0, setting("bursts", 0.0));
-        due = if share > 0.0 && burst < next && uniform(&env) < share { burst } else { next };
+        due += if is_burst { gap } else { gap * (0.75 + 0.5 * uniform(&env)) };
     }
     waits
-}
-
-/// Opens the hottest table by name at that time, and commits once. Returns the requests that it took.
-async fn newcomer(me: Process, at: Instant) -> u64 {
-    sleep_until(at).await;
-    let table = me.writer.table_id("t0").await.unwrap();
-    let edit = edit(table, me.staged(table).await);
-    me.logs.objects().put("data", bytes::Bytes::new(), Hedging::Normal).await.unwrap();
-    me.writer.commit(vec![edit]).await.unwrap();
-    let counts = me.bucket.take_counts();
-    counts.gets + counts.creates + counts.puts
 }
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
@@ -179,8 +141,9 @@ async fn main() {
     let tables: Arc<[_]> =
         join_all(names.map(async |name| founder.create(&name).await)).await.into();
     founder.writer.close().await;
+    let mut relays = Vec::new();
     for number in 0..setting("relays", 0.0) as usize {
-        world.start_relay(&format!("r{number}")).await;
+        relays.push(world.start_relay(&format!("r{number}")).await);
     }
     sleep(Duration::from_secs(2)).await;
     world.take_counts();
@@ -197,11 +160,6 @@ async fn main() {
         let process = world.process(via);
         (process.clone(), tokio::spawn(write(process, via, tables.clone(), start)))
     }));
-    let newcomers = Vec::from_iter((0..setting("newcomers", 0.0) as usize).map(|_| {
-        let spread = if setting("herd", 0.0) > 0.0 { 0.0 } else { setting("seconds", 60.0) - 8.0 };
-        let at = start + Duration::from_secs_f64(5.0 + spread * uniform(&world.env()));
-        tokio::spawn(newcomer(world.process(Via::Auto), at))
-    }));
     if setting("capacity", 0.0) > 0.0 {
         world.limit(setting("capacity", 0.0));
     }
@@ -212,17 +170,13 @@ async fn main() {
         busiest.bucket.set(|faults| faults.errors = 1.0);
         writer.abort();
     }
-    for at in blows() {
-        sleep_until(start + Duration::from_secs_f64(at)).await;
-        let listed = roster(founder.logs.objects()).await.unwrap();
-        let owner = listed.iter().max_by_key(|relay| relay.score(tables[0].into())).unwrap();
-        match () {
-            () if setting("crash", 0.0) > 0.0 => world.wires.kill(&owner.address),
-            () if setting("stop", 0.0) > 0.0 => world.wires.stop(&owner.address).await,
-            () => world.wires.freeze(&owner.address),
-        }
+    if setting("freeze", 0.0) > 0.0 {
+        sleep(Duration::from_secs_f64(setting("freeze", 0.0))).await;
+        let busiest =
+            (0..relays.len()).max_by_key(|&n| relays[n].writer().stats().records.load(Relaxed));
+        world.wires.freeze(&format!("r{}", busiest.unwrap()));
         sleep(Duration::from_secs(5)).await;
-        world.start_relay(&format!("spare{at}")).await;
+        world.start_relay("spare").await;
     }
     if setting("outage", 0.0) > 0.0 {
         sleep(Duration::from_secs(10)).await;
@@ -233,12 +187,6 @@ async fn main() {
     let waits = Vec::from_iter(waits.into_iter().flat_map(Result::unwrap));
     report_progress(&waits);
     report_waits(&waits);
-    let mut requests = try_join_all(newcomers).await.unwrap();
-    requests.sort_unstable();
-    if let Some(most) = requests.last() {
-        let [median, p99] = [50, 99].map(|share| requests[requests.len() * share / 100]);
-        println!("a newcomer's requests: p50 {median}  p99 {p99}  max {most}");
-    }
     let (counts, commits) = (world.take_counts(), waits.len() as f64);
     let (puts, gets) =
         ((counts.creates + counts.puts) as f64 / commits, counts.gets as f64 / commits);
@@ -250,16 +198,12 @@ fn report_progress(waits: &[Wait]) {
         let last_slow = waits.iter().filter(|it| it.ms > 1e3).map(Wait::end).fold(0.0, f64::max);
         println!("drained in {:.1} s", last_slow - 10.0 - setting("outage", 0.0));
     }
-    let mut ends = Vec::from_iter(waits.iter().filter(|it| it.class == "hot").map(Wait::end));
-    ends.sort_by(f64::total_cmp);
-    let gap = |from: f64, to: f64| {
-        let pairs = ends.windows(2).filter(|pair| from < pair[1] && pair[1] < to);
-        (pairs.map(|pair| pair[1] - pair[0]).fold(0.0, f64::max) * 1e3).round() as u64
-    };
-    println!("longest gap on the hottest table {} ms", gap(0.0, setting("seconds", 60.0)));
-    if !blows().is_empty() {
-        let gaps = blows().into_iter().map(|at| gap(at, at + 5.0));
-        println!("after each blow {:?}", Vec::from_iter(gaps));
+    if setting("kill", 0.0) > 0.0 {
+        let mut ends = Vec::from_iter(waits.iter().filter(|it| it.class == "hot").map(Wait::end));
+        ends.retain(|end| *end < setting("seconds", 60.0));
+        ends.sort_by(f64::total_cmp);
+        let gap = ends.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max);
+        println!("longest gap on the hottest table {gap:.2} s");
     }
     let span = setting("every", 0.0);
     if span > 0.0 {

@@ -17,11 +17,10 @@ use ledgerline_format::{
     Basis, Bounds, Change, ColumnBounds, DataFile, Definition, Location, Operation, Result,
     TableId, Value,
 };
-use ledgerline_log::{Logs, Observed};
+use ledgerline_log::Logs;
 use ledgerline_manifest::{Shape, attach_ids, attach_keys};
-use ledgerline_relay::{Health, Member, Network, News, Relay, Router, Unreachable, Via};
+use ledgerline_relay::{Health, Member, Network, Relay, Router, Unreachable, Via};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -166,7 +165,7 @@ impl Process {
         network: Option<Arc<dyn Network>>,
     ) -> Self {
         let router = Router::new(objects.clone(), via, network);
-        let logs = Logs::with(objects, Shape::USUAL, Observed::default(), router.proxy());
+        let logs = Logs::new(objects, Shape::USUAL);
         let writer = Writer::new(logs.clone(), router.clone(), Options::default());
         Self { logs, writer, router, bucket }
     }
@@ -240,9 +239,6 @@ struct Host {
 #[derive(Default)]
 pub struct Wires {
     hosts: Mutex<BTreeMap<String, Host>>,
-    /// The addresses at which a relay was killed.
-    closed: Mutex<Vec<String>>,
-    killed: Notify,
     extra_delay: Mutex<Duration>,
     /// What the relays say of their queues.
     pub queue: Mutex<Duration>,
@@ -256,10 +252,6 @@ impl Wires {
         *self.extra_delay.lock() = extra;
     }
 
-    pub fn bucket_of(&self, address: &str) -> Arc<Faulty> {
-        self.hosts.lock()[address].bucket.clone()
-    }
-
     /// From now on the relay answers nothing, and none of its requests reaches the bucket.
     pub fn freeze(&self, address: &str) {
         let host = self.hosts.lock().remove(address).unwrap();
@@ -267,37 +259,7 @@ impl Wires {
         host.bucket.set(|faults| faults.errors = 1.0);
     }
 
-    /// The same, but its callers find out at once.
-    pub fn kill(&self, address: &str) {
-        self.freeze(address);
-        self.closed.lock().push(address.to_owned());
-        self.killed.notify_waiters();
-    }
-
-    /// Stops a relay as SIGTERM does.
-    pub async fn stop(&self, address: &str) {
-        let relay = self.hosts.lock().get(address).map(|host| {
-            host.heartbeat.abort();
-            host.relay.clone()
-        });
-        relay.unwrap().leave().await.unwrap();
-        self.kill(address);
-    }
-
-    async fn carry<T>(&self, address: &str, serve: impl AsyncFnOnce(Arc<Relay>) -> T) -> Option<T> {
-        let closed = async {
-            while !self.closed.lock().iter().any(|it| it == address) {
-                self.killed.notified().await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = closed => None,
-            reply = self.exchange(address, serve) => Some(reply),
-        }
-    }
-
-    async fn exchange<T>(&self, address: &str, serve: impl AsyncFnOnce(Arc<Relay>) -> T) -> T {
+    async fn carry<T>(&self, address: &str, serve: impl AsyncFnOnce(Arc<Relay>) -> T) -> T {
         let relay = || self.hosts.lock().get(address).map(|host| host.relay.clone());
         let delay = Duration::from_millis(1) + *self.extra_delay.lock();
         sleep(delay).await;
@@ -313,17 +275,7 @@ impl Network for Wires {
     async fn health(&self, to: &Member) -> Option<Health> {
         self.pings.fetch_add(1, Ordering::Relaxed);
         let queue = *self.queue.lock();
-        self.carry(&to.address, async |relay| relay.health(queue).await).await
-    }
-
-    async fn news(&self, to: &Member, known: &News) -> Option<News> {
-        self.carry(&to.address, async |relay| relay.news(known).await).await?
-    }
-
-    async fn read(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
-        self.carry(&to.address, async |relay| relay.reads().serve(&call).await)
-            .await
-            .ok_or_else(killed)
+        Some(self.carry(&to.address, async |relay| relay.health(queue).await).await)
     }
 
     async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
@@ -332,12 +284,8 @@ impl Network for Wires {
         if !queue.is_zero() {
             sleep(queue).await;
         }
-        self.carry(&to.address, async |relay| relay.serve(&call).await).await.ok_or_else(killed)
+        Ok(self.carry(&to.address, async |relay| relay.serve(&call).await).await)
     }
-}
-
-fn killed() -> Unreachable {
-    Unreachable { reason: "killed".to_owned(), may_have_arrived: true }
 }
 
 impl std::fmt::Debug for Wires {

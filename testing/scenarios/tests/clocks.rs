@@ -101,7 +101,7 @@ async fn a_claim_is_remembered_though_every_date_that_its_writer_reads_is_a_year
     other.writer.record(table.into(), fence).await.unwrap().unwrap();
 
     me.bucket.script(|verb, _| (verb == Verb::Get).then_some(Fault::Misdated(-365 * 86_400)));
-    let claim = Action::Claim { name: "job".to_owned(), epoch: 1, forgets: false };
+    let claim = Action::Claim { name: "job".to_owned(), epoch: 1 };
     let read = async { Err::<(), _>(Error::Unavailable("no bucket".to_owned())) };
     let result = me.writer.commit_record_then(table.into(), claim, read).await;
     let Err(Error::CommitUnknown(id)) = result else { panic!("{result:?}") };

@@ -71,21 +71,3 @@ async fn a_direct_writer_is_not_starved_by_a_relay_that_never_rests() {
         assert!(began.elapsed() < Duration::from_secs(3), "it waited {:?}", began.elapsed());
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_herd_of_new_writers_does_not_walk_far_along_full_lanes() {
-    let world = World::new(Profile::S3, 3);
-    let table = world.process(Via::Direct).create("t").await;
-    for _ in 0..30 {
-        tokio::spawn(stream(world.process(Via::Auto), table, 10));
-    }
-    sleep(Duration::from_secs(5)).await;
-    let first_commit = async |_| {
-        let me = world.process(Via::Auto);
-        me.append(&[table]).await.unwrap();
-        let counts = me.bucket.take_counts();
-        counts.gets + counts.creates + counts.puts
-    };
-    let requests = join_all((0..200).map(first_commit)).await;
-    assert!(requests.iter().all(|requests| *requests <= 50), "{requests:?}");
-}

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 const DAY: Duration = Duration::from_hours(24);
 
 fn claim(epoch: u64) -> Action {
-    Action::Claim { name: "job".to_owned(), epoch, forgets: false }
+    Action::Claim { name: "job".to_owned(), epoch }
 }
 
 /// From now on it hears nothing from the bucket. Its claims of positions land, or do not.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
-use ledgerline_format::{Error, LogId, State, TableId};
-use ledgerline_relay::{Via, roster};
-use ledgerline_scenarios::{Process, World};
-use tokio::time::{Instant, sleep, timeout};
+use ledgerline_format::{Error, State};
+use ledgerline_relay::Via;
+use ledgerline_scenarios::World;
+use tokio::time::{sleep, timeout};
 
 #[tokio::test(start_paused = true)]
 async fn a_writer_stays_with_a_relay_that_is_no_slower_than_the_bucket() {
@@ -149,77 +149,4 @@ async fn a_backlog_of_transactions_is_not_begun_all_at_once() {
         most = most.max(state.undecided().count());
     }
     assert!((2..=128).contains(&most), "{most} were undecided at once");
-}
-
-async fn owner(me: &Process, log: impl Into<LogId>) -> String {
-    let (listed, log) = (roster(me.logs.objects()).await.unwrap(), log.into());
-    listed.into_iter().max_by_key(|relay| relay.score(log)).unwrap().address
-}
-
-async fn time_append(me: &Process, table: TableId) -> Duration {
-    let began = Instant::now();
-    me.append(&[table]).await.unwrap();
-    began.elapsed()
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_writer_is_told_of_a_new_relay_and_of_a_frozen_one_before_its_next_commit() {
-    let world = World::new(Profile::None, 8);
-    let table = world.process(Via::Direct).create("t").await;
-    world.start_relay("a").await;
-    let me = world.process(Via::Auto);
-    me.append(&[table]).await.unwrap();
-    world.start_relay("b").await;
-    sleep(Duration::from_secs(1)).await;
-    me.append(&[table]).await.unwrap();
-
-    sleep(Duration::from_secs(1)).await;
-    world.wires.freeze("a");
-    sleep(Duration::from_millis(150)).await;
-    assert!(time_append(&me, table).await < Duration::from_millis(20));
-    assert!(me.logs.log(table).cached().is_none(), "it went to the bucket");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_commit_under_way_leaves_a_frozen_relay_as_soon_as_its_peer_does() {
-    let world = World::new(Profile::None, 9);
-    let table = world.process(Via::Direct).create("t").await;
-    for address in ["a", "b", "c"] {
-        world.start_relay(address).await;
-    }
-    let me = world.process(Via::Auto);
-    me.append(&[table]).await.unwrap();
-    sleep(Duration::from_secs(1)).await;
-    world.wires.freeze(&owner(&me, table).await);
-    assert!(time_append(&me, table).await < Duration::from_millis(150));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_relay_that_takes_over_a_table_does_not_wait_to_be_told_a_verdict() {
-    let world = World::new(Profile::None, 10);
-    let founder = world.process(Via::Direct);
-    let tables = [founder.create("a").await, founder.create("b").await];
-    world.start_relay("a").await;
-    world.start_relay("b").await;
-    sleep(Duration::from_secs(1)).await;
-    let me = world.process(Via::Auto);
-    // The transaction is over, but no segment of its tables has noted that yet.
-    me.append(&tables).await.unwrap();
-    world.wires.kill(&owner(&me, tables[0]).await);
-    assert!(time_append(&me, tables[0]).await < Duration::from_millis(100));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_relay_that_gets_a_busy_table_back_reads_before_it_claims() {
-    let world = World::new(Profile::S3, 11);
-    let table = world.process(Via::Direct).create("t").await;
-    let relay = world.start_relay("a").await;
-    let (client, other) = (world.process(Via::Relay), world.process(Via::Direct));
-    for (writer, commits) in [(&client, 100), (&other, 50), (&client, 1)] {
-        for _ in 0..commits {
-            writer.append(&[table]).await.unwrap();
-        }
-        sleep(Duration::from_secs(1)).await;
-    }
-    assert_eq!(relay.writer().stats().lost.load(Relaxed), 0);
 }

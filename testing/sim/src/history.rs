@@ -7,7 +7,7 @@ use ledgerline_format::{
     CommitId, Error, FileId, Mark, NamespaceEdit, Operation, Position, RequestId, Reservation,
     TableId, Time, Token, Version,
 };
-use ledgerline_log::{Batch, Target};
+use ledgerline_log::Target;
 
 use crate::check::Violation;
 use crate::rows::Row;
@@ -46,12 +46,6 @@ pub struct History {
     pub failed_records: Vec<String>,
     /// The batch from which each named writer resumes. It lags, as a stream's own checkpoint does.
     pub offsets: BTreeMap<String, u64>,
-    pub deliveries: Vec<Delivery>,
-    pub placings: Vec<Placing>,
-    pub stops: Vec<Stop>,
-    /// The table that named subscribers write to, and the name that they use until its place expires.
-    pub copies: Option<TableId>,
-    pub subscriber_generation: u64,
     /// The highest lake position that any client has been told of.
     pub lake_known: Position,
     pub violations: Vec<Violation>,
@@ -207,33 +201,4 @@ pub struct Seen {
     pub rows: Vec<Row>,
     /// The files without rows, by id.
     pub padding: Vec<(FileId, String)>,
-}
-
-/// What a subscriber was given next, when it had been given all up to `after`.
-#[derive(Debug)]
-pub struct Delivery {
-    pub table: TableId,
-    pub after: Version,
-    pub batch: Batch,
-    /// The tags of each commit's new rows, sorted.
-    pub tags: Vec<Vec<u64>>,
-}
-
-/// By this time, a named subscriber was told that its place was here.
-#[derive(Debug)]
-pub struct Placing {
-    pub name: u64,
-    pub version: Version,
-    pub time: Time,
-}
-
-/// An error that a subscriber met.
-#[derive(Debug)]
-pub struct Stop {
-    pub table: TableId,
-    /// None if it had yet to learn its place.
-    pub after: Option<Version>,
-    pub name: Option<u64>,
-    pub error: Error,
-    pub time: Time,
 }

@@ -14,10 +14,6 @@ use crate::dice::Dice;
 pub const FIRST_WIDE_SEED: u64 = 1 << 32;
 /// Seeds from here on add changes by key and their resolvers instead.
 pub const FIRST_KEYED_SEED: u64 = 1 << 33;
-/// With this added, any seed's writers also enclose files in their requests.
-pub const CARRYING: u64 = 1 << 40;
-/// And with this added, it has subscribers.
-pub const SUBSCRIBING: u64 = 1 << 41;
 
 /// One thing that a writer may do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,11 +72,6 @@ pub struct Plan {
     pub padder: Option<Via>,
     /// The way of one that only creates, renames, swaps and drops tables, and appends to them.
     pub renamer: Option<Via>,
-    /// The ways of subscribers with no name, and of those that take one name from each other.
-    pub subscribers: Vec<Via>,
-    pub copiers: Vec<Via>,
-    /// How long past their retention the tables keep versions for those.
-    pub subscriber_hold: Option<Duration>,
     pub readers: u64,
     pub relays: u64,
     pub cleaners: u64,
@@ -100,8 +91,6 @@ pub struct Plan {
     pub large_sets: f64,
     /// How often a data file is named as another engine would, and dated by the store.
     pub foreign_files: f64,
-    /// How often one of the others is enclosed, and not uploaded.
-    pub enclosed_files: f64,
     pub settings: Settings,
     pub hazards: Hazards,
 }
@@ -110,7 +99,6 @@ pub struct Plan {
 #[derive(Debug)]
 pub struct Settings {
     pub checkpoint_every: u64,
-    pub most_carried_bytes: u64,
     pub timeout: Duration,
     pub patience: Duration,
     pub hedge: bool,
@@ -162,8 +150,6 @@ pub enum WrongClock {
 
 impl Plan {
     pub fn new(dice: &Dice, seed: u64) -> Self {
-        let (is_subscribing, seed) = (seed & SUBSCRIBING != 0, seed & !SUBSCRIBING);
-        let (is_carrying, seed) = (seed & CARRYING != 0, seed & !CARRYING);
         let is_keyed = seed >= FIRST_KEYED_SEED;
         let is_wide = seed >= FIRST_WIDE_SEED && !is_keyed;
         // The lake log is trimmed only after ten minutes, and a failed create after an hour.
@@ -191,9 +177,6 @@ impl Plan {
             definers: Vec::new(),
             padder: None,
             renamer: None,
-            subscribers: Vec::new(),
-            copiers: Vec::new(),
-            subscriber_hold: None,
             readers: dice.within(1..3),
             relays,
             neglects_tables: age.is_some() && dice.chance(0.35),
@@ -205,7 +188,6 @@ impl Plan {
             serializable: dice.one_of([0.0, 0.3, 1.0]),
             large_sets: dice.one_of([0.0, 0.2, 0.8]),
             foreign_files: dice.one_of([0.0, 0.0, 0.3]),
-            enclosed_files: 0.0,
             settings: Settings::new(dice),
             hazards: Hazards::new(dice, age),
         };
@@ -235,15 +217,6 @@ impl Plan {
         if age.is_none() && dice.chance(0.14) {
             plan.mergers.extend(ways(3));
             plan.outrun_mergers();
-        }
-        if is_carrying {
-            plan.enclosed_files = dice.one_of([0.5, 1.0]);
-            plan.settings.most_carried_bytes = dice.one_of([100, 400, u64::MAX]);
-        }
-        if is_subscribing {
-            plan.subscribers = ways(dice.one_of([1, 2, 3]));
-            plan.copiers = ways(dice.one_of([0, 1, 1, 2]));
-            plan.subscriber_hold = Some(seconds(dice.one_of([0, 5, 600, 600])));
         }
         plan
     }
@@ -303,7 +276,6 @@ impl Plan {
 impl Settings {
     fn new(dice: &Dice) -> Self {
         Self {
-            most_carried_bytes: u64::MAX,
             checkpoint_every: dice.one_of([2, 3, 5, 8, 32]),
             timeout: seconds(dice.one_of([2, 5, 20, 60])),
             patience: seconds(dice.one_of([1, 4, 30])),

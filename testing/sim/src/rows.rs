@@ -1,15 +1,14 @@
 //! Stand-ins for Parquet: files that list their rows.
 
 use std::ops::{Bound, Range};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_bucket::Bucket;
 use ledgerline_format::{
     Bounds, ColumnBounds, ColumnId, DataFile, Error, FileId, Filter, IdSet, LiveFile, Location,
-    Result, RowId, TableId, Value, Version,
+    Result, RowId, Value,
 };
-use ledgerline_log::{Log, View};
+use ledgerline_log::View;
 
 use crate::check::Checker;
 use crate::world::World;
@@ -17,9 +16,6 @@ use crate::world::World;
 const KEY: ColumnId = 1;
 /// A column that no file has. See [`label`].
 const LABEL: ColumnId = 99;
-/// Two more. See [`receipt`].
-const SUBSCRIBER: ColumnId = 97;
-const VERSIONS: ColumnId = 98;
 
 /// The keys of bank accounts, which only transfers touch.
 pub const ACCOUNTS: Range<i64> = 0..3;
@@ -50,7 +46,7 @@ pub fn encode(rows: &[(RowId, Row)]) -> Bytes {
     words.flat_map(u64::to_le_bytes).collect()
 }
 
-pub fn decode(live: &LiveFile, bytes: &[u8]) -> Vec<(RowId, Row)> {
+fn decode(live: &LiveFile, bytes: &[u8]) -> Vec<(RowId, Row)> {
     let words: Vec<_> = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
     let row = |(&[stored, tag, key, value], counted): (&[u64; 4], _)| {
         let id = if live.file.stored_ids.is_some() { stored } else { counted };
@@ -99,50 +95,11 @@ pub fn label(write: usize) -> Bounds {
     Bounds(vec![column(KEY, None, None), column(LABEL, Some(write as i64), None)])
 }
 
-/// Bounds that carry a subscriber's name into the log, with the versions that it has dealt with.
-pub fn receipt(name: u64, after: Version, through: Version) -> Bounds {
-    let [name, after, through] = [name, after, through].map(|it| Some(it.cast_signed()));
-    Bounds(vec![column(SUBSCRIBER, name, None), column(VERSIONS, after, through)])
-}
-
-pub fn receipt_among(all: &[Bounds]) -> Option<(u64, Version, Version)> {
-    let (name, versions) = (all.first()?.get(SUBSCRIBER)?, all.first()?.get(VERSIONS)?);
-    let number = |end: &Option<Value>| match end {
-        Some(Value::Int(number)) => Some(number.cast_unsigned()),
-        _ => None,
-    };
-    Some((number(&name.min)?, number(&versions.min)?, number(&versions.max)?))
-}
-
 pub fn label_among(all: &[Bounds]) -> Option<usize> {
     match all.iter().find_map(|bounds| bounds.get(LABEL))?.min {
         Some(Value::Int(write)) => Some(write as usize),
         _ => None,
     }
-}
-
-/// Uploaded files come straight from the store. They are most of the requests, and the least telling.
-pub async fn content(
-    world: &World,
-    log: &Arc<Log>,
-    table: TableId,
-    at: &Location,
-) -> Result<Bytes> {
-    if let Location::Carried { name, position } = *at {
-        let (key, content) = log.carried(name, position).read().await?;
-        world.count(if key.contains("/log/") {
-            "carry: read from its segment"
-        } else {
-            "carry: read from its copy"
-        });
-        return Ok(content);
-    }
-    if let Location::Enclosed { content, .. } = at {
-        world.count("subscriber: got a file from a relay");
-        return Ok(content.clone());
-    }
-    let Some(key) = at.key(table) else { return Ok(Bytes::new()) };
-    Ok(world.store.get(&key, None).await?.ok_or_else(|| Error::missing(&key))?.bytes)
 }
 
 /// The files of a version that may hold some keys, and what is in them.
@@ -156,15 +113,20 @@ pub struct Scan {
 }
 
 impl Scan {
+    /// Data files come straight from the store. They are most of the requests, and the least telling.
     pub async fn read(world: &World, view: &View, keys: Range<i64>) -> Result<Self> {
         let live = view.files(&filter(&keys)).await?;
         let dead = view.dead_rows(&Vec::from_iter(live.iter().map(LiveFile::row_range))).await?;
         let mut files = Vec::new();
         for live in live {
-            let rows = match content(world, &view.log(), view.table, &live.file.location).await {
-                Ok(content) => decode(&live, &content),
-                Err(error) => return Err(view.explain(error).await),
+            let Some(key) = live.file.location.key(view.table) else {
+                files.push((live, Vec::new()));
+                continue;
             };
+            let Some(object) = world.store.get(&key, None).await? else {
+                return Err(view.explain(Error::missing(&key)).await);
+            };
+            let rows = decode(&live, &object.bytes);
             files.push((live, rows));
         }
         let mut scan = Self { keys, files, dead, superseded: IdSet::new() };

@@ -37,8 +37,6 @@ enum Job {
     Define,
     Pad,
     Rename,
-    Subscribe,
-    Copy,
     Read,
     Clean,
 }
@@ -67,8 +65,6 @@ pub async fn play(world: &Arc<World>) {
         .chain(plan.definers.iter().map(|&via| (Role::Writer(via), Job::Define)))
         .chain(plan.padder.map(|via| (Role::Writer(via), Job::Pad)))
         .chain(plan.renamer.map(|via| (Role::Writer(via), Job::Rename)))
-        .chain(plan.subscribers.iter().map(|&via| (Role::Writer(via), Job::Subscribe)))
-        .chain(plan.copiers.iter().map(|&via| (Role::Writer(via), Job::Copy)))
         .chain((0..plan.readers).map(|_| (Role::Reader, Job::Read)))
         .chain((0..plan.cleaners).map(|_| (Role::Cleaner, Job::Clean)));
     let clients = clients.map(|(role, job)| spawn_local(keep(world.clone(), role, job)));
@@ -119,7 +115,7 @@ async fn erase(world: &Arc<World>) {
         insist(&cleaner, || vacuum().map_ok(drop)).await;
     }
     cleaner.process.stop();
-    erased(world, &cleaner.banks(), world.now() - ERASURE_PAUSE - world.plan.hazards.skew).await;
+    erased(world, &cleaner.banks()).await;
 }
 
 /// Collects a process's counts however it ends.
@@ -154,11 +150,6 @@ async fn live(client: &Client, job: Job) {
         Job::Define => client.keep_defining().await,
         Job::Pad => client.keep_padding().await,
         Job::Rename => client.keep_renaming().await,
-        Job::Subscribe => {
-            join_all((0..2).map(|_| Box::pin(client.keep_subscribing()))).await;
-            insist(client, || Box::pin(client.follow_own_commit())).await;
-        }
-        Job::Copy => Box::pin(client.keep_copying()).await,
         Job::Read => {
             futures::join!(client.read(), client.read_together());
             insist(client, || client.read_cut(client.banks(), Target::Latest)).await;

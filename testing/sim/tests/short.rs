@@ -4,13 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::thread;
 
-use ledgerline_sim::{CARRYING, FIRST_KEYED_SEED, FIRST_WIDE_SEED, Report, SUBSCRIBING, run};
+use ledgerline_sim::{FIRST_KEYED_SEED, FIRST_WIDE_SEED, Report, run};
 
 const SEEDS: u64 = 240;
 const WIDE_SEEDS: u64 = 24;
 const KEYED_SEEDS: u64 = 80;
-const CARRYING_SEEDS: u64 = 80;
-const SUBSCRIBING_SEEDS: u64 = 60;
 const THREADS: u64 = 4;
 
 /// Nearly all are reached by one seed in twenty or more, so that no change of timing loses them.
@@ -39,17 +37,6 @@ fn so_too_with_namespaces_filled_tables_and_chunks() {
 #[test]
 fn so_too_with_changes_by_key_and_their_resolvers() {
     check(FIRST_KEYED_SEED..FIRST_KEYED_SEED + KEYED_SEEDS, KEYED_BRANCHES);
-}
-
-#[test]
-fn so_too_when_segments_carry_files() {
-    check(CARRYING..CARRYING + CARRYING_SEEDS, include_str!("carrying-branches.txt"));
-}
-
-#[test]
-fn so_too_with_subscribers() {
-    let first = SUBSCRIBING + CARRYING;
-    check(first..first + SUBSCRIBING_SEEDS, include_str!("subscribing-branches.txt"));
 }
 
 fn check(seeds: Range<u64>, branches: &str) {

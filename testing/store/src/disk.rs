@@ -6,7 +6,6 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use lsm_tree::{Cache, DescriptorTable};
 use parking_lot::Mutex;
@@ -26,8 +25,6 @@ pub type Generation = u64;
 pub struct Disk {
     pub folder: PathBuf,
     pub log: Engine,
-    /// Added to each sync of the log, to play a slow disk.
-    pub sync_delay: Duration,
     keyspaces: Mutex<HashMap<(ShardId, Generation), Arc<Keyspace>>>,
     cache: Arc<Cache>,
     files: Arc<DescriptorTable>,
@@ -53,7 +50,6 @@ impl Disk {
         Ok(Self {
             folder: folder.to_owned(),
             log,
-            sync_delay: Duration::ZERO,
             keyspaces: Mutex::default(),
             cache: Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)),
             files: Arc::new(DescriptorTable::new(OPEN_FILES)),

@@ -12,7 +12,6 @@ use tokio::time::{sleep, timeout};
 use crate::map::NodeId;
 use crate::node::Node;
 use crate::peer::{Request, Response};
-use crate::replica::pace;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -40,13 +39,12 @@ pub async fn broadcast(node: &Node) {
     join_all(others(node).into_iter().map(|other| exchange(node, other))).await;
 }
 
-/// Leaves both nodes with the same map, and returns whether the other could take a replica.
+/// Leaves both nodes with the same map, and returns whether the other has room on its disk.
 pub async fn exchange(node: &Node, other: NodeId) -> Option<bool> {
     let call =
         async |request| timeout(PATIENCE, node.peers.call(other, request)).await.ok().flatten();
     let digest = node.map().digest();
-    let Response::Hello { has_room, sync_time, map } = call(Request::Hello { digest }).await?
-    else {
+    let Response::Hello { has_room, map } = call(Request::Hello { digest }).await? else {
         return None;
     };
     if let Some(theirs) = map {
@@ -55,7 +53,7 @@ pub async fn exchange(node: &Node, other: NodeId) -> Option<bool> {
         call(Request::Merge(merged)).await?;
     }
     node.has_gossiped.store(true, Relaxed);
-    Some(has_room && !pace::is_slow(sync_time, node.sync_time()))
+    Some(has_room)
 }
 
 fn others(node: &Node) -> Vec<NodeId> {

@@ -3,7 +3,6 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -16,7 +15,7 @@ use crate::codec::encode;
 use crate::disk::Disk;
 use crate::map::{Map, Members, NodeId, ShardId};
 use crate::peer::{Dialer, Peers, Request, Response};
-use crate::replica::{self, Refusal, Replicas, Stance, copy::Arrivals, pace::Pace};
+use crate::replica::{self, Refusal, Replicas, Stance, copy::Arrivals};
 use crate::router::Routes;
 use crate::shard::{self, Command, Proposal, Query, Ticket};
 use crate::{Error, Result};
@@ -36,7 +35,6 @@ pub struct Node {
     pub counters: Counters,
     pub stopping: CancellationToken,
     pub has_gossiped: AtomicBool,
-    pub pace: Mutex<Pace>,
     arrivals: Arrivals,
     map: watch::Sender<Map>,
     saving_map: Mutex<()>,
@@ -70,7 +68,6 @@ impl Node {
             counters: Counters::default(),
             stopping: CancellationToken::new(),
             has_gossiped: false.into(),
-            pace: Mutex::default(),
             arrivals: Arrivals::default(),
             map,
             saving_map: Mutex::default(),
@@ -116,7 +113,7 @@ impl Node {
             Request::Hello { digest } => {
                 let map = self.map();
                 let map = (map.digest() != digest).then(|| Box::new(map.clone()));
-                Response::Hello { has_room: !self.is_disk_full(), sync_time: self.sync_time(), map }
+                Response::Hello { has_room: !self.is_disk_full(), map }
             }
             Request::Health if self.is_healthy().await => Response::Done,
             Request::Health => Response::Failed,
@@ -240,10 +237,6 @@ impl Node {
 
     pub fn is_disk_full(&self) -> bool {
         self.room.load(Relaxed) == 0
-    }
-
-    pub fn sync_time(&self) -> Duration {
-        self.pace.lock().sync_time(Instant::now())
     }
 
     pub fn set_room(&self, room: u64) {

@@ -33,7 +33,7 @@ pub fn open(url: &Url, options: &[(String, String)]) -> ledgerline_format::Resul
     let root = Path::from_url_path(url.path()).map_err(|error| not_a_lake(url.as_str(), error))?;
     let root = if root.is_root() { String::new() } else { format!("{root}/") };
     let endpoints = Endpoints::new(clients::build(url, options)?, Env::system().random());
-    Ok(Arc::new(Cloud { root, endpoints, is_azure: !matches!(url.scheme(), "s3" | "s3a" | "gs") }))
+    Ok(Arc::new(Cloud { root, endpoints }))
 }
 
 /// A provider's client.
@@ -45,8 +45,6 @@ struct Cloud {
     /// Empty, or ends in a slash.
     root: String,
     endpoints: Endpoints<Arc<dyn Client>>,
-    /// Azure's emulator ignores where a listing is to start, so the keys before that are passed over.
-    is_azure: bool,
 }
 
 impl Cloud {
@@ -120,9 +118,6 @@ impl Bucket for Cloud {
             for object in page.result.objects {
                 let key = raw_keys::reveal(&object.location);
                 let Some(key) = key.strip_prefix(&self.root) else { continue };
-                if self.is_azure && Some(key) <= after {
-                    continue;
-                }
                 // Consoles mark folders with empty objects. Azure's come without their slash.
                 let previous = listed.last().map(|last| &*last.key).or(after).unwrap_or(prefix);
                 if object.size > 0 || is_plain_key(key) && key > previous {
@@ -150,15 +145,14 @@ async fn read(store: &dyn Client, path: &Path, range: Option<Range<u64>>) -> Res
     if !range.as_ref().is_some_and(Range::is_empty) {
         match store.get_opts(path, GetOptions::new().with_range(range)).await {
             Ok(found) => {
-                let (length, modified) = (found.meta.size, time(&found.meta));
-                return Ok(Object { bytes: found.bytes().await?, length, modified });
+                let modified = time(&found.meta);
+                return Ok(Object { bytes: found.bytes().await?, modified });
             }
             Err(error) if is_past_the_end(&error) => {}
             Err(error) => return Err(error),
         }
     }
-    let found = store.head(path).await?;
-    Ok(Object { bytes: Bytes::new(), length: found.size, modified: time(&found) })
+    Ok(Object { bytes: Bytes::new(), modified: time(&store.head(path).await?) })
 }
 
 async fn write_in_parts(store: &dyn Client, path: &Path, bytes: Bytes) -> Result<(), Error> {

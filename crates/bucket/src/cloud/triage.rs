@@ -105,8 +105,6 @@ fn bad_reply(error: &object_store::Error) -> Option<&BadReply> {
 /// Whether a get failed because its range starts past the object's end.
 pub fn is_past_the_end(error: &object_store::Error) -> bool {
     bad_reply(error).is_some_and(|reply| reply.status == StatusCode::RANGE_NOT_SATISFIABLE)
-        // Azurite answers a range that starts at the very end, and the client has no public type for this.
-        || error.to_string().contains("Wanted range starting at")
 }
 
 /// Whatever is not a clear refusal counts as passing, since the request may have had its effect.

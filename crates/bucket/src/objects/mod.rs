@@ -1,25 +1,21 @@
 //! A bucket as the rest of the code uses it: patient, hedged, and with the store's clock.
 
 mod prepare;
-mod rounds;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Error, Result, Time};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
 use crate::clock::Clock;
 use crate::race::{Budget, Plan, race};
-use crate::staging::Staging;
 use crate::{Bucket, Creation, Env, Failure, Latency, Listed, Object, ReadLimiter};
 
 /// Without hedging, a request is still sent again after this long, in case its server froze.
@@ -31,10 +27,7 @@ const LASTING_REFUSAL: Duration = Duration::from_secs(2);
 const SLOW_BYTES_PER_SECOND: f64 = 10e6;
 /// More wait their turn, so that a process with too much to do still has sockets, and time to answer pings.
 const REQUESTS_AT_ONCE: usize = 1024;
-/// The time of a longer transfer says little of a request's usual time.
 const SMALL_BYTES: u64 = 256 << 10;
-/// Copies of a longer one would compete for the network.
-const MOST_COPIED_BYTES: u64 = 5 << 20;
 
 /// How hard to try.
 #[derive(Clone, Copy, Debug)]
@@ -73,19 +66,10 @@ pub enum Claim {
     Lost(Bytes),
 }
 
-/// Another place to get objects that never change.
-#[async_trait]
-pub trait Mirror: std::fmt::Debug + Send + Sync + 'static {
-    /// An object or a range of it, or None if only the bucket can say.
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>>;
-}
-
 /// A shared handle on a bucket.
 #[derive(Clone, Debug)]
 pub struct Objects {
     bucket: Arc<dyn Bucket>,
-    /// The same bucket.
-    staging: Arc<Staging>,
     env: Env,
     policy: Policy,
     reads: Arc<Latency>,
@@ -95,9 +79,6 @@ pub struct Objects {
     thrifty_until: Arc<Mutex<Option<Instant>>>,
     places: Arc<Semaphore>,
     limiter: ReadLimiter,
-    runtime: Option<Handle>,
-    mirror: Option<Arc<dyn Mirror>>,
-    lasting_refusal: Duration,
     clock: Arc<Mutex<Option<Clock>>>,
     setting_clock: Arc<tokio::sync::Mutex<()>>,
     honours_conditions: Arc<OnceCell<()>>,
@@ -107,11 +88,8 @@ pub struct Objects {
 impl Objects {
     /// Makes no request.
     pub fn new(bucket: Arc<dyn Bucket>, env: Env, policy: Policy) -> Self {
-        let staging = Arc::new(Staging::new(bucket));
         Self {
-            lasting_refusal: if staging.is_remote() { LASTING_REFUSAL } else { Duration::ZERO },
-            bucket: staging.clone(),
-            staging,
+            bucket,
             env,
             policy,
             reads: Latency::new(Duration::from_millis(30)),
@@ -121,8 +99,6 @@ impl Objects {
             thrifty_until: Arc::default(),
             places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
             limiter: ReadLimiter::default(),
-            runtime: None,
-            mirror: None,
             clock: Arc::default(),
             setting_clock: Arc::default(),
             honours_conditions: Arc::default(),
@@ -133,31 +109,6 @@ impl Objects {
     /// The same, but its readers take turns with those of other handles.
     pub fn sharing(self, limiter: ReadLimiter) -> Self {
         Self { limiter, ..self }
-    }
-
-    /// The same, but its requests and their connections run on this runtime, whoever makes them.
-    pub fn on(self, runtime: Option<Handle>) -> Self {
-        Self { runtime, ..self }
-    }
-
-    /// The runtime that it was put [on](Self::on).
-    pub fn runtime(&self) -> Option<Handle> {
-        self.runtime.clone()
-    }
-
-    /// The same, but with no more than so many requests under way, apart from those of its clones.
-    pub fn at_most(self, requests: usize) -> Self {
-        Self { places: Arc::new(Semaphore::new(requests)), ..self }
-    }
-
-    /// The same, but its gets go to `mirror` first. Only for objects that never change.
-    pub fn mirrored(self, mirror: Option<Arc<dyn Mirror>>) -> Self {
-        Self { mirror, ..self }
-    }
-
-    /// The same, but it believes the first refusal. For finding out what this process may do.
-    pub fn tentative(self) -> Self {
-        Self { lasting_refusal: Duration::ZERO, ..self }
     }
 
     /// Waits for the turn of a read that was asked for at `asked`. Hold it only on a task of its
@@ -215,11 +166,6 @@ impl Objects {
         range: Option<Range<u64>>,
         hedging: Hedging,
     ) -> Result<Option<Object>> {
-        if let Some(mirror) = &self.mirror
-            && let Some(object) = mirror.get(key, range.clone()).await?
-        {
-            return Ok(Some(object));
-        }
         let bytes = range.as_ref().map_or(0, |range| range.end.saturating_sub(range.start));
         // With readers waiting their turn, a copy gains one read less than it costs the others.
         let hedging = if self.limiter.is_full() { Hedging::Idle } else { hedging };
@@ -351,8 +297,7 @@ impl Objects {
             _ if is_thrifty => (1, usual * 2),
             Hedging::Normal => (1, usual * 2),
             Hedging::Prompt => (1, usual),
-            Hedging::Copies(_) if bytes > MOST_COPIED_BYTES => (1, usual * 2),
-            Hedging::Copies(copies) => (copies.max(1), usual * 2),
+            Hedging::Copies(copies) => (if is_small { copies.max(1) } else { 1 }, usual * 2),
         };
         Plan {
             copies,
@@ -361,8 +306,7 @@ impl Objects {
             places: self.places.clone(),
             stuck: stuck + transfer,
             deadline: Instant::now() + self.policy.patience + transfer * 10,
-            runtime: self.runtime.clone(),
-            lasting_refusal: self.lasting_refusal,
+            lasting_refusal: if self.bucket.is_remote() { LASTING_REFUSAL } else { Duration::ZERO },
             latency: is_small.then(|| latency.clone()),
         }
     }

@@ -59,25 +59,22 @@ impl Objects {
     }
 
     async fn read_clock(&self) -> Result<Reading> {
-        // A process's first commit waits for this one.
-        let mut readings = vec![self.probe(self.env.random(), Hedging::Copies(2)).await?];
+        let mut readings = vec![self.probe(self.env.random()).await?];
         if readings[0].is_slow() {
-            readings.push(self.probe(self.env.random(), Hedging::Normal).await?);
+            readings.push(self.probe(self.env.random()).await?);
         }
         if !readings.iter().any(Reading::agrees) {
             // The store has many nodes, and one wrong node dates only some of the probes.
-            let probes = FuturesUnordered::from_iter(
-                (0..layout::SHARDS).map(|at| self.probe(at, Hedging::Normal)),
-            );
+            let probes = FuturesUnordered::from_iter((0..layout::SHARDS).map(|at| self.probe(at)));
             readings = probes.take(PROBES_AWAITED).try_collect().await?;
         }
         Reading::choose(&readings).ok_or_else(too_slow)
     }
 
-    async fn probe(&self, choice: u64, hedging: Hedging) -> Result<Reading> {
+    async fn probe(&self, choice: u64) -> Result<Reading> {
         let (key, sent) = (layout::probe(choice), Instant::now());
-        self.put(&key, Bytes::new(), hedging).await?;
-        let probe = self.get(&key, None, hedging).await?;
+        self.put(&key, Bytes::new(), Hedging::Normal).await?;
+        let probe = self.get(&key, None, Hedging::Normal).await?;
         // Another writer's probe may have replaced ours, so the window ends only now.
         let modified = probe.ok_or_else(|| Error::missing(&key))?.modified;
         Ok(Reading::new(sent, self.env.now(), modified))

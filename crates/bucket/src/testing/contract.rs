@@ -65,7 +65,7 @@ async fn ranges_are_cut_to_fit(bucket: &dyn Bucket) {
     for (range, expected) in [(2..5, "234"), (8..99, "89"), (3..3, ""), (10..12, ""), (50..60, "")]
     {
         let object = bucket.get("ranges/a", Some(range.clone())).await.unwrap().unwrap();
-        assert_eq!((object.bytes, object.length), (expected.into(), 10), "{range:?}");
+        assert_eq!(object.bytes, expected, "{range:?}");
         assert!(bucket.get("ranges/b", Some(range)).await.unwrap().is_none());
     }
 }

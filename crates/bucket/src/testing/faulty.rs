@@ -257,8 +257,8 @@ impl Bucket for Faulty {
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
         if self.horizon().is_some() {
             for key in keys {
-                if let Some(Object { length, modified, .. }) = self.inner.get(key, None).await? {
-                    let listed = Listed { key: key.clone(), bytes: length, modified };
+                if let Some(Object { bytes, modified }) = self.inner.get(key, None).await? {
+                    let listed = Listed { key: key.clone(), bytes: bytes.len() as u64, modified };
                     self.ghosts.lock().insert(key.clone(), (listed, self.env.now()));
                 }
             }

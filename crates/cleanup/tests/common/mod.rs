@@ -63,7 +63,7 @@ impl World {
         let options = ledgerline_commit::Options {
             timeout: HOUR * 24,
             checkpoint_every: 6,
-            ..Default::default()
+            is_server: false,
         };
         Process { writer: Writer::new(logs.clone(), router, options), logs, faulty }
     }
@@ -208,9 +208,6 @@ impl Process {
     pub async fn verify(&self, table: TableId) -> Result<Verified> {
         let exists = |file: DataFile| {
             async move {
-                if let Location::Carried { name, position } = file.location {
-                    return self.logs.log(table).carried(name, position).read().await.map(drop);
-                }
                 let Some(key) = file.location.key(table) else { return Ok(()) };
                 let object = self.logs.objects().get(&key, None, Hedging::Idle).await?;
                 object.map(drop).ok_or_else(|| Error::missing(&key))

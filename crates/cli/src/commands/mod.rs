@@ -1,14 +1,11 @@
 //! The commands.
 
-mod backup;
 mod console;
 mod demo;
 mod maintain;
 mod pins;
-mod policy;
 mod read;
 mod sql;
-mod tail;
 mod upkeep;
 mod write;
 
@@ -25,12 +22,6 @@ pub enum Command {
     History(read::History),
     /// Print a table's rows, as they are or as they were.
     Scan(read::Scan),
-    /// Print a table's changes as they are saved.
-    Tail(tail::Tail),
-    /// List a table's named subscribers, with the last version that each is done with.
-    Subscribers { table: String },
-    /// Forget a named subscriber, so that it holds back expiry no more.
-    Unsubscribe { table: String, name: String },
     /// Run SQL, or prompt for it.
     Sql(sql::Sql),
     /// Create a table from a file.
@@ -39,18 +30,12 @@ pub enum Command {
     Append(write::Append),
     /// Add a folder of Parquet files where they lie, and create the table if need be.
     Import(write::Import),
-    /// Take over a Delta table, an Iceberg table or a Hive-style folder, with no data copied.
-    Adopt(write::Adopt),
     /// Make a new version with the rows of an old one.
     Restore(write::Restore),
     /// Rename a table.
     Rename { table: String, new_name: String },
-    /// Drop a table. It can be undropped until its retention is over.
+    /// Drop a table. Its files stay until its retention is over.
     Drop { table: String },
-    /// List the tables that can be undropped.
-    Dropped,
-    /// Bring back a dropped table, with its history.
-    Undrop(write::Undrop),
     /// Settle a commit whose outcome was unknown.
     Resolve { commit_id: ledgerline::CommitId },
     /// Keep some tables readable as they are, under a name.
@@ -70,10 +55,6 @@ pub enum Command {
         /// Without one, the whole lake.
         table: Option<String>,
     },
-    /// Copy the lake while it runs. However this ends, the copy is a lake at one consistent cut.
-    Backup(backup::Backup),
-    /// Print an S3 policy that gives rights to some tables and no others.
-    Policy(policy::Policy),
     /// Commit for many writers at once, which makes a busy lake faster.
     Relay(ledgerline_relay::http::Args),
     /// Serve the lake to Spark, Trino, DuckDB and others, as an Iceberg REST catalog.
@@ -101,7 +82,6 @@ impl Command {
         match self {
             Self::Store(_) => ledgerline_store::LOG_FILTER,
             Self::Maintain(maintain::Maintain { once: true, .. }) => "warn",
-            Self::Backup(backup::Backup { follow: true, .. }) => "info",
             _ if self.acts_for_others() => "info",
             _ => "warn",
         }
@@ -113,39 +93,25 @@ impl Command {
             Self::Describe(command) => command.run(context).await,
             Self::History(command) => command.run(context).await,
             Self::Scan(command) => command.run(context).await,
-            Self::Tail(command) => command.run(context).await,
-            Self::Subscribers { table } => tail::subscribers(context, &table).await,
-            Self::Unsubscribe { table, name } => tail::unsubscribe(context, &table, &name).await,
             Self::Sql(command) => command.run(context).await,
             Self::Create(command) => command.run(context).await,
             Self::Append(command) => command.run(context).await,
             Self::Restore(command) => command.run(context).await,
             Self::Rename { table, new_name } => write::rename(context, &table, &new_name).await,
             Self::Drop { table } => write::drop(context, &table).await,
-            Self::Dropped => read::dropped(context).await,
-            Self::Undrop(command) => command.run(context).await,
             Self::Resolve { commit_id } => write::resolve(context, commit_id).await,
             Self::Pin(command) => command.run(context).await,
             Self::Unpin { name } => pins::unpin(context, &name).await,
             Self::Pins => pins::list(context).await,
-            Self::Adopt(command) => command.run(context).await,
             Self::Import(command) => command.run(context).await,
             Self::Compact(command) => command.run(context).await,
             Self::Maintain(command) => command.run(context).await,
             Self::Vacuum(command) => command.run(context).await,
-            Self::Backup(command) => command.run(context).await,
-            Self::Policy(command) => command.run(context).await,
             Self::Verify { table } => upkeep::verify(context, table).await,
             Self::Relay(args) => {
                 let objects = context.lake()?.logs().objects().clone();
-                let reading = context.open()?.logs().objects().clone();
-                Ok(ledgerline_relay::http::serve(
-                    objects,
-                    reading,
-                    args,
-                    ledgerline_serve::terminated(),
-                )
-                .await?)
+                Ok(ledgerline_relay::http::serve(objects, args, ledgerline_serve::terminated())
+                    .await?)
             }
             Self::Iceberg(args) => {
                 let (lake, stop) = (context.lake()?.clone(), ledgerline_serve::terminated());

@@ -1,12 +1,8 @@
 //! Commands that only read.
 
-use std::sync::Arc;
-
 use futures::{StreamExt, TryStreamExt, future};
 use indicatif::{HumanBytes, HumanCount};
-use ledgerline::{
-    Author, Batches, HistoryEntry, Operation, Settings, TableView, Target, Time, Version,
-};
+use ledgerline::{Batches, HistoryEntry, Operation, Settings, TableView, Target, Time, Version};
 use serde_json::json;
 
 use crate::context::Context;
@@ -47,27 +43,6 @@ pub async fn tables(context: &Context) -> Result<()> {
         return Ok(());
     }
     context.print(&names, names.join("\n"))
-}
-
-pub async fn dropped(context: &Context) -> Result<()> {
-    let tables = context.lake()?.dropped().await?;
-    let values = tables.iter().map(|table| {
-        let mut value = json!(table);
-        value["timestamp"] = time::show(table.timestamp).into();
-        value["expires"] = time::show(table.expires).into();
-        value
-    });
-    let rows = tables.iter().map(|table| {
-        let (dropped, expires) = (time::show(table.timestamp), time::show(table.expires));
-        vec![table.name.clone(), table.id.to_string(), dropped, expires, by(&table.author)]
-    });
-    let text = grid(&["table", "id", "dropped", "expires", "by"], rows);
-    context.print(values.collect::<Vec<_>>(), text)
-}
-
-fn by(author: &Option<Arc<Author>>) -> String {
-    let text = author.as_ref().map(|author| format!("{author} {}", author.labels_text()));
-    text.unwrap_or_default().trim().to_owned()
 }
 
 #[derive(Debug, clap::Args)]
@@ -154,10 +129,9 @@ pub fn history_grid(entries: &[HistoryEntry]) -> String {
             format!("+{} -{deleted}", entry.rows_added),
             format!("+{} -{}", entry.files_added, entry.files_removed),
             writer.unwrap_or_default(),
-            by(&entry.author),
         ]
     });
-    grid(&["version", "time", "operation", "rows", "files", "writer", "by"], rows)
+    grid(&["version", "time", "operation", "rows", "files", "writer"], rows)
 }
 
 #[derive(Debug, clap::Args)]

@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
-use ledgerline_sql::{Params, Session, Statement, is_complete, parse};
+use ledgerline_sql::{Session, Statement, is_complete, parse};
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
 use tokio::task::block_in_place;
@@ -35,7 +35,7 @@ impl Sql {
             None if io::stdin().is_terminal() => return self.prompt(context, session).await,
             None => &io::read_to_string(io::stdin())?,
         };
-        self.each(context, &mut session, Session::script(script, &Params::new())?).await
+        self.each(context, &mut session, Session::script(script)?).await
     }
 
     async fn each(
@@ -65,8 +65,7 @@ impl Sql {
         let mut editor = DefaultEditor::new().map_err(io::Error::other)?;
         eprintln!("End each statement with a semicolon. Ctrl-D leaves.");
         while let Some(text) = block_in_place(|| read(&mut editor, session.has_begun()))? {
-            let work =
-                async { self.each(context, &mut session, parse(&text, &Params::new())?).await };
+            let work = async { self.each(context, &mut session, parse(&text)?).await };
             let interrupted = "interrupted: a commit that was under way may have been saved";
             let result = tokio::select! {
                 result = work => result,

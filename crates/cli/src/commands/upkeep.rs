@@ -19,18 +19,13 @@ pub struct Compact {
     /// Merge all small files and drop every deleted row, however little that gains.
     #[arg(long)]
     full: bool,
-    /// Only the files that may hold rows that meet this SQL condition.
-    #[arg(long = "where", value_name = "CONDITION")]
-    filter: Option<String>,
 }
 
 impl Compact {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self { table, target_bytes, sort_by, full, filter } = self;
-        let filter = filter.as_deref().map(Into::into);
+        let Self { table, target_bytes, sort_by, full } = self;
         let effort = if full { Effort::Full } else { Effort::Normal };
-        let options =
-            CompactOptions { target_bytes, sort_by, effort, filter, ..CompactOptions::default() };
+        let options = CompactOptions { target_bytes, sort_by, effort, ..CompactOptions::default() };
         let mut compactor = context.table(&table).await?.compactor(options);
         let report = compactor.run(Progress::new("compacting").callback()).await?;
         let CompactReport { files_removed, files_added, rows_dropped, .. } = report;
@@ -89,17 +84,10 @@ pub async fn verify(context: &Context, table: Option<String>) -> Result<()> {
             None => context.lake()?.verify(progress).await?,
         }
     };
-    let Verified { segments, commits, checkpoints, pins, files, incomplete_index_runs, .. } =
-        report;
-    let mut text = format!(
+    let Verified { segments, commits, checkpoints, pins, files } = report;
+    let text = format!(
         "ok: {commits} commits in {segments} segments, {checkpoints} checkpoints, {pins} pins \
          and {files} data files"
     );
-    if incomplete_index_runs > 0 {
-        text += &format!(
-            "\n{incomplete_index_runs} runs of the key index lack a part, and were not checked: \
-             reads by key are slower until a maintainer or a compaction rebuilds them"
-        );
-    }
     context.print(report, text)
 }

@@ -3,10 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use arrow::datatypes::DataType;
-use ledgerline::{
-    AdoptOptions, AdoptReport, CommitId, ImportOptions, ImportReport, TableId, TableOptions, Token,
-};
+use ledgerline::{CommitId, ImportOptions, ImportReport, TableOptions, Token};
 use serde_json::json;
 
 use super::read::When;
@@ -57,7 +54,7 @@ impl Create {
             context.lake()?.create_table(&name, &schema, &options).await?;
             return context.print(json!({ "version": 0 }), format!("created {name}: version 0"));
         }
-        let rows = files::rows(vec![self.from], schema.clone(), false);
+        let rows = files::rows(vec![self.from], schema.clone());
         let commit = context.lake()?.create_table_as(&name, &schema, &options, rows).await?;
         context.print_commit(format!("created {name} with {} rows", commit.rows_added), commit)
     }
@@ -69,9 +66,6 @@ pub struct Append {
     /// .parquet, .csv, .jsonl or .arrow files.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
-    /// Add and widen columns to fit the first file's.
-    #[arg(long)]
-    merge_schema: bool,
     /// Append exactly once, as this writer.
     #[arg(long, requires = "sequence", value_name = "NAME")]
     writer: Option<String>,
@@ -89,11 +83,7 @@ impl Append {
         if let Some((name, sequence)) = self.writer.zip(self.sequence) {
             table = table.once(Token { name, epoch: self.epoch, sequence });
         }
-        if self.merge_schema {
-            table = table.merge_schema();
-        }
-        let rows = files::rows(self.files, table.schema().await?, self.merge_schema);
-        let commit = table.append(rows).await?;
+        let commit = table.append(files::rows(self.files, table.schema().await?)).await?;
         context.print_commit(format!("added {} rows to {}", commit.rows_added, self.table), commit)
     }
 }
@@ -128,45 +118,6 @@ impl Import {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Adopt {
-    /// It is created, or else brought up to date with the source that it adopted before.
-    table: String,
-    /// A Delta table's folder, an Iceberg metadata file, or a folder of Parquet files.
-    uri: String,
-    /// Have this lake's cleanup delete the files from now on. Never use the source again.
-    #[arg(long)]
-    own: bool,
-    /// If the table is created: the columns that identify a row to an upsert.
-    #[arg(long, value_delimiter = ',', value_name = "A,B")]
-    key: Vec<String>,
-    /// For a folder: a partition's type as Arrow spells it, such as zip=Utf8. May be repeated.
-    #[arg(long, value_name = "NAME=TYPE", value_parser = typed)]
-    partition_type: Vec<(String, DataType)>,
-}
-
-fn typed(text: &str) -> Result<(String, DataType), String> {
-    let (name, kind) = pair(text)?;
-    Ok((name, kind.parse::<DataType>().map_err(|error| error.to_string())?))
-}
-
-impl Adopt {
-    pub async fn run(self, context: &Context) -> Result<()> {
-        let Self { table: name, uri, own, key, partition_type } = self;
-        let table = TableOptions { key, ..TableOptions::default() };
-        let options =
-            AdoptOptions { own, partition_types: partition_type.into_iter().collect(), table };
-        let progress = Progress::new("adopting").callback();
-        let report = context.lake()?.adopt(&name, &uri, &options, progress).await?;
-        let AdoptReport { rows, files, files_added, files_removed, version, .. } = report;
-        let mut text = format!(
-            "adopted {rows} rows in {files} files (+{files_added} -{files_removed}): version {version}"
-        );
-        text.extend(report.warnings.iter().map(|warning| format!("\nnote: {warning}")));
-        context.print(report, text)
-    }
-}
-
-#[derive(Debug, clap::Args)]
 #[command(mut_group("When", |group| group.required(true)))]
 pub struct Restore {
     table: String,
@@ -191,29 +142,6 @@ pub async fn rename(context: &Context, table: &str, name: &str) -> Result<()> {
 pub async fn drop(context: &Context, table: &str) -> Result<()> {
     context.lake()?.drop_table(table).await?;
     context.print(json!({ "dropped": table }), format!("dropped {table}"))
-}
-
-#[derive(Debug, clap::Args)]
-pub struct Undrop {
-    /// Its last name.
-    table: String,
-    /// Give it this name instead.
-    #[arg(long, value_name = "NAME")]
-    to: Option<String>,
-    /// Which of several with that name, as `dropped` lists them [default: the last dropped].
-    #[arg(long)]
-    id: Option<TableId>,
-}
-
-impl Undrop {
-    pub async fn run(self, context: &Context) -> Result<()> {
-        let (lake, name) = (context.lake()?, self.to.as_ref().unwrap_or(&self.table));
-        match self.id {
-            Some(id) => lake.undrop_by_id(id, name).await?,
-            None => lake.undrop_table(&self.table, Some(name)).await?,
-        };
-        context.print(json!({ "undropped": name }), format!("undropped {name}"))
-    }
 }
 
 pub async fn resolve(context: &Context, id: CommitId) -> Result<()> {

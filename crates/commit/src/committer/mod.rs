@@ -14,7 +14,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_bucket::Claim;
-use ledgerline_format::{Answer, Error, LogId, Request, Result, Segment, State, Verdict, layout};
+use ledgerline_format::{
+    Answer, Error, LogId, Request, Result, Segment, State, Verdict, codec, layout,
+};
 use ledgerline_log::{Floors, Head, Log};
 use tokio::time::timeout;
 
@@ -22,7 +24,6 @@ use self::tactics::Move;
 pub use self::tactics::{Orders, Stance, Tactics, write_time};
 use self::upkeep::Upkeep;
 use self::watchdog::{ABORT_TIMEOUT, Watchdog};
-use crate::enclosed::uploaded;
 use crate::machine::{Action, Event, Machine, Notice, Number, Plan, Start};
 use crate::{Delivery, Waiter, Worker, Writer};
 
@@ -41,8 +42,6 @@ pub struct Committer {
     next_number: Number,
     /// The requests whose sets of rows or keys are being fetched.
     fetching: BTreeSet<Number>,
-    /// How many bytes of files each request encloses, for those that it means to carry.
-    carrying: BTreeMap<Number, u64>,
     /// Gives up the read that is under way.
     reading: Option<AbortHandle>,
     work: FuturesUnordered<BoxFuture<'static, Done>>,
@@ -55,7 +54,6 @@ enum Done {
     Put(Box<Segment>, Result<Claim>),
     Floors(u64, Result<Floors>),
     Fetch(Number, Result<()>),
-    Upload(Number, Result<Arc<Request>>),
     Lookup(Result<Vec<Verdict>>),
     Abort(Option<Verdict>),
 }
@@ -91,7 +89,6 @@ impl Committer {
             waiters: BTreeMap::new(),
             next_number: 0,
             fetching: BTreeSet::new(),
-            carrying: BTreeMap::new(),
             reading: None,
             work: FuturesUnordered::new(),
         }
@@ -123,7 +120,6 @@ impl Committer {
             let is_wanted = waiter.is_wanted();
             if !is_wanted {
                 self.machine.handle(Event::Abandoned(*number));
-                self.carrying.remove(number);
             }
             is_wanted
         });
@@ -174,25 +170,6 @@ impl Committer {
         }
     }
 
-    fn submit(&mut self, number: Number, request: Arc<Request>) {
-        self.machine.handle(Event::Submitted(number, request));
-        self.tactics.try_again();
-    }
-
-    /// Counts in the files that a request encloses, unless there is no room for them.
-    fn takes_on(&mut self, number: Number, request: &Request) -> bool {
-        let bytes = request.enclosed_bytes();
-        if bytes > 0 {
-            if self.carrying.values().sum::<u64>() + bytes
-                > self.writer.options().most_carried_bytes
-            {
-                return false;
-            }
-            self.carrying.insert(number, bytes);
-        }
-        true
-    }
-
     fn claim(&mut self, notice: impl FnOnce(&State) -> Notice) {
         let Some(tip) = self.machine.tip() else { return };
         let (objects, notice) = (self.writer.objects(), notice(&tip.state));
@@ -239,7 +216,6 @@ impl Committer {
                 self.start(async move { Done::Floors(segment, log.floors(known, hedging).await) });
             }
             Action::Answer(number, answer) => {
-                self.carrying.remove(&number);
                 self.waiters.remove(&number).inspect(|waiter| waiter.finish(Ok(answer)));
             }
             Action::Publish(head) => {
@@ -279,7 +255,7 @@ impl Committer {
         let (objects, hedging) = (self.writer.objects().clone(), self.tactics.claiming(&segment));
         let key = layout::segment(self.log.id(), segment.position);
         self.start(async move {
-            let result = objects.claim(&key, segment.encode(), hedging).await;
+            let result = objects.claim(&key, codec::encode(&segment), hedging).await;
             Done::Put(Box::new(segment), result)
         });
     }
@@ -308,11 +284,6 @@ impl Committer {
                     waiter.finish(Err(error));
                 }
             }
-            Done::Upload(number, request) => match (self.waiters.get(&number), request) {
-                (Some(_), Ok(request)) => self.submit(number, request),
-                (Some(waiter), Err(error)) => waiter.finish(Err(error)),
-                (None, _) => {}
-            },
             Done::Lookup(verdicts) => {
                 self.watchdog.looked_up();
                 self.learn(verdicts?);
@@ -337,7 +308,6 @@ impl Committer {
         self.writer.stats().won.fetch_add(1, Relaxed);
         self.writer.stats().records.fetch_add(segment.records.len() as u64, Relaxed);
         self.tactics.won(segment);
-        self.log.keep_for_subscribers(&segment.carried);
         self.machine.handle(Event::Won);
         if let Some(tip) = self.machine.tip() {
             self.upkeep.won(&self.writer, segment, tip);
@@ -346,7 +316,7 @@ impl Committer {
 
     fn lost(&mut self, winner: &[u8]) -> Setback {
         self.writer.stats().lost.fetch_add(1, Relaxed);
-        let winner = Segment::decode(winner).ok();
+        let winner = codec::decode::<Segment>(winner).ok();
         let was_race = self.tactics.lost();
         self.tell(Event::Lost(winner.clone()));
         Setback::Lost { winner: winner.map(Box::new), was_race }
@@ -364,8 +334,7 @@ impl Committer {
         if !self.tactics.needs_verdicts(&self.machine) {
             return;
         }
-        let is_held = self.machine.tip().is_some_and(|tip| tip.state.holder.is_some());
-        self.watchdog.watch(self.machine.undecided(), is_held && !self.wrote_tip());
+        self.watchdog.watch(self.machine.undecided());
         if let Some(parts) = self.watchdog.begin_lookup(is_hub) {
             let (logs, log) = (self.writer.logs().clone(), self.log.clone());
             self.start(async move { Done::Lookup(logs.verdicts_on(&log, &parts, is_hub).await) });
@@ -389,18 +358,10 @@ impl Worker for Committer {
         if self.waiters.len() >= MOST_WAITERS {
             return waiter.finish(Err(Error::Unavailable("too many commits are waiting".into())));
         }
-        let (number, request) = (self.next_number, waiter.request.clone());
-        if self.takes_on(number, &request) {
-            self.submit(number, request);
-        } else {
-            waiter.delivery.note_crowded();
-            let (objects, log) = (self.writer.objects().clone(), self.log.id());
-            self.start(async move {
-                Done::Upload(number, uploaded(&objects, log, &request).await.map(Arc::new))
-            });
-        }
-        self.waiters.insert(number, waiter);
+        self.machine.handle(Event::Submitted(self.next_number, waiter.request.clone()));
+        self.waiters.insert(self.next_number, waiter);
         self.next_number += 1;
+        self.tactics.try_again();
     }
 
     async fn complete(&mut self) {

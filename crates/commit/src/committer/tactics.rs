@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Position, Record, Segment, State, Write};
-use ledgerline_log::Head;
 use tokio::time::Instant;
 
 use crate::machine::{Machine, Number, is_trimmed};
@@ -15,8 +14,6 @@ use crate::machine::{Machine, Number, is_trimmed};
 const NOTE_AFTER: Duration = Duration::from_millis(500);
 /// No committer asks for a hold once a log keeps this many positions for holders that have died.
 const MOST_KEPT: usize = 1024;
-/// A pause in which a log would usually gain this many positions is no lull in its traffic.
-const MISSED_POSITIONS: u64 = 16;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
 /// The unit of a committer's timers: about as long as one put takes.
@@ -169,7 +166,7 @@ impl Tactics {
             let patience = self.write_time() * if self.wrote(&tip.state) { 6 } else { 1 };
             return if self.staleness() > patience { Move::Read } else { Move::Wait };
         }
-        let may_be_behind = self.is_shared || self.has_heard_of_more() || self.has_been_away(tip);
+        let may_be_behind = self.is_shared || self.has_heard_of_more();
         let reads_first = is_wanted && may_be_behind && self.staleness() >= self.write_time();
         if reads_first { Move::Read } else { Move::Claim }
     }
@@ -337,11 +334,6 @@ impl Tactics {
 
     fn has_heard_of_more(&self) -> bool {
         self.orders.heard_of > self.position
-    }
-
-    /// Whether a server has had no request for a busy log for so long that another must have had them.
-    fn has_been_away(&self, tip: &Head) -> bool {
-        self.is_server && tip.positions_in(self.staleness(), self.objects.now()) >= MISSED_POSITIONS
     }
 
     /// Notes usually ride with the next commit. A leader's followers wait for them, though.

@@ -2,9 +2,7 @@
 
 use std::any::TypeId;
 
-use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect, Precedence};
-use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect};
 
 /// The dialect of statements, conditions and new values.
 #[derive(Debug)]
@@ -25,12 +23,6 @@ impl Dialect for Ledgerline {
 
     fn is_identifier_part(&self, letter: char) -> bool {
         letter.is_alphanumeric() || letter == '_'
-    }
-
-    /// `json->>'a' || 'b'` joins two texts. With the usual precedence it would look up the key `ab`.
-    fn get_next_precedence(&self, parser: &Parser<'_>) -> Option<Result<u8, ParserError>> {
-        let is_arrow = matches!(parser.peek_token_ref().token, Token::Arrow | Token::LongArrow);
-        is_arrow.then(|| Ok(self.prec_value(Precedence::AtTz) + 1))
     }
 
     allow!(

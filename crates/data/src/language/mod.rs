@@ -8,10 +8,6 @@ mod arithmetic;
 mod casts;
 mod checked;
 mod dialect;
-mod errors;
-mod function;
-mod hashes;
-mod json;
 mod parse;
 mod peers;
 mod planner;
@@ -25,7 +21,6 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 pub use casts::{assigned, check_unasked};
 pub use dialect::Ledgerline;
-pub use errors::{explain, type_name};
 pub use parse::{parse, tidy};
 pub use peers::{Purpose, unify};
 pub use planner::{session, unwound};

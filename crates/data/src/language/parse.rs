@@ -6,11 +6,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, VisitMut, VisitorMut};
-use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use ledgerline_format::Result;
 
-use super::{Ledgerline, explain, session, unwound};
+use super::{Ledgerline, session, unwound};
 use crate::{Shape, invalid};
 
 const DEEPEST: usize = 128;
@@ -20,9 +20,8 @@ const MOST_RELATIONS: usize = 500;
 /// Parses and plans an expression over a table's columns, whose names are case-sensitive.
 pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
     let bad = |problem| invalid(format!("cannot read the expression `{sql:.200}`: {problem}"));
-    let unparsed = |error: ParserError| bad(explain(&error.into()));
-    let mut parser = Parser::new(&Ledgerline).try_with_sql(sql).map_err(unparsed)?;
-    let mut expr = parser.parse_expr().map_err(unparsed)?;
+    let mut parser = Parser::new(&Ledgerline).try_with_sql(sql).map_err(|e| bad(e.to_string()))?;
+    let mut expr = parser.parse_expr().map_err(|error| bad(error.to_string()))?;
     tidy(&mut expr).map_err(|error| bad(error.to_string()))?;
     if parser.peek_token() != Token::EOF {
         return Err(bad(format!("{} is unexpected", parser.peek_token())));
@@ -31,7 +30,7 @@ pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
     let expr = ast::ExprWithAlias { expr, alias: None };
     let plan = || session().create_logical_expr_from_sql_expr(expr, &schema);
     let planned = catch_unwind(AssertUnwindSafe(plan)).map_err(unwound).flatten();
-    planned.map_err(|error| bad(explain(&error)))
+    planned.map_err(|error| bad(error.strip_backtrace()))
 }
 
 /// Readies freshly parsed SQL for planning, or refuses it as too deep. Counts its ANDs and ORs.

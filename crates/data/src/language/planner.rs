@@ -5,9 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{DFSchema, DataFusionError, Result};
-use datafusion::execution::{
-    FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults,
-};
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr, TypePlanner,
 };
@@ -15,9 +13,8 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, TimezoneInfo};
 
+use super::arithmetic;
 use super::casts::timestamp;
-use super::function::Function;
-use super::{arithmetic, hashes, json};
 
 /// Functions, rules and settings, without any table. A process that uses no SQL never makes it.
 pub fn session() -> &'static SessionState {
@@ -30,14 +27,9 @@ pub fn session() -> &'static SessionState {
         options.execution.time_zone = "+00:00".parse().ok();
         let mut planners = SessionStateDefaults::default_expr_planners();
         planners.insert(0, Arc::new(Hooks));
-        let mut functions = SessionStateDefaults::default_scalar_functions();
-        functions.extend(
-            hashes::functions().into_iter().chain(json::functions()).map(Function::into_udf),
-        );
         SessionStateBuilder::new()
             .with_config(config)
             .with_default_features()
-            .with_scalar_functions(functions)
             .with_expr_planners(planners)
             .with_type_planner(Arc::new(Hooks))
             .build()
@@ -49,7 +41,7 @@ pub fn session() -> &'static SessionState {
 pub fn unwound(panic: Box<dyn Any + Send>) -> DataFusionError {
     let text = panic.downcast_ref::<String>().map(String::as_str);
     let text = text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or_default();
-    DataFusionError::Internal(text.to_owned())
+    DataFusionError::Plan(format!("DataFusion cannot run this SQL: {text}"))
 }
 
 /// The rules that decide a result's type. The planner needs them, since it fixes the types of
@@ -67,7 +59,6 @@ impl TypePlanner for Hooks {
             ast::DataType::Time(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
                 return planned(DataType::Time64(TimeUnit::Microsecond));
             }
-            ast::DataType::JSON => return planned(DataType::Utf8),
             _ => return Ok(None),
         };
         let unit = match digits {
@@ -104,8 +95,6 @@ impl ExprPlanner for Hooks {
             BinaryOperator::Plus => Operator::Plus,
             BinaryOperator::Minus => Operator::Minus,
             BinaryOperator::Divide => Operator::Divide,
-            BinaryOperator::Arrow => return call(json::EXTRACT, raw),
-            BinaryOperator::LongArrow => return call(json::EXTRACT_STRING, raw),
             _ => return Ok(PlannerResult::Original(raw)),
         };
         // A type that is not known yet is left to `settle`.
@@ -115,9 +104,4 @@ impl ExprPlanner for Hooks {
         arithmetic::widen(binary, &left, &right)
             .map(|it| PlannerResult::Planned(Expr::BinaryExpr(it)))
     }
-}
-
-/// An operator that stands for a function.
-fn call(function: &str, raw: RawBinaryExpr) -> Result<PlannerResult<RawBinaryExpr>> {
-    Ok(PlannerResult::Planned(session().udf(function)?.call(vec![raw.left, raw.right])))
 }

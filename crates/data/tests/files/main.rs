@@ -9,7 +9,6 @@ mod names;
 mod positions;
 mod pruning;
 mod round_trip;
-mod skipping;
 
 use std::sync::Arc;
 
@@ -40,7 +39,7 @@ impl Fixture {
                 Env::system(),
                 Policy::default(),
             ),
-            options: WriteOptions { enclosed_bytes: 0, ..WriteOptions::of(&definition).unwrap() },
+            options: WriteOptions::of(&definition).unwrap(),
             shape: Shape::new(Arc::new(definition)),
             files: Vec::new(),
         }
@@ -67,7 +66,7 @@ impl Fixture {
             Location::Imported(key) => key.clone(),
             own => own.key(TABLE).unwrap(),
         };
-        Source::new(self.objects.clone(), key)
+        Source { objects: self.objects.clone(), key }
     }
 
     async fn read(&self, reader: Reader, files: &[LiveFile]) -> Result<RecordBatch> {

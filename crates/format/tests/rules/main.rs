@@ -6,7 +6,6 @@ mod bookkeeping;
 mod catalog;
 mod conflicts;
 mod log;
-mod names;
 mod once;
 mod order;
 mod parts;

@@ -107,7 +107,7 @@ fn a_named_writer_saves_each_batch_once() {
 #[test]
 fn a_claim_shuts_out_lower_epochs() {
     let mut log = Log::table();
-    let claim = |epoch| Action::Claim { name: "feed".into(), epoch, forgets: false };
+    let claim = |epoch| Action::Claim { name: "feed".into(), epoch };
     let shut_out = Err(Refusal::Conflict(0, Reason::Epoch));
     log.record(claim(2)).unwrap();
     assert_eq!(log.record(claim(2)), shut_out);

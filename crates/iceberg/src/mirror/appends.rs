@@ -4,14 +4,13 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use ledgerline::{Error, LiveFile, Result, TableView, Version};
+use ledgerline_format::IdSet;
 
 use super::history::Operation;
 
 /// The table property that says how many commits a load reads at most, to find their appends.
 const MOST_COMMITS: &str = "ledgerline.incremental-commits";
 const USUAL_MOST_COMMITS: u64 = 10_000;
-/// The table property that, if `true`, has the rows that changes by key write count as appended.
-const UPSERTS: &str = "ledgerline.incremental-upserts";
 
 pub struct Appends {
     /// In the order of their commits. None if they are unknown.
@@ -37,18 +36,10 @@ impl Appends {
 
     async fn read(version: Version, view: &TableView) -> Result<Self> {
         let (mut files, mut rest) = (Vec::new(), None);
-        let counts_upserts =
-            view.definition().properties.get(UPSERTS).is_some_and(|it| it == "true");
         let mut batches = pin!(view.log_view().commits_after(version).await?);
         while let Some(commits) = batches.try_next().await? {
             for commit in commits {
                 match Operation::of(&commit.change) {
-                    Operation::Overwrite
-                        if counts_upserts && let Some(by_key) = &commit.change.by_key =>
-                    {
-                        files.extend(commit.added());
-                        rest = rest.max(by_key.deleted.as_ref().map(|_| Operation::Delete));
-                    }
                     Operation::Append => files.extend(commit.added()),
                     other => rest = rest.max(Some(other)),
                 }
@@ -59,5 +50,9 @@ impl Appends {
 
     pub fn known(&self) -> &[LiveFile] {
         self.files.as_deref().unwrap_or_default()
+    }
+
+    pub fn ids(&self) -> IdSet {
+        self.known().iter().map(|live| live.id).collect()
     }
 }

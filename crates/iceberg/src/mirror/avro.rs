@@ -1,4 +1,4 @@
-//! Just enough of Avro's encoding for manifests.
+//! Just enough of Avro's encoding for manifests, whose schemas never vary.
 //!
 //! Engines find fields by attributes in the schema's text, so that text is written as it is given.
 
@@ -12,13 +12,9 @@ const SYNC: &[u8; 16] = b"ledgerline-avro.";
 pub struct Encoder(Vec<u8>);
 
 impl Encoder {
-    pub fn long(&mut self, count: u64) -> &mut Self {
-        self.signed(count.cast_signed())
-    }
-
-    /// An `int` or a `long`.
-    pub fn signed(&mut self, number: i64) -> &mut Self {
-        let mut zigzag = (number << 1 ^ number >> 63).cast_unsigned();
+    /// An `int` or a `long`. Nothing here is negative.
+    pub fn long(&mut self, number: u64) -> &mut Self {
+        let mut zigzag = number << 1;
         while zigzag >= 0x80 {
             self.0.push(zigzag as u8 | 0x80);
             zigzag >>= 7;
@@ -28,35 +24,22 @@ impl Encoder {
     }
 
     pub fn id(&mut self, id: i32) -> &mut Self {
-        self.signed(id.into())
+        self.long(id.unsigned_abs().into())
     }
 
     /// A `string` or `bytes`.
     pub fn bytes(&mut self, bytes: impl AsRef<[u8]>) -> &mut Self {
-        self.long(bytes.as_ref().len() as u64).fixed(bytes.as_ref())
-    }
-
-    /// A `fixed`, or a `boolean`.
-    pub fn fixed(&mut self, bytes: &[u8]) -> &mut Self {
-        self.0.extend_from_slice(bytes);
+        self.long(bytes.as_ref().len() as u64).0.extend_from_slice(bytes.as_ref());
         self
-    }
-
-    /// A union of null and something else.
-    pub fn optional<T>(
-        &mut self,
-        it: Option<T>,
-        write: impl FnOnce(&mut Self, T) -> &mut Self,
-    ) -> &mut Self {
-        match it {
-            Some(it) => write(self.some(), it),
-            None => self.long(0),
-        }
     }
 
     /// In a union with null, says that the value follows.
     pub fn some(&mut self) -> &mut Self {
         self.long(1)
+    }
+
+    pub fn null(&mut self) -> &mut Self {
+        self.long(0)
     }
 
     /// An `array` or a `map`.

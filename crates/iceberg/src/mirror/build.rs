@@ -6,26 +6,20 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream, try_join};
-use ledgerline::{LiveFile, TableView, Time, Version};
-use ledgerline_data::adopted::{Outline, constants, ids_agree};
+use ledgerline::{LiveFile, TableView, Version};
 use ledgerline_format::{FileId, IdSet, Location, RowId, layout};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::appends::Appends;
 use super::chunks::{self, Chunk};
-use super::encode::{self, Content, DeleteFile, Entry, Kind, Manifest, Owner};
+use super::encode::{self, Content, DeleteFile, Entry, Manifest, Status};
 use super::history::{self, Operation, Snapshot, SnapshotId, Span, Totals};
-use super::partition;
-use super::rows::Finder;
+use super::rows::{StoredIds, positions};
 use super::uploads::{Uploads, joined};
-use super::{Dead, Mirror, Served};
+use super::{Dead, Mirror, Served, metadata_of};
 use crate::failure::{Failure, Result, invalid, unsupported};
-use crate::format::Format;
-use crate::properties::Properties;
 use crate::schema::Schema;
-use crate::spec::{Spec, fills_in, partition_of};
-use crate::vector::Puffin;
 
 const CHUNKS_AT_ONCE: usize = 128;
 const FILES_AT_ONCE: usize = 64;
@@ -44,39 +38,35 @@ pub enum Lineage<'a> {
 struct Builder {
     view: TableView,
     schema: Schema,
-    spec: Spec,
+    day: u64,
     old: Arc<Mirror>,
     span: Span,
     appends: Appends,
+    /// The ids of the files in `appends`.
+    appended: IdSet,
     /// The files that the old mirror lacks.
     added: IdSet,
     dead: IdSet,
     /// The rows that have died since the old mirror, or stopped being dead.
     changed: IdSet,
-    finder: Arc<Finder>,
+    stored_ids: Arc<StoredIds>,
     turns: Semaphore,
-    uploads: Arc<Uploads>,
-}
-
-/// A file's dead rows, before any new deletes are written.
-enum Found {
-    /// Nothing needs writing.
-    Known(Option<Dead>),
-    Positions(IdSet),
+    uploads: Uploads,
 }
 
 /// A chunk, with what the snapshot needs to know of it.
 struct Built {
     chunk: Chunk,
     dead: Vec<(FileId, Dead)>,
+    /// The files whose last live rows have just died.
+    emptied: Vec<LiveFile>,
 }
 
-/// Its files are in the bucket once `uploads` has finished. It has no bookmarks or metadata file yet.
 pub async fn mirror(
     lineage: Lineage<'_>,
     view: &TableView,
-    uploads: &Arc<Uploads>,
-    finder: &Arc<Finder>,
+    day: u64,
+    stored_ids: &Arc<StoredIds>,
 ) -> Result<Mirror> {
     let schema = Schema::of(view.definition())?;
     let (before, old) = match lineage {
@@ -94,38 +84,48 @@ pub async fn mirror(
         try_join!(contents(Some(view)), contents(before), appends)?;
     let (added, changed, turns) =
         (&live - &was_live, &dead ^ was_dead, Semaphore::new(FILES_AT_ONCE));
+    let uploads = Uploads::new(view.table().lake().logs().objects().clone());
+    let (view, stored_ids) = (view.clone(), stored_ids.clone());
     let builder = Arc::new(Builder {
-        view: view.clone(),
+        view,
         schema,
-        spec: Spec::of(view.definition()),
+        day,
         old,
         span,
+        appended: appends.ids(),
         appends,
         added,
         dead,
         changed,
-        finder: finder.clone(),
+        stored_ids,
         turns,
-        uploads: uploads.clone(),
+        uploads,
     });
 
-    let removed = was_live - &live;
+    let mut removed = was_live - &live;
     let mut next = Mirror { dead: builder.old.dead.clone(), ..Mirror::default() };
     let (built, appends) =
-        try_join!(builder.chunks(&live, &removed, &mut next.chunks), builder.list_appends(),)?;
-    for Built { chunk, dead } in built {
+        try_join!(builder.chunks(&live, &removed, &mut next.chunks), builder.list_appends())?;
+    let short_lived = builder.appends.known().iter().filter(|file| !live.contains(file.id));
+    let mut gone = Vec::from_iter(short_lived.cloned());
+    for Built { chunk, dead, emptied } in built {
         next.dead.retain(|id, _| !chunk.files.contains(id));
         next.dead.extend(dead);
         next.chunks.push(chunk);
+        gone.extend(emptied);
     }
     next.dead.retain(|id, _| live.contains(*id));
     next.chunks.sort_unstable_by_key(|chunk| *chunk.files.start());
-    builder.finish(next, appends).await
+    if let Some(before) = before {
+        removed = removed.into_iter().filter(|id| builder.was_shown(*id)).collect();
+        gone.extend(before.log_view().files_by_id(&removed).await?);
+    }
+    builder.finish(next, appends, &gone).await
 }
 
 fn totals(manifests: &[&Manifest]) -> Totals {
     let total = |content| {
-        let live = manifests.iter().filter(|m| m.content() == content).map(|m| m.size());
+        let live = manifests.iter().filter(|m| m.content() == content).map(|m| m.live());
         live.fold((0, 0), |sum, (files, rows)| (sum.0 + files, sum.1 + rows))
     };
     let ((data_files, rows), (delete_files, dead_rows)) =
@@ -155,7 +155,7 @@ impl Builder {
         removed: &IdSet,
         unchanged: &mut Vec<Chunk>,
     ) -> Result<Vec<Built>> {
-        let reusable = if self.old.day == self.uploads.day { &self.old.chunks[..] } else { &[] };
+        let reusable = if self.old.day == self.day { &self.old.chunks[..] } else { &[] };
         let (kept, fresh) = chunks::plan(reusable, live, &(&self.added | removed));
         let mut builds = Vec::from_iter(fresh.into_iter().map(|ids| (ids, None)));
         for chunk in kept {
@@ -180,25 +180,30 @@ impl Builder {
     /// `old` is the chunk that had exactly these files, if one did.
     async fn chunk(&self, ids: IdSet, old: Option<&Chunk>) -> Result<Built> {
         let files = self.view.log_view().files_by_id(&ids).await?;
-        let new = Vec::from_iter(files.iter().filter(|live| self.added.contains(live.id)).cloned());
-        let found = try_join_all(files.iter().map(|live| self.dead_of(live)));
-        let (found, ()) = try_join!(found, self.copy_out(&new))?;
-        let dead = self.store_deletes(&files, found).await?;
-        let (mut shown, mut deletes, mut is_same) = (Vec::new(), Vec::new(), true);
+        let dead = try_join_all(files.iter().map(|live| self.dead_of(live))).await?;
+        let (mut shown, mut deletes, mut emptied) = (Vec::new(), Vec::new(), Vec::new());
         for (live, dead) in files.iter().zip(&dead) {
-            let is_shown = !matches!(dead, Some(Dead::All));
-            is_same &= is_shown == self.was_shown(live.id);
-            shown.extend(is_shown.then_some(live));
+            match dead {
+                Some(Dead::All) if self.was_listed(live.id) => emptied.push(live.clone()),
+                Some(Dead::All) => {}
+                _ => shown.push(live),
+            }
             if let Some(Dead::Some(file)) = dead {
+                let status = self.status(file.version > self.span.after);
                 let path = format!("{}{}", self.view.table().lake().uri(), file.key);
-                deletes.push((live, Entry::deletes(path, file, self.path(live))));
+                deletes.push(Entry::deletes(status, path, file, self.path(live)));
             }
         }
-        let data = match old.filter(|_| is_same) {
-            Some(old) => old.data.clone(),
-            None => self.data_manifests(None, shown).await,
+        let rest = self.span.id_of_the_rest();
+        let is_same = emptied.is_empty() && shown.iter().all(|live| self.was_shown(live.id));
+        let data = if let Some(old) = old.filter(|_| is_same) {
+            old.data.clone()
+        } else {
+            let entries =
+                shown.iter().map(|live| self.entry(self.status(!self.was_listed(live.id)), live));
+            self.manifest(rest, Content::Data, entries.collect()).await
         };
-        let deletes = self.manifests(self.kind(None, Content::Deletes), deletes).await;
+        let deletes = self.manifest(rest, Content::Deletes, deletes).await;
 
         let lowest = files.iter().map(|live| live.first_row).min().unwrap_or_default();
         let highest = files.iter().map(|live| *live.row_range().end()).max().unwrap_or_default();
@@ -210,94 +215,44 @@ impl Builder {
             deletes,
         };
         let dead = files.iter().zip(dead).filter_map(|(live, dead)| Some((live.id, dead?)));
-        Ok(Built { chunk, dead: dead.collect() })
+        Ok(Built { chunk, dead: dead.collect(), emptied })
     }
 
-    /// Engines cannot read a file that lies within a segment.
-    async fn copy_out(&self, files: &[LiveFile]) -> Result<()> {
-        Ok(self.view.table().lake().copy_out(self.view.table().id(), files).await?)
-    }
-
-    /// The old mirror's deletes for a file if they still do, and otherwise its dead positions.
-    async fn dead_of(&self, live: &LiveFile) -> Result<Found> {
+    /// Writes a file's deletes, unless the old mirror's still do.
+    async fn dead_of(&self, live: &LiveFile) -> Result<Option<Dead>> {
         let is_whole = self.dead.range_cardinality(live.row_range()) == 0;
         if is_whole && !matches!(live.file.location, Location::Imported(_)) {
-            return Ok(Found::Known(None));
+            return Ok(None);
         }
         let _turn = self.turns.acquire().await;
+        let mut version = self.version();
         if self.added.contains(live.id) {
             self.check_import(live).await?;
-        } else if !self.finder.holds_any(&self.view, live, &self.changed).await? {
+        } else if !self.stored_ids.holds_any(&self.view, live, &self.changed).await? {
             match self.old.dead.get(&live.id) {
-                Some(Dead::Some(_)) if self.old.day != self.uploads.day => {}
-                old => return Ok(Found::Known(old.cloned())),
+                Some(Dead::Some(old)) if self.old.day != self.day => version = old.version,
+                old => return Ok(old.cloned()),
             }
         }
-        if is_whole {
-            return Ok(Found::Known(None));
+        if !self.stored_ids.holds_any(&self.view, live, &self.dead).await? {
+            return Ok(None);
         }
-        let positions = self.finder.positions(&self.view, live, &self.dead).await?;
-        Ok(match positions.len() {
-            0 => Found::Known(None),
-            all if all == live.file.rows => Found::Known(Some(Dead::All)),
-            _ => Found::Positions(positions),
-        })
+        let Some(positions) = positions(&self.view, live, &self.dead).await? else {
+            return Ok(Some(Dead::All));
+        };
+        let encoded = encode::delete_file(&self.path(live), &positions).map_err(invalid)?;
+        let (key, bytes) = (self.new_key("deletes.parquet"), encoded.len() as u64);
+        self.uploads.start(&key, encoded).await;
+        Ok(Some(Dead::Some(DeleteFile { key, bytes, rows: positions.len() as u64, version })))
     }
 
-    /// Writes a position delete file for each file that needs new deletes, or one object of vectors.
-    async fn store_deletes(
-        &self,
-        files: &[LiveFile],
-        found: Vec<Found>,
-    ) -> Result<Vec<Option<Dead>>> {
-        let (shared_key, mut puffin) = (self.uploads.new_key("deletes.puffin"), Puffin::new());
-        let mut dead = Vec::new();
-        for (live, found) in files.iter().zip(found) {
-            let positions = match found {
-                Found::Known(known) => {
-                    dead.push(known);
-                    continue;
-                }
-                Found::Positions(positions) => positions,
-            };
-            let (path, rows) = (self.path(live), positions.len());
-            dead.push(Some(Dead::Some(if self.uploads.format == Format::V3 {
-                let vector = Some(puffin.push(&path, &positions).map_err(invalid)?);
-                DeleteFile { key: shared_key.clone(), bytes: 0, rows, vector }
-            } else {
-                let encoded = encode::delete_file(&path, &positions).map_err(invalid)?;
-                let (key, bytes) = (self.uploads.new_key("deletes.parquet"), encoded.len() as u64);
-                self.uploads.start(&key, encoded).await;
-                DeleteFile { key, bytes, rows, vector: None }
-            })));
-        }
-        let mut vectors = Vec::from_iter(dead.iter_mut().filter_map(|dead| match dead {
-            Some(Dead::Some(file)) if file.key == shared_key => Some(file),
-            _ => None,
-        }));
-        if !vectors.is_empty() {
-            let encoded = puffin.finish();
-            vectors.iter_mut().for_each(|file| file.bytes = encoded.len() as u64);
-            self.uploads.start(&shared_key, encoded).await;
-        }
-        Ok(dead)
-    }
-
-    /// Engines prefer a file's field ids to its names, and an imported file's may be another table's.
+    /// Engines prefer a file's field ids to its names, and an imported file's are another table's.
     async fn check_import(&self, live: &LiveFile) -> Result<()> {
         let (table, location) = (self.view.table(), &live.file.location);
         let Location::Imported(uri) = location else { return Ok(()) };
         let source = table.lake().source(table.id(), location)?;
-        let (shape, outline) = (self.view.shape(), Outline::read(source, live.file.bytes).await?);
-        if !ids_agree(shape, &live.file, outline.fields()) {
+        if ledgerline_data::has_field_ids(source, location, live.file.bytes).await? {
             return Err(unsupported(format!("engines would misread the field ids of {uri}")));
-        }
-        let lacking = constants(shape, &live.file, outline.fields());
-        if !lacking
-            .into_iter()
-            .all(|column| fills_in(shape.definition(), &live.file.bounds, column))
-        {
-            return Err(unsupported(format!("engines would miss the partition values of {uri}")));
         }
         Ok(())
     }
@@ -310,10 +265,9 @@ impl Builder {
             return Ok(self.appends.files.is_none().then_some(unknown));
         }
         // A file that has left the table is no reason to refuse the whole load.
-        let gone = Vec::from_iter(files.iter().filter(|it| !self.added.contains(it.id)).cloned());
-        let checks = stream::iter(Vec::from_iter(gone.iter().map(|file| self.check_import(file))));
-        let checks = checks.buffer_unordered(FILES_AT_ONCE).try_collect::<()>();
-        if try_join!(checks, self.copy_out(&gone)).is_err() {
+        let gone = files.iter().filter(|file| !self.added.contains(file.id));
+        let checks = stream::iter(Vec::from_iter(gone.map(|file| self.check_import(file))));
+        if checks.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await.is_err() {
             return Ok(Some(unknown));
         }
         // Spark miscounts its place in a manifest that has other files beside the new ones.
@@ -321,43 +275,24 @@ impl Builder {
             let this = self.clone();
             joined::<_, Failure>(AbortOnDropHandle::new(tokio::spawn(async move {
                 let files = this.appends.known()[first..].iter().take(chunks::MOST_FILES);
-                Ok(this.data_manifests(Some(id), files.collect()).await)
+                let entries = files.map(|live| this.entry((Status::Added, id), live));
+                Ok(this.manifest(id, Content::Data, entries.collect()).await)
             })))
         });
         let manifests = try_join_all(Vec::from_iter(manifests)).await?;
-        let others = self.missing(None, Content::Data);
+        let folder = layout::cache(self.view.table().id(), self.day);
+        let others = Manifest::missing(folder + "this-snapshot-is-not-a-version");
         let manifests = Vec::from_iter(manifests.iter().flatten().chain([&others]));
         Ok(Some(Snapshot { list_key: Some(self.list(id, &manifests).await), ..unknown }))
     }
 
-    /// Stores the snapshot of all else that the commits did, unless they only appended.
-    ///
-    /// It owns no manifest, so an engine that looks in it for a conflict finds none, and leaves the
-    /// log to judge by row. A scan of it, or of its changes, fails.
-    async fn list_the_rest(&self) -> Option<Snapshot> {
-        let (id, operation) = (self.span.id_of_the_rest(), self.appends.rest?);
-        let missing =
-            [Content::Data, Content::Deletes].map(|kind| self.missing(Some(self.version()), kind));
-        let list_key = Some(self.list(id, &missing.each_ref()).await);
-        Some(Snapshot {
-            list_key,
-            time: self.time_of_version(),
-            ..self.snapshot(id, operation, None)
-        })
-    }
-
-    /// A stream from the commit's very time starts at the newest snapshot of that time.
-    fn time_of_version(&self) -> Time {
-        self.view.timestamp() + Duration::from_millis(1)
-    }
-
-    fn missing(&self, owner: Owner, content: Content) -> Manifest {
-        let folder = layout::cache(self.view.table().id(), self.uploads.day);
-        Manifest::missing(folder + "this-snapshot-is-not-a-version", self.kind(owner, content))
-    }
-
-    /// Adds the snapshots to a mirror that has its chunks, and stores their lists.
-    async fn finish(&self, mut next: Mirror, appends: Option<Snapshot>) -> Result<Mirror> {
+    /// Adds the snapshots to a mirror that has its chunks, and stores its list and its metadata.
+    async fn finish(
+        &self,
+        mut next: Mirror,
+        appends: Option<Snapshot>,
+        gone: &[LiveFile],
+    ) -> Result<Mirror> {
         let (lake, definition) = (self.view.table().lake(), self.view.definition());
         let is_mapped = |oldest_import: Option<u32>| {
             oldest_import.is_none_or(|revision| revision >= definition.reads_from_revision)
@@ -368,19 +303,25 @@ impl Builder {
                 "a column's name was reused after files were imported, and engines would misread them",
             ));
         }
+        let rest = self.span.id_of_the_rest();
+        let gone = gone.iter().map(|live| self.entry((Status::Deleted, rest), live));
+        let gone = self.manifest(rest, Content::Data, gone.collect()).await;
         let chunks = next.chunks.iter().flat_map(|chunk| chunk.data.iter().chain(&chunk.deletes));
-        let manifests = Vec::from_iter(chunks);
+        let manifests = Vec::from_iter(chunks.chain(&gone));
+        let list_key = Some(self.list(self.version(), &manifests).await);
+
         if self.version() > 0 {
-            let rest = self.list_the_rest().await;
-            let version = Snapshot {
-                list_key: Some(self.list(self.version(), &manifests).await),
-                totals: Some(totals(&manifests)),
-                time: self.time_of_version(),
-                ..self.snapshot(self.version(), Operation::Append, oldest_import)
+            let listed = |id, operation| Snapshot {
+                list_key: list_key.clone(),
+                // A stream from the commit's very time starts at the newest snapshot of that time.
+                time: self.view.timestamp() + Duration::from_millis(1),
+                ..self.snapshot(id, operation, oldest_import)
             };
+            let rest = self.appends.rest.map(|operation| listed(rest, operation));
+            let totals = Some(totals(&manifests));
+            let version = Snapshot { totals, ..listed(self.version(), Operation::Append) };
             let new = appends.into_iter().chain(rest).chain([version]).collect();
-            let usable =
-                |it: &Snapshot| it.day + 1 >= self.uploads.day && is_mapped(it.oldest_import);
+            let usable = |it: &Snapshot| it.day + 1 >= self.day && is_mapped(it.oldest_import);
             next.history = history::extend(&self.old.history, new, usable);
         }
         let is_used = |id| next.history.iter().any(|snapshot| snapshot.revision == id);
@@ -388,11 +329,12 @@ impl Builder {
         let schemas = BTreeMap::from_iter(schemas.chain([&self.schema]).map(|s| (s.schema_id, s)));
         next.schemas = schemas.into_values().cloned().collect();
 
+        let metadata = metadata_of(&self.view, self.day).render(&next.schemas, &next.history);
+        let (metadata_key, metadata) = (self.new_key("metadata.json"), metadata.to_string());
+        self.uploads.start(&metadata_key, metadata.into_bytes()).await;
+        self.uploads.finish().await?;
         let (lake_uri, version) = (lake.uri().to_owned(), self.version());
-        let rows = next.chunks.iter().map(|chunk| chunk.rows.end() + 1);
-        let next_row = rows.fold(self.old.next_row, RowId::max);
-        let (day, format) = (self.uploads.day, self.uploads.format);
-        Ok(Mirror { lake_uri, version, day, format, next_row, ..next })
+        Ok(Mirror { lake_uri, version, day: self.day, metadata_key, ..next })
     }
 
     /// One that has no list of manifests yet.
@@ -406,56 +348,59 @@ impl Builder {
             id,
             version: self.version(),
             time: self.view.timestamp(),
-            day: self.uploads.day,
+            day: self.day,
             revision: self.schema.schema_id,
             oldest_import,
             operation,
             list_key: None,
             totals: None,
-            summary: Properties::new(),
         }
     }
 
+    /// Stores a list of manifests, and gives its key.
     async fn list(&self, snapshot: SnapshotId, manifests: &[&Manifest]) -> String {
-        self.uploads.list((snapshot, self.version()), manifests).await
+        let (key, lake) = (self.new_key("list.avro"), self.view.table().lake());
+        let list = encode::manifest_list(lake.uri(), (snapshot, self.version()), manifests);
+        self.uploads.start(&key, list).await;
+        key
     }
 
-    fn kind(&self, owner: Owner, content: Content) -> Kind<'_> {
-        Kind { format: self.uploads.format, schema: &self.schema, spec: &self.spec, content, owner }
-    }
-
-    async fn data_manifests(&self, owner: Owner, files: Vec<&LiveFile>) -> Vec<Manifest> {
-        let entry = |live| (live, Entry::data(self.path(live), live, self.view.definition()));
-        self.manifests(self.kind(owner, Content::Data), files.into_iter().map(entry).collect())
-            .await
-    }
-
-    /// Stores the entries whose data files have a partition, and apart from them any others.
-    async fn manifests(&self, kind: Kind<'_>, entries: Vec<(&LiveFile, Entry)>) -> Vec<Manifest> {
-        let (mut split, mut rest, other) = (Vec::new(), Vec::new(), self.spec.for_the_rest());
-        for (live, entry) in entries {
-            let partition = partition_of(self.view.definition(), &live.file.bounds);
-            match partition.filter(|it| partition::in_binary(&self.spec, it).is_some()) {
-                Some(partition) => split.push(entry.within(partition)),
-                None if other.is_some() => rest.push(entry),
-                None => split.push(entry),
-            }
+    async fn manifest(
+        &self,
+        snapshot: SnapshotId,
+        content: Content,
+        entries: Vec<Entry>,
+    ) -> Option<Manifest> {
+        if entries.is_empty() {
+            return None;
         }
-        let mut manifests = Vec::new();
-        for (spec, entries) in [(Some(&self.spec), split), (other.as_ref(), rest)] {
-            let Some(spec) = spec.filter(|_| !entries.is_empty()) else { continue };
-            let key = self.uploads.new_key("manifest.avro");
-            let (manifest, encoded) =
-                Manifest::encode(key.clone(), Kind { spec, ..kind }, &entries);
-            self.uploads.start(&key, encoded).await;
-            manifests.push(manifest);
+        let (key, added_by) = (self.new_key("manifest.avro"), (snapshot, self.version()));
+        let (manifest, encoded) =
+            Manifest::encode(key.clone(), added_by, &self.schema, content, &entries);
+        self.uploads.start(&key, encoded).await;
+        Some(manifest)
+    }
+
+    /// That of an entry in a chunk's manifest.
+    fn status(&self, is_new: bool) -> (Status, SnapshotId) {
+        match is_new {
+            true => (Status::Added, self.span.id_of_the_rest()),
+            false => (Status::Existing, self.span.after),
         }
-        manifests
+    }
+
+    fn entry(&self, since: (Status, SnapshotId), live: &LiveFile) -> Entry {
+        Entry::data(since, self.path(live), &live.file, self.view.definition())
     }
 
     /// Whether the old mirror listed a file that one of the two versions has.
     fn was_shown(&self, id: FileId) -> bool {
         !self.added.contains(id) && !matches!(self.old.dead.get(&id), Some(Dead::All))
+    }
+
+    /// Whether the old mirror listed it, or the snapshot of the appends does.
+    fn was_listed(&self, id: FileId) -> bool {
+        self.was_shown(id) || self.appended.contains(id)
     }
 
     fn version(&self) -> Version {
@@ -464,5 +409,11 @@ impl Builder {
 
     fn path(&self, live: &LiveFile) -> String {
         self.view.table().lake().path(self.view.table().id(), &live.file.location)
+    }
+
+    fn new_key(&self, suffix: &str) -> String {
+        let table = self.view.table();
+        let unique = table.lake().logs().objects().env().random();
+        format!("{}{unique:016x}.{suffix}", layout::cache(table.id(), self.day))
     }
 }

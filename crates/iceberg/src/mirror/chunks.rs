@@ -20,9 +20,8 @@ pub struct Chunk {
     pub rows: RangeInclusive<RowId>,
     /// The lowest revision that any of its files was imported under.
     pub oldest_import: Option<u32>,
-    /// One for each partition spec that its files have, as is `deletes`.
-    pub data: Vec<Manifest>,
-    pub deletes: Vec<Manifest>,
+    pub data: Option<Manifest>,
+    pub deletes: Option<Manifest>,
 }
 
 /// The old chunks that keep their files, and the files of each new chunk.
@@ -61,7 +60,7 @@ mod tests {
         let (kept, fresh) = plan(chunks, live, touched);
         let chunk = |ids: &IdSet| {
             let files = ids.min().unwrap()..=ids.max().unwrap();
-            Chunk { files, rows: 0..=0, oldest_import: None, data: vec![], deletes: vec![] }
+            Chunk { files, rows: 0..=0, oldest_import: None, data: None, deletes: None }
         };
         *chunks = kept.into_iter().cloned().chain(fresh.iter().map(chunk)).collect();
         chunks.sort_by_key(|chunk| *chunk.files.start());

@@ -1,13 +1,11 @@
 //! Iceberg's manifests, manifest lists and position delete files. No I/O.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema as ArrowSchema};
-use itertools::Itertools;
-use ledgerline::{Definition, LiveFile, Version};
-use ledgerline_format::{ColumnId, IdSet, RowId};
+use ledgerline::{Definition, Version};
+use ledgerline_format::{ColumnId, DataFile};
 use parquet::arrow::{ArrowWriter, PARQUET_FIELD_ID_META_KEY};
 use parquet::basic::Compression;
 use parquet::errors::ParquetError;
@@ -16,19 +14,20 @@ use serde::{Deserialize, Serialize};
 
 use super::avro::{Encoder, container};
 use super::history::SnapshotId;
-use super::partition::{self, Summary};
-use crate::format::Format;
 use crate::schema::{self, Schema};
-use crate::spec::{Partition, Spec};
 
 const DELETED_PATH: ColumnId = 2_147_483_546;
 const DELETED_POSITION: ColumnId = 2_147_483_545;
-/// Every file's sequence number. A delete file names its data file, so order decides nothing.
-const SEQUENCE: u64 = 1;
+/// Every data file's sequence number. A delete file names its data file, so order decides nothing.
+const DATA_SEQUENCE: u64 = 1;
 const POSITIONS_PER_BATCH: usize = 8192;
 
-/// The snapshot that added a manifest and all its files, if any is said to have.
-pub type Owner = Option<SnapshotId>;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    Existing = 0,
+    Added = 1,
+    Deleted = 2,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
@@ -37,23 +36,26 @@ pub enum Content {
 }
 
 /// One file in a manifest.
-#[derive(Default)]
 pub struct Entry {
+    status: Status,
+    snapshot: SnapshotId,
+    sequence: u64,
     path: String,
-    partition: Partition,
     rows: u64,
     bytes: u64,
     nulls: Vec<(ColumnId, u64)>,
     lower: Vec<(ColumnId, Vec<u8>)>,
     upper: Vec<(ColumnId, Vec<u8>)>,
-    first_row: Option<RowId>,
     deletes_from: Option<String>,
-    vector: Option<Range<u64>>,
 }
 
 impl Entry {
-    pub fn data(path: String, live: &LiveFile, definition: &Definition) -> Self {
-        let file = &live.file;
+    pub fn data(
+        (status, snapshot): (Status, SnapshotId),
+        path: String,
+        file: &DataFile,
+        definition: &Definition,
+    ) -> Self {
         let (mut nulls, mut lower, mut upper) = (Vec::new(), Vec::new(), Vec::new());
         // Bounds do not count nulls, and engines take bounds without a count to mean that there are
         // none: a DELETE would then drop the whole file. So a column with both says nothing.
@@ -70,56 +72,58 @@ impl Entry {
                 upper.push(max);
             }
         }
-        let (rows, bytes, first_row) = (file.rows, file.bytes, Some(live.first_row));
-        Self { path, rows, bytes, nulls, lower, upper, first_row, ..Self::default() }
-    }
-
-    pub fn deletes(path: String, file: &DeleteFile, data_path: String) -> Self {
-        let only_path = vec![(DELETED_PATH, data_path.clone().into_bytes())];
+        let (rows, bytes, sequence) = (file.rows, file.bytes, DATA_SEQUENCE);
         Self {
+            status,
+            snapshot,
+            sequence,
             path,
-            rows: file.rows,
-            bytes: file.bytes,
-            lower: only_path.clone(),
-            upper: only_path,
-            deletes_from: Some(data_path),
-            vector: file.vector.clone(),
-            ..Self::default()
+            rows,
+            bytes,
+            nulls,
+            lower,
+            upper,
+            deletes_from: None,
         }
     }
 
-    pub fn within(self, partition: Partition) -> Self {
-        Self { partition, ..self }
+    /// Its sequence number tells an engine whether these rows died after it began a rewrite.
+    pub fn deletes(
+        (status, snapshot): (Status, SnapshotId),
+        path: String,
+        file: &DeleteFile,
+        data_path: String,
+    ) -> Self {
+        let only_path = vec![(DELETED_PATH, data_path.clone().into_bytes())];
+        Self {
+            status,
+            snapshot,
+            sequence: file.version,
+            path,
+            rows: file.rows,
+            bytes: file.bytes,
+            nulls: Vec::new(),
+            lower: only_path.clone(),
+            upper: only_path,
+            deletes_from: Some(data_path),
+        }
     }
 
-    fn write(&self, out: &mut Encoder, Kind { owner, content, spec, format, .. }: Kind) {
-        let is_added = owner.is_some();
-        out.long(is_added.into()).some().long(owner.unwrap_or_default());
-        out.some().long(SEQUENCE).some().long(SEQUENCE);
-        out.long(content as u64).bytes(&self.path);
-        out.bytes(if self.vector.is_some() { "PUFFIN" } else { "PARQUET" });
-        partition::write(out, spec, &self.partition);
+    fn write(&self, out: &mut Encoder, content: Content) {
+        out.long(self.status as u64).some().long(self.snapshot);
+        out.some().long(self.sequence).some().long(self.sequence);
+        out.long(content as u64).bytes(&self.path).bytes("PARQUET");
         out.long(self.rows).long(self.bytes);
         out.some().items(&self.nulls, |out, (id, _)| _ = out.id(*id).long(self.rows));
         out.some().items(&self.nulls, |out, (id, nulls)| _ = out.id(*id).long(*nulls));
         for ends in [&self.lower, &self.upper] {
             out.some().items(ends, |out, (id, end)| _ = out.id(*id).bytes(end));
         }
-        out.optional(self.first_row.filter(|_| format == Format::V3), Encoder::long);
-        out.optional(self.deletes_from.as_ref(), Encoder::bytes);
-        out.optional(self.vector.as_ref().map(|range| range.start), Encoder::long);
-        out.optional(self.vector.as_ref().map(|range| range.end - range.start), Encoder::long);
+        match &self.deletes_from {
+            Some(path) => out.some().bytes(path),
+            None => out.null(),
+        };
     }
-}
-
-/// What the entries of one manifest share.
-#[derive(Clone, Copy)]
-pub struct Kind<'a> {
-    pub format: Format,
-    pub schema: &'a Schema,
-    pub spec: &'a Spec,
-    pub content: Content,
-    pub owner: Owner,
 }
 
 /// All the dead rows of one data file.
@@ -128,8 +132,8 @@ pub struct DeleteFile {
     pub key: String,
     pub bytes: u64,
     pub rows: u64,
-    /// Where in it their deletion vector lies, unless it is a position delete file.
-    pub vector: Option<Range<u64>>,
+    /// The version whose load found that they had changed.
+    pub version: Version,
 }
 
 /// What a manifest list says of a manifest.
@@ -138,52 +142,51 @@ pub struct Manifest {
     key: String,
     bytes: u64,
     content: Content,
-    owner: Owner,
-    spec_id: u32,
-    /// None if they are unknown.
-    partitions: Option<Vec<Summary>>,
-    files: u64,
-    rows: u64,
+    /// The snapshot that added it.
+    snapshot: SnapshotId,
+    version: Version,
+    /// By [`Status`], as are `rows`.
+    files: [u64; 3],
+    rows: [u64; 3],
 }
 
 impl Manifest {
-    pub fn encode(key: String, kind: Kind, entries: &[Entry]) -> (Self, Vec<u8>) {
-        let Kind { format, schema, spec, content, owner } = kind;
-        let avro =
-            include_str!("manifest.avsc").replace("PARTITION", &partition::avro_fields(spec));
+    pub fn encode(
+        key: String,
+        (snapshot, version): (SnapshotId, Version),
+        schema: &Schema,
+        content: Content,
+        entries: &[Entry],
+    ) -> (Self, Vec<u8>) {
         let header = [
-            ("avro.schema", avro.as_str()),
+            ("avro.schema", include_str!("manifest.avsc")),
             ("schema", &serde_json::json!(schema).to_string()),
             ("schema-id", &schema.schema_id.to_string()),
-            ("partition-spec", &serde_json::json!(spec.fields).to_string()),
-            ("partition-spec-id", &spec.spec_id.to_string()),
-            ("format-version", &(format as u8).to_string()),
+            ("partition-spec", "[]"),
+            ("partition-spec-id", "0"),
+            ("format-version", "2"),
             ("content", if content == Content::Data { "data" } else { "deletes" }),
         ];
-        let encoded = container(&header, entries, |out, entry| entry.write(out, kind));
-        let partitions = Vec::from_iter(entries.iter().map(|entry| &entry.partition));
-        let manifest = Self {
-            key,
-            bytes: encoded.len() as u64,
-            content,
-            owner,
-            spec_id: spec.spec_id,
-            partitions: Some(Summary::of(spec, &partitions)),
-            files: entries.len() as u64,
-            rows: entries.iter().map(|entry| entry.rows).sum(),
-        };
-        (manifest, encoded)
+        let encoded = container(&header, entries, |out, entry| entry.write(out, content));
+        let (mut files, mut rows) = ([0; 3], [0; 3]);
+        for entry in entries {
+            files[entry.status as usize] += 1;
+            rows[entry.status as usize] += entry.rows;
+        }
+        let bytes = encoded.len() as u64;
+        (Self { key, bytes, content, snapshot, version, files, rows }, encoded)
     }
 
-    /// One that does not exist. It stops whoever would open it.
-    pub fn missing(key: String, Kind { content, owner, spec, .. }: Kind) -> Self {
-        let spec_id = spec.spec_id;
-        Self { key, bytes: 1, content, owner, spec_id, partitions: None, files: 1, rows: 1 }
+    /// One that does not exist. It stops a scan of a snapshot, but not a read of what that added.
+    pub fn missing(key: String) -> Self {
+        let (content, one_file) = (Content::Data, [1, 0, 0]);
+        Self { key, bytes: 1, content, snapshot: 0, version: 1, files: one_file, rows: one_file }
     }
 
-    /// How many files it lists, and their rows.
-    pub fn size(&self) -> (u64, u64) {
-        (self.files, self.rows)
+    /// How many live files it lists, and their rows.
+    pub fn live(&self) -> (u64, u64) {
+        let live = |[existing, added, _]: [u64; 3]| existing + added;
+        (live(self.files), live(self.rows))
     }
 
     pub fn content(&self) -> Content {
@@ -193,7 +196,6 @@ impl Manifest {
 
 pub fn manifest_list(
     lake_uri: &str,
-    format: Format,
     (snapshot, version): (SnapshotId, Version),
     manifests: &[&Manifest],
 ) -> Vec<u8> {
@@ -201,27 +203,24 @@ pub fn manifest_list(
         ("avro.schema", include_str!("manifest-list.avsc")),
         ("snapshot-id", &snapshot.to_string()),
         ("sequence-number", &version.to_string()),
-        ("format-version", &(format as u8).to_string()),
+        ("format-version", "2"),
     ];
     container(&header, manifests, |out, manifest| {
         out.bytes(format!("{lake_uri}{}", manifest.key)).long(manifest.bytes);
-        out.long(manifest.spec_id.into()).long(manifest.content as u64);
-        out.long(SEQUENCE).long(SEQUENCE).long(manifest.owner.unwrap_or_default());
-        for count in [manifest.files, manifest.rows] {
-            let (added, existing) = if manifest.owner.is_some() { (count, 0) } else { (0, count) };
-            out.long(added).long(existing).long(0);
+        let partition_spec = 0;
+        out.long(partition_spec).long(manifest.content as u64);
+        out.long(manifest.version).long(DATA_SEQUENCE).long(manifest.snapshot);
+        for counts in [manifest.files, manifest.rows] {
+            for status in [Status::Added, Status::Existing, Status::Deleted] {
+                out.long(counts[status as usize]);
+            }
         }
-        out.optional(manifest.partitions.as_ref(), |out, all| {
-            out.items(all, |out, it| it.write(out))
-        });
-        // Each file says its own, but engines ignore that unless its manifest has one.
-        let has_row_ids = format == Format::V3 && manifest.content == Content::Data;
-        out.optional(has_row_ids.then_some(0), Encoder::long);
+        out.some().items::<()>(&[], |_, ()| ());
     })
 }
 
-/// A position delete file.
-pub fn delete_file(data_path: &str, positions: &IdSet) -> Result<Vec<u8>, ParquetError> {
+/// A position delete file. The positions ascend.
+pub fn delete_file(data_path: &str, positions: &[u64]) -> Result<Vec<u8>, ParquetError> {
     let field = |name, kind, id: ColumnId| {
         Field::new(name, kind, false)
             .with_metadata([(PARQUET_FIELD_ID_META_KEY.to_owned(), id.to_string())])
@@ -234,9 +233,9 @@ pub fn delete_file(data_path: &str, positions: &IdSet) -> Result<Vec<u8>, Parque
         .set_compression(Compression::SNAPPY)
         .set_statistics_truncate_length(None);
     let mut writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties.build()))?;
-    for positions in &positions.iter().chunks(POSITIONS_PER_BATCH) {
-        let positions = Int64Array::from_iter_values(positions.map(u64::cast_signed));
+    for positions in positions.chunks(POSITIONS_PER_BATCH) {
         let paths = StringArray::from_iter_values(positions.iter().map(|_| data_path));
+        let positions = Int64Array::from_iter_values(positions.iter().map(|at| at.cast_signed()));
         let columns = vec![Arc::new(paths) as _, Arc::new(positions) as _];
         writer.write(&RecordBatch::try_new(schema.clone(), columns)?)?;
     }

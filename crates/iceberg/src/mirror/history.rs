@@ -11,15 +11,11 @@
 //! are made from both versions, and the third has no files. So a place means the same on any
 //! server, whichever versions it happened to serve, and a stream that has caught up rests on the
 //! current snapshot, which is never forgotten.
-//!
-//! Before them all stands an `append` of nothing for each sink, whose summary is its bookmark.
 
 use ledgerline::{Operation as Native, Time, Version};
 use ledgerline_format::Change;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::properties::Properties;
 
 /// A rewrite fails if more snapshots than this are added while it runs. A load adds up to three.
 const LONGEST_HISTORY: usize = 3000;
@@ -43,7 +39,7 @@ impl Operation {
             change.kill.is_some() || change.by_key.is_some() || !change.remove.is_empty();
         match change.operation {
             Native::Compact | Native::Resolve => Self::Replace,
-            Native::Restore(_) | Native::Replace => Self::Overwrite,
+            Native::Restore(_) => Self::Overwrite,
             _ if !takes_rows => Self::Append,
             _ if change.add.is_empty() => Self::Delete,
             _ => Self::Overwrite,
@@ -67,15 +63,11 @@ impl Span {
         self.id(1)
     }
 
+    /// Above every version, and below the ids that `metadata` keeps for itself.
     fn id(self, part: u64) -> SnapshotId {
         let parts = [self.after, self.through, part].map(u64::to_le_bytes);
-        id_from(parts.as_flattened())
+        1 << 62 | xxh3_64(parts.as_flattened()) >> 3
     }
-}
-
-/// Above every version, and below the ids that `metadata` keeps for itself.
-pub fn id_from(bytes: &[u8]) -> SnapshotId {
-    1 << 62 | xxh3_64(bytes) >> 3
 }
 
 /// One snapshot. Its parent is the one before it in the history.
@@ -95,8 +87,6 @@ pub struct Snapshot {
     pub list_key: Option<String>,
     /// Only the snapshot of a version has them.
     pub totals: Option<Totals>,
-    /// Only the snapshot of a bookmark has one.
-    pub summary: Properties,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,17 +1,13 @@
 //! Iceberg's table metadata, and where a table's things lie. No I/O.
 
-use itertools::Itertools;
 use ledgerline::{Definition, Lake, TableId, Time, Version};
-use ledgerline_format::{RowId, layout};
+use ledgerline_format::layout;
 use serde_json::{Value, json};
 
 use super::history::Snapshot;
-use super::tags::Tag;
-use crate::format::Format;
 use crate::notes::SortOrder;
 use crate::properties::{self, Properties};
 use crate::schema::Schema;
-use crate::spec::Spec;
 
 /// A list that does not exist. It is not in the bucket, since Spark leaves the name out of a 404.
 const UNKNOWN_APPENDS: &str = "/these-appends-are-unknown-so-start-from-a-later-snapshot";
@@ -37,27 +33,9 @@ pub fn location(lake: &Lake, table: TableId) -> String {
     format!("{}{}/foreign", lake.uri(), layout::home(table.into()))
 }
 
-/// What an engine had loaded when it wrote a file. Each load names a folder in [`location`] after it.
-pub struct Loaded {
-    pub version: Version,
-    /// The revision since which the table's field ids had kept their meanings.
-    pub reverted_at: u32,
-}
-
-impl Loaded {
-    /// From the URI of a file within `location`.
-    pub fn of(uri: &str, location: &str) -> Option<Self> {
-        let folder = uri.strip_prefix(location)?.strip_prefix("/v")?.split_once('/')?.0;
-        let (version, reverted_at) = folder.split_once("-r").unwrap_or((folder, "0"));
-        Some(Self { version: version.parse().ok()?, reverted_at: reverted_at.parse().ok()? })
-    }
-
-    fn folder(&self) -> String {
-        match self.reverted_at {
-            0 => format!("v{}", self.version),
-            revision => format!("v{}-r{revision}", self.version),
-        }
-    }
+/// The version that an engine had loaded when it wrote the file at this path in [`location`].
+pub fn loaded_version(path: &str) -> Option<Version> {
+    path.strip_prefix('v')?.split_once('/')?.0.parse().ok()
 }
 
 /// Lets DuckDB read a table that has taken a commit since DuckDB's transaction began.
@@ -83,17 +61,13 @@ pub struct Metadata<'a> {
     pub version: Version,
     pub time: Time,
     pub day: u64,
-    pub format: Format,
-    pub next_row: RowId,
 }
 
 impl Metadata<'_> {
     pub fn properties(&self) -> Properties {
-        let home = location(self.lake, self.table);
-        let loaded = Loaded { version: self.version, reverted_at: self.definition.reverted_at };
-        let (data, flink) = (format!("{home}/{}", loaded.folder()), format!("{home}/flink"));
-        let metadata = format!("{}{}", self.lake.uri(), layout::cache(self.table, self.day));
-        properties::shown(self.definition, [&data, metadata.trim_end_matches('/'), &flink])
+        let data = format!("{}/v{}", location(self.lake, self.table), self.version);
+        let metadata = format!("{}{}engines", self.lake.uri(), layout::cache(self.table, self.day));
+        properties::shown(self.definition, &data, &metadata)
     }
 
     /// What an engine finds for any time before the current snapshot's. It cannot be read, and its
@@ -113,8 +87,7 @@ impl Metadata<'_> {
 
     fn snapshot(&self, snapshot: &Snapshot, parent: Option<&Snapshot>) -> Value {
         let list = snapshot.list_key.as_ref().map(|key| format!("{}{key}", self.lake.uri()));
-        let mut summary = json!(snapshot.summary);
-        summary["operation"] = json!(snapshot.operation);
+        let mut summary = json!({"operation": snapshot.operation});
         if let Some(totals) = snapshot.totals {
             summary["total-data-files"] = totals.data_files.to_string().into();
             summary["total-records"] = totals.rows.to_string().into();
@@ -130,32 +103,22 @@ impl Metadata<'_> {
             "manifest-list": list.as_deref().unwrap_or(UNKNOWN_APPENDS),
             "summary": summary,
         });
-        if self.format == Format::V3 {
-            // Each file has its rows' ids already, so no snapshot hands any out.
-            (rendered["first-row-id"], rendered["added-rows"]) = (0.into(), 0.into());
-        }
         if let Some(parent) = parent {
             rendered["parent-snapshot-id"] = parent.id.into();
         }
         rendered
     }
 
-    /// In `history`, each snapshot is the parent of the next.
-    pub fn render(&self, schemas: &[Schema], history: &[&Snapshot], tags: &[Tag]) -> Value {
-        let apart = tags.iter().filter_map(|tag| tag.apart.as_deref()).unique_by(|it| it.0.id);
-        let schemas = schemas.iter().chain(apart.clone().map(|(_, schema)| schema));
-        let schemas = Vec::from_iter(schemas.unique_by(|schema| schema.schema_id));
-        let apart = apart.map(|(snapshot, _)| self.snapshot(snapshot, None));
-        let parents = [None].into_iter().chain(history.iter().copied().map(Some));
+    pub fn render(&self, schemas: &[Schema], history: &[Snapshot]) -> Value {
+        let parents = [None].into_iter().chain(history.iter().map(Some));
         let snapshots = history.iter().zip(parents).map(|(it, parent)| self.snapshot(it, parent));
         let signpost = history.last().map(|_| self.signpost());
-        let snapshots = Vec::from_iter(signpost.into_iter().chain(apart).chain(snapshots));
-        let spec = Spec::of(self.definition);
+        let snapshots = Vec::from_iter(signpost.into_iter().chain(snapshots));
         let order = SortOrder::of(self.definition);
         let mut orders = vec![json!({"order-id": 0, "fields": []})];
         orders.extend((order.id() > 0).then(|| json!({"order-id": 1, "fields": order.fields})));
         let mut metadata = json!({
-            "format-version": self.format as u8,
+            "format-version": 2,
             "table-uuid": uuid(self.table),
             "location": location(self.lake, self.table),
             "last-sequence-number": self.version,
@@ -163,23 +126,17 @@ impl Metadata<'_> {
             "last-column-id": self.definition.next_column - 1,
             "schemas": schemas,
             "current-schema-id": self.definition.revision,
-            "partition-specs": Vec::from_iter([spec.clone()].into_iter().chain(spec.for_the_rest())),
-            "default-spec-id": spec.spec_id,
-            "last-partition-id": spec.last_field_id(),
+            "partition-specs": [{"spec-id": 0, "fields": []}],
+            "default-spec-id": 0,
+            "last-partition-id": 999,
             "sort-orders": orders,
             "default-sort-order-id": order.id(),
             "properties": self.properties(),
             "snapshots": snapshots,
         });
-        if self.format == Format::V3 {
-            metadata["next-row-id"] = self.next_row.into();
-        }
         if let Some(Snapshot { version, .. }) = history.last() {
             metadata["current-snapshot-id"] = json!(version);
             metadata["refs"] = json!({"main": {"snapshot-id": version, "type": "branch"}});
-            for Tag { name, version, .. } in tags {
-                metadata["refs"][name] = json!({"snapshot-id": version, "type": "tag"});
-            }
             metadata["snapshot-log"] = json!([
                 {"snapshot-id": SIGNPOST, "timestamp-ms": 0},
                 {"snapshot-id": version, "timestamp-ms": self.time.0 / 1000},

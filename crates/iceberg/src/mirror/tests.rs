@@ -4,17 +4,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{Int64Array, RecordBatch, record_batch};
+use arrow::array::record_batch;
 use itertools::Itertools;
-use ledgerline::{Lake, Options, Table, TableOptions, Target, VacuumOptions, Version};
+use ledgerline::{Lake, Options, Table, TableOptions, Target, VacuumOptions};
 use ledgerline_bucket::testing::{Faults, Faulty};
 use ledgerline_bucket::{Env, Memory};
 use ledgerline_format::{Change, DataFile, Location, layout};
 use tokio::time::{Instant, sleep};
 
 use super::history::Operation;
-use super::{Mirrors, SHORT_HISTORY, Served};
-use crate::format::Format;
+use super::{Dead, Mirrors, Served};
 
 const DAY: Duration = Duration::from_hours(24);
 
@@ -31,7 +30,7 @@ async fn table_with_two_rows() -> (Table, Arc<Faulty>) {
 }
 
 async fn load(mirrors: &Mirrors, table: &Table) -> Served {
-    mirrors.latest(&table.view(Target::Latest).await.unwrap(), Format::V2).await.unwrap()
+    mirrors.latest(&table.view(Target::Latest).await.unwrap()).await.unwrap()
 }
 
 async fn add_files(table: &Table, count: usize) {
@@ -43,62 +42,11 @@ async fn add_files(table: &Table, count: usize) {
     sleep(Duration::from_secs(60)).await;
 }
 
-/// Makes the history too long for every version to be a snapshot, and gives the last.
-async fn lengthen(table: &Table) -> Version {
-    for _ in 0..SHORT_HISTORY {
-        add_files(table, 1).await;
-    }
-    table.version().await.unwrap()
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_short_history_keeps_every_version_from_day_to_day() {
-    let (mirrors, (table, _)) = (Mirrors::new(), table_with_two_rows().await);
-    add_files(&table, 1).await;
-    add_files(&table, 1).await;
-    let first = lineage(&load(&mirrors, &table).await);
-    assert!((1..=3).all(|version| first.contains(&(version, true))), "{first:?}");
-    for _ in 0..2 {
-        sleep(DAY).await;
-        assert_eq!(lineage(&load(&mirrors, &table).await), first);
-    }
-}
-
-/// The puts of a load after a change by key that took a row from each of so many files.
-async fn cost_of_a_load(files: i64, format: Format) -> u64 {
-    let (table, bucket) = table_with_two_rows().await;
-    let options = TableOptions { key: vec!["id".into()], ..TableOptions::default() };
-    let rows = |ids: Vec<i64>| {
-        RecordBatch::try_from_iter([("id", Arc::new(Int64Array::from(ids)) as _)]).unwrap()
-    };
-    let table = table.lake().create_table("keyed", &rows(vec![]).schema(), &options).await.unwrap();
-    for file in 0..files {
-        table.append(rows(Vec::from_iter(3 * file..3 * file + 3))).await.unwrap();
-    }
-    let mirrors = Mirrors::new();
-    for row in 0..2 {
-        table.delete_keys(rows((0..files).map(|file| 3 * file + row).collect())).await.unwrap();
-        sleep(Duration::from_secs(60)).await;
-        bucket.take_counts();
-        mirrors.latest(&table.view(Target::Latest).await.unwrap(), format).await.unwrap();
-    }
-    bucket.take_counts().puts
-}
-
-#[tokio::test(start_paused = true)]
-async fn deletion_vectors_share_an_object() {
-    for files in [40, 400] {
-        assert_eq!(cost_of_a_load(files, Format::V2).await, 5 + files as u64);
-        let what = "the vectors, their manifest, two lists, the metadata and the mirror";
-        assert_eq!(cost_of_a_load(files, Format::V3).await, 6, "{what}");
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_load_writes_only_what_changed_even_in_a_new_process() {
     let (table, bucket) = table_with_two_rows().await;
-    for _ in 0..40 {
-        add_files(&table, 500).await;
+    for _ in 0..20 {
+        add_files(&table, 1000).await;
     }
     bucket.take_counts();
     load(&Mirrors::new(), &table).await;
@@ -113,14 +61,13 @@ async fn a_load_writes_only_what_changed_even_in_a_new_process() {
     assert_eq!(counts.puts, 6, "a manifest and a list, twice; the metadata and the mirror");
     assert!(counts.bytes_written < whole / 10, "{} of {whole}", counts.bytes_written);
     let history = served.mirror.history.iter().filter_map(|s| Some((s.id, s.totals?.data_files)));
-    assert_eq!(Vec::from_iter(history), [(41, 20_001), (42, 20_004)]);
+    assert_eq!(Vec::from_iter(history), [(21, 20_001), (22, 20_004)]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_load_names_nothing_that_cleanup_takes_within_a_day() {
     let (mirrors, (table, _)) = (Mirrors::new(), table_with_two_rows().await);
-    table.delete("id = 1").await.unwrap();
-    lengthen(&table).await;
+    let deleted = table.delete("id = 1").await.unwrap().version;
     load(&mirrors, &table).await;
     for _ in 0..3 {
         sleep(DAY).await;
@@ -131,6 +78,8 @@ async fn a_load_names_nothing_that_cleanup_takes_within_a_day() {
         let today = layout::cache(table.id(), mirror.day);
         let named = serde_json::to_string(&(&mirror.chunks, &mirror.dead)).unwrap();
         assert_eq!(named.matches(&today).count(), 3, "{named}");
+        // Or else a rewrite that spans midnight would be told of a conflict.
+        assert!(matches!(&mirror.dead[&0], Dead::Some(file) if file.version == deleted));
         let readable = mirror.history.iter().filter(|snapshot| snapshot.list_key.is_some());
         let days = Vec::from_iter(readable.map(|snapshot| snapshot.day).dedup());
         assert_eq!(days, [mirror.day - 1, mirror.day]);
@@ -146,14 +95,13 @@ fn lineage(served: &Served) -> Vec<(u64, bool)> {
 #[tokio::test(start_paused = true)]
 async fn a_stream_keeps_its_place_in_a_quiet_table_and_a_new_one_cannot_start_halfway() {
     let (mirrors, (table, _)) = (Mirrors::new(), table_with_two_rows().await);
-    let last = lengthen(&table).await;
     let first = lineage(&load(&mirrors, &table).await);
     let appends = first[0].0;
-    assert_eq!(first, [(appends, true), (last, true)]);
+    assert_eq!(first, [(appends, true), (1, true)]);
     sleep(DAY).await;
     assert_eq!(lineage(&load(&mirrors, &table).await), first);
     sleep(DAY).await;
-    assert_eq!(lineage(&load(&mirrors, &table).await), [(appends, false), (last, true)]);
+    assert_eq!(lineage(&load(&mirrors, &table).await), [(appends, false), (1, true)]);
 }
 
 #[tokio::test(start_paused = true)]

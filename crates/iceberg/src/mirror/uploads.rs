@@ -1,53 +1,31 @@
-//! The files that one load writes. Nobody reads them until it has answered, so all go at once.
+//! Puts that all go at once. Nobody reads a load's files until it has answered, so they need no order.
 
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use ledgerline::{Error, Result, Table, Version};
-use ledgerline_bucket::Hedging;
-use ledgerline_format::layout;
+use ledgerline::{Error, Result};
+use ledgerline_bucket::{Hedging, Objects};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::encode::{self, Manifest};
-use super::history::SnapshotId;
-use crate::format::Format;
-
 const PUTS_AT_ONCE: usize = 256;
 
 pub struct Uploads {
-    pub table: Table,
-    /// The day of the cache that they go to.
-    pub day: u64,
-    pub format: Format,
+    objects: Objects,
     turns: Arc<Semaphore>,
     started: Mutex<Vec<AbortOnDropHandle<Result<()>>>>,
 }
 
 impl Uploads {
-    pub fn new(table: Table, day: u64, format: Format) -> Self {
-        let turns = Semaphore::new(PUTS_AT_ONCE).into();
-        Self { table, day, format, turns, started: Mutex::default() }
-    }
-
-    pub fn new_key(&self, suffix: &str) -> String {
-        let unique = self.table.lake().logs().objects().env().random();
-        format!("{}{unique:016x}.{suffix}", layout::cache(self.table.id(), self.day))
-    }
-
-    /// Starts to put the list of a snapshot's manifests, and gives its key.
-    pub async fn list(&self, snapshot: (SnapshotId, Version), manifests: &[&Manifest]) -> String {
-        let list = encode::manifest_list(self.table.lake().uri(), self.format, snapshot, manifests);
-        let key = self.new_key("list.avro");
-        self.start(&key, list).await;
-        key
+    pub fn new(objects: Objects) -> Self {
+        Self { objects, turns: Semaphore::new(PUTS_AT_ONCE).into(), started: Mutex::default() }
     }
 
     /// Waits only for its turn.
     pub async fn start(&self, key: &str, bytes: Vec<u8>) {
         let turn = self.turns.clone().acquire_owned().await;
-        let (objects, key) = (self.table.lake().logs().objects().clone(), key.to_owned());
+        let (objects, key) = (self.objects.clone(), key.to_owned());
         let put = tokio::spawn(async move {
             let _turn = turn;
             objects.put(&key, bytes.into(), Hedging::Normal).await

@@ -1,16 +1,15 @@
 //! Definitions from Iceberg's schemas. No I/O.
 
+use arrow::datatypes::Schema as ArrowSchema;
 use ledgerline::{Definition, TableOptions};
 use ledgerline_data::{define, evolve};
-use ledgerline_format::{ColumnId, PartitionField};
 
+use super::protocol::{PartitionField, Spec};
 use super::wish::Wish;
-use crate::failure::{Result, invalid, unsupported};
-use crate::format::Format;
-use crate::notes::{self, SortOrder, keep_comments};
+use crate::failure::{Result, unsupported};
+use crate::notes::{SortOrder, keep_comments};
 use crate::properties::{self, PARTITION_BY, PARTITION_SEPARATOR, Properties};
 use crate::schema::{Column, Kind, Schema};
-use crate::spec::Spec;
 
 /// A new table's definition. Its field ids are our own, and the engine adopts them.
 pub fn create(
@@ -20,72 +19,42 @@ pub fn create(
     given: &Properties,
 ) -> Result<Definition> {
     let mut properties = given.clone();
-    let format = properties.remove("format-version").map(|it| it.parse::<Format>()).transpose()?;
+    if properties.remove("format-version").is_some_and(|version| version != "2") {
+        return Err(unsupported("the format version is always 2"));
+    }
     let named = given.get(PARTITION_BY).into_iter().flat_map(|by| by.split(PARTITION_SEPARATOR));
-    let partition_by = match spec.filter(|spec| !spec.fields.is_empty()) {
-        Some(spec) => spec.texts(schema)?,
-        None => named.map(str::to_owned).collect(),
-    };
+    let specified = spec.iter().flat_map(|spec| &spec.fields).map(|by| partition(schema, by));
+    let partition_by = named.map(|by| Ok(by.to_owned())).chain(specified).collect::<Result<_>>()?;
     let key = schema.identifier_field_ids.iter().map(|id| Ok(schema.name_of(*id)?.to_owned()));
     properties.retain(|key, _| !properties::is_derived(key));
     let key = key.collect::<Result<_>>()?;
     let options = TableOptions { partition_by, key, properties, ..TableOptions::default() };
-    let mut definition = define(&schema.to_arrow()?, &options)?;
-    format.unwrap_or_default().keep(&mut definition);
+    let fields = schema.fields.iter().map(Column::to_arrow).collect::<Result<Vec<_>>>()?;
+    let mut definition = define(&ArrowSchema::new(fields), &options)?;
     keep_comments(schema, &mut definition)?;
     order.map(|order| order.keep(schema, &mut definition)).transpose()?;
     Ok(definition)
 }
 
-/// The definition of a table that is made anew. Its files are written, so it takes the engine's ids.
-///
-/// As in Iceberg, the table keeps the properties that are not given again.
-pub fn replace(now: &Definition, wish: &Wish, shown: &Properties) -> Result<Definition> {
-    let schema = wish.schema.as_ref().ok_or_else(|| invalid("a replace needs a schema"))?;
-    let mut wanted = Definition {
-        fields: schema.to_fields()?,
-        key: schema.identifier_field_ids.clone(),
-        ..now.clone()
-    };
-    let highest = notes::with_nested(&schema.fields).into_iter().map(Column::highest_id).max();
-    let first_free = now.next_column.max(highest.unwrap_or_default() + 1);
-    if schema.fields.iter().any(|column| column.id == 0) {
-        return Err(invalid("a column's id must be 1 or more"));
+fn partition(schema: &Schema, field: &PartitionField) -> Result<String> {
+    let column = schema.name_of(field.source_id)?;
+    match field.transform.as_str() {
+        "identity" => Ok(column.to_owned()),
+        unit @ ("year" | "month" | "day" | "hour") => Ok(format!("{unit}({column})")),
+        other => match other.strip_prefix("bucket[").and_then(|rest| rest.strip_suffix(']')) {
+            Some(buckets) => Ok(format!("bucket({buckets}, {column})")),
+            None => Err(unsupported(format!("tables cannot be partitioned by {other}"))),
+        },
     }
-    // A table that is created so has the same partitions under other ids.
-    let fresh = create(schema, wish.spec.as_ref(), None, &wish.set)?;
-    let place = |id| fresh.fields.iter().position(|field| field.id == id).unwrap_or_default();
-    let partitions = fresh.partition_by.iter().zip(first_free..);
-    let partitions = partitions.map(|(by, id)| PartitionField {
-        id,
-        source: wanted.fields[place(by.source)].id,
-        ..*by
-    });
-    wanted.partition_by = partitions.collect();
-    wanted.next_column = first_free + wanted.partition_by.len() as ColumnId;
-    keep_comments(schema, &mut wanted)?;
-    configure(&mut wanted, wish, shown)?;
-    Ok(evolve::revise(now, |next| evolve::replace(next, &wanted))?)
 }
 
-/// Sets the properties, the format and the order, once the columns are right.
-fn configure(next: &mut Definition, wish: &Wish, shown: &Properties) -> Result<()> {
+/// The next revision, if the wish changes the schema, the order or the properties.
+pub fn revise(now: &Definition, wish: &Wish, shown: &Properties) -> Result<Option<Definition>> {
     properties::check(&wish.set, shown)?;
+    let mut next = Definition { revision: now.revision + 1, ..now.clone() };
     let stored = wish.set.iter().filter(|(key, _)| !properties::is_derived(key));
     next.properties.extend(stored.map(|(key, value)| (key.clone(), value.clone())));
     next.properties.retain(|key, _| !wish.unset.contains(key));
-    if let Some(format) = wish.format {
-        format.keep(next);
-    }
-    if let Some(order) = &wish.order {
-        order.keep(&Schema::of(next)?, next)?;
-    }
-    Ok(())
-}
-
-/// The next revision, if the wish changes the schema, the order, the format or the properties.
-pub fn revise(now: &Definition, wish: &Wish, shown: &Properties) -> Result<Option<Definition>> {
-    let mut next = Definition { revision: now.revision + 1, ..now.clone() };
     if let Some(wanted) = &wish.schema {
         evolve_struct(&mut next, None, &Schema::of(now)?.fields, &wanted.fields)?;
         let place = |id| wanted.fields.iter().position(|column| column.id == id);
@@ -93,7 +62,9 @@ pub fn revise(now: &Definition, wish: &Wish, shown: &Properties) -> Result<Optio
         keep_comments(wanted, &mut next)?;
         check_same(&next, wanted)?;
     }
-    configure(&mut next, wish, shown)?;
+    if let Some(order) = &wish.order {
+        order.keep(&Schema::of(&next)?, &mut next)?;
+    }
     if (&next.fields, &next.properties) == (&now.fields, &now.properties) {
         return Ok(None);
     }

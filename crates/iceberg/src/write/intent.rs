@@ -7,18 +7,14 @@ use ledgerline::Time;
 use ledgerline_data::{Predicate, Shape, parse};
 use ledgerline_format::Filter;
 
-use super::deletes::Positions;
 use super::files::FileEdit;
 use super::wish::Wish;
-use crate::failure::{Result, unsupported};
-use crate::spec::filter_of;
+use crate::failure::Result;
 
 /// The snapshot property in which a job may give the condition that it overwrites, or `false`.
 const REPLACES: &str = "ledgerline.replaces";
 /// The table property that, if `true`, has every engine's append claim its keys like an upsert.
 const APPENDS_CLAIM_KEYS: &str = "ledgerline.engine-appends-claim-keys";
-/// Set by an overwrite of the partitions that its new files lie in.
-const DYNAMIC: &str = "replace-partitions";
 /// Spark counts these for a MERGE, and for nothing else.
 const MERGE_INSERTS: &str = "spark.merge-into.num-target-rows-inserted";
 
@@ -29,35 +25,14 @@ pub enum Intent {
     Edit,
     /// Also depends on nobody else changing a row that meets this.
     Overwrite(Filter),
-    /// The same, for all the rows of the partitions that it writes to.
-    Partitions(Filter),
 }
 
 impl Intent {
-    pub fn of(
-        wish: &Wish,
-        (files, positions): (&FileEdit, &Positions),
-        shape: &Shape,
-        now: Time,
-    ) -> Result<Self> {
+    pub fn of(wish: &Wish, files: &FileEdit, shape: &Shape, now: Time) -> Result<Self> {
         // A commit of several writes is narrowed only if each says what it is.
         let all_say = |key| wish.summaries(key).count() == wish.snapshots.len();
         let any_says = |key| wish.summaries(key).next().is_some();
-        let definition = shape.definition();
-        let is_dynamic = wish.summaries(DYNAMIC).any(|flag| flag == "true");
-        Ok(if is_dynamic && !definition.partition_by.is_empty() {
-            let mut ranges = Vec::new();
-            for file in files.added.values() {
-                let partition = file.partition.as_ref().filter(|_| wish.snapshots.len() == 1);
-                let unclear =
-                    || unsupported("these partitions cannot be overwritten: give a filter");
-                let range = filter_of(definition, partition.ok_or_else(unclear)?);
-                if !ranges.contains(&range) {
-                    ranges.push(range);
-                }
-            }
-            Self::Partitions(Filter::Or(ranges))
-        } else if all_say(REPLACES) {
+        Ok(if all_say(REPLACES) {
             let mut ranges = Vec::new();
             for condition in wish.summaries(REPLACES) {
                 ranges.push(Predicate::new(shape, parse(shape, condition)?, now)?.filter().clone());
@@ -67,24 +42,18 @@ impl Intent {
         } else if all_say(MERGE_INSERTS) {
             // Two merges that insert the same thing meet at its key. Without one, nothing tells.
             let inserts = wish.summaries(MERGE_INSERTS).any(|rows| rows != "0");
-            let is_keyed = !definition.key.is_empty();
+            let is_keyed = !shape.definition().key.is_empty();
             if inserts && !is_keyed { Self::Overwrite(Filter::ALL) } else { Self::Edit }
         } else if files.removed.is_empty()
-            && positions.is_empty()
-            // Its deletes, if it has any, are of its own rows.
-            && (!files.deletes.is_empty() || wish.summaries("operation").all(|name| name == "append"))
+            && wish.summaries("operation").all(|name| name == "append")
             && !any_says(REPLACES)
         {
             // An upsert that matched no row looks just like this.
+            let definition = shape.definition();
             let claims =
                 definition.properties.get(APPENDS_CLAIM_KEYS).is_some_and(|it| it == "true");
-            // Flink reads nothing, and would be judged by the version at which its job began.
-            if claims && !definition.key.is_empty() && !wish.is_from_flink() {
-                Self::Edit
-            } else {
-                Self::Append
-            }
-        } else if files.added.is_empty() || files.removed.is_empty() && !positions.is_empty() {
+            if claims && !definition.key.is_empty() { Self::Edit } else { Self::Append }
+        } else if files.added.is_empty() {
             Self::Edit
         } else {
             Self::Overwrite(Filter::ALL)

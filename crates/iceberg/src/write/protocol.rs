@@ -5,13 +5,11 @@ use ledgerline_format::ColumnId;
 use ledgerline_format::{FileName, Time};
 use serde::Deserialize;
 
-use crate::caller::Caller;
 use crate::failure::Result;
 use crate::names::{Namespace, SEPARATOR, TableName};
 use crate::notes::SortOrder;
 use crate::properties::Properties;
 use crate::schema::Schema;
-use crate::spec::Spec;
 
 #[derive(Debug, Deserialize)]
 pub struct Identifier {
@@ -34,6 +32,7 @@ impl Identifier {
 pub struct CreateTable {
     pub name: String,
     pub schema: Schema,
+    pub location: Option<String>,
     pub partition_spec: Option<Spec>,
     pub write_order: Option<SortOrder>,
     /// Create nothing yet. A commit with `assert-create` will follow.
@@ -44,13 +43,23 @@ pub struct CreateTable {
 }
 
 #[derive(Debug, Deserialize)]
+pub struct Spec {
+    pub fields: Vec<PartitionField>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct PartitionField {
+    pub source_id: ColumnId,
+    pub transform: String,
+}
+
+#[derive(Debug, Deserialize)]
 pub struct CommitTable {
     pub identifier: Option<Identifier>,
     #[serde(default)]
     pub requirements: Vec<Requirement>,
     pub updates: Vec<Update>,
-    #[serde(skip)]
-    pub caller: Caller,
 }
 
 #[derive(Debug, Deserialize)]
@@ -75,11 +84,9 @@ pub enum Requirement {
     AssertDefaultSortOrderId {
         default_sort_order_id: u32,
     },
-    AssertDefaultSpecId {
-        default_spec_id: u32,
-    },
-    /// Only a replace changes the partitions, and it numbers them anew.
+    // What these two are about never changes.
     AssertLastAssignedPartitionId,
+    AssertDefaultSpecId,
 }
 
 #[derive(Debug, Deserialize)]
@@ -103,9 +110,7 @@ pub enum Update {
     AddSpec {
         spec: Spec,
     },
-    SetDefaultSpec {
-        spec_id: i64,
-    },
+    SetDefaultSpec,
     AddSortOrder {
         sort_order: SortOrder,
     },

@@ -7,9 +7,7 @@
 use ledgerline::{Error, Lake, TableId};
 use ledgerline_format::{FileName, layout};
 
-use super::files::{FileEdit, Folder};
 use super::protocol::{CommitTable, Update};
-use super::wish::Wish;
 use crate::Catalog;
 use crate::failure::{Failure, Result};
 
@@ -28,21 +26,6 @@ impl Identity {
         })?;
         let table = layout::table_of(snapshot.manifest_list.strip_prefix(lake.uri())?)?;
         Some(Self { table, key: snapshot.idempotency_key() })
-    }
-}
-
-/// What the table remembers a commit by, besides its data files.
-///
-/// Flink sends a checkpoint again as a new snapshot. If it has deletes, then perhaps none of its
-/// files joined the table, so one of them stands for it.
-pub async fn idempotency_key(
-    folder: Folder<'_>,
-    wish: &Wish,
-    files: &FileEdit,
-) -> Result<Option<FileName>> {
-    match files.deletes.iter().map(|file| &file.uri).min().filter(|_| wish.is_from_flink()) {
-        Some(uri) => Ok(folder.locate(uri).await?.remembered_as()),
-        None => Ok(wish.idempotency_key()),
     }
 }
 

@@ -2,53 +2,35 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline::{Definition, Lake, TableId, Version};
+use ledgerline::{Definition, Lake, TableId, Token, Version};
 use ledgerline_format::FileName;
 
-use super::deletes::Positions;
-use super::files::FileEdit;
-use super::protocol::{CommitTable, NewSnapshot, Requirement, Update};
-use crate::caller::Caller;
+use super::protocol::{NewSnapshot, Requirement, Update};
 use crate::failure::{Failure, Result, invalid, unsupported};
-use crate::format::Format;
-use crate::mirror::metadata::{self, Loaded};
+use crate::mirror::metadata;
 use crate::notes::SortOrder;
 use crate::properties::Properties;
 use crate::schema::Schema;
-use crate::spec::Spec;
 
 const MAIN: &str = "main";
-const UNSTAMPED: &str = "to change rows, Trino needs a token (iceberg.rest-catalog.security=OAUTH2) \
-                         and iceberg.rest-catalog.http-headers=Ledgerline-Loads:per-query";
+const NO_REPLACING: &str = "a table or schema cannot be replaced: overwrite, restore or drop it";
 
 #[derive(Debug, Default)]
 pub struct Wish {
     pub uuid: Option<String>,
     location: Option<String>,
-    /// Whether it makes the table anew, with none of its old rows.
-    pub replaces: bool,
-    /// Whether it does so believing that the table has had no commit.
-    pub replaces_nothing: bool,
     pub schema: Option<Schema>,
-    /// The id of a schema that it was shown and wants back, if it adds none.
-    pub earlier_schema: Option<i64>,
-    pub format: Option<Format>,
-    pub spec: Option<Spec>,
-    /// The same for a partition spec.
-    earlier_spec: Option<i64>,
     pub order: Option<SortOrder>,
     pub set: Properties,
     pub unset: BTreeSet<String>,
     /// Each is the parent of the next.
     pub snapshots: Vec<NewSnapshot>,
-    pub caller: Caller,
 }
 
 impl Wish {
-    pub fn new(CommitTable { requirements, updates, caller, .. }: CommitTable) -> Result<Self> {
-        let mut wish = Self { caller, ..Self::default() };
-        let (mut head, mut added_schema, mut added_spec, mut added_order) =
-            (None, None, None, None);
+    pub fn new(updates: Vec<Update>) -> Result<Self> {
+        let (mut wish, mut head, mut added_schema) = (Self::default(), None, None);
+        let mut added_order = None;
         for update in updates {
             match update {
                 Update::AssignUuid { uuid } => wish.uuid = Some(uuid),
@@ -56,16 +38,8 @@ impl Wish {
                 Update::AddSchema { schema } => added_schema = Some(schema),
                 Update::SetCurrentSchema { schema_id } => {
                     let is_meant = |s: &Schema| [-1, s.schema_id.into()].contains(&schema_id);
-                    wish.schema = added_schema.take().filter(is_meant);
-                    wish.earlier_schema = wish.schema.is_none().then_some(schema_id);
-                }
-                Update::UpgradeFormatVersion { format_version } => {
-                    wish.format = Some(format_version.to_string().parse()?);
-                }
-                Update::AddSpec { spec } => added_spec = Some(spec),
-                Update::SetDefaultSpec { spec_id } => {
-                    wish.spec = added_spec.take();
-                    wish.earlier_spec = wish.spec.is_none().then_some(spec_id);
+                    let schema = added_schema.take().filter(is_meant);
+                    wish.schema = Some(schema.ok_or_else(|| unsupported(NO_REPLACING))?);
                 }
                 Update::AddSortOrder { sort_order } => added_order = Some(sort_order),
                 Update::SetDefaultSortOrder { sort_order_id: 0 } => {
@@ -86,21 +60,11 @@ impl Wish {
                     head = Some(snapshot_id);
                 }
                 Update::RemoveSnapshotRef { ref_name } if ref_name == MAIN => {
-                    wish.replaces = true;
+                    return Err(unsupported(NO_REPLACING));
                 }
                 update => check_harmless(&update)?,
             }
         }
-        // A table with no snapshot has no `main` to remove. But a replace sets both the schema and
-        // the spec, and unlike a change of them, it does not ask what they were.
-        let asks = |it: &Requirement| {
-            matches!(it, Requirement::AssertCreate | Requirement::AssertCurrentSchemaId { .. })
-        };
-        wish.replaces_nothing = !wish.replaces
-            && (wish.schema.is_some() || wish.earlier_schema.is_some())
-            && (wish.spec.is_some() || wish.earlier_spec.is_some())
-            && !requirements.iter().any(asks);
-        wish.replaces |= wish.replaces_nothing;
         let follows =
             |a: &NewSnapshot, b: &NewSnapshot| b.parent_snapshot_id == Some(a.snapshot_id);
         if head != wish.snapshots.last().map(|last| last.snapshot_id)
@@ -110,8 +74,8 @@ impl Wish {
         }
         // Only the first snapshot of all has no parent. Taken as an append, this would keep old rows.
         let restarts = |s: &NewSnapshot| s.parent_snapshot_id.is_none() && s.sequence_number > 1;
-        if wish.snapshots.iter().any(restarts) && !wish.replaces {
-            return Err(unsupported("a snapshot with no parent can only replace the table"));
+        if wish.snapshots.iter().any(restarts) {
+            return Err(unsupported(NO_REPLACING));
         }
         if wish.summaries("operation").any(|operation| operation == "replace") {
             return Err(unsupported(
@@ -119,22 +83,6 @@ impl Wish {
             ));
         }
         Ok(wish)
-    }
-
-    /// Fills in the schema and the spec that it names by their ids, from those that it was shown.
-    pub fn recall(&mut self, schemas: &[Schema], definition: &Definition) -> Result<()> {
-        let gone = |what| Failure::Outdated(format!("the table no longer has that {what}"));
-        if let Some(id) = self.earlier_schema {
-            let schema = schemas.iter().find(|schema| i64::from(schema.schema_id) == id);
-            self.schema = Some(schema.cloned().ok_or_else(|| gone("schema"))?);
-        }
-        if let Some(id) = self.earlier_spec {
-            let own = Spec::of(definition);
-            let spec =
-                own.for_the_rest().into_iter().chain([own]).find(|it| i64::from(it.spec_id) == id);
-            self.spec = Some(spec.ok_or_else(|| gone("partition spec"))?);
-        }
-        Ok(())
     }
 
     pub fn summaries(&self, key: &str) -> impl Iterator<Item = &String> {
@@ -147,33 +95,12 @@ impl Wish {
         parent.unwrap_or(0).try_into().map_err(|_| invalid("the parent snapshot is unknown"))
     }
 
-    /// The version that its engine read, if its files tell. That may be older than the parent.
-    ///
-    /// An engine moves its snapshot onto the newest before it commits. But each load tells it to
-    /// write to a folder of that version's own, within `home`.
-    pub fn version_read(
-        &self,
-        home: &str,
-        files: &FileEdit,
-        named: &Positions,
-    ) -> Result<Option<Version>> {
-        let is_from_trino = self.summaries("trino_query_id").next().is_some();
-        if is_from_trino && self.caller.loaded.is_none() && !files.deletes.is_empty() {
-            return Err(unsupported(UNSTAMPED));
-        }
-        let folder = |uri: &String| Some(Loaded::of(uri, home)?.version);
-        // DuckDB puts a delete file beside its data file. It never moves its snapshot.
-        let of_deletes = files.deletes.iter().filter_map(|file| folder(&file.uri));
-        let newest_named = named.keys().filter_map(folder).max();
-        let mut versions =
-            Vec::from_iter(of_deletes.filter(|version| Some(*version) > newest_named));
-        for uri in files.added.keys() {
-            versions.push(
-                folder(uri).ok_or_else(|| invalid(format!("{uri} is not in write.data.path")))?,
-            );
-        }
-        versions.extend(self.caller.loaded.filter(|_| !versions.is_empty()));
-        Ok(versions.into_iter().min())
+    /// Spark looks for its last batch in the history, which does not keep summaries. So it sends a
+    /// batch again after a crash, and this makes the log save it only once.
+    pub fn token(&self) -> Option<Token> {
+        let query = self.summaries("spark.sql.streaming.queryId").last()?;
+        let sequence = self.summaries("spark.sql.streaming.epochId").last()?.parse().ok()?;
+        (query.len() <= 128).then(|| Token { name: format!("spark/{query}"), epoch: 0, sequence })
     }
 
     pub fn idempotency_key(&self) -> Option<FileName> {
@@ -182,13 +109,15 @@ impl Wish {
 
     pub fn check_fits(&self, lake: &Lake, table: TableId, definition: &Definition) -> Result<()> {
         if self.uuid.as_ref().is_some_and(|uuid| *uuid != metadata::uuid(table))
-            || !self.replaces
-                && self.location.as_ref().is_some_and(|at| *at != metadata::location(lake, table))
+            || self.location.as_ref().is_some_and(|at| *at != metadata::location(lake, table))
         {
             return Err(unsupported("the catalog decides a table's UUID and location"));
         }
-        if self.spec.as_ref().is_some_and(|spec| !spec.splits_like(&Spec::of(definition))) {
-            return Err(unsupported("a table's partitions are fixed, unless it is replaced"));
+        // The engine sees one partition, so it would replace them all.
+        if !definition.partition_by.is_empty()
+            && self.summaries("replace-partitions").any(|flag| flag == "true")
+        {
+            return Err(unsupported("partitions cannot be overwritten dynamically: give a filter"));
         }
         Ok(())
     }
@@ -196,14 +125,18 @@ impl Wish {
 
 fn check_harmless(update: &Update) -> Result<()> {
     match update {
+        Update::UpgradeFormatVersion { format_version: 2 }
+        | Update::SetDefaultSpec
         // Hints, which Trino sends after every insert.
-        Update::SetStatistics | Update::RemoveStatistics => Ok(()),
+        | Update::SetStatistics
+        | Update::RemoveStatistics => Ok(()),
+        Update::AddSpec { spec } if spec.fields.is_empty() => Ok(()),
+        Update::UpgradeFormatVersion { .. } => Err(unsupported("the format version is always 2")),
+        Update::AddSpec { .. } => Err(unsupported("a table's partitions are fixed")),
         Update::SetSnapshotRef { .. } | Update::RemoveSnapshotRef { .. } => {
-            Err(unsupported("engines make no branches or tags: a pin is shown as a tag"))
+            Err(unsupported("there are no branches or tags: pin a snapshot instead"))
         }
-        _ => {
-            Err(unsupported("an update has no meaning here; `ledgerline vacuum` expires versions"))
-        }
+        _ => Err(unsupported("an update has no meaning here; `ledgerline vacuum` expires versions")),
     }
 }
 
@@ -226,11 +159,6 @@ pub fn check(requirements: &[Requirement], table: TableId, definition: &Definiti
             if *last_assigned_field_id != definition.next_column - 1 =>
         {
             Some("last assigned field id changed")
-        }
-        Requirement::AssertDefaultSpecId { default_spec_id }
-            if *default_spec_id != Spec::of(definition).spec_id =>
-        {
-            Some("default partition spec changed")
         }
         Requirement::AssertDefaultSortOrderId { default_sort_order_id }
             if *default_sort_order_id != SortOrder::of(definition).id() =>

@@ -14,7 +14,7 @@ use ledgerline_data::{Batches, Keys, key_hashes};
 use ledgerline_format::{Bounds, Commit, Filter, KeyHashes};
 
 use super::{Changes, Updated, attached};
-use crate::{Result, Table, Target, invalid};
+use crate::{Plan, Result, TableView, Target, invalid};
 
 /// How many bounds stand for the run's keys when files are skipped.
 const MOST_BOUNDS: usize = 128;
@@ -53,9 +53,9 @@ impl Rows {
 
 impl Changes {
     pub(super) async fn of_changes_by_key(self, run: Vec<Commit>) -> Result<Batches> {
-        let (table, shape) = (&self.table, &self.shape);
+        let (table, shape) = (self.through.table(), self.through.shape());
         let before = table.view(Target::Version(run[0].mark.version - 1)).await?;
-        let each = try_join_all(Vec::from_iter(run.iter().map(|it| keys_of(table, it)))).await?;
+        let each = try_join_all(Vec::from_iter(run.iter().map(|it| keys_of(&before, it)))).await?;
         let all = KeyHashes::from_iter(each.iter().flat_map(KeyHashes::as_slice).copied());
         let bounds = Vec::from_iter(run.iter().flat_map(|it| it.change.taken.iter().cloned()));
         let filter = Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds));
@@ -63,9 +63,8 @@ impl Changes {
 
         let reader = self.reader(&shape.names())?.with_keys(keys.clone());
         let files = run.iter().flat_map(Commit::added).collect();
-        let new = self.read_files(reader.clone(), files);
-        let before = before.narrowed(keys.hashes(), keys.filter()).await?;
-        let plan = before.plan(keys.filter()).await?;
+        let new = before.read_by_file(reader.clone(), Plan { files, ..Plan::default() });
+        let (reader, plan) = before.plan_to_read(keys.filter(), reader).await?;
         let (old, new): (Vec<_>, Vec<_>) =
             futures::try_join!(before.read(reader, plan).try_collect(), new.try_collect())?;
 
@@ -73,7 +72,7 @@ impl Changes {
         for batch in old {
             rows.add(batch.clone(), key_hashes(shape, &batch)?);
         }
-        let (mut old_rows, mut files) = (BTreeMap::new(), Vec::new());
+        let (mut old_rows, mut labels) = (BTreeMap::new(), BTreeMap::new());
         for (commit, keys) in run.iter().zip(&each) {
             let (gone, had_rows) = rows.take(keys.as_slice())?;
             let (end, mut updated) =
@@ -86,20 +85,29 @@ impl Changes {
             let (mark, updated) = (commit.mark, Updated::Keys(Arc::new(updated)));
             if let Some(gone) = gone {
                 let gone = self.as_it_was(gone, before.shape())?;
-                old_rows.insert(
-                    mark.version,
-                    stream::iter([self.label(gone, mark, &updated, true)]).boxed(),
-                );
+                old_rows.insert(mark.version, self.label(gone, mark, &updated, true)?);
             }
-            files.extend(commit.added().map(|live| (live, mark, updated.clone())));
+            labels.extend(commit.added().map(|live| (live.id, (mark, updated.clone()))));
         }
 
         // The new rows are streamed, since an append among them may be of any size.
-        self.interleave(old_rows, files)
+        let files = run.iter().flat_map(Commit::added).collect();
+        let new =
+            before.read_by_file(self.reader(&shape.names())?, Plan { files, ..Plan::default() });
+        let new = new.map_ok(Some).chain(stream::iter([Ok(None)]));
+        let with_old_rows = move |next: Result<Option<(u64, RecordBatch)>>| {
+            let next = next?.map(|(file, batch)| (&labels[&file], batch));
+            let through = next.as_ref().map_or(u64::MAX, |((mark, _), _)| mark.version);
+            let due = old_rows.extract_if(..=through, |_, _| true).map(|(_, batch)| Ok(batch));
+            let next =
+                next.map(|((mark, updated), batch)| self.label(batch, *mark, updated, false));
+            Result::<_>::Ok(stream::iter(Vec::from_iter(due.chain(next))))
+        };
+        Ok(new.map(with_old_rows).try_flatten().boxed())
     }
 }
 
-async fn keys_of(table: &Table, commit: &Commit) -> Result<KeyHashes> {
+async fn keys_of(view: &TableView, commit: &Commit) -> Result<KeyHashes> {
     let Some(by_key) = &commit.change.by_key else { return Ok(KeyHashes::default()) };
-    attached(table, &by_key.keys).await.cloned()
+    attached(view, &by_key.keys).await.cloned()
 }

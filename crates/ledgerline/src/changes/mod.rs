@@ -1,30 +1,24 @@
 //! The rows that each commit inserted, deleted and updated.
 //!
-//! Row ids and keys tell it all after the fact. Only the values of deleted keys are written for this.
+//! Nothing extra is written for this: row ids and keys tell it all after the fact.
 
 mod by_key;
-mod subscribe;
-mod unread;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array, new_null_array,
 };
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use ledgerline_commit::Place;
-use ledgerline_data::{Batches, FileBatches, Keys, Reader, Shape, evolve, key_hashes};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_data::{Batches, Keys, Reader, Shape, evolve, key_hashes};
 use ledgerline_format::codec::Framed;
 use ledgerline_format::{Attached, ByKey, Change, Commit, Filter, IdSet, Mark};
 use ledgerline_manifest::fetch;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::subscribe::{SubscribeOptions, Subscription};
-use crate::{
-    Definition, Error, LiveFile, Operation, Result, Table, TableView, Target, Version, invalid,
-};
+use crate::{Error, LiveFile, Operation, Plan, Result, Table, TableView, Target, Version, invalid};
 
 const COMMITS_AT_ONCE: usize = 8;
 /// The old rows of so many keys are held in memory, to be found in one pass over the table.
@@ -33,24 +27,14 @@ const KEYS_AT_ONCE: u64 = 32 << 10;
 /// The changes in a range of versions, in the columns of the last of them.
 ///
 /// Three more columns follow: `_change_type`, `_commit_version` and `_commit_timestamp`. The type
-/// is `insert`, `delete`, `update_preimage` or `update_postimage`, or in a [`Subscription`] also `upsert`.
-/// Commits come in order, and each
+/// is `insert`, `delete`, `update_preimage` or `update_postimage`. Commits come in order, and each
 /// gives its old rows before its new ones. An old row shows null in any column that the table lacked
 /// just before its commit, even if a restore has since brought that column back.
 #[derive(Clone, Debug)]
 pub struct Changes {
-    table: Table,
     after: Version,
-    through: Version,
-    shape: Shape,
-    /// The table's columns as its batches have them, and those with the three more.
-    columns: SchemaRef,
+    through: TableView,
     schema: SchemaRef,
-    /// Whether to look for the rows that changes by key replaced.
-    old_rows: bool,
-    /// Its commits, if they are at hand.
-    commits: Option<Arc<[Commit]>>,
-    place: Option<Place>,
 }
 
 impl Table {
@@ -63,20 +47,32 @@ impl Table {
             return Err(invalid(format!("version {after} is later than {}", through.version())));
         }
         self.check_columns(after, &through).await?;
-        Changes::new(self, (after, through.version()), through.definition().clone(), true)
+        let time = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
+        let added = [
+            ("_change_type", DataType::Utf8),
+            ("_commit_version", DataType::UInt64),
+            ("_commit_timestamp", time),
+        ];
+        if let Some((name, _)) = added.iter().find(|(name, _)| through.shape().column(name).is_ok())
+        {
+            return Err(invalid(format!(
+                "changes have a column {name:?} of their own: rename the table's"
+            )));
+        }
+        let added = added.map(|(name, kind)| Arc::new(Field::new(name, kind, false)));
+        let fields: Vec<_> = through.schema().fields().iter().cloned().chain(added).collect();
+        Ok(Changes { after, through, schema: Arc::new(Schema::new(fields)) })
     }
 
-    /// Only a restore or a replace can change the key, narrow a column, or bring one that earlier
-    /// rows cannot fill.
+    /// Only a restore can narrow a column, or bring back one that later rows cannot fill.
     async fn check_columns(&self, after: Version, through: &TableView) -> Result<()> {
         let logs = self.lake.logs();
         let restores = logs.settled(&logs.log(self.id)).await?.state.table.restores.clone();
         for &version in restores.iter().filter(|v| (after + 1..=through.version()).contains(v)) {
             let before = self.view(Target::Version(version - 1)).await?;
-            let (after, before) = (through.definition(), before.definition());
-            if after.key != before.key || !evolve::can_read(&after.fields, &before.fields) {
+            if !evolve::can_read(&through.definition().fields, &before.definition().fields) {
                 return Err(invalid(format!(
-                    "version {version} brought a key or columns that do not fit the rows before it: \
+                    "version {version} restored columns that cannot hold the rows before it: \
                      read that version whole, and the changes after it"
                 )));
             }
@@ -91,8 +87,6 @@ enum Updated {
     None,
     All,
     Keys(Arc<HashSet<u128>>),
-    /// Nobody has looked for the old rows.
-    Unknown,
 }
 
 /// Some of the rows in some files.
@@ -104,47 +98,9 @@ struct Selection {
 }
 
 impl Changes {
-    fn new(
-        table: &Table,
-        (after, through): (Version, Version),
-        definition: Arc<Definition>,
-        old_rows: bool,
-    ) -> Result<Self> {
-        let shape = Shape::new(definition);
-        let time = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
-        let added = [
-            ("_change_type", DataType::Utf8),
-            ("_commit_version", DataType::UInt64),
-            ("_commit_timestamp", time),
-        ];
-        if let Some((name, _)) = added.iter().find(|(name, _)| shape.column(name).is_ok()) {
-            return Err(invalid(format!(
-                "changes have a column {name:?} of their own: rename the table's"
-            )));
-        }
-        let added = added.map(|(name, kind)| Field::new(name, kind, false));
-        // A deleted key has no other values.
-        let key = shape.key_names();
-        let may_lack = |name| !old_rows && !key.is_empty() && !key.contains(name);
-        let fields = shape.schema().fields().iter();
-        let fields = Vec::from_iter(
-            fields
-                .map(|it| Field::clone(it).with_nullable(it.is_nullable() || may_lack(it.name()))),
-        );
-        let schema = Arc::new(Schema::new([fields.as_slice(), &added].concat()));
-        let (table, columns) = (table.clone(), Arc::new(Schema::new(fields)));
-        let (commits, place) = (None, None);
-        Ok(Self { table, after, through, shape, columns, schema, old_rows, commits, place })
-    }
-
-    /// The version before the first that it covers.
-    pub fn after(&self) -> Version {
-        self.after
-    }
-
     /// The last version that it covers.
     pub fn through(&self) -> Version {
-        self.through
+        self.through.version()
     }
 
     /// The schema of its batches.
@@ -156,7 +112,9 @@ impl Changes {
     pub fn stream(&self) -> Batches {
         let this = self.clone();
         let batches = async move {
-            let runs = this.commits().await?.map_ok(|mut commits| {
+            let table = this.through.table();
+            let (log, head) = (table.lake.logs().log(table.id), table.head().await?);
+            let runs = log.commits(&head, this.after + 1..=this.through()).map_ok(|mut commits| {
                 commits.retain(|commit| !commit.change.operation.keeps_rows());
                 stream::iter(runs(commits)).map(Ok)
             });
@@ -167,20 +125,7 @@ impl Changes {
             });
             Result::<_>::Ok(streams.try_buffered(COMMITS_AT_ONCE).try_flatten())
         };
-        let (logs, table, after) = (self.table.lake.logs().clone(), self.table.id, self.after);
-        let explain = move |error| {
-            let logs = logs.clone();
-            async move { Err(logs.explain_changes(table, after, error).await) }
-        };
-        stream::once(batches).try_flatten().or_else(explain).boxed()
-    }
-
-    async fn commits(&self) -> Result<BoxStream<'static, Result<Vec<Commit>>>> {
-        if let Some(commits) = &self.commits {
-            return Ok(stream::iter([Ok(commits.to_vec())]).boxed());
-        }
-        let (log, head) = (self.table.lake.logs().log(self.table.id), self.table.head().await?);
-        Ok(log.commits(&head, self.after + 1..=self.through).boxed())
+        stream::once(batches).try_flatten().boxed()
     }
 
     /// All its rows at once.
@@ -190,29 +135,32 @@ impl Changes {
 
     /// The changes of one of the [`runs`].
     async fn of_run(self, run: Vec<Commit>) -> Result<Batches> {
-        let needs_old_rows =
-            |it: &Commit| it.change.needs_basis() || self.old_rows && it.change.by_key.is_some();
-        match run.as_slice() {
-            [commit] if needs_old_rows(commit) => self.of_commit(commit).await,
-            all if all.iter().any(needs_old_rows) => self.of_changes_by_key(run).await,
-            _ => self.of_unread(run).await,
+        if let [commit] = run.as_slice()
+            && !commit.change.is_blind()
+        {
+            return self.of_commit(commit).await;
         }
+        if run.iter().any(|commit| commit.change.by_key.is_some()) {
+            return self.of_changes_by_key(run).await;
+        }
+        let (mut plan, mut marks) = (Plan::default(), BTreeMap::new());
+        for commit in &run {
+            marks.extend(commit.added().map(|live| (live.id, commit.mark)));
+            plan.files.extend(commit.added());
+        }
+        let batches = self.through.read_by_file(self.reader(&self.through.shape().names())?, plan);
+        let label = move |(file, batch)| self.label(batch, marks[&file], &Updated::None, false);
+        Ok(batches.map(move |batch| label(batch?)).boxed())
     }
 
     async fn of_commit(self, commit: &Commit) -> Result<Batches> {
         let (mark, change) = (commit.mark, &commit.change);
-        let before = self.table.view(Target::Version(mark.version - 1)).await?;
+        let before = self.through.table().view(Target::Version(mark.version - 1)).await?;
         let (gone, back) = match &change.by_key {
             Some(by_key) => (superseded(&before, change, by_key).await?, Selection::default()),
             None => difference(&before, change).await?,
         };
-        let mut new = Selection { files: commit.added().collect(), ids: None };
-        if change.operation == Operation::Import && change.kill.is_some() {
-            // An adopted file may come with deleted rows.
-            let (all, dead) =
-                futures::try_join!(before.row_ids(&new.files), ids(&before, &change.kill))?;
-            new.ids = Some(Arc::new(all - dead));
-        }
+        let new = Selection { files: commit.added().collect(), ids: None };
         let updated = match change.operation {
             Operation::Update => Updated::All,
             Operation::Upsert | Operation::Merge if !before.definition().key.is_empty() => {
@@ -222,10 +170,10 @@ impl Changes {
             }
             _ => Updated::None,
         };
-        let (mut parts, columns) = (Vec::new(), self.shape.names());
+        let (mut parts, columns) = (Vec::new(), self.through.shape().names());
         for (rows, is_old) in [(gone, true), (back, false), (new, false)] {
             let (this, updated) = (self.clone(), updated.clone());
-            let batches = self.read(&columns, rows)?;
+            let batches = self.read(&before, &columns, rows)?;
             let before = before.shape().clone();
             parts.push(batches.map(move |batch| {
                 let batch = if is_old { this.as_it_was(batch?, &before)? } else { batch? };
@@ -238,7 +186,7 @@ impl Changes {
     /// A file keeps the values of a dropped column, but only until it is compacted.
     fn as_it_was(&self, batch: RecordBatch, before: &Shape) -> Result<RecordBatch> {
         let (schema, mut columns, rows) = batch.into_parts();
-        for (column, field) in columns.iter_mut().zip(&self.shape.definition().fields) {
+        for (column, field) in columns.iter_mut().zip(&self.through.definition().fields) {
             if before.column_by_id(field.id).is_none() {
                 *column = new_null_array(column.data_type(), rows);
             }
@@ -247,22 +195,19 @@ impl Changes {
     }
 
     fn reader(&self, columns: &[String]) -> Result<Reader> {
-        Reader::new(&self.shape, columns, None)
+        Reader::new(self.through.shape(), columns, None)
     }
 
-    fn read(&self, columns: &[String], rows: Selection) -> Result<Batches> {
+    /// Reading through `view` lets a missing file be put down to that version's expiry.
+    fn read(&self, view: &TableView, columns: &[String], rows: Selection) -> Result<Batches> {
         let reader = rows.ids.into_iter().fold(self.reader(columns)?, Reader::only);
-        Ok(self.read_files(reader, rows.files).map_ok(|(_, batch)| batch).boxed())
-    }
-
-    fn read_files(&self, reader: Reader, files: Vec<LiveFile>) -> FileBatches {
-        reader.read_by_file(self.table.sources(files))
+        Ok(view.read(reader, Plan { files: rows.files, ..Plan::default() }))
     }
 
     async fn keys(&self, rows: Selection) -> Result<HashSet<u128>> {
-        let shape = &self.shape;
+        let shape = self.through.shape();
         let columns = shape.key_names();
-        let (mut batches, mut keys) = (self.read(&columns, rows)?, HashSet::new());
+        let (mut batches, mut keys) = (self.read(&self.through, &columns, rows)?, HashSet::new());
         while let Some(batch) = batches.try_next().await? {
             keys.extend(key_hashes(shape, &batch)?);
         }
@@ -278,15 +223,12 @@ impl Changes {
     ) -> Result<RecordBatch> {
         let rows = batch.num_rows();
         let is_update = match updated {
-            Updated::None | Updated::All | Updated::Unknown => {
-                vec![matches!(updated, Updated::All); rows]
-            }
+            Updated::None | Updated::All => vec![matches!(updated, Updated::All); rows],
             Updated::Keys(keys) => {
-                key_hashes(&self.shape, &batch)?.iter().map(|k| keys.contains(k)).collect()
+                key_hashes(self.through.shape(), &batch)?.iter().map(|k| keys.contains(k)).collect()
             }
         };
         let kinds = is_update.into_iter().map(|is_update| match (is_update, is_old) {
-            (false, false) if matches!(updated, Updated::Unknown) => "upsert",
             (false, false) => "insert",
             (false, true) => "delete",
             (true, true) => "update_preimage",
@@ -350,7 +292,7 @@ async fn difference(before: &TableView, change: &Change) -> Result<(Selection, S
 
 /// The rows that a change by key takes away.
 async fn superseded(before: &TableView, change: &Change, by_key: &ByKey) -> Result<Selection> {
-    let hashes = attached(before.table(), &by_key.keys).await?.as_slice().to_vec();
+    let hashes = attached(before, &by_key.keys).await?.as_slice().to_vec();
     let keys = Arc::new(Keys::new(hashes, Filter::within(&change.taken)));
     let (mut files, ids) =
         futures::try_join!(before.files(keys.filter()), before.rows_with(&keys))?;
@@ -360,9 +302,12 @@ async fn superseded(before: &TableView, change: &Change, by_key: &ByKey) -> Resu
 
 async fn ids(view: &TableView, set: &Option<Attached<IdSet>>) -> Result<IdSet> {
     let Some(set) = set else { return Ok(IdSet::new()) };
-    attached(view.table(), set).await.cloned()
+    attached(view, set).await.cloned()
 }
 
-async fn attached<'a, T: Framed>(table: &Table, set: &'a Attached<T>) -> Result<&'a T> {
-    fetch(table.lake.logs().objects(), table.id, set).await
+async fn attached<'a, T: Framed>(view: &TableView, set: &'a Attached<T>) -> Result<&'a T> {
+    match fetch(view.table().lake.logs().objects(), view.table().id, set).await {
+        Ok(set) => Ok(set),
+        Err(error) => Err(view.log_view().explain(error).await),
+    }
 }

@@ -3,7 +3,6 @@
 //! A run goes round: it surveys the table, cuts the free work into jobs, and takes them in random
 //! order. Each job reserves its files in the log first, so any number of runs can share a table.
 
-mod cluster;
 mod job;
 mod plan;
 mod sort;
@@ -15,23 +14,20 @@ use std::ops::AddAssign;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_format::{Filter, IdSet};
+use ledgerline_data::Shape;
+use ledgerline_format::IdSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use self::cluster::Marks;
 use self::job::Job;
 pub use self::plan::RIPE_AGE;
 use self::plan::{Group, Rules};
-use self::survey::{Horizon, Scope, Surveyor};
-use crate::view::filter_of;
-use crate::{Expression, Result, Table, TableView, Target, Time, Version, invalid};
+use self::survey::{Horizon, Surveyor};
+use crate::{Result, Table, TableView, Target, Time, Version, invalid};
 
 const TARGET_BYTES: u64 = 128 << 20;
 /// While one job waits for the log or an upload, the other reads.
 const JOBS_AT_ONCE: usize = 2;
-/// Light jobs mostly wait for their files, and this many keep up with some thousands a second.
-const LIGHT_JOBS_AT_ONCE: usize = 8;
 /// A survey older than this is made again before more of its jobs begin.
 const SURVEY_LASTS: Duration = Duration::from_secs(5);
 /// A run gives up after this many surveys in a row that led to no commit.
@@ -51,16 +47,6 @@ pub enum Effort {
     Full,
 }
 
-/// Which of the work a run takes. A busy table's small files must not wait behind its large ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Share {
-    All,
-    /// Only the merges that take about a second.
-    Light,
-    /// All but those.
-    Heavy,
-}
-
 /// How to compact.
 #[derive(Clone, Debug)]
 pub struct CompactOptions {
@@ -69,19 +55,16 @@ pub struct CompactOptions {
     /// Rewrites every partition in the order of these columns. In the background it orders only
     /// what is rewritten anyway, as the table's `sort-by` property always does.
     pub sort_by: Vec<String>,
-    /// A sort that needs more memory than this, or than a quarter of the lake's limit, spills to
-    /// the temporary folder.
+    /// A sort that needs more memory than this spills to the temporary folder.
     pub sort_memory_bytes: usize,
     /// How much to rewrite.
     pub effort: Effort,
-    /// Leaves alone the files whose bounds show that none of their rows meets this.
-    pub filter: Option<Expression>,
 }
 
 impl Default for CompactOptions {
     fn default() -> Self {
         let (sort_by, effort) = (Vec::new(), Effort::Normal);
-        Self { target_bytes: None, sort_by, sort_memory_bytes: 512 << 20, effort, filter: None }
+        Self { target_bytes: None, sort_by, sort_memory_bytes: 512 << 20, effort }
     }
 }
 
@@ -139,16 +122,11 @@ impl AddAssign for CompactReport {
 struct Settings {
     target_bytes: u64,
     sort_by: Vec<String>,
-    /// Present if rows are clustered by those columns, instead of sorted by each in turn.
-    marks: Option<Marks>,
     sort_memory_bytes: usize,
-    filter: Filter,
-    share: Share,
 }
 
 impl Settings {
-    fn new(options: &CompactOptions, view: &TableView, share: Share) -> Result<Self> {
-        let (shape, filter) = (view.shape(), view.predicate(options.filter.clone())?);
+    fn new(options: &CompactOptions, shape: &Shape) -> Result<Self> {
         let property = |name| shape.definition().properties.get(name);
         let preferred = || property("target-bytes").map_or(Some(TARGET_BYTES), |n| n.parse().ok());
         let target_bytes = options.target_bytes.or_else(preferred).filter(|bytes| *bytes > 0);
@@ -156,27 +134,13 @@ impl Settings {
             target_bytes.ok_or_else(|| invalid("the target must be a positive number of bytes"))?;
         let mut sort_by = options.sort_by.clone();
         sort_by.iter().try_for_each(|name| shape.column(name).map(drop))?;
-        let marks = Marks::of(shape).filter(|_| sort_by.is_empty());
-        if marks.is_some() {
-            sort_by = shape.cluster_by().map(|field| field.name.clone()).collect();
-        } else if sort_by.is_empty() {
+        if sort_by.is_empty() {
             // A column may have been dropped since the property was set.
             let names = property("sort-by").into_iter().flat_map(|names| names.split(','));
             let names = names.map(str::trim).filter(|name| shape.column(name).is_ok());
             sort_by = names.map(str::to_owned).collect();
         }
-        let filter = filter_of(filter.as_ref());
-        let afforded = usize::try_from(view.table().lake().memory().limit() / 4);
-        let sort_memory_bytes = options.sort_memory_bytes.min(afforded.unwrap_or(usize::MAX));
-        Ok(Self { target_bytes, sort_by, marks, sort_memory_bytes, filter, share })
-    }
-
-    fn jobs_at_once(&self) -> usize {
-        match self.share {
-            Share::Light => LIGHT_JOBS_AT_ONCE,
-            Share::All | Share::Heavy if self.sort_by.is_empty() => JOBS_AT_ONCE,
-            Share::All | Share::Heavy => 1,
-        }
+        Ok(Self { target_bytes, sort_by, sort_memory_bytes: options.sort_memory_bytes })
     }
 }
 
@@ -216,7 +180,7 @@ impl Compactor {
         let horizon = Horizon::of(&view).await?;
         let (mut report, mut setbacks, mut awaited) = (CompactReport::default(), 0, None);
         while setbacks < MOST_SETBACKS {
-            let settings = Settings::new(&self.options, &view, Share::All)?;
+            let settings = Settings::new(&self.options, view.shape())?;
             let reservations = self.reservations().await?;
             let jobs = self.survey(&view, &settings, horizon, &reservations).await?;
             if jobs.is_empty() {
@@ -245,22 +209,10 @@ impl Compactor {
         Ok(report)
     }
 
-    /// Begins the jobs of one survey for some seconds. Also says whether it left any of them.
-    pub(crate) async fn step(&mut self, share: Share) -> Result<(CompactReport, bool)> {
-        let (view, mut report) = (self.table.view(Target::Latest).await?, CompactReport::default());
-        view.definition().check_writable()?;
-        let settings = Settings::new(&self.options, &view, share)?;
-        let (horizon, reservations) = (Horizon::of(&view).await?, self.reservations().await?);
-        let jobs = self.survey(&view, &settings, horizon, &reservations).await?;
-        let found = jobs.len() as u64;
-        work(&view, &settings, jobs, &mut report, &|_, _| ()).await?;
-        Ok((report, report.attempts + report.yielded < found))
-    }
-
     /// Which files are reserved until when, by the head that the last view read.
     async fn reservations(&self) -> Result<Vec<(IdSet, Time)>> {
         let logs = self.table.lake.logs();
-        let head = logs.log(self.table.id).seen().await?;
+        let head = logs.log(self.table.id).recent(Duration::MAX).await?;
         let held = head.state.table.reserved.in_force(logs.objects().now());
         Ok(held.map(|(reservation, until)| (reservation.files.clone(), *until)).collect())
     }
@@ -276,17 +228,12 @@ impl Compactor {
         let (objects, effort) = (self.table.lake.logs().objects(), self.options.effort);
         let rules = Rules { effort, target_bytes: settings.target_bytes, now: objects.now() };
         let reserved = reservations.iter().fold(IdSet::new(), |all, (files, _)| all | files);
-        let Settings { filter, share, .. } = settings;
-        let scope = Scope { horizon, filter, share: *share, reserved: &reserved };
         let groups = if self.options.sort_by.is_empty() || effort == Effort::Background {
-            let sorts = self.surveyor.clusters(view, rules, &scope, settings.marks).await?;
-            let reserved =
-                &(sorts.iter().flatten().map(|live| live.id).collect::<IdSet>() | &reserved);
-            [sorts, self.surveyor.tidy(view, rules, Scope { reserved, ..scope }).await?].concat()
+            self.surveyor.tidy(view, rules, horizon, &reserved).await?
         } else {
-            survey::everything(view, rules, scope).await?
+            survey::everything(view, rules, horizon, &reserved).await?
         };
-        let mut jobs = rules.jobs(groups, *share);
+        let mut jobs = rules.jobs(groups);
         jobs.sort_by_cached_key(|_| objects.env().random());
         Ok(jobs)
     }
@@ -304,7 +251,7 @@ async fn work(
     let (began, mut running) = (Instant::now(), FuturesUnordered::new());
     loop {
         progress(report.files_removed, total);
-        while running.len() < settings.jobs_at_once()
+        while running.len() < JOBS_AT_ONCE
             && let Some(groups) = jobs.pop()
         {
             running.push(Job::new(view, settings, groups).run());

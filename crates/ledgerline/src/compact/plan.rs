@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_format::{IdSet, Location, Value};
 
-use super::{Effort, Share};
+use super::Effort;
 use crate::{Definition, LiveFile, Time};
 
 /// A shorter file costs as much to open, so it weighs as much.
@@ -23,8 +23,6 @@ const MOST_FILES: usize = 512;
 /// In the background, a group waits until it weighs this much or has a file this old.
 const RIPE_WEIGHT: u64 = 128 * LEAST_WEIGHT;
 pub const RIPE_AGE: Duration = Duration::from_secs(30);
-/// Rewriting no more than this takes about a second.
-const LIGHT_BYTES: u64 = 32 << 20;
 /// One sort takes in at most this many times a job's files and bytes.
 const SORT_SPAN: usize = 64;
 
@@ -52,9 +50,9 @@ impl Rules {
 
     /// Whether a file has waited long enough for others to join it.
     pub fn is_ripe(self, live: &LiveFile) -> bool {
-        match (self.effort, live.file.location.name()) {
+        match (self.effort, &live.file.location) {
             // A stamp that is far ahead came from a wrong clock, and says nothing of its age.
-            (Effort::Background, Some(name)) => {
+            (Effort::Background, Location::Own(name)) => {
                 self.now.since(name.stamp).max(name.stamp.since(self.now)) >= RIPE_AGE
             }
             _ => true,
@@ -63,8 +61,12 @@ impl Rules {
 
     /// The small files of a partition that are worth merging.
     pub fn merges(self, partition: &[LiveFile], reserved: &IdSet) -> Vec<Group> {
-        let is_small =
-            |live: &&LiveFile| live.file.bytes < self.enough_bytes() && self.may_copy(live);
+        let is_small = |live: &&LiveFile| {
+            // They were meant to stay where they are, so only a person's call copies them.
+            let is_imported = matches!(live.file.location, Location::Imported(_));
+            live.file.bytes < self.enough_bytes()
+                && !(is_imported && self.effort == Effort::Background)
+        };
         let small: Vec<_> = partition.iter().filter(is_small).cloned().collect();
         let (lanes, mut groups) = (self.lanes(small), Vec::new());
         // What others are writing will come back between its neighbours, so no group spans it.
@@ -85,50 +87,6 @@ impl Rules {
                 || group.iter().any(|live| self.is_ripe(live))
         });
         groups
-    }
-
-    /// Imported files were meant to stay where they are, so only a person's call copies them.
-    fn may_copy(self, live: &LiveFile) -> bool {
-        self.effort != Effort::Background || !matches!(live.file.location, Location::Imported(_))
-    }
-
-    /// The files of a partition that are worth sorting into one new cluster: those that are in
-    /// none, and its smallest clusters. As with files, the result must be much larger than any of those.
-    pub fn cluster(
-        self,
-        partition: Vec<LiveFile>,
-        cluster_of: impl Fn(&LiveFile) -> Option<u32>,
-    ) -> Option<Group> {
-        let mut clusters = BTreeMap::<_, Group>::new();
-        for live in partition.into_iter().filter(|live| self.may_copy(live)) {
-            clusters.entry(cluster_of(&live)).or_default().push(live);
-        }
-        let (mut loose, is_background) =
-            (clusters.remove(&None).unwrap_or_default(), self.effort == Effort::Background);
-        loose.retain(|live| !is_background || live.file.bytes >= self.enough_bytes());
-        let mut group = self.sorts(&loose).into_iter().next().unwrap_or_default();
-        let mut clusters = Vec::from_iter(clusters.into_values());
-        clusters.sort_by_key(|cluster| bytes(cluster));
-        let (mut total, mut taken) = (bytes(&group), 0);
-        for (at, size) in clusters.iter().map(|cluster| bytes(cluster)).enumerate() {
-            total = total.saturating_add(size);
-            let is_gain = match self.effort {
-                Effort::Background => total / 3 >= size,
-                Effort::Normal => total / 3 >= size / 2 && total > size,
-                Effort::Full => total > size,
-            };
-            if is_gain && total <= self.sort_bytes() {
-                taken = at + 1;
-            }
-        }
-        group.extend(clusters.into_iter().take(taken).flatten());
-        let least =
-            if is_background { self.target_bytes.saturating_mul(2) } else { self.enough_bytes() };
-        (bytes(&group) >= least).then_some(group)
-    }
-
-    fn sort_bytes(self) -> u64 {
-        self.target_bytes.max(1 << 27).saturating_mul(SORT_SPAN as u64)
     }
 
     /// The files that may merge with each other.
@@ -158,21 +116,17 @@ impl Rules {
 
     /// A partition's files, in as few sorts as is bearable.
     pub fn sorts(self, partition: &[LiveFile]) -> Vec<Group> {
-        fill(partition, MOST_FILES * SORT_SPAN, self.sort_bytes())
-            .into_iter()
-            .map(Vec::from)
-            .collect()
+        let most_bytes = self.target_bytes.max(1 << 27).saturating_mul(SORT_SPAN as u64);
+        fill(partition, MOST_FILES * SORT_SPAN, most_bytes).into_iter().map(Vec::from).collect()
     }
 
     /// Gathers small groups, so that one reservation and one commit serve many partitions.
-    pub fn jobs(self, groups: Vec<Group>, share: Share) -> Vec<Vec<Group>> {
-        let most_bytes = if share == Share::Light { LIGHT_BYTES } else { u64::MAX };
-        let most_bytes = most_bytes.min(self.target_bytes);
+    pub fn jobs(self, groups: Vec<Group>) -> Vec<Vec<Group>> {
         let (mut jobs, mut files, mut size) = (Vec::<Vec<Group>>::new(), 0, 0);
         for group in groups {
             (files, size) = (files + group.len(), size + bytes(&group));
             match jobs.last_mut() {
-                Some(job) if files <= MOST_FILES && size <= most_bytes => job.push(group),
+                Some(job) if files <= MOST_FILES && size <= self.target_bytes => job.push(group),
                 _ => {
                     (files, size) = (group.len(), bytes(&group));
                     jobs.push(vec![group]);
@@ -190,11 +144,6 @@ fn weight(live: &LiveFile) -> u64 {
 /// The length of these files together.
 pub fn bytes(files: &[LiveFile]) -> u64 {
     files.iter().map(|live| live.file.bytes).fold(0, u64::saturating_add)
-}
-
-/// Whether these files are soon rewritten, and in little memory.
-pub fn is_light(files: &[LiveFile]) -> bool {
-    bytes(files) <= LIGHT_BYTES
 }
 
 /// Whether what these files are merged into belongs with the files of updates and upserts.

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::slice;
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::{Commit, FileId, Filter, IdSet, RowId};
 
-use super::cluster::Marks;
+use super::Effort;
 use super::plan::{self, Group, Rules};
-use super::{Effort, Share};
 use crate::{LiveFile, Result, TableView};
 
 /// In the background, a table with more files is listed only when it is sure to have a worn one.
@@ -27,7 +27,7 @@ pub struct Horizon {
 impl Horizon {
     pub async fn of(view: &TableView) -> Result<Self> {
         let log = view.table().lake().logs().log(view.table().id());
-        let head = log.seen().await?;
+        let head = log.recent(Duration::MAX).await?;
         let known = Self { file: head.state.table.next_file, row: head.state.table.next_row };
         // The view may also have commits whose verdicts the log has yet to note.
         let later = view.log_view().tail.iter().rev();
@@ -70,84 +70,29 @@ enum Wear {
 #[derive(Debug, Default)]
 pub struct Surveyor {
     wear: BTreeMap<FileId, Wear>,
-    /// The table's length when it last had nothing to cluster.
-    clustered_at: Option<u64>,
-}
-
-/// The part of a table that a run looks at.
-pub struct Scope<'a> {
-    pub horizon: Horizon,
-    pub filter: &'a Filter,
-    pub share: Share,
-    /// The files that others are at work on.
-    pub reserved: &'a IdSet,
 }
 
 impl Surveyor {
-    /// Files to sort into new clusters, if the table is clustered.
-    pub async fn clusters(
-        &mut self,
-        view: &TableView,
-        rules: Rules,
-        &Scope { horizon, filter, share, reserved }: &Scope<'_>,
-        marks: Option<Marks>,
-    ) -> Result<Vec<Group>> {
-        let Some(marks) = marks.filter(|_| share != Share::Light) else { return Ok(Vec::new()) };
-        let totals = view.log_view().totals().await?;
-        let is_much_as_it_was = |bytes: u64| bytes.abs_diff(totals.bytes) < rules.target_bytes;
-        if rules.effort == Effort::Background
-            && totals.files > CHEAP_TO_LIST
-            && self.clustered_at.is_some_and(is_much_as_it_was)
-        {
-            return Ok(Vec::new());
-        }
-        let mut files = view.log_view().files(filter).await?;
-        files.retain(|live| {
-            live.first_row < horizon.row && !reserved.contains(live.id) && is_readable(view, live)
-        });
-        let partitions = plan::partitions(view.definition(), files).into_iter();
-        let sorts = partitions.filter_map(|files| rules.cluster(files, |it| marks.cluster_of(it)));
-        let sorts = Vec::from_iter(sorts);
-        self.clustered_at = sorts.is_empty().then_some(totals.bytes);
-        Ok(sorts)
-    }
-
     /// Small files to merge, and worn files to rewrite alone.
     pub async fn tidy(
         &mut self,
         view: &TableView,
         rules: Rules,
-        Scope { horizon, filter, share, reserved }: Scope<'_>,
+        horizon: Horizon,
+        reserved: &IdSet,
     ) -> Result<Vec<Group>> {
-        let log = view.log_view();
-        let dead = async {
-            match share {
-                Share::Light => Ok(IdSet::new()),
-                Share::All | Share::Heavy => log.dead_rows(&[0..=RowId::MAX]).await,
-            }
-        };
-        let (mut files, dead) = futures::try_join!(log.small_files(rules.enough_bytes()), dead)?;
+        let (log, all) = (view.log_view(), [0..=RowId::MAX]);
+        let (mut files, dead) =
+            futures::try_join!(log.small_files(rules.enough_bytes()), log.dead_rows(&all))?;
         if !dead.is_empty() && is_worth_listing(view, rules, &dead).await? {
-            files = log.files(filter).await?;
+            files = log.files(&Filter::ALL).await?;
         }
-        files.retain(|live| {
-            live.first_row < horizon.row
-                && filter.may_match(&live.file.bounds)
-                && is_readable(view, live)
-        });
-        // A rewrite would end the table's following of its source, so only a person's call does that.
-        let is_borrowed = view.definition().adoption.as_ref().is_some_and(|it| !it.owned);
-        if is_borrowed && rules.effort == Effort::Background {
-            files.retain(|live| live.file.location.import_hash().is_none());
-        }
+        files.retain(|live| live.first_row < horizon.row && is_readable(view, live));
 
         let partitions = plan::partitions(view.definition(), files);
         let mut groups: Vec<_> =
             partitions.iter().flat_map(|files| rules.merges(files, reserved)).collect();
         let busy = groups.iter().flatten().map(|live| live.id).collect::<IdSet>() | reserved;
-        groups.retain(|group| {
-            share == Share::All || plan::is_light(group) == (share == Share::Light)
-        });
         let files = partitions.into_iter().flatten();
         let mut touched = Vec::from_iter(files.filter_map(|live| Touched::of(live, &dead)));
         let ids: IdSet = touched.iter().map(|file| file.live.id).collect();
@@ -215,9 +160,10 @@ async fn is_worth_listing(view: &TableView, rules: Rules, dead: &IdSet) -> Resul
 pub async fn everything(
     view: &TableView,
     rules: Rules,
-    Scope { horizon, filter, reserved, .. }: Scope<'_>,
+    horizon: Horizon,
+    reserved: &IdSet,
 ) -> Result<Vec<Group>> {
-    let mut files = view.files(filter).await?;
+    let mut files = view.files(&Filter::ALL).await?;
     files.retain(|live| {
         live.id < horizon.file && !reserved.contains(live.id) && is_readable(view, live)
     });

@@ -1,7 +1,5 @@
 //! The planner over a long stream of files, with sizes for files.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use ledgerline_format::{Bounds, DataFile, FileName, IdSet, Location};
 
 use super::Effort;
@@ -53,28 +51,4 @@ fn no_group_spans_what_another_compactor_has() {
     let files = Vec::from_iter((0..5).map(|id| file(id, SMALL, Time(0))));
     let rules = Rules { effort: Effort::Normal, target_bytes: 128 << 20, now: Time(0) };
     assert_eq!(rules.merges(&files, &[2].into()), [&files[..2], &files[3..]]);
-}
-
-#[test]
-fn a_growing_table_stays_in_few_clusters_and_is_rewritten_few_times() {
-    const TARGET: u64 = 128 << 20;
-    for (effort, most_rewrites, most_clusters) in
-        [(Effort::Background, 4, 12), (Effort::Normal, 9, 10)]
-    {
-        let rules = Rules { effort, target_bytes: TARGET, now: Time(0) };
-        let (mut files, mut clusters, mut written) = (Vec::new(), BTreeMap::new(), 0);
-        for number in 0..200 {
-            files.push(file(number * TARGET, TARGET, Time(0)));
-            let mut sorts = 0;
-            while let Some(group) = rules.cluster(files.clone(), |it| clusters.get(&it.id).copied())
-            {
-                clusters.extend(group.iter().map(|live| (live.id, number as u32)));
-                (written, sorts) = (written + group.len(), sorts + 1);
-                assert!(sorts <= 2, "it comes to rest");
-            }
-            let count = BTreeSet::from_iter(clusters.values()).len();
-            assert!(count <= most_clusters && files.len() <= clusters.len() + 1, "{count}");
-        }
-        assert!(written <= most_rewrites * files.len(), "{effort:?} {written}");
-    }
 }

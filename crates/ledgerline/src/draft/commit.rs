@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use ledgerline_commit::Edit;
-use ledgerline_data::{Reader, pack_keys};
+use ledgerline_data::Reader;
 use ledgerline_format::{Attached, Basis, Bounds, ByKey, Change, DataFile, Filter, IdSet, KeySet};
 
 use super::Draft;
@@ -34,7 +34,6 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
         return Ok(Vec::new());
     };
     let writer = written.table.lake.writer().clone();
-    drafts.iter_mut().for_each(Draft::forget_failed_write);
     try_join_all(drafts.iter_mut().map(Draft::drop_own_dead_rows)).await?;
     let saved = loop {
         let edits = drafts.iter().map(Draft::edit).try_collect()?;
@@ -51,10 +50,8 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
                 try_join_all(drafts.iter_mut().map(Draft::claim_taken)).await?;
             }
             Err(error) if is_out_of_date(&error) => {
-                // Either way this process learns the new definition, for its next write.
-                if !join_all(drafts.iter_mut().map(Draft::share_definition)).await.contains(&true) {
-                    return Err(error);
-                }
+                join_all(drafts.iter().map(|draft| draft.table.learn_definition())).await;
+                return Err(error);
             }
             result => break result?,
         }
@@ -66,9 +63,6 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
         if !saved.replayed {
             commit.rows_added = draft.overlay.added.iter().map(|live| live.file.rows).sum();
             commit.rows_removed = Some(draft.overlay.killed.len() + draft.removed_live.len());
-        }
-        if draft.merged.is_some() {
-            Box::pin(draft.table.learn_definition()).await;
         }
         if !draft.unread.is_empty() {
             commit.rows_removed = None;
@@ -90,20 +84,15 @@ impl Draft {
         let is_intact = |live: &LiveFile| dead.range_cardinality(live.row_range()) == 0;
         let (mut added, files): (Vec<_>, _) =
             self.overlay.added.iter().cloned().partition(is_intact);
-        let stager = Stager::new(&self.table, Some(view.shape().clone())).await?;
-        // Subscribers tell upserts from appended rows by their files, so the two stay apart.
-        let (amending, appended) = files.into_iter().partition(|live| live.file.amends);
-        for (amends, files) in [(true, amending), (false, appended)] {
-            let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
-            let mut batches =
-                view.read(reader, Plan { files, dead: dead.clone(), superseded: None });
-            let mut writer = stager.writer()?;
-            while let Some(batch) = batches.try_next().await? {
-                writer.write_shaped(&batch).await?;
-            }
-            let new = |file| LiveFile { id: 0, first_row: 0, file: DataFile { amends, ..file } };
-            added.extend(writer.finish().await?.into_iter().map(new));
+        let amends = files.iter().all(|live| live.file.amends);
+        let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
+        let mut batches = view.read(reader, Plan { files, dead });
+        let mut writer = Stager::new(&self.table, Some(view.shape().clone())).await?.writer()?;
+        while let Some(batch) = batches.try_next().await? {
+            writer.write_shaped(&batch).await?;
         }
+        let unnumbered = |file| LiveFile { id: 0, first_row: 0, file: DataFile { amends, ..file } };
+        added.extend(writer.finish().await?.into_iter().map(unnumbered));
         let overlay = Arc::make_mut(&mut self.overlay);
         overlay.added = added;
         overlay.killed.remove_range(Overlay::FIRST_ID..);
@@ -138,7 +127,6 @@ impl Draft {
         }
         let keys = KeySet::from_iter(self.keys.iter().copied());
         let (by_key, taken) = self.by_key().unzip();
-        let deleted = pack_keys(&self.deleted)?.map(Attached::Inline);
         Ok(Some(Change {
             operation,
             add: self.overlay.added.iter().map(|live| live.file.clone()).collect(),
@@ -147,13 +135,10 @@ impl Draft {
             retire: packed(&self.removed_dead),
             keys: (!keys.is_empty()).then_some(Attached::Inline(keys)),
             claims_taken: self.claims_taken && !self.taken.is_empty(),
-            by_key: by_key.map(|by_key| ByKey { deleted, ..by_key }),
+            by_key,
             taken: taken.unwrap_or_else(|| self.taken.clone()),
             replaces: (!self.replaces.is_empty()).then(|| Filter::Or(self.replaces.clone())),
-            definition: self.merged.clone(),
             token: self.token.clone(),
-            opened_as: self.table.opened_as(),
-            author: self.table.lake.writer().author().cloned(),
             ..Change::default()
         }))
     }

@@ -5,15 +5,16 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use futures::TryStreamExt;
 use ledgerline_data::{Batches, KeyCollector, Keys, key_hashes, slices};
 use ledgerline_format::{DataFile, IdSet};
 
 use super::Draft;
-use crate::{Operation, Result, Rows, Version, invalid};
+use crate::{Operation, Plan, Result, Rows, Version, invalid};
 
 /// `apply` picks each key's last row among this much of its input at a time.
 const CHUNK_BYTES: usize = 64 << 20;
@@ -33,8 +34,6 @@ pub enum Keyed<'a> {
 struct Written {
     keys: Arc<Keys>,
     files: Vec<DataFile>,
-    /// The values of the keys that get no new row.
-    deleted: Vec<RecordBatch>,
     /// The revision by whose column names the keys were given.
     revision: u32,
 }
@@ -60,7 +59,7 @@ impl Draft {
 
     /// Nothing has changed since a version that is yet to come, so it would check nothing.
     async fn check_exists(&self, version: Version) -> Result<()> {
-        let seen = self.table.lake.logs().log(self.table.id).seen().await?;
+        let seen = self.table.lake.logs().log(self.table.id).recent(Duration::MAX).await?;
         if version <= seen.state.table.mark.version || version <= self.table.version().await? {
             return Ok(());
         }
@@ -73,23 +72,20 @@ impl Draft {
         let mut collector = KeyCollector::new(&stager.shape)?;
         let staged = stager.stage(rows, |shape, batch| collector.add(shape, batch)).await?;
         let revision = collector.revision();
-        let keys = Arc::new(collector.finish()?);
-        Ok(Written { keys, files: staged.files, deleted: Vec::new(), revision })
+        Ok(Written { keys: Arc::new(collector.finish()?), files: staged.files, revision })
     }
 
     async fn deletes(&self, Rows(mut batches): Rows) -> Result<Written> {
         let mut stager = self.stager().await?;
         let mut collector = KeyCollector::new(&stager.shape)?;
-        let mut deleted = Vec::new();
         while let Some(batch) = batches.try_next().await? {
             for slice in slices(&batch) {
                 let keys = stager.keys_of(&slice).await?;
                 collector.add(&stager.shape, &keys)?;
-                deleted.push(keys);
             }
         }
         let revision = collector.revision();
-        Ok(Written { keys: Arc::new(collector.distinct()), files: Vec::new(), deleted, revision })
+        Ok(Written { keys: Arc::new(collector.distinct()), files: Vec::new(), revision })
     }
 
     /// Takes the draft by value, so that one which fails after some chunks is dropped.
@@ -107,33 +103,26 @@ impl Draft {
     async fn last_rows(&self, chunk: &[RecordBatch], deleted: Option<&str>) -> Result<Written> {
         let mut stager = self.stager().await?;
         let mut collector = KeyCollector::new(&stager.shape)?;
-        let (mut seen, mut kept, mut gone) = (HashSet::new(), Vec::new(), Vec::new());
+        let (mut seen, mut kept) = (HashSet::new(), Vec::new());
         for batch in chunk.iter().rev() {
             let (batch, is_deleted) = split_deleted(batch, deleted)?;
             let keys = stager.keys_of(&batch).await?;
             collector.add(&stager.shape, &keys)?;
-            let hashes = key_hashes(&stager.shape, &keys)?.into_iter().rev();
-            let mut is_last = Vec::from_iter(hashes.map(|key| seen.insert(key)));
-            is_last.reverse();
-            let last = |rows, deletes: bool| {
-                let marks =
-                    is_last.iter().zip(&is_deleted).map(|(last, it)| *last && *it == deletes);
-                filter_record_batch(rows, &Vec::from_iter(marks).into()).map_err(invalid)
-            };
-            kept.push(last(&batch, false)?);
-            gone.push(last(&keys, true)?);
+            let rows = key_hashes(&stager.shape, &keys)?.into_iter().zip(is_deleted).rev();
+            let mut is_kept = Vec::from_iter(rows.map(|(key, gone)| seen.insert(key) && !gone));
+            is_kept.reverse();
+            kept.push(filter_record_batch(&batch, &BooleanArray::from(is_kept)).map_err(invalid)?);
         }
         kept.retain(|batch| batch.num_rows() > 0);
         kept.reverse();
-        gone.reverse();
         let files = stager.stage(kept.into(), |_, _| Ok(())).await?.files;
         let revision = collector.revision();
-        Ok(Written { keys: Arc::new(collector.distinct()), files, deleted: gone, revision })
+        Ok(Written { keys: Arc::new(collector.distinct()), files, revision })
     }
 
     /// Takes away the rows that have these keys so far, and adds the new ones.
     async fn replace(&mut self, written: Written, operation: Operation) -> Result<()> {
-        let Written { keys, files, deleted, revision } = written;
+        let Written { keys, files, revision } = written;
         if self.base.is_some() {
             let view = self.view().await?;
             let removals = super::rows::with_keys(&view, &keys, |_| true).await?;
@@ -142,7 +131,6 @@ impl Draft {
             let own = self.own_rows_with(&keys).await?;
             Arc::make_mut(&mut self.overlay).killed |= own;
             self.unread.push((keys, revision));
-            self.deleted.extend(deleted);
         }
         self.record(operation, files);
         Ok(())
@@ -155,7 +143,8 @@ impl Draft {
         if files.is_empty() {
             return Ok(IdSet::new());
         }
-        let found = self.peek().await?.scan_keys(keys, files, Arc::default()).await?;
+        let plan = Plan { files, ..Plan::default() };
+        let found = self.peek().await?.scan_keys(keys, plan).await?;
         Ok(found.into_iter().map(|(_, id)| id).collect())
     }
 }

@@ -6,13 +6,10 @@
 mod commit;
 mod keyed;
 mod rows;
-mod schema;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use ledgerline_commit::PLACES;
 use ledgerline_data::Keys;
 use ledgerline_format::{Bounds, DataFile, Filter, IdSet};
 use ledgerline_log::{Cut, View};
@@ -24,8 +21,8 @@ pub use keyed::Keyed;
 use crate::stage::Stager;
 use crate::view::{Overlay, Reads};
 use crate::{
-    Definition, Error, Isolation, Labels, Lake, LiveFile, Operation, Reason, Result, Rows, Staged,
-    Table, TableView, Target, Token, Version, invalid,
+    Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Rows, Staged, Table, TableView,
+    Target, Token, Version, invalid,
 };
 
 /// The instant at which a transaction sees the lake, fixed by the first to ask.
@@ -49,10 +46,6 @@ pub struct Draft {
     /// None until something is written.
     operation: Option<Operation>,
     token: Option<Token>,
-    /// The table's next definition, if its writes so far have added or widened columns.
-    merged: Option<Arc<Definition>>,
-    /// The same, counting the write that is under way.
-    merging: Option<Arc<Definition>>,
     overlay: Arc<Overlay>,
     /// The rows of the removed files that were live, and those that were dead.
     removed_live: IdSet,
@@ -62,8 +55,6 @@ pub struct Draft {
     claims_taken: bool,
     /// The keys of its writes by key while it has no base, each with the revision that it went by.
     unread: Vec<(Arc<Keys>, u32)>,
-    /// The values of the keys that those writes delete.
-    deleted: Vec<RecordBatch>,
     /// The oldest version since which its keys must not have changed.
     since: Option<Version>,
     taken: Vec<Bounds>,
@@ -80,15 +71,12 @@ impl Draft {
             reads: Reads::default(),
             operation: None,
             token: None,
-            merged: None,
-            merging: None,
             overlay: Arc::default(),
             removed_live: IdSet::new(),
             removed_dead: IdSet::new(),
             keys: Vec::new(),
             claims_taken: true,
             unread: Vec::new(),
-            deleted: Vec::new(),
             since: None,
             taken: Vec::new(),
             replaces: Vec::new(),
@@ -101,9 +89,6 @@ impl Draft {
 
     pub fn check_token(&self, token: Option<&Token>) -> Result<()> {
         match (&self.token, token) {
-            (Some(first), Some(second)) if first != second && self.table.name() == PLACES => {
-                Err(invalid("a transaction saves one place: that of its last changes"))
-            }
             (Some(first), Some(second)) if first != second => {
                 Err(invalid("a transaction takes one writer and sequence for each table"))
             }
@@ -116,18 +101,9 @@ impl Draft {
         self.token = self.token.take().or_else(|| token.cloned());
     }
 
-    /// Adds a handle's labels to those of the commit.
-    pub fn take_labels(&mut self, from: &Table) -> Result<()> {
-        let none = Labels::new();
-        let labels = from.lake.writer().author().map_or(&none, |author| &author.labels);
-        self.table = self.table.labelled(labels)?;
-        Ok(())
-    }
-
     /// The table as this draft has left it so far. From now on the draft depends on that version.
     pub async fn view(&mut self) -> Result<TableView> {
-        let base = self.read_base().await?;
-        let mut view = self.lay_over(base.clone())?;
+        let mut view = self.peek().await?;
         let mut removals = Vec::new();
         for (keys, _) in &self.unread {
             // Its own rows with these keys are dead already, or came later.
@@ -135,36 +111,23 @@ impl Draft {
         }
         removals.into_iter().for_each(|removals| self.kill(removals));
         self.unread.clear();
-        self.deleted.clear();
-        self.base = Some(base);
+        self.base = Some(view.log_view().clone());
         view.overlay = self.overlay.clone();
         Ok(view)
     }
 
     /// A view that binds the draft to nothing, and so is good only for reading its own files.
     async fn peek(&self) -> Result<TableView> {
-        self.lay_over(self.read_base().await?)
-    }
-
-    async fn read_base(&self) -> Result<View> {
         let Table { lake, id, .. } = &self.table;
-        match (&self.base, &self.cut) {
-            (Some(base), _) => Ok(base.clone()),
-            (None, Some(cut)) => cut.get(lake).await?.view(*id, Target::Latest).await,
-            (None, None) => lake.logs().view(*id, Target::Latest).await,
-        }
-    }
-
-    fn lay_over(&self, mut base: View) -> Result<TableView> {
-        let follows = |next: &&Arc<Definition>| next.revision == base.definition.revision + 1;
-        if let Some(next) = self.merging.as_ref().filter(follows) {
-            base.definition = next.clone();
-        }
+        let base = match (&self.base, &self.cut) {
+            (Some(base), _) => base.clone(),
+            (None, Some(cut)) => cut.get(lake).await?.view(*id, Target::Latest).await?,
+            (None, None) => lake.logs().view(*id, Target::Latest).await?,
+        };
         let definition = &base.definition;
         let fits =
             |file: &DataFile| file.revision <= definition.revision && definition.accepts(file);
         if !self.overlay.added.iter().all(|live| fits(&live.file))
-            || self.merging.as_ref().is_some_and(|next| next != definition)
             || !self.unread.iter().all(|(_, revision)| definition.accepts_keys(*revision))
         {
             let (table, version) = (self.table.name().to_owned(), base.mark.version);
@@ -173,8 +136,6 @@ impl Draft {
         let is_strict = self.isolation.max(definition.isolation) == Isolation::Serializable;
         let mut view = TableView::new(self.table.clone(), base);
         view.overlay = self.overlay.clone();
-        // A writer's memory is for its rows.
-        view.seen = None;
         view.reads = is_strict.then(|| self.reads.clone());
         Ok(view)
     }
@@ -186,9 +147,7 @@ impl Draft {
             self.table.lake.writer().latest_definition(self.table.id).await?;
         }
         let seen = self.base.as_ref().map(|base| base.definition.clone());
-        let seen = self.merging.clone().or(seen);
-        let stager = Stager::new(&self.table, seen.map(ledgerline_data::Shape::new)).await?;
-        Ok(stager.beside(&self.overlay.added))
+        Stager::new(&self.table, seen.map(ledgerline_data::Shape::new)).await
     }
 
     pub async fn schema(&self) -> Result<SchemaRef> {
@@ -213,7 +172,6 @@ impl Draft {
 
     /// Notes a write and its new files.
     fn record(&mut self, operation: Operation, files: Vec<DataFile>) {
-        self.merged.clone_from(&self.merging);
         let is_mixed = self.operation.is_some_and(|earlier| earlier != operation);
         self.operation = Some(if is_mixed { Operation::Merge } else { operation });
         let added = &mut Arc::make_mut(&mut self.overlay).added;

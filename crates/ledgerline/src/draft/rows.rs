@@ -67,26 +67,24 @@ impl Removals {
     }
 
     /// Finds the rows of a plan that match. Files that match as a whole are returned unread,
-    /// unless it is gathering keys or they may hold a superseded row.
+    /// unless it is gathering keys.
     async fn add_matching(
         &mut self,
         predicate: Option<&Predicate>,
-        Plan { files, dead, superseded }: Plan,
+        Plan { files, dead }: Plan,
     ) -> Result<Vec<LiveFile>> {
         let is_whole = |live: &LiveFile| predicate.is_none_or(|p| p.covers(&live.file.bounds));
         let whole_rows: u64 =
             files.iter().filter(|live| is_whole(live)).map(|it| it.file.rows).sum();
         self.keys.take_if(|_| whole_rows > MOST_CLAIMS);
-        let (whole, files): (Vec<_>, _) = files.into_iter().partition(|live| {
-            let is_suspect = superseded.as_ref().is_some_and(|rows| rows.may_be_in(live));
-            self.keys.is_none() && is_whole(live) && !is_suspect
-        });
+        let (whole, files): (Vec<_>, _) =
+            files.into_iter().partition(|live| self.keys.is_none() && is_whole(live));
         self.bounds.extend(whole.iter().map(|live| (live.id, live.file.bounds.clone())));
         let mut columns = predicate.map(Predicate::columns).unwrap_or_default();
         columns.extend(self.keys.iter().flat_map(|_| self.view.shape().key_names()));
         let columns = with_ids(columns.into_iter().unique().collect());
         let reader = Reader::new(self.view.shape(), &columns, predicate)?;
-        let mut batches = self.view.read_by_file(reader, Plan { files, dead, superseded });
+        let mut batches = self.view.read_by_file(reader, Plan { files, dead });
         while let Some((file, batch)) = batches.try_next().await? {
             self.add(file, &batch);
         }
@@ -112,7 +110,8 @@ pub async fn with_keys(
     view.note_read(keys.filter());
     let view = &view.narrowed(keys.hashes(), keys.filter()).await?;
     let reader = Reader::new(view.shape(), &with_ids(view.shape().key_names()), None)?;
-    let (reader, mut plan) = (reader.with_keys(keys.clone()), view.plan(keys.filter()).await?);
+    let (reader, mut plan) =
+        view.plan_to_read(keys.filter(), reader.with_keys(keys.clone())).await?;
     plan.files.retain(wanted);
     let mut removals = Removals { keys: None, ..Removals::among(view, &plan) };
     let mut batches = view.read_by_file(reader, plan);
@@ -194,10 +193,12 @@ impl Draft {
         // It reads their keys only if it meets a change by key that wrote outside its range.
         let mut removals = Removals { keys: None, ..Removals::among(&view, &plan) };
         let dead = plan.dead.clone();
-        // A resolver may be about to mark a superseded row dead, so that row's file is not among these.
         let whole = removals.add_matching(predicate.as_ref(), plan).await?;
-        let (staying, removed): (Vec<_>, Vec<_>) =
-            whole.into_iter().partition(|live| live.id >= Overlay::FIRST_ID);
+        // A resolver may be about to mark a superseded row dead, so that row's file has to stay.
+        let superseded = view.superseded().await?;
+        let (staying, removed): (Vec<_>, Vec<_>) = whole.into_iter().partition(|live| {
+            live.id >= Overlay::FIRST_ID || superseded.is_some_and(|rows| rows.may_be_in(live))
+        });
         removals.ids |= view.row_ids(&staying).await? - &*dead;
         let ids = view.row_ids(&removed).await?;
 
@@ -248,12 +249,7 @@ impl Draft {
         }
         let (files, affected) = (writer.finish().await?, removals.ids.len() + inserted);
         self.kill(removals);
-        // Its own may be many millions, so they are not copied, and those that it found twice go.
-        keys.extend(std::mem::take(&mut self.keys));
-        keys.sort_unstable();
-        keys.dedup();
-        keys.shrink_to_fit();
-        self.keys = keys;
+        self.keys.extend(keys);
         self.reads.lock().extend(how.reads_all.then_some(Filter::ALL));
         self.record(how.operation, files);
         Ok(affected)

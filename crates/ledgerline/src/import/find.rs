@@ -12,6 +12,9 @@ use super::outside::absolute;
 use super::paths::{self, MARKER_FOLDERS};
 use crate::{Error, Lake, Result, TableId, invalid};
 
+/// How much of a file is read at a time, to find its end.
+const STRIDE: u64 = 8 << 20;
+
 /// A file to import.
 #[derive(Clone, Debug)]
 pub struct Found {
@@ -84,7 +87,7 @@ impl Folder {
 }
 
 /// The path and the length of everything under a folder.
-fn list(Source { objects, key, .. }: Source) -> impl Stream<Item = Result<(String, u64)>> {
+fn list(Source { objects, key }: Source) -> impl Stream<Item = Result<(String, u64)>> {
     let pages = stream::try_unfold(None, move |after: Option<String>| {
         let (objects, folder) = (objects.clone(), key.clone());
         async move {
@@ -101,19 +104,26 @@ fn list(Source { objects, key, .. }: Source) -> impl Stream<Item = Result<(Strin
     pages.try_flatten()
 }
 
-/// The length of the file at `place`, if there is one. A bucket is asked for it, as listings may lag.
+/// The length of the file at `place`, if there is one. In a bucket it is read, as listings may lag.
 async fn length(lake: &Lake, place: &str) -> Result<Option<u64>> {
     if !place.contains("://") {
         return Ok(std::fs::metadata(place).ok().filter(|it| it.is_file()).map(|it| it.len()));
     }
     let split = place.rsplit_once('/').filter(|(parent, _)| !parent.ends_with('/'));
     let Some((parent, name)) = split.filter(|(_, name)| !name.is_empty()) else { return Ok(None) };
-    let Source { objects, key, .. } = Folder::at(parent).source(lake)?;
-    let key = key + name;
+    let Source { objects, key } = Folder::at(parent).source(lake)?;
+    let (key, mut length) = (key + name, 0);
     if !is_plain_key(&key) {
         return Ok(None);
     }
-    Ok(objects.get(&key, Some(0..0), Hedging::Normal).await?.map(|object| object.length))
+    while let Some(part) = objects.get(&key, Some(length..length + STRIDE), Hedging::Normal).await?
+    {
+        length += part.bytes.len() as u64;
+        if (part.bytes.len() as u64) < STRIDE {
+            return Ok(Some(length));
+        }
+    }
+    Ok(None)
 }
 
 fn refuse_table(uri: &str) -> Result<()> {
@@ -121,22 +131,14 @@ fn refuse_table(uri: &str) -> Result<()> {
 }
 
 pub fn belongs_to(uri: &str, format: &str) -> Error {
-    let advice = match format {
-        "Delta Lake" => "adopt the table's folder",
-        "Iceberg" => "adopt the metadata file that its catalog names",
-        _ => "read the table with its own library, and append the rows",
-    };
     invalid(format!(
         "{uri} belongs to a table of {format}. Its files may hold deleted rows, and its cleanup \
-         may delete them: {advice}"
+         may delete them: read the table with its own library, and append the rows"
     ))
 }
 
 /// Looks in each folder above for the metadata of a table, as far as the credentials reach.
-async fn refuse_enclosing_tables(
-    folder: &Folder,
-    Source { objects, key, .. }: Source,
-) -> Result<()> {
+async fn refuse_enclosing_tables(folder: &Folder, Source { objects, key }: Source) -> Result<()> {
     let root = folder.uri.strip_suffix(&key).unwrap_or_default();
     let ancestors = [""].into_iter().chain(key.match_indices('/').map(|(end, _)| &key[..=end]));
     let prefixes = ancestors.flat_map(|above| MARKER_FOLDERS.map(|name| format!("{above}{name}/")));

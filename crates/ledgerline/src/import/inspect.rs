@@ -5,7 +5,7 @@ use ledgerline_data::{Reader, Shape, Source, describe, file_schema};
 use ledgerline_format::{DataFile, LiveFile, Location};
 
 use super::find::{Folder, Found, belongs_to};
-use super::paths::partitions;
+use super::paths::partition_columns;
 use crate::arrow::datatypes::SchemaRef;
 use crate::{Error, Lake, Result, TableId, invalid};
 
@@ -22,13 +22,6 @@ impl Found {
 
     pub async fn schema(&self, lake: &Lake) -> Result<SchemaRef> {
         file_schema(self.source(lake)?, self.bytes).await.map_err(refuse)
-    }
-
-    pub fn refuse_iceberg(&self, its: &SchemaRef) -> Result<()> {
-        if its.metadata().contains_key(ICEBERG_SCHEMA) {
-            return Err(belongs_to(&self.uri, "Iceberg"));
-        }
-        Ok(())
     }
 
     fn source(&self, lake: &Lake) -> Result<Source> {
@@ -76,16 +69,18 @@ async fn check_footer(
     let source = found.source(lake)?;
     let (file, schema) =
         describe(shape, source, found.location(), found.bytes).await.map_err(refuse)?;
-    found.refuse_iceberg(&schema)?;
+    if schema.metadata().contains_key(ICEBERG_SCHEMA) {
+        return Err(belongs_to(&found.uri, "Iceberg"));
+    }
     // Hive writes the names of its folders in lower case.
     let has = |schema: &SchemaRef, column: &str| {
         schema.fields().iter().any(|field| field.name().eq_ignore_ascii_case(column))
     };
-    let columns = partitions(&folder.uri, &found.uri, |name| has(shape.schema(), name));
-    match columns.iter().find(|(column, _)| !has(&schema, column)) {
-        Some((column, _)) => Err(invalid(format!(
-            "{} has no column {column:?}, whose values are only in the names of folders: adopt \
-             the folder as a Hive-partitioned table",
+    let columns = partition_columns(&folder.uri, &found.uri, |name| has(shape.schema(), name));
+    match columns.iter().find(|column| !has(&schema, column)) {
+        Some(column) => Err(invalid(format!(
+            "{} has no column {column:?}, whose values are only in the names of folders: read the \
+             files as a Hive-partitioned dataset, and append its rows",
             found.uri
         ))),
         None => Ok(file),

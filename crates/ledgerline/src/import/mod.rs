@@ -4,7 +4,6 @@ mod find;
 mod inspect;
 mod outside;
 mod paths;
-mod rehomed;
 
 use std::sync::Arc;
 
@@ -13,11 +12,9 @@ use ledgerline_format::{Basis, Change, DataFile};
 use ledgerline_manifest::attach_keys;
 use serde::Serialize;
 
-pub(crate) use self::find::find;
 use self::find::{Folder, Found};
 use self::inspect::inspect;
-pub(crate) use self::outside::{Outside, absolute};
-pub(crate) use self::paths::partitions;
+pub(crate) use self::outside::Outside;
 use crate::{
     Error, Lake, Operation, Reason, Result, TableId, TableOptions, TableView, Target, Version,
 };
@@ -75,7 +72,7 @@ impl Lake {
         options: &ImportOptions,
         progress: impl Fn(u64, u64) + Sync,
     ) -> Result<ImportReport> {
-        let folder = find(self, place).await?;
+        let folder = find::find(self, place).await?;
         let table = match self.table(name).await {
             Err(Error::NotFound(_)) => {
                 match self.create_from(name, &folder, options, &progress).await {
@@ -119,11 +116,6 @@ async fn add(
     only_new: bool,
     progress: &(impl Fn(u64, u64) + Sync),
 ) -> Result<ImportReport> {
-    if view.definition().adoption.is_some() {
-        return Err(crate::invalid(
-            "an adopted table imports only its source's files: append these rows",
-        ));
-    }
     let (table, hash) = (view.table(), |found: &Found| found.location().import_hash());
     let asked = Vec::from_iter(folder.files.iter().filter_map(hash).map(|hash| hash..=hash));
     let known = view.log_view().imported(&asked).await?;

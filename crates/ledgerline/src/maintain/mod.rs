@@ -4,7 +4,6 @@
 //! any number may run, and any may be killed.
 
 mod index;
-mod lanes;
 mod schedule;
 mod table;
 
@@ -77,7 +76,7 @@ pub struct Maintainer(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     lake: Lake,
-    report: Arc<Mutex<MaintainReport>>,
+    report: Mutex<MaintainReport>,
     last_contact: Mutex<Option<Instant>>,
     visits: Semaphore,
     compactions: Semaphore,
@@ -88,7 +87,7 @@ impl Lake {
     pub fn maintainer(&self) -> Maintainer {
         Maintainer(Arc::new(Shared {
             lake: self.clone(),
-            report: Arc::default(),
+            report: Mutex::default(),
             last_contact: Mutex::default(),
             visits: Semaphore::new(VISITS_AT_ONCE),
             compactions: Semaphore::new(COMPACTIONS_AT_ONCE),
@@ -114,9 +113,7 @@ impl Maintainer {
         let tables = self.0.lake.tables().await?;
         let (total, mut done, mut outcome) = (tables.len() as u64, 0, Ok(()));
         self.0.report.lock().tables = total;
-        let visit = async |table| {
-            self.visit(&mut TableState::new(table, true, self.0.report.clone())).await
-        };
+        let visit = async |table| self.visit(&mut TableState::new(table, true)).await;
         let mut visits = stream::iter(Vec::from_iter(tables.into_iter().map(visit)))
             .buffer_unordered(VISITS_AT_ONCE);
         while let Some(result) = visits.next().await {
@@ -170,10 +167,8 @@ impl Maintainer {
             let task = dropped.remove(&table.id).filter(|task| !task.is_finished());
             let id = table.id;
             let start = || {
-                tasks.spawn(self.clone().watch_table(
-                    TableState::new(table, false, self.0.report.clone()),
-                    stopped.clone(),
-                ))
+                tasks
+                    .spawn(self.clone().watch_table(TableState::new(table, false), stopped.clone()))
             };
             running.insert(id, task.unwrap_or_else(start));
         }
@@ -245,7 +240,7 @@ impl Maintainer {
         let (writer, mut done) = (self.0.lake.writer(), MaintainReport::default());
         let log = writer.logs().lake();
         maintain_log(writer, &log, &*log.refresh().await?, &mut done).await?;
-        done.vacuum = vacuum_lake_log(self.0.lake.cleaner(), VacuumOptions::default()).await?;
+        done.vacuum = vacuum_lake_log(writer, VacuumOptions::default()).await?;
         *self.0.report.lock() += done;
         Ok(())
     }

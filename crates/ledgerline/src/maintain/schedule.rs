@@ -12,9 +12,6 @@ use crate::compact::RIPE_AGE;
 use crate::{Definition, Time};
 
 pub const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
-/// A table that takes this many commits a second cannot wait from one visit to the next.
-const HOT_RATE: u64 = 20;
-const HOT_SPAN: Duration = Duration::from_secs(5);
 const IDLE_PAUSE: Duration = Duration::from_mins(5);
 const LONGEST_PAUSE: Duration = Duration::from_mins(30);
 /// Committers checkpoint by themselves every 32 positions, unless they stop before they can.
@@ -33,16 +30,6 @@ const MOST_BETWEEN_ERASING_VACUUMS: Duration = Duration::from_hours(24);
 pub fn pause(last_commit: Time, now: Time) -> Duration {
     let idle = now.since(last_commit);
     (idle / 2).clamp(SHORTEST_PAUSE, IDLE_PAUSE).max(LONGEST_PAUSE.min(idle / 1000))
-}
-
-/// Whether commits have been coming fast just now.
-pub fn is_hot(head: &Head, now: Time) -> bool {
-    let (state, since) = (&head.state, now - HOT_SPAN);
-    let checkpoints = state.checkpoints.iter().map(|checkpoint| checkpoint.mark);
-    let marks = checkpoints.chain(head.tail.commits().iter().map(|commit| commit.mark));
-    let first = marks.filter(|mark| mark.time >= since).map(|mark| mark.version).min();
-    let commits = first.map_or(0, |first| state.table.mark.version.saturating_sub(first));
-    commits >= HOT_RATE * HOT_SPAN.as_secs()
 }
 
 /// Whether to make sure that a log has not grown and been trimmed. That is rare for an idle table,

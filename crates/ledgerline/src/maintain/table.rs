@@ -1,19 +1,16 @@
 //! What a maintainer knows of one table, and does on a visit to it.
 
-use std::sync::Arc;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
 use ledgerline_commit::Writer;
 use ledgerline_format::{Action, LogId, Position};
 use ledgerline_log::{Floors, Head, Log};
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::index::Indexer;
-use super::lanes::Lanes;
 use super::{MaintainReport, schedule};
-use crate::compact::Share;
 use crate::{CompactOptions, Compactor, Error, Result, Table, Target, Time, VacuumOptions};
 
 /// What the last visit saw. It is small, so that an idle table takes next to no memory.
@@ -25,8 +22,6 @@ struct Seen {
     last_commit: Time,
     /// Until then, there is nothing to do unless the log grows.
     chores_at: Time,
-    /// Whether it left files to compact.
-    is_behind: bool,
 }
 
 impl Seen {
@@ -49,27 +44,24 @@ pub struct TableState {
     pub table: Table,
     compactor: Compactor,
     indexer: Indexer,
-    lanes: Lanes,
     /// Does every chore, due or not.
     is_thorough: bool,
     seen: Option<Seen>,
 }
 
 impl TableState {
-    pub fn new(table: Table, is_thorough: bool, report: Arc<Mutex<MaintainReport>>) -> Self {
+    pub fn new(table: Table, is_thorough: bool) -> Self {
         let options =
             if is_thorough { CompactOptions::default() } else { CompactOptions::background() };
         let (compactor, indexer) = (table.compactor(options), Indexer::default());
-        let lanes = Lanes::new(table.clone(), report);
-        Self { table, compactor, indexer, lanes, is_thorough, seen: None }
+        Self { table, compactor, indexer, is_thorough, seen: None }
     }
 
     /// How long until the next visit. None after one that failed.
     pub fn pause(&self) -> Option<Duration> {
         let (seen, now) = (self.seen?, self.table.lake.logs().objects().now());
         let usual = schedule::pause(seen.last_commit, now);
-        let shortest = if seen.is_behind { Duration::ZERO } else { schedule::SHORTEST_PAUSE };
-        Some(usual.min(seen.chores_at.since(now).max(shortest)))
+        Some(usual.min(seen.chores_at.since(now).max(schedule::SHORTEST_PAUSE)))
     }
 
     /// Does what is due. A table to which nothing has happened costs a request or two.
@@ -96,26 +88,29 @@ impl TableState {
         }
 
         // One that fails must not keep the others from being done.
-        let is_hot = schedule::is_hot(&head, now);
-        let is_resolving = is_hot || self.lanes.is_resolving();
-        let resolved = match definition.key.is_empty() || is_resolving && !self.is_thorough {
-            true => Ok(None),
-            false => self.indexer.resolve(&self.table).await,
-        };
+        let has_key = !definition.key.is_empty();
+        let resolved = if has_key { self.indexer.resolve(&self.table).await } else { Ok(None) };
         report.resolves += u64::from(matches!(resolved, Ok(Some(_))));
-        let _visiting = self.lanes.start(&self.indexer);
-        let mut compacted = Ok(false);
-        if definition.is_auto_compacted() {
-            let _place = compactions.acquire().await;
-            compacted = self.compact(is_hot, report).await;
+        let mut compacted = Ok(());
+        if definition.properties.get("auto-compact").is_none_or(|setting| setting != "false") {
+            let compact = async {
+                let _place = compactions.acquire().await;
+                self.compactor.run(|_, _| ()).await
+            };
+            let done = tokio::select! {
+                biased;
+                done = compact => done,
+                never = keep_resolving(&self.table, &mut self.indexer, &mut report.resolves), if has_key => match never {},
+            };
+            compacted = done.map(|done| report.compaction += done);
         }
-        let latest = log.seen().await?;
+        let latest = log.recent(Duration::MAX).await?;
         let is_due = logs.objects().now_or_earlier() >= schedule::vacuum_at(&latest, &definition);
         if self.is_thorough || is_due {
             report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
         }
         let indexed = if definition.has_key_index() { self.index().await } else { Ok(()) };
-        let is_behind = resolved.and(indexed).and(compacted)?;
+        resolved.and(compacted).and(indexed)?;
 
         // If anything was written meanwhile, even by this visit, the next look finds it.
         self.seen = Some(Seen {
@@ -123,27 +118,27 @@ impl TableState {
             floors: head.floors,
             floors_read: now,
             last_commit: latest.state.table.mark.time,
-            chores_at: if is_behind { now } else { schedule::chores_at(&head, &definition, now) },
-            is_behind,
+            chores_at: schedule::chores_at(&head, &definition, now),
         });
         Ok(())
     }
 
-    /// In the background it stops after some seconds, so that the index and cleanup keep pace with
-    /// it. Says whether it should go on at once.
-    async fn compact(&mut self, is_hot: bool, report: &mut MaintainReport) -> Result<bool> {
-        let (done, has_more) = match self.is_thorough {
-            true => (self.compactor.run(|_, _| ()).await?, false),
-            false => self.compactor.step(if is_hot { Share::Heavy } else { Share::All }).await?,
-        };
-        report.compaction += done;
-        Ok(has_more && done.commits > 0)
-    }
-
-    async fn index(&self) -> Result<()> {
+    async fn index(&mut self) -> Result<()> {
         match self.is_thorough {
             true => self.table.index_keys().await.map(drop),
-            false => self.indexer.extend(self.table.view(Target::Latest).await?).await,
+            false => self.indexer.step(self.table.view(Target::Latest).await?).await,
+        }
+    }
+}
+
+/// Readers must not wait for a compaction, which may take minutes. Never ends.
+async fn keep_resolving(table: &Table, indexer: &mut Indexer, resolves: &mut u64) -> Infallible {
+    loop {
+        tokio::time::sleep(schedule::SHORTEST_PAUSE).await;
+        match indexer.resolve(table).await {
+            Ok(version) => *resolves += u64::from(version.is_some()),
+            // If it lasts, the next visit reports it.
+            Err(error) => tracing::warn!(%error, table = table.name(), "could not resolve"),
         }
     }
 }

@@ -29,12 +29,11 @@ pub fn deal(files: Vec<LiveFile>, hands: usize) -> Vec<Hand> {
         dealt.extend((0..shares).map(|share| Hand { files: vec![live.clone()], share, shares }));
     }
     let spare = hands.saturating_sub(dealt.len()).min(small.len());
-    let mut piles = vec![(0u64, Vec::new()); spare.max(dealt.is_empty().into())];
-    for together in small.chunk_by(|a, b| a.file.location.lies_with(&b.file.location)) {
+    let mut piles = vec![(0, Vec::new()); spare.max(dealt.is_empty().into())];
+    for live in small {
         if let Some((load, pile)) = piles.iter_mut().min_by_key(|(load, _)| *load) {
-            let bytes = together.iter().map(|live| live.file.bytes);
-            *load = bytes.fold(load.saturating_add(REQUEST_BYTES), u64::saturating_add);
-            pile.extend_from_slice(together);
+            *load = weight(&live).saturating_add(*load);
+            pile.push(live);
         }
     }
     dealt.extend(piles.into_iter().map(|(_, files)| Hand { files, share: 0, shares: 1 }));

@@ -9,16 +9,14 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::tree_node::{TreeNodeIterator, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Statistics, internal_datafusion_err};
-use datafusion::config::ConfigOptions;
 use datafusion::datasource::source::{DataSource, DataSourceExec};
 use datafusion::error::{DataFusionError, Result as Outcome};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_expr::projection::ProjectionExprs;
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
-use datafusion::physical_plan::filter_pushdown::{FilterPushdownPropagation, PushedDown};
 use datafusion::physical_plan::limit::LimitStream;
 use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -40,7 +38,7 @@ pub fn to_datafusion(error: Error) -> DataFusionError {
 pub fn from_datafusion(error: &DataFusionError) -> Error {
     let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |e| e.source());
     let ours = causes.find_map(|cause| cause.downcast_ref::<Error>().cloned());
-    ours.unwrap_or_else(|| invalid(ledgerline_data::language::explain(error)))
+    ours.unwrap_or_else(|| invalid(error.strip_backtrace()))
 }
 
 #[async_trait]
@@ -89,14 +87,8 @@ impl TableView {
         self.note_read(&filter);
         let reader = Reader::new(self.shape(), columns, None).map_err(to_datafusion)?;
         let view = self.narrowed_by(filters, &filter).await.map_err(to_datafusion)?;
-        let reader = view.cached(reader).await;
-        // A few rows come sooner by their keys than by a wait for a resolve.
-        let plan = match limit {
-            Some(_) => view.plan(&filter).await,
-            None => view.plan_to_read(&filter, &reader).await,
-        };
-        let Plan { files, dead, superseded } = plan.map_err(to_datafusion)?;
-        let reader = superseded.into_iter().fold(reader, Reader::without_superseded);
+        let (reader, Plan { files, dead }) =
+            view.plan_to_read(&filter, reader).await.map_err(to_datafusion)?;
         let statistics = estimate(self.shape(), reader.schema(), &files).into();
         let hands = deal(files, session.config().target_partitions()).into();
         let reader = reader.skipping(filter).paced();
@@ -120,10 +112,8 @@ impl DataSource for Shares {
     fn open(&self, share: usize, _: Arc<TaskContext>) -> Outcome<SendableRecordBatchStream> {
         let hand =
             self.hands.get(share).ok_or_else(|| internal_datafusion_err!("no such share"))?;
-        let plan = Plan { files: hand.files.clone(), dead: self.dead.clone(), superseded: None };
+        let plan = Plan { files: hand.files.clone(), dead: self.dead.clone() };
         let reader = self.reader.clone().one_of(self.hands.len()).share(hand.share, hand.shares);
-        let ahead = self.view.table().lake().memory().read_ahead_bytes();
-        let reader = reader.within(ahead / self.hands.len() as u64);
         let batches = self.view.read(reader, plan).map_err(to_datafusion);
         let batches =
             Box::pin(RecordBatchStreamAdapter::new(self.reader.schema().clone(), batches));
@@ -171,28 +161,10 @@ impl DataSource for Shares {
         Ok(None)
     }
 
-    /// The filters only spare the scan work, so the operators above it still apply them.
-    fn try_pushdown_filters(
-        &self,
-        filters: Vec<Arc<dyn PhysicalExpr>>,
-        _: &ConfigOptions,
-    ) -> Outcome<FilterPushdownPropagation<Arc<dyn DataSource>>> {
-        let mut answer = FilterPushdownPropagation::with_parent_pushdown_result(vec![
-            PushedDown::No;
-            filters.len()
-        ]);
-        if self.limit.is_none() && !filters.is_empty() {
-            let reader = self.reader.clone().sieving(filters);
-            answer = answer.with_updated_node(Arc::new(Self { reader, ..self.clone() }) as _);
-        }
-        Ok(answer)
-    }
-
     fn apply_expressions(
         &self,
-        visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Outcome<TreeNodeRecursion>,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Outcome<TreeNodeRecursion>,
     ) -> Outcome<TreeNodeRecursion> {
-        // A join fills in its filter only if it finds it here.
-        self.reader.conditions().apply_until_stop(visit)
+        Ok(TreeNodeRecursion::Continue)
     }
 }

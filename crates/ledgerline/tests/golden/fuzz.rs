@@ -132,7 +132,7 @@ proptest! {
         log.sort_by_key(|(other, _)| other.rsplit('/').next());
         let mut tail = Tail::default();
         for (other, intact) in log {
-            if let Ok(segment) = Segment::decode(if *other == key { &damaged } else { intact }) {
+            if let Ok(segment) = decode(if *other == key { &damaged } else { intact }) {
                 replay(&mut state, &mut tail, &segment);
             }
         }

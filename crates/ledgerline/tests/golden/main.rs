@@ -176,15 +176,6 @@ fn the_lake_holds_a_reservation_and_write_sets() {
     assert!(traced > 0);
 }
 
-#[test]
-fn the_lake_holds_carried_files() {
-    let objects = load(&root().join("0.2/lake"), "");
-    let segments = objects.values().filter_map(|bytes| Segment::decode_whole(bytes).ok());
-    assert!(
-        segments.flat_map(|segment| segment.carried).any(|(_, file)| file.starts_with(b"PAR1"))
-    );
-}
-
 /// No transcript shows these either.
 #[tokio::test(start_paused = true)]
 async fn the_lake_holds_a_namespace_chunks_and_a_summary() {
@@ -193,7 +184,7 @@ async fn the_lake_holds_a_namespace_chunks_and_a_summary() {
     let catalog = &lake.logs().lake().refresh().await.unwrap().state.catalog;
     assert_eq!(catalog.namespaces["sales"]["owner"], "Ada");
 
-    let segments = objects.values().filter_map(|bytes| Segment::decode(bytes).ok());
+    let segments = objects.values().filter_map(|bytes| decode::<Segment>(bytes).ok());
     let mut lists = segments.flat_map(|it| it.records).filter_map(|record| match record {
         Record::Accepted { action: Action::Change(change), .. } => Some(change.add.clone()),
         _ => None,

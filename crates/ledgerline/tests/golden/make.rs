@@ -128,7 +128,6 @@ async fn add_foreign(lake: &Lake, table: &Table) -> Result<()> {
 async fn copy_as_foreign(lake: &Lake, of: &Table, file: DataFile, to: TableId) -> Result<DataFile> {
     let objects = lake.logs().objects();
     let location = Location::Foreign { path: "copy.parquet".to_owned(), modified: objects.now() };
-    lake.logs().log(of.id()).copy_out([&file.location]).await?;
     let original = objects.get(&file.location.key(of.id()).unwrap(), None, Hedging::Normal).await?;
     objects.put(&location.key(to).unwrap(), original.unwrap().bytes, Hedging::Normal).await?;
     Ok(DataFile { location, ..file })

@@ -8,7 +8,6 @@ use proptest::sample::Index;
 use rmpv::Value;
 
 const MAGIC: &[u8] = b"LDGL";
-const CARRYING: &[u8] = b"LDGC";
 const HEADER_BYTES: usize = 11;
 
 /// One edit of an object's body.
@@ -42,8 +41,7 @@ pub fn frames(object: &[u8]) -> Vec<usize> {
 
 /// The kind of an object's first frame.
 pub fn kind(object: &[u8]) -> Option<u8> {
-    let frame = object.strip_prefix(CARRYING).and_then(|rest| rest.get(4..)).unwrap_or(object);
-    frame.strip_prefix(MAGIC)?.get(5).copied()
+    object.strip_prefix(MAGIC)?.get(5).copied()
 }
 
 /// The object with one of its frames mutated.
@@ -54,16 +52,6 @@ pub fn mutate(object: &[u8], frame: Index, mutations: &[Mutation]) -> Bytes {
 
 /// Edits a frame's body, and makes its checksum right again.
 fn edit(object: &[u8], frame: usize, edit: impl FnOnce(&mut Vec<u8>)) -> Bytes {
-    if let Some(end) = ledgerline_format::Segment::frame_end(object) {
-        let edited = edit_frames(&object[8..end], 0, edit);
-        let length = (edited.len() as u32).to_le_bytes();
-        return [CARRYING, &length, &edited, &object[end..]].concat().into();
-    }
-    edit_frames(object, frame, edit)
-}
-
-/// The same, for an object that is only frames.
-fn edit_frames(object: &[u8], frame: usize, edit: impl FnOnce(&mut Vec<u8>)) -> Bytes {
     let starts = frames(object);
     let (start, end) = (starts[frame], starts.get(frame + 1).copied().unwrap_or(object.len()));
     let (header, body) = object[start..end].split_at(HEADER_BYTES);

@@ -88,10 +88,9 @@ async fn a_bad_read_or_name_says_so() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_handle_by_id_follows_a_rename_and_ends_with_a_drop() {
+async fn a_handle_follows_a_rename_and_ends_with_a_drop() {
     let world = World::new(1);
     let (table, lake) = (world.table("t", &[]).await, world.lake());
-    let table = lake.table_by_id(table.id(), "t");
     lake.rename_table("t", "u").await.unwrap();
     table.append(rows(&[(1, 10)])).await.unwrap();
     assert_eq!(latest(&lake.table("u").await.unwrap()).await, [(1, 10)]);
@@ -123,7 +122,7 @@ async fn a_batch_that_failed_in_a_transaction_does_not_count_as_saved() {
 
 #[tokio::test(start_paused = true)]
 async fn a_missing_file_of_a_retained_version_is_corruption() {
-    let world = World::uploading(1);
+    let world = World::new(1);
     let table = world.table("t", &[&[(1, 10)], &[(2, 20)]]).await;
     let scan = table.scan(ScanOptions::default()).await.unwrap();
     let key = table.lake().path(table.id(), &scan.files().await.unwrap()[1].file.location);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledgerline::arrow::array::{BooleanArray, record_batch};
 use ledgerline::arrow::datatypes::UInt64Type;
 use ledgerline::{CompactOptions, Effort, Error, Reason, Rows, Token, VacuumOptions, Via};
-use ledgerline_bucket::testing::{Fault, Verb};
+use ledgerline_bucket::testing::Verb;
 use ledgerline_format::{Attached, IdSet};
 use tokio::time::sleep;
 
@@ -54,8 +54,8 @@ async fn a_change_by_key_makes_the_requests_of_an_append() {
     let apply =
         trace(&world, table.apply(changes(&[(1, Some(12)), (2, None)]), Some("gone"))).await;
     let delete = trace(&world, table.delete_keys(keys(&[4, 4, 5]))).await;
-    assert_eq!([upsert.len(), apply.len(), delete.len()], [append.len(); 3]);
-    assert_eq!(count(&upsert, Verb::Get, "/log/"), 0);
+    assert_eq!([upsert.len(), apply.len(), delete.len() + 1], [append.len(); 3]);
+    assert_eq!(count(&upsert, Verb::Get, "/data/"), 0);
     assert_eq!(latest(&table).await, [(1, 12), (3, 31)]);
 }
 
@@ -146,8 +146,6 @@ async fn since_refuses_exactly_the_keys_that_have_changed() {
         assert!(is_refused_for_a_key(&stale.upsert(rows(&[(id, 0)])).await), "{id}");
         assert!(is_refused_for_a_key(&stale.delete_keys(keys(&[id])).await), "{id}");
     }
-    // An append claims no key.
-    table.append(rows(&[(6, 0)])).await.unwrap();
     stale.upsert(rows(&[(4, 41), (6, 60)])).await.unwrap();
     let early = table.since(1000).upsert(rows(&[(4, 0)])).await;
     assert!(matches!(early, Err(Error::InvalidInput(_))));
@@ -198,7 +196,7 @@ async fn an_overwrite_is_refused_only_by_an_upsert_into_its_range_or_out_of_it()
 #[tokio::test(start_paused = true)]
 async fn a_delete_of_millions_reads_their_keys_only_if_it_meets_an_upsert() {
     const ROWS: i64 = 4_200_000;
-    let world = World::uploading(1);
+    let world = World::new(1);
     let table = world.table("t", &[]).await;
     table.append(rows(&Vec::from_iter((0..ROWS).map(|n| (2 * n, 0))))).await.unwrap();
     let transaction = table.lake().transaction(Isolation::default());
@@ -211,7 +209,7 @@ async fn a_delete_of_millions_reads_their_keys_only_if_it_meets_an_upsert() {
 
 #[tokio::test(start_paused = true)]
 async fn the_changes_of_many_upserts_take_one_pass_over_the_table() {
-    let world = World::uploading(1);
+    let world = World::new(1);
     let table = world.table("t", &[&[(1, 10), (2, 20), (9, 90)]]).await;
     let first = table.view(Target::Latest).await.unwrap().files(&Filter::ALL).await.unwrap();
     table.upsert(rows(&[(1, 11), (3, 30)])).await.unwrap();
@@ -373,57 +371,4 @@ async fn with_no_maintainer_writers_keep_the_backlog_bounded() {
         Ok(100_000)
     );
     assert_eq!(table.scan(ScanOptions::default()).await.unwrap().count().await, Ok(100_000));
-}
-
-#[tokio::test(start_paused = true)]
-async fn with_no_maintainer_one_writer_at_a_time_resolves_and_merges_the_small_files() {
-    let world = World::uploading(1);
-    let table = world.table("t", &[]).await;
-    for id in 0..130 {
-        table.upsert(rows(&[(id, 0)])).await.unwrap();
-    }
-    let sets = Arc::new(parking_lot::Mutex::new(0));
-    let written = sets.clone();
-    world.bucket.script(move |verb, key| {
-        *written.lock() += u64::from(verb == Verb::Put && key.contains("/sets/"));
-        (verb == Verb::Get && key.contains("/data/"))
-            .then_some(Fault::Stall(Duration::from_secs(1)))
-    });
-    // Each of these is large enough for the turn to fall to its writer.
-    let write = async |kg| {
-        let table = world.lake().table("t").await.unwrap();
-        table.upsert(range(0..270_000, kg)).await.unwrap();
-    };
-    futures::future::join_all((0..6).map(write)).await;
-    let view = table.view(Target::Latest).await.unwrap();
-    assert_eq!(view.log_view().backlog(), 0);
-    assert!(view.files(&Filter::ALL).await.unwrap().len() < 10);
-    assert!(*sets.lock() <= 6 + 2, "the six lists of keys, and the rows and ages of one resolve");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_hot_table_is_resolved_and_merged_while_its_maintainer_is_held_up() {
-    let world = World::new(1);
-    let (key, retention) = (vec!["id".to_owned()], Duration::from_secs(10));
-    let options = TableOptions { key, retention, grace: retention, ..TableOptions::default() };
-    let table = world.lake().create_table("t", &schema(), &options).await.unwrap();
-    table.append(rows(&[(0, 0)])).await.unwrap();
-    let bucket = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
-    bucket.script(|verb, key| {
-        (verb == Verb::List && key.contains("/data/"))
-            .then_some(Fault::Stall(Duration::from_secs(20)))
-    });
-    let write = async {
-        for n in 0..2000 {
-            table.upsert(rows(&[(n % 50, n)])).await.unwrap();
-            sleep(Duration::from_millis(10)).await;
-            if n >= 1000 && n % 100 == 0 {
-                let view = table.view(Target::Latest).await.unwrap();
-                assert!(view.log_view().unresolved().await.unwrap().len() < 120, "{n}");
-                assert!(view.files(&Filter::ALL).await.unwrap().len() < 250, "{n}");
-            }
-        }
-    };
-    Lake::new(bucket, world.env.clone(), Options::default()).maintainer().run(write).await.unwrap();
-    assert_eq!(latest(&table).await, Vec::from_iter((0..50).map(|id| (id, 1950 + id))));
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::FutureExt;
-use itertools::Itertools;
 use ledgerline::{CompactOptions, CompactReport, Effort, Error, Isolation};
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use tokio::task::JoinHandle;
@@ -186,45 +185,6 @@ async fn partitions_stay_apart_and_only_the_worn_one_is_rewritten() {
     assert_eq!(latest(&table).await.len(), 20);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_condition_leaves_the_other_partitions_alone() {
-    let options = TableOptions { partition_by: vec!["kg".to_owned()], ..TableOptions::default() };
-    let table = World::new(8).lake().create_table("t", &schema(), &options).await.unwrap();
-    for id in 0..3 {
-        table.append(rows(&[(id, 0), (id, 1), (id, 2)])).await.unwrap();
-    }
-    let within = |filter| CompactOptions { filter: only(filter), ..CompactOptions::default() };
-    assert_eq!(table.compact(within("kg = 1")).await.unwrap().files_removed, 3);
-    let sorted = CompactOptions { sort_by: vec!["id".to_owned()], ..within("kg > 0") };
-    assert_eq!(table.compact(sorted).await.unwrap().files_removed, 4);
-    assert_eq!(file_rows(&table).await.into_iter().sorted().collect_vec(), [1, 1, 1, 3, 3]);
-    assert!(matches!(table.compact(within("nothing = 1")).await, Err(Error::InvalidInput(_))));
-}
-
-#[tokio::test(start_paused = true)]
-async fn files_that_went_before_the_committers_oldest_commit_are_not_rewritten() {
-    let world = World::new(9);
-    let table = world.table("t", &[&[(1, 1)], &[(2, 2)]]).await;
-    // It is held up between its survey and its reservation.
-    let bucket = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
-    let until = tokio::time::Instant::now() + Duration::from_secs(3);
-    bucket.script(move |verb, _| {
-        (verb != Verb::Get).then(|| Fault::Stall(until - tokio::time::Instant::now()))
-    });
-    let options = Options { hedge: false, ..Options::default() };
-    let slow = Lake::new(bucket, world.env.clone(), options).table_by_id(table.id(), "t");
-    let overtake = async {
-        sleep(Duration::from_millis(500)).await;
-        compact(&table).await.unwrap();
-        for id in 0..200 {
-            table.append(rows(&[(id, 0)])).await.unwrap();
-            tokio::task::yield_now().await;
-        }
-    };
-    let (report, ()) = futures::join!(slow.compact(CompactOptions::default()), overtake);
-    assert_eq!(report.map(|report| (report.yielded, report.attempts)), Ok((1, 0)));
-}
-
 /// The data files that `work` reads.
 async fn files_read(world: &World, work: impl Future) -> BTreeSet<String> {
     let trace = requests::trace(world, work.map(Ok)).await.into_iter();
@@ -233,7 +193,7 @@ async fn files_read(world: &World, work: impl Future) -> BTreeSet<String> {
 
 #[tokio::test(start_paused = true)]
 async fn a_merge_of_old_keys_reads_no_more_as_appends_are_compacted() {
-    let world = World::uploading(9);
+    let world = World::new(9);
     let table = world.table("t", &[]).await;
     // Compaction leaves alone a run of fewer than six files, so this comes out even.
     for round in 0..36 {
@@ -258,7 +218,7 @@ async fn a_merge_of_old_keys_reads_no_more_as_appends_are_compacted() {
 
 #[tokio::test(start_paused = true)]
 async fn a_compactor_reads_a_files_ids_once_and_still_sees_it_wear_out() {
-    let world = World::uploading(10);
+    let world = World::new(10);
     let table = world.table("t", &[]).await;
     // The ids of the upserted rows come to lie in the middle of the appended ones.
     table.append(noise(0..20_000)).await.unwrap();

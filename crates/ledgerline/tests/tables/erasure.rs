@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline::arrow::array::StringArray;
-use ledgerline::{CompactOptions, Effort, ScanOptions, VacuumOptions, Via};
+use ledgerline::{CompactOptions, Effort, VacuumOptions, Via};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_format::{
@@ -89,13 +89,6 @@ async fn erased(world: &World) -> Table {
     // This takes the position that the first process held.
     let table = process(world).table("people").await.unwrap();
     table.append(emails(&[SECRET])).await.unwrap();
-    let files = table
-        .scan(ScanOptions::matching(format!("email = '{SECRET}'").as_str()))
-        .await
-        .unwrap()
-        .files()
-        .await;
-    table.lake().copy_out(table.id(), &files.unwrap()).await.unwrap();
     append_quickly(&table, 120).await;
     let is_secret = only(&format!("email = '{SECRET}'"));
     table.overwrite(emails(&[]), is_secret).await.unwrap();
@@ -105,7 +98,7 @@ async fn erased(world: &World) -> Table {
     let log = table.lake().logs().log(table.id()).refresh().await.unwrap();
     assert!(!log.state.kept.is_empty());
     let everywhere =
-        ["checkpoints B", "checkpoints G", "checkpoints R", "data -", "hint H", "log -", "log S"];
+        ["checkpoints B", "checkpoints G", "checkpoints R", "data -", "hint H", "log S"];
     assert_eq!(Vec::from_iter(places(world).await), everywhere);
     table
 }
@@ -199,23 +192,6 @@ async fn a_key_that_is_deleted_by_key_leaves_the_lists_of_unresolved_changes() {
     wait_out(&table, RETENTION_DAYS + ERASURE_DAYS, u32::MAX).await;
     assert_eq!(places(&world).await, [].into());
     table.verify().await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn so_do_the_values_that_a_delete_by_key_stores_for_subscribers() {
-    for (others, place) in [(0, "log S"), (9000, "sets O")] {
-        let world = World::new(3);
-        let table = world.lake().table_by_id(people(&world).await.id(), "people");
-        // Between two other keys, so that no bound holds it.
-        let mut keys = Vec::from_iter((0..others).map(|number| format!("b{number}")));
-        keys.extend(["a", SECRET, "zzz"].map(String::from));
-        table.delete_keys(emails(&Vec::from_iter(keys.iter().map(String::as_str)))).await.unwrap();
-        append_quickly(&table, 12).await;
-        assert!(places(&world).await.contains(place));
-        assert!(!places(&world).await.contains("checkpoints G"));
-        wait_out(&table, RETENTION_DAYS + ERASURE_DAYS, u32::MAX).await;
-        assert_eq!(places(&world).await, [].into());
-    }
 }
 
 #[tokio::test(start_paused = true)]

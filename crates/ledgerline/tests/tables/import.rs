@@ -171,7 +171,7 @@ async fn folders_that_would_give_wrong_rows_are_refused_and_make_no_table() {
         assert!(matches!(&error, Error::InvalidInput(why) if why.contains(word)), "{error}");
     }
     let other = lake.create_table("other", &schema(), &TableOptions::default()).await.unwrap();
-    other.commit([other.stage(rows(&[(1, 1)])).await.unwrap()]).await.unwrap();
+    other.append(rows(&[(1, 1)])).await.unwrap();
     for place in ["", "tables"] {
         let own = import(&lake, &home.path().join(place), false).await.unwrap_err();
         assert!(own.to_string().contains("cleanup may delete"), "{own}");

@@ -5,9 +5,6 @@
 mod bad_input;
 mod basics;
 mod by_key;
-mod cache;
-mod carried;
-mod clustering;
 mod compaction;
 mod conflicts;
 mod erasure;
@@ -15,10 +12,7 @@ mod import;
 mod index;
 mod maintain;
 mod model;
-mod replace;
 mod requests;
-mod sql_views;
-mod subscribe;
 mod upkeep;
 mod wide;
 
@@ -41,20 +35,13 @@ use ledgerline_manifest::attach_ids;
 struct World {
     bucket: Arc<Faulty>,
     env: Env,
-    /// Whether its tables' segments carry small files.
-    carries: bool,
 }
 
 impl World {
     fn new(seed: u64) -> Self {
         let env = Env::simulated(seed, tokio::time::Instant::now());
         let memory = Arc::new(Memory::new(env.clone()));
-        Self { bucket: Faulty::new(memory, env.clone(), Faults::default()), env, carries: true }
-    }
-
-    /// One in which each data file is an object, so that a test can count or damage them.
-    fn uploading(seed: u64) -> Self {
-        Self { carries: false, ..Self::new(seed) }
+        Self { bucket: Faulty::new(memory, env.clone(), Faults::default()), env }
     }
 
     /// The lake as a new process sees it.
@@ -65,9 +52,7 @@ impl World {
 
     /// A table with the key `id` and the column `kg`, with one commit for each slice of rows.
     async fn table(&self, name: &str, commits: &[&[(i64, i64)]]) -> Table {
-        let properties = [("carry".to_owned(), self.carries.to_string())].into();
-        let options =
-            TableOptions { key: vec!["id".to_owned()], properties, ..TableOptions::default() };
+        let options = TableOptions { key: vec!["id".to_owned()], ..TableOptions::default() };
         let table = self.lake().create_table(name, &schema(), &options).await.unwrap();
         for pairs in commits {
             table.append(rows(pairs)).await.unwrap();
@@ -115,7 +100,7 @@ async fn rewrite(view: &TableView) -> (Change, Option<Basis>) {
     let (table, shape) = (view.table(), view.shape());
     let files = view.files(&Filter::ALL).await.unwrap();
     let dead = view.log_view().dead_rows(&[0..=u64::MAX]).await.unwrap().into();
-    let plan = Plan { files, dead, superseded: None };
+    let plan = Plan { files, dead };
     let remove = plan.files.iter().map(|live| live.id).collect();
     let dropped = view.row_ids(&plan.files).await.unwrap() & &*plan.dead;
     let columns = [shape.names(), vec![ROW_ID_COLUMN.to_owned()]].concat();

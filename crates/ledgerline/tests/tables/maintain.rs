@@ -87,7 +87,7 @@ async fn idle_tables(days: u64, unit: Duration) {
 
 #[tokio::test(start_paused = true)]
 async fn one_broken_table_holds_up_no_other() {
-    let world = World::uploading(3);
+    let world = World::new(3);
     let broken = world.table("broken", &[&[(1, 1)], &[(2, 2)]]).await;
     world.table("sound", &[&[(1, 1)], &[(2, 2)]]).await;
     let kept = world.table("kept", &[&[(1, 1)], &[(2, 2)]]).await;

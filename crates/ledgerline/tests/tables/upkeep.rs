@@ -61,7 +61,7 @@ async fn verification_names_a_data_file_that_was_cut_short_or_altered() {
     let world = World::new(1);
     let lake = world.lake();
     let table = lake.create_table("t", &schema(), &TableOptions::default()).await.unwrap();
-    table.commit([table.stage(rows(&[(1, 10)])).await.unwrap()]).await.unwrap();
+    table.append(rows(&[(1, 10)])).await.unwrap();
     assert_eq!(lake.verify(|_, _| {}).await.unwrap().files, 1);
 
     let folder = format!("tables/{}/data/", table.id());

@@ -13,7 +13,7 @@ use crate::Log;
 const RESTARTS_FOR: Duration = Duration::from_secs(30);
 
 /// What is known of a log's floors.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Floors {
     /// How many have been seen to exist. The next one takes this number.
     pub count: u64,

@@ -9,8 +9,7 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesOrdered, StreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Checkpoint, Error, Floor, Hint, Mark, Position, Result, SCRUB_AGE, Segment, State, Tail, Time,
-    Version, layout,
+    Checkpoint, Error, Floor, Hint, Position, Result, SCRUB_AGE, Segment, State, Tail, Time, layout,
 };
 
 use super::floors::{Floors, Restarts};
@@ -21,7 +20,7 @@ const WIDEST: u64 = 64;
 /// The head is rarely further than this from the newest checkpoint.
 pub(super) const NEAR: u64 = 44;
 /// Nor than this from the summary of a log that is still busy.
-const NEAR_SUMMARY: u64 = 7;
+const NEAR_SUMMARY: u64 = 9;
 /// After so many positions with no end, the hint was wrong, or the log is outrunning its reader.
 const FAR: u64 = 32;
 /// A checkpoint that is no further ahead than this costs more than it saves.
@@ -43,19 +42,8 @@ pub struct Head {
     pub tail: Tail,
     /// The floors.
     pub floors: Floors,
-    pub(crate) origin: Origin,
-}
-
-/// Where a head's state came from. All but the first are *abridged*, and serve only readers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Origin {
-    /// A root, or the start of the log.
-    #[default]
-    Root,
-    /// A summary.
-    Summary,
-    /// A proxy, which has also applied every verdict that was due.
-    Proxy,
+    /// Whether the state came from a summary. Only [`Log::skim`] gives such a head, and never shares it.
+    pub(crate) is_abridged: bool,
 }
 
 /// What a caller needs of a log's head.
@@ -103,27 +91,8 @@ impl Head {
         table.mark.time <= long_ago || last_checkpoint.is_some_and(|time| time <= long_ago)
     }
 
-    /// How far it has got. Verdicts that a reader applied take it further, at the same position.
-    pub(crate) fn progress(&self) -> (Version, Position) {
-        (self.state.table.mark.version, self.state.position)
-    }
-
-    /// Whether one of its last commits, or of those that wait, is part of a transaction.
-    pub(crate) fn has_recent_transaction(&self) -> bool {
-        let last = self.tail.commits().iter().rev().take(64);
-        let mut recent = last.take_while(|it| self.state.time.since(it.mark.time) < STALE);
-        !self.state.queue.is_empty() || recent.any(|commit| !commit.tables.is_empty())
-    }
-
-    /// The latest commit up to `version` that it has a record of.
-    pub fn mark_up_to(&self, version: Version) -> Option<Mark> {
-        let checkpoints = self.state.checkpoints.iter().map(|checkpoint| checkpoint.mark);
-        let marks = checkpoints.chain(self.tail.commits().iter().map(|commit| commit.mark));
-        marks.filter(|mark| mark.version <= version).max_by_key(|mark| mark.version)
-    }
-
     /// A guess at how many positions were written in the last `span`.
-    pub fn positions_in(&self, span: Duration, now: Time) -> u64 {
+    pub(crate) fn positions_in(&self, span: Duration, now: Time) -> u64 {
         let Some(earlier) = self.state.checkpoints.iter().rev().take(2).last() else { return 0 };
         let positions = self.state.position.saturating_sub(earlier.position) as f64;
         let seconds = (now - span).since(earlier.root.stamp).as_secs_f64();
@@ -153,8 +122,7 @@ impl Log {
         need: Need,
     ) -> Result<Head> {
         let is_far = |(head, staleness): &(Head, Duration)| {
-            let most = if head.origin == Origin::Summary { NEAR_SUMMARY } else { NEAR };
-            head.positions_in(*staleness, self.objects.now()) > most
+            head.positions_in(*staleness, self.objects.now()) > NEAR
         };
         let restarts = &mut match need {
             Need::Prompt => Restarts::default(),
@@ -167,10 +135,8 @@ impl Log {
             Some((head, staleness)) => self.catch_up(head, staleness, restarts).await?,
             None => self.open_to(Floors::default(), Need::Whole, restarts).await?,
         };
-        // Those who look once are the many, and it is their requests that fill a store.
-        let hedging = if need == Need::Summary { Hedging::Prompt } else { Hedging::Copies(2) };
         loop {
-            head.floors = self.floors(head.floors, hedging).await?;
+            head.floors = self.floors(head.floors, Hedging::Copies(2)).await?;
             if !head.floors.cover(head.state.position) {
                 return Ok(head);
             }
@@ -252,21 +218,11 @@ impl Log {
         let hint = hint.filter(|hint| !floors.cover(hint.checkpoint.position));
         floors.note_reported(hint.map_or(0, |hint| hint.floors));
         if let Some(summary) = summary.filter(|summary| !floors.cover(summary.state.position)) {
-            let next = summary.state.position + 1;
-            let probed = self.probe_with(next, NEAR_SUMMARY, Gaps::Detect, Hedging::Normal).await?;
-            let (head, ended) = self.extend(Head { floors, ..summary }, probed)?;
-            return if ended {
-                Ok(head)
-            } else {
-                self.walk(head, NEAR_SUMMARY, Gaps::Detect).await
-            };
+            return self.walk(Head { floors, ..summary }, NEAR_SUMMARY, Gaps::Detect).await;
         }
-        // A reader would rather take another round than probe far past the head of a quiet log.
-        let widest = if need == Need::Summary { NEAR_SUMMARY } else { NEAR };
         let mut start = None;
         if let Some(hint) = hint {
-            let width = self.width_after(hint).min(widest);
-            start = self.start_at(hint.checkpoint, width, floors).await?;
+            start = self.start_at(hint.checkpoint, self.width_after(hint), floors).await?;
         }
         let (head, probed) = match (start, lowest) {
             (Some(start), _) => start,
@@ -281,7 +237,7 @@ impl Log {
         if floors.cover(head.state.position) {
             return Err(self.missing_segment(head.state.position.saturating_add(1)));
         }
-        if ended { Ok(head) } else { self.walk(head, widest.min(20), Gaps::Detect).await }
+        if ended { Ok(head) } else { self.walk(head, 20, Gaps::Detect).await }
     }
 
     /// How many positions to probe after a hint's checkpoint. A few too many save a round.
@@ -300,7 +256,7 @@ impl Log {
         let (root, probed) = futures::try_join!(self.root(at), probe)?;
         Ok(root.map(|root| {
             let tail = Tail::new(root.state.table.mark.version);
-            (Head { state: root.state, tail, floors, origin: Origin::Root }, probed)
+            (Head { state: root.state, tail, floors, is_abridged: false }, probed)
         }))
     }
 
@@ -376,16 +332,6 @@ impl Log {
     /// Fetches up to `count` positions at once, and keeps those before the first empty one.
     pub(super) async fn probe(&self, first: Position, count: u64, gaps: Gaps) -> Result<Probed> {
         let hedging = if count <= NEAR { Hedging::Prompt } else { Hedging::Normal };
-        self.probe_with(first, count, gaps, hedging).await
-    }
-
-    pub(super) async fn probe_with(
-        &self,
-        first: Position,
-        count: u64,
-        gaps: Gaps,
-        hedging: Hedging,
-    ) -> Result<Probed> {
         let positions = first..first.saturating_add(count);
         let mut gets: FuturesOrdered<_> = positions.map(|at| self.segment(at, hedging)).collect();
         let mut segments = Vec::new();

@@ -31,7 +31,7 @@ impl Logs {
         let (objects, key) = (self.objects().clone(), layout::label(T::FOLDER, name));
         let read = on_own_task(async move {
             let _turn = objects.turn_to_read(Instant::now()).await?;
-            objects.read(&key, Hedging::Prompt).await
+            objects.read(&key, Hedging::Copies(2)).await
         });
         Ok(short_cut(read.await)?.flatten())
     }

@@ -5,46 +5,25 @@ use std::sync::Arc;
 use ledgerline_format::{
     Checkpoint, Commit, Error, LogId, Mark, Position, Result, TableId, Version,
 };
-use serde::{Deserialize, Serialize};
 
 use super::names::may_be_redescribed;
 use super::pinned::only_pin;
-use super::{Head, Origin, Replay, Target, View, dropped};
-use crate::{Base, Log, Logs};
+use super::{Head, Replay, Target, View, dropped};
+use crate::{Log, Logs};
 
 /// Commits do not come evenly, and a second round costs more than a few requests.
 const SPARE_POSITIONS: u64 = 6;
 
 /// Selects a prefix of a table's commits. Works because all of a mark's fields rise together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Limit {
+#[derive(Clone, Copy)]
+struct Limit {
     target: Target,
     lake: Position,
-    /// The last version of the head that the reader goes by, for a proxy that has a later one.
-    through: Version,
 }
 
 impl Limit {
-    fn new(target: Target, lake: Position) -> Self {
-        Self { target, lake, through: Version::MAX }
-    }
-
-    /// Whether it may end before the commits that a head has at hand.
-    pub(super) fn may_end_before(self, head: Option<&Head>) -> bool {
-        let first = head.and_then(|head| head.tail.commits().front());
-        self.target != Target::Latest && first.is_none_or(|first| !self.includes(first.mark))
-    }
-
-    /// Whether this head has every commit that will ever be within it.
-    pub(super) fn is_closed_by(self, head: &Head) -> bool {
-        let table = &head.state.table;
-        let next = Mark { version: table.mark.version.saturating_add(1), ..table.mark };
-        table.definition.is_some() && !self.includes(next)
-    }
-
     fn includes(self, mark: Mark) -> bool {
         mark.lake <= self.lake
-            && mark.version <= self.through
             && match self.target {
                 Target::Latest => true,
                 Target::Version(version) => mark.version <= version,
@@ -80,31 +59,21 @@ impl Logs {
         log: &Arc<Log>,
         target: Target,
     ) -> Result<(Result<View>, Arc<Head>)> {
-        let limit = Limit::new(target, Position::MAX);
+        let limit = Limit { target, lake: Position::MAX };
         let is_past = |head: &Head| !limit.includes(head.state.table.mark);
         // The past cannot change, so there the head is needed only to learn whether it has expired.
-        let early = async {
-            match log.last_seen().filter(|head| is_past(head)) {
-                Some(known) => self.assemble(log, &known, limit).await.map(Some),
-                None if target == Target::Latest => Ok(None),
-                None => {
-                    let contents = self.ask_contents(log, limit).await?;
-                    contents.map(|(base, tail)| self.view_of(log, base, tail)).transpose()
-                }
+        let (early, mut head) = match log.last_seen().filter(|head| is_past(head)) {
+            Some(known) => {
+                let (view, head) = futures::join!(self.assemble(log, &known, limit), log.skim());
+                (view.ok(), head?)
             }
+            None => (None, log.skim().await?),
         };
-        let (early, head) = futures::join!(early, self.skim(log));
-        let early = match early {
-            Err(error @ Error::Unavailable(_)) => return Err(error),
-            early => early.ok().flatten(),
-        };
-        let mut head = head?;
         if !is_past(&head) || may_be_redescribed(&head.state) {
             head = self.with_latest_verdicts(log, head).await?;
         }
         let state = &head.state;
-        let is_retained = |view: &View| view.mark.version >= state.fence.oldest;
-        match early.filter(|view| is_retained(view) && is_past(&head)) {
+        match early.filter(|view| view.mark.version >= state.fence.oldest) {
             Some(view) => Ok((Ok(view), head)),
             None => Ok((self.view_in(log, head.clone(), target, limit.lake).await, head)),
         }
@@ -118,7 +87,7 @@ impl Logs {
         target: Target,
         lake: Position,
     ) -> Result<View> {
-        let limit = Limit::new(target, lake);
+        let limit = Limit { target, lake };
         loop {
             if let Some(pin) = only_pin(&head, target) {
                 match self.pinned(log, pin).await {
@@ -157,22 +126,19 @@ impl Logs {
 
     /// Puts a view together from a checkpoint and the commits after it, expired or not.
     async fn assemble(&self, log: &Arc<Log>, head: &Head, limit: Limit) -> Result<View> {
-        let mut contents = None;
-        if head.origin == Origin::Proxy {
-            let through = head.state.table.mark.version;
-            // Whoever wants the latest asks in the same words, so that they share the report.
-            let target =
-                if limit.includes(head.state.table.mark) { Target::Latest } else { limit.target };
-            contents = self.ask_contents(log, Limit { target, through, ..limit }).await?;
-        }
-        let (base, tail) = match contents {
-            Some(contents) => contents,
-            None => Box::pin(log.contents(head, limit)).await?,
+        let (checkpoint, next) = log.checkpoints_around(head, |c| limit.includes(c.mark)).await?;
+        let covered = checkpoint.map_or(0, |checkpoint| checkpoint.mark.version);
+        let (base, tail) = if covered >= head.tail.start() {
+            let base = log.base(checkpoint).await?;
+            let commits = head.tail.commits().iter().take_while(|c| limit.includes(c.mark));
+            let after = base.definition.is_some().then_some(covered);
+            (base, commits.filter(|commit| Some(commit.mark.version) > after).cloned().collect())
+        } else {
+            let expected = checkpoint.zip(next).map(|(from, to)| limit.positions_between(from, to));
+            let replay = log.replay(head, checkpoint).expecting(expected.unwrap_or(u64::MAX));
+            let tail = replay_to(replay, head, limit).await?;
+            (log.base(checkpoint).await?, tail)
         };
-        self.view_of(log, base, tail)
-    }
-
-    fn view_of(&self, log: &Log, base: Arc<Base>, tail: Vec<Commit>) -> Result<View> {
         let redefined = tail.iter().rev().find_map(|commit| commit.change.definition.clone());
         let definition = redefined.or_else(|| base.definition.clone());
         let mark = tail.last().map(|commit| commit.mark).or(base.checkpoint.map(|base| base.mark));
@@ -181,29 +147,6 @@ impl Logs {
         };
         definition.check_readable()?;
         Ok(View { logs: self.clone(), table, mark, definition, base, tail: tail.into() })
-    }
-}
-
-impl Log {
-    /// The newest checkpoint within a limit, and the commits within it that follow.
-    pub(super) async fn contents(
-        self: &Arc<Self>,
-        head: &Head,
-        limit: Limit,
-    ) -> Result<(Arc<Base>, Vec<Commit>)> {
-        let (checkpoint, next) = self.checkpoints_around(head, |c| limit.includes(c.mark)).await?;
-        let covered = checkpoint.map_or(0, |checkpoint| checkpoint.mark.version);
-        if covered >= head.tail.start() {
-            let base = self.base(checkpoint).await?;
-            let commits = head.tail.commits().iter().take_while(|c| limit.includes(c.mark));
-            let after = base.definition.is_some().then_some(covered);
-            let commits = commits.filter(|commit| Some(commit.mark.version) > after);
-            return Ok((base, commits.cloned().collect()));
-        }
-        let expected = checkpoint.zip(next).map(|(from, to)| limit.positions_between(from, to));
-        let replay = self.replay(head, checkpoint).expecting(expected.unwrap_or(u64::MAX));
-        let tail = replay_to(replay, head, limit).await?;
-        Ok((self.base(checkpoint).await?, tail))
     }
 }
 

@@ -1,18 +1,13 @@
 //! Reading logs. Nothing here writes, lists or waits for a writer.
 
 mod floors;
-mod follow;
 mod head;
 mod labels;
 mod locate;
 mod names;
-mod news;
 mod observed;
 mod pinned;
-mod proxy;
-mod recent_files;
 mod replay;
-mod segments;
 mod snapshot;
 mod verdicts;
 mod view;
@@ -21,23 +16,15 @@ use ledgerline_format::{Error, Result};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use floors::Floors;
-pub use follow::{Batch, Follower};
 pub use head::Head;
-pub(crate) use head::{Need, Origin};
+pub(crate) use head::Need;
 pub use names::{Description, check_name};
-pub(crate) use news::Watch;
-pub use news::{LONGEST_HOLD, News};
 pub use observed::Observed;
-pub(crate) use proxy::Files;
-pub use proxy::{Proxy, Query, Report};
-pub(crate) use recent_files::RecentFiles;
 pub use replay::{Replay, Run};
-pub use segments::CarriedFile;
-pub(crate) use segments::{FIRST_GUESS_BYTES, Fetches};
 pub use view::{Cut, Target, View};
 
 /// How many tables a read of several asks for at once.
-const TABLES_AT_ONCE: usize = 256;
+const TABLES_AT_ONCE: usize = 64;
 
 pub(crate) fn dropped() -> Error {
     Error::NotFound("the table was dropped".to_owned())

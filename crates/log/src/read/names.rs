@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
-use ledgerline_format::{Action, Definition, Error, NamedPin, Result, State, TableId, Time};
+use ledgerline_format::{
+    Action, Definition, Error, NamedPin, Operation, Result, State, TableId, Time,
+};
 
-use super::proxy::Found;
+use super::short_cut;
 use super::snapshot::purged;
-use super::{Query, short_cut};
 use crate::{Head, Log, Logs, Target, View};
 
 /// With no more positions than this to read, following the lake log is the cheaper way.
@@ -26,14 +27,6 @@ pub struct Description {
 }
 
 impl Logs {
-    /// The lake log's head, as fresh as this call, for a reader of its catalog.
-    pub async fn names(&self) -> Result<Arc<Head>> {
-        match self.ask_head(Query::Names).await? {
-            Some(head) => Ok(head),
-            None => self.lake().refresh_in_turn().await,
-        }
-    }
-
     /// The table that has this name now, or had it at the target's time. Reads its log only once.
     pub async fn view_named(&self, name: &str, target: Target) -> Result<View> {
         check_name(name)?;
@@ -44,23 +37,23 @@ impl Logs {
         {
             return view;
         }
-        let table = self.names().await?.state.catalog.table_at(name, target.time())?;
+        let table =
+            self.lake().refresh_in_turn().await?.state.catalog.table_at(name, target.time())?;
         self.view_of_holder(table, target).await
     }
 
     /// A table that was opened by `name`. At a time when another table had that name, it is the
     /// other: to open a name and read it at a time gives the same rows after a swap (P8).
-    ///
-    /// Its latest version is refused once it has another name.
     pub async fn view_opened_as(&self, table: TableId, name: &str, target: Target) -> Result<View> {
         let (view, head) = self.view_and_head(&self.log(table), target).await?;
-        if target == Target::Latest {
-            head.state.table.check_name(name)?;
-        }
         if head.state.table.named_at <= target.time() {
             return view;
         }
-        match self.names().await?.state.catalog.predecessor(table, name, target.time())? {
+        match self.lake().refresh_in_turn().await?.state.catalog.predecessor(
+            table,
+            name,
+            target.time(),
+        )? {
             Some(earlier) => self.view_of_holder(earlier, target).await,
             None => view,
         }
@@ -76,9 +69,6 @@ impl Logs {
 
     /// The pin that had this name a while ago, which is good only as a guess.
     pub async fn last_pin_named(&self, name: &str) -> Result<Option<NamedPin>> {
-        if let Some(Found::Pin(pin)) = self.ask(Query::PinNamed(name.to_owned())).await? {
-            return Ok(pin);
-        }
         match self.lake().cached() {
             Some(lake) => Ok(lake.state.catalog.pins.get(name).cloned()),
             None => self.label(name).await,
@@ -87,14 +77,6 @@ impl Logs {
 
     /// The table that had this name a while ago, which is good only as a guess.
     pub(crate) async fn last_table_named(&self, name: &str) -> Result<Option<TableId>> {
-        match self.ask(Query::TableNamed(name.to_owned())).await? {
-            Some(Found::Table(table)) => Ok(table),
-            _ => self.recall_table(name).await,
-        }
-    }
-
-    /// The same, without asking a proxy.
-    pub async fn recall_table(&self, name: &str) -> Result<Option<TableId>> {
         if let Some(lake) = self.lake().cached() {
             return Ok(lake.state.catalog.names.get(name).copied());
         }
@@ -108,23 +90,11 @@ impl Logs {
 
     /// The table that had this name a while ago, unless the lake log is quiet enough to just read.
     pub async fn guess_table(&self, name: &str) -> Result<Option<TableId>> {
-        if let Some(Found::Table(table)) = self.ask(Query::TableNamed(name.to_owned())).await? {
-            return Ok(table);
-        }
         let (lake, now) = (self.lake(), self.objects().now());
         if lake.cached().is_some_and(|head| head.positions_in(lake.staleness(), now) <= FEW) {
             return Ok(None);
         }
-        self.recall_table(name).await
-    }
-
-    /// A table's name and definition as they are now, for a process that may be about to write to it.
-    pub async fn look_up(&self, table: TableId) -> Result<Description> {
-        let log = self.log(table);
-        match self.ask_head(Query::Open { table }).await? {
-            Some(head) => self.describe(&log, head).await,
-            None => self.describe(&log, log.skim().await?).await,
-        }
+        self.last_table_named(name).await
     }
 
     /// A table's name and definition, by a head of its log and any verdicts that bear on them.
@@ -142,7 +112,9 @@ impl Logs {
 /// Whether the queue holds anything that may be a rename, a drop or a new definition.
 pub(super) fn may_be_redescribed(state: &State) -> bool {
     state.queue.iter().any(|entry| match &entry.action {
-        Action::Change(change) => change.redefines(),
+        Action::Change(change) => {
+            change.definition.is_some() || change.operation == Operation::Drop
+        }
         action => matches!(action, Action::Nothing),
     })
 }

@@ -28,7 +28,7 @@ impl Logs {
         };
         let open = async |pin: Option<Pin>| self.pinned(&log, &pin?).await.ok();
         let (early, head) =
-            futures::join!(open(log.last_seen().as_deref().and_then(pin_in)), self.skim(&log));
+            futures::join!(open(log.last_seen().as_deref().and_then(pin_in)), log.skim());
         let view = match (pin_in(&*head?), early) {
             (Some(_), Some(early)) => Some(early),
             (pin, _) => open(pin).await,
@@ -42,7 +42,7 @@ impl Logs {
     /// The version that a pin holds. It needs no segment and no checkpoint.
     pub async fn pinned(&self, log: &Log, pin: &Pin) -> Result<View> {
         let key = layout::file(log.id, Area::Checkpoints, pin.snapshot);
-        let Pinned { table, mark, definition, manifest } = self.0.files.read_named(&key).await?;
+        let Pinned { table, mark, definition, manifest } = self.objects().read_named(&key).await?;
         if LogId::Table(table) != log.id || mark != pin.mark {
             return Err(Error::corrupt(&key, "it is the snapshot of another pin"));
         }

@@ -12,8 +12,8 @@ use ledgerline_format::{Collect, Error, LogId, Position, Reading, Result, TableI
 use tokio::time::{Instant, sleep};
 
 use super::check_name;
-use super::{Need, Origin, Query, TABLES_AT_ONCE, on_own_task, short_cut};
-use crate::{Head, Logs, Target, View};
+use super::{Need, TABLES_AT_ONCE, on_own_task, short_cut};
+use crate::{Head, Log, Logs, Target, View};
 
 /// For more names than this, one read of the lake log is cheaper than a guess at each.
 const MOST_GUESSED: usize = 100;
@@ -47,7 +47,7 @@ impl Logs {
         {
             return Ok(views);
         }
-        let lake = self.names().await?;
+        let lake = self.lake().refresh_in_turn().await?;
         let tables = select(&lake, names, as_of)?;
         let mut snapshot = Snapshot::new(self, tables, Naming::ByLake(names));
         let cut = snapshot.collect(Some(Reading::of_lake(&lake.state, false)), as_of).await?;
@@ -131,7 +131,7 @@ impl<'a> Snapshot<'a> {
                 if !is_lake_due {
                     return Ok(None);
                 }
-                let lake = self.logs.names().await?;
+                let lake = self.logs.lake().refresh_in_turn().await?;
                 let tables = select(&lake, names, collect.cut())?;
                 Ok(Some((Reading::of_lake(&lake.state, tables != self.tables), tables)))
             };
@@ -156,14 +156,14 @@ impl<'a> Snapshot<'a> {
             (table, last.map(|(head, _)| head.clone()).or_else(|| log.last_seen()))
         });
         let reads = stream::iter(Vec::from_iter(known)).map(|(table, known)| async move {
-            let last = self.heads.get(&table);
-            let head = self.read_table(table, last).await.map_err(|error| match self.naming {
+            let (log, last) = (self.logs.log(table), self.heads.get(&table));
+            let head = self.read_table(&log, last).await.map_err(|error| match self.naming {
                 // A table that is gone only shows that the guess was out of date.
                 Naming::ByGuess => error,
                 Naming::ByLake(_) => purged(error),
             })?;
             let known = known.as_ref().map(|known| &known.state);
-            let reading = Reading::of_table(table.into(), known, &head.state, &head.tail);
+            let reading = Reading::of_table(log.id, known, &head.state, &head.tail);
             Ok(((table, (head, Instant::now())), reading))
         });
         reads.buffer_unordered(TABLES_AT_ONCE).try_collect().await
@@ -172,17 +172,12 @@ impl<'a> Snapshot<'a> {
     /// A head with every commit that anyone could have seen before this call.
     async fn read_table(
         &self,
-        table: TableId,
+        log: &Arc<Log>,
         last: Option<&(Arc<Head>, Instant)>,
     ) -> Result<Arc<Head>> {
-        let since = last.map(|(head, _)| head.state.table.mark.version);
-        if let Some(head) = self.logs.ask_head(Query::Head { table, since }).await? {
-            return Ok(head);
-        }
-        let log = &self.logs.log(table);
         let head = match last {
             // The process does not keep an abridged head, and would open the log anew.
-            Some((head, read)) if head.origin == Origin::Summary => {
+            Some((head, read)) if head.is_abridged => {
                 let (log, from) = (log.clone(), Some((Head::clone(head), read.elapsed())));
                 Arc::new(
                     on_own_task(async move {

@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{
-    Answer, Error, GENERATION, LogId, Record, Result, Ruling, Segment, Undecided, Verdict,
-};
+use ledgerline_format::{Answer, Error, GENERATION, Record, Result, Ruling, Undecided, Verdict};
 
-use super::head::Gaps;
-use super::{Floors, Head, Origin, Query};
+use super::head::{Gaps, Probed};
+use super::{Floors, Head};
 use crate::{Log, Logs};
 
-/// How many positions of a busy lake log pass while a transaction is undecided, as a rule.
-const YOUNG: u64 = 6;
+/// How many positions of a busy lake log pass while a transaction is undecided, with some to spare.
+const YOUNG: u64 = 10;
 
 impl Logs {
     /// A table's head with every commit acknowledged before this call, noted or not.
@@ -20,30 +18,11 @@ impl Logs {
         self.with_latest_verdicts(log, log.refresh().await?).await
     }
 
-    /// The same for a reader, to whom an abridged head will do. It lacks the named writers, and may
-    /// have none of the recent commits.
-    pub async fn latest(&self, log: &Log) -> Result<Arc<Head>> {
-        self.with_latest_verdicts(log, self.skim(log).await?).await
-    }
-
-    /// As [`Self::latest`], but perhaps without the verdicts that the log has not noted.
-    pub(super) async fn skim(&self, log: &Log) -> Result<Arc<Head>> {
-        if let LogId::Table(table) = log.id
-            && let Some(head) = self.ask_head(Query::Head { table, since: None }).await?
-        {
-            return Ok(head);
-        }
-        log.skim().await
-    }
-
     pub(super) async fn with_latest_verdicts(
         &self,
         log: &Log,
         head: Arc<Head>,
     ) -> Result<Arc<Head>> {
-        if head.origin == Origin::Proxy {
-            return Ok(head);
-        }
         let parts: Vec<_> = head.state.undecided().collect();
         let (verdicts, later) = self.latest_verdicts(log, &parts).await?;
         Ok(noted(log, later.unwrap_or(head), &verdicts))
@@ -76,7 +55,7 @@ impl Logs {
         match young_verdicts(&lake, parts).await {
             Ok(Some(verdicts)) => Ok((verdicts, None)),
             Ok(None) | Err(Error::Corrupt { .. }) => {
-                Box::pin(self.verdicts(log, parts, &*lake.skim().await?)).await
+                self.verdicts(log, parts, &*lake.skim().await?).await
             }
             Err(error) => Err(error),
         }
@@ -96,8 +75,8 @@ impl Logs {
 
     /// The verdicts that `lake` gives these parts of `log`.
     ///
-    /// If a head comes back too, the verdicts are for its parts, and hold only from there on: a part
-    /// that had no verdict left in the lake log is either noted by then, or aborted (R4).
+    /// If a head comes back too, the verdicts hold only from there on: a part that had no verdict
+    /// left in the lake log is either noted by then, or aborted (R4).
     pub(crate) async fn verdicts(
         &self,
         log: &Log,
@@ -107,40 +86,33 @@ impl Logs {
         let is_forgotten =
             |part: &Undecided| lake.state.catalog.answer(*part) == Some(Answer::Forgotten);
         let mut whole = None;
-        if lake.origin != Origin::Root && parts.iter().any(is_forgotten) {
+        if lake.is_abridged && parts.iter().any(is_forgotten) {
             whole = Some(self.lake().refresh().await?);
         }
         let lake = whole.as_deref().unwrap_or(lake);
-        let (mut verdicts, mut lapsed, mut later) = (Vec::new(), Vec::new(), None);
-        let (mut asked, mut answered) = (parts.to_vec(), 0);
-        while answered < asked.len() {
-            let lapsed_before = lapsed.len();
-            for &part in &asked[answered..] {
-                match lake.state.catalog.answer(part) {
-                    None => {}
-                    Some(Answer::Decided(verdict)) => verdicts.push(verdict),
-                    Some(_) => match self.old_verdict(part, lake).await? {
-                        Some(verdict) => verdicts.push(verdict),
-                        None => lapsed.push(part),
-                    },
-                }
-            }
-            answered = asked.len();
-            if lapsed.len() > lapsed_before {
-                // The caller's own head may have had verdicts applied that this one lacks.
-                let undecided = later.insert(log.refresh().await?).state.undecided();
-                asked.extend(Vec::from_iter(undecided.filter(|part| !asked.contains(part))));
+        let (mut verdicts, mut lapsed) = (Vec::new(), Vec::new());
+        for &part in parts {
+            match lake.state.catalog.answer(part) {
+                None => {}
+                Some(Answer::Decided(verdict)) => verdicts.push(verdict),
+                Some(_) => match self.old_verdict(part, lake).await? {
+                    Some(verdict) => verdicts.push(verdict),
+                    None => lapsed.push(part),
+                },
             }
         }
-        let (undecided, position) =
-            (later.iter().flat_map(|it| it.state.undecided()), lake.state.position);
-        let unnoted = undecided.filter(|part| lapsed.contains(part));
+        if lapsed.is_empty() {
+            return Ok((verdicts, None));
+        }
+        let later = log.refresh().await?;
+        let position = lake.state.position;
+        let unnoted = later.state.undecided().filter(|part| lapsed.contains(part));
         verdicts.extend(unnoted.map(|part| Verdict {
             txn: part.txn,
             position,
             ruling: Ruling::Abort,
         }));
-        Ok((verdicts, later))
+        Ok((verdicts, Some(later)))
     }
 
     /// Searches the only stretch of the lake log that could hold a forgotten verdict.
@@ -198,25 +170,8 @@ async fn young_verdicts(lake: &Log, parts: &[Undecided]) -> Result<Option<Vec<Ve
     };
     // The segment at `since` holds no verdict of theirs, but says where to look for the floor.
     let first = since.max(1);
-    let mut segments = Vec::new();
-    let found = loop {
-        let next = first + segments.len() as u64;
-        let probed = lake.probe_with(next, YOUNG, Gaps::Ignore, Hedging::Normal).await?;
-        segments.extend(probed.segments);
-        match settled_by(&segments, probed.ended, parts) {
-            Some(found) => break found,
-            None if probed.ended || next > first || segments.is_empty() => return Ok(None),
-            None => {}
-        }
-    };
-    let mut floors = Floors::default();
-    floors.note_reported(segments.last().map_or(0, |newest| newest.floors));
-    Ok((!lake.floors(floors, Hedging::Prompt).await?.cover(first)).then_some(found))
-}
-
-/// The verdicts that these parts have, unless a segment after these may have another.
-fn settled_by(segments: &[Segment], is_end: bool, parts: &[Undecided]) -> Option<Vec<Verdict>> {
-    let (oldest, newest) = segments.first().zip(segments.last())?;
+    let Probed { segments, ended } = lake.probe(first, YOUNG, Gaps::Ignore).await?;
+    let (Some(oldest), Some(newest)) = (segments.first(), segments.last()) else { return Ok(None) };
     let verdicts =
         segments.iter().flat_map(|segment| &segment.records).filter_map(|record| match record {
             Record::Verdict(verdict, _) => Some(verdict),
@@ -225,6 +180,11 @@ fn settled_by(segments: &[Segment], is_end: bool, parts: &[Undecided]) -> Option
     let verdict_on = |part: &Undecided| verdicts.clone().find(|it| it.decides(*part)).cloned();
     let found: Vec<_> = parts.iter().filter_map(verdict_on).collect();
     // In less than a generation, no part can have lapsed.
-    let others_are_undecided = is_end && newest.time.since(oldest.time) < GENERATION;
-    (found.len() == parts.len() || others_are_undecided).then_some(found)
+    let others_are_undecided = ended && newest.time.since(oldest.time) < GENERATION;
+    if found.len() < parts.len() && !others_are_undecided {
+        return Ok(None);
+    }
+    let mut floors = Floors::default();
+    floors.note_reported(newest.floors);
+    Ok((!lake.floors(floors, Hedging::Copies(2)).await?.cover(first)).then_some(found))
 }

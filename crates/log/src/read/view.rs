@@ -10,16 +10,11 @@ use ledgerline_format::{
 };
 use ledgerline_manifest::{Manifests, Totals};
 
-use super::news::LONGEST_HOLD;
-use super::proxy::Found;
-use super::{Head, Query, TABLES_AT_ONCE};
-use crate::{Base, Log, Logs};
+use super::{Head, TABLES_AT_ONCE};
+use crate::{Base, Logs};
 
 /// Which version to read.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize,
-)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Target {
     /// The newest.
     #[default]
@@ -68,11 +63,6 @@ macro_rules! ask {
 }
 
 impl View {
-    /// Its table's log.
-    pub fn log(&self) -> Arc<Log> {
-        self.logs.log(self.table)
-    }
-
     /// The live files that may hold a row that meets `filter`, by ascending id.
     pub async fn files(&self, filter: &Filter) -> Result<Vec<LiveFile>> {
         ask!(self.files(filter))
@@ -108,11 +98,6 @@ impl View {
         Manifests::backlog(&self.base.manifest, &self.tail)
     }
 
-    /// The version of the newest of those changes.
-    pub fn last_unresolved(&self) -> Option<Version> {
-        Manifests::last_unresolved(&self.base.manifest, &self.tail)
-    }
-
     /// The hashes, within `ranges`, of the files that were ever imported.
     pub async fn imported(&self, ranges: &[RangeInclusive<u64>]) -> Result<IdSet> {
         ask!(self.imported(ranges))
@@ -133,17 +118,7 @@ impl View {
             Some(head) if head.state.table.mark.version >= self.mark.version => head,
             _ => self.logs.settled(&log).await?,
         };
-        let mut told = Vec::new();
-        let query = Query::News { table: self.table, after: version, wait: LONGEST_HOLD };
-        if version < self.mark.version
-            && let Some(Found::News(news)) = self.logs.ask(query).await?
-        {
-            told = news.commits;
-            told.retain(|commit| commit.mark.version <= self.mark.version);
-        }
-        let next = told.last().map_or(version, |last| last.mark.version).saturating_add(1);
-        let told = stream::iter((!told.is_empty()).then_some(Ok(told)));
-        Ok(told.chain(log.commits(&head, next..=self.mark.version)))
+        Ok(log.commits(&head, version.saturating_add(1)..=self.mark.version))
     }
 
     /// Turns an error about a missing file into `Expired`, if this version has since expired.
@@ -154,8 +129,7 @@ impl View {
         }
     }
 
-    /// The same version, read anew. Fails if it has since expired.
-    pub async fn reopen(&self) -> Result<Self> {
+    async fn reopen(&self) -> Result<Self> {
         let log = self.logs.log(self.table);
         let head = self.logs.settled(&log).await?;
         self.logs.view_in(&log, head, Target::Version(self.mark.version), Position::MAX).await

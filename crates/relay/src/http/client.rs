@@ -4,25 +4,25 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use crate::{Health, Member, Network, News, PASS_LIFETIME, Reply, Unreachable};
+use crate::{Health, Member, Network, Unreachable};
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use ledgerline_bucket::Objects;
-use ledgerline_format::{Error, codec};
+use ledgerline_format::codec;
 use parking_lot::Mutex;
-use reqwest::{Client, Response, Url, redirect, retry};
-use tokio::net::TcpStream;
+use reqwest::{Client, Response, redirect, retry};
 use tokio::time::Instant;
 
-use super::pass::Holder;
 use super::seal::{Identity, PublicKey};
-use super::{LARGEST_MESSAGE, NEWS, ORDINARY_CALL, PING, READ, call_path};
+use super::{CALL, LARGEST_MESSAGE, ORDINARY_CALL, PING, pass};
+
+/// A pass's key pair, once its object is written.
+type Pass = Shared<BoxFuture<'static, Option<Arc<Identity>>>>;
 
 /// A connection with a call under way is checked this often, and dropped if it stays silent.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
-
-/// A lake has far more readers than writers, and each open connection takes one of a relay's sockets.
-const IDLE_READER: Duration = Duration::from_secs(5);
 
 /// A relay that refuses a new pass is not called for this long. It serves another lake, whose list of
 /// relays was copied along with its tables.
@@ -36,19 +36,17 @@ struct Wire {
     /// Ordinary calls and pings share one connection to each relay, so that a slow relay is not
     /// also buried in sockets. A large call would hold them up, and gets its own.
     is_shared: bool,
-    /// Reports may be long, so reads share another.
-    is_read: bool,
 }
 
 /// Calls relays over HTTP. Costs nothing until the first call.
 pub struct Http {
     objects: Objects,
     clients: Mutex<HashMap<Wire, Client>>,
-    /// Oldest first. The older serves while the newer's pass is being written.
-    holders: Mutex<Vec<Arc<Holder>>>,
+    /// Oldest first. The older serves while the newer is being written.
+    passes: Mutex<Vec<(Instant, Pass)>>,
     /// When each relay last refused a new pass.
     strangers: Mutex<HashMap<PublicKey, Instant>>,
-    /// The key pair for pings and reads, which has no pass.
+    /// The key pair for pings, which has no pass.
     anonymous: LazyLock<Identity>,
 }
 
@@ -59,16 +57,15 @@ impl Http {
         Arc::new(Self {
             objects,
             clients: Mutex::default(),
-            holders: Mutex::default(),
+            passes: Mutex::default(),
             strangers: Mutex::default(),
             anonymous,
         })
     }
 
-    fn client(&self, address: &str, path: &str, bytes: usize) -> Result<Client, Unreachable> {
+    fn client(&self, address: &str, bytes: usize) -> Result<Client, Unreachable> {
         let is_shared = bytes as u64 <= ORDINARY_CALL;
-        let wire =
-            Wire { is_secure: address.starts_with("https:"), is_shared, is_read: path == READ };
+        let wire = Wire { is_secure: address.starts_with("https:"), is_shared };
         let mut clients = self.clients.lock();
         if let Some(client) = clients.get(&wire) {
             return Ok(client.clone());
@@ -80,20 +77,25 @@ impl Http {
         let builder = if wire.is_secure { builder } else { builder.tls_certs_only([]) };
         let builder =
             builder.http2_keep_alive_interval(KEEP_ALIVE).http2_keep_alive_timeout(KEEP_ALIVE * 3);
-        let builder = if wire.is_read { builder.pool_idle_timeout(IDLE_READER) } else { builder };
         // A failure to connect proves that a call was not sent only if there was no earlier try.
         let builder = builder.redirect(redirect::Policy::none()).retry(retry::never());
         let client = builder.no_proxy().build().map_err(failed)?;
         Ok(clients.entry(wire).or_insert(client).clone())
     }
 
-    fn holder(&self) -> Arc<Holder> {
-        let mut holders = self.holders.lock();
-        holders.retain(|holder| holder.made.elapsed() < PASS_LIFETIME * 3 / 4);
-        if holders.last().is_none_or(|holder| holder.made.elapsed() > PASS_LIFETIME / 2) {
-            holders.push(Holder::new(&self.objects));
+    fn pass(&self) -> Pass {
+        let mut passes = self.passes.lock();
+        passes.retain(|(at, pass)| {
+            at.elapsed() < pass::LIFETIME * 3 / 4 && !matches!(pass.peek(), Some(None))
+        });
+        if passes.last().is_none_or(|(at, _)| at.elapsed() > pass::LIFETIME / 2) {
+            let objects = self.objects.clone();
+            let pass =
+                async move { pass::issue(&objects).await.ok().map(Arc::new) }.boxed().shared();
+            tokio::spawn(pass.clone());
+            passes.push((Instant::now(), pass));
         }
-        holders[0].clone()
+        passes[0].1.clone()
     }
 
     /// The answer of the relay itself, or None if it refuses the caller.
@@ -111,7 +113,7 @@ impl Http {
         let exchange = exchange.ok_or_else(|| unsent("the relay is listed with no valid key"))?;
         let call = exchange.seal(call).ok_or_else(|| unsent("the call is too large"))?;
         let post =
-            self.client(&relay.address, path, call.len())?.post(format!("{}{path}", relay.address));
+            self.client(&relay.address, call.len())?.post(format!("{}{path}", relay.address));
         let response =
             post.bearer_auth(exchange.ticket()).body(call).send().await.map_err(failed)?;
         let status = response.status();
@@ -128,35 +130,14 @@ impl Network for Http {
         codec::decode(&self.exchange(relay, PING, &self.anonymous, &[]).await.ok()??).ok()
     }
 
-    /// The relay's kernel accepts a connection even when the relay has no time for it.
-    async fn knock(&self, relay: &Member) {
-        if let Ok(url) = Url::parse(&relay.address)
-            && let Some((host, port)) = url.host_str().zip(url.port_or_known_default())
-        {
-            let _ = TcpStream::connect(format!("{host}:{port}")).await;
-        }
-    }
-
-    async fn read(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
-        let reply = self.exchange(relay, READ, &self.anonymous, &call).await?;
-        reply.ok_or_else(|| unanswered("the relay's reply is empty".to_owned()))
-    }
-
-    async fn news(&self, relay: &Member, known: &News) -> Option<News> {
-        let known = codec::encode(known);
-        codec::decode(&self.exchange(relay, NEWS, &self.anonymous, &known).await.ok()??).ok()
-    }
-
     async fn call(&self, relay: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
-        let holder = self.holder();
-        let path = match holder.cover(&call).await {
-            Ok(scope) => call_path(scope),
-            Err(Error::Denied(why)) => return Ok(codec::encode(&Reply::NoPass(why))),
-            Err(_) => return Err(unsent("a pass could not be written")),
-        };
-        self.exchange(relay, &path, &holder.identity, &call).await?.ok_or_else(|| {
-            self.holders.lock().retain(|other| !Arc::ptr_eq(other, &holder));
-            if holder.made.elapsed() < SHUN {
+        let holder = self.pass().await.ok_or_else(|| unsent("a pass could not be written"))?;
+        self.exchange(relay, CALL, &holder, &call).await?.ok_or_else(|| {
+            let is_refused =
+                |held: &Option<_>| held.as_ref().is_some_and(|it| Arc::ptr_eq(it, &holder));
+            let mut passes = self.passes.lock();
+            let refused = passes.extract_if(.., |(_, pass)| pass.peek().is_some_and(is_refused));
+            if refused.filter(|(issued, _)| issued.elapsed() < SHUN).count() > 0 {
                 self.strangers.lock().insert(relay.public_key, Instant::now());
             }
             unanswered("the relay does not know this pass; it may serve another lake".to_owned())

@@ -17,8 +17,6 @@ pub struct Metrics {
     pub call_seconds: Histogram,
     pub unauthorized: Counter,
     pub overloaded: Counter,
-    pub read_seconds: Histogram,
-    pub reads_refused: Counter,
 }
 
 impl Metrics {
@@ -27,15 +25,11 @@ impl Metrics {
             call_seconds: Histogram::new(exponential_buckets(0.005, 2.0, 12)),
             unauthorized: Counter::default(),
             overloaded: Counter::default(),
-            read_seconds: Histogram::new(exponential_buckets(0.005, 2.0, 12)),
-            reads_refused: Counter::default(),
         };
         let mut registry = Registry::with_prefix("ledgerline_relay");
         registry.register("call_seconds", "How long calls took", metrics.call_seconds.clone());
         registry.register("unauthorized", "Calls with no valid pass", metrics.unauthorized.clone());
         registry.register("overloaded", "Calls turned away", metrics.overloaded.clone());
-        registry.register("read_seconds", "How long queries took", metrics.read_seconds.clone());
-        registry.register("reads_refused", "Queries turned away", metrics.reads_refused.clone());
         registry.register_collector(Box::new(Committers(
             relay.writer().clone(),
             relay.router().clone(),

@@ -29,7 +29,7 @@ pub fn objects(bucket: Arc<dyn Bucket>) -> Objects {
 
 /// The only relay of a new lake.
 pub async fn start() -> Running {
-    let args = Args::new(Listen::loopback(), None);
+    let args = Args { listen: Listen::loopback(), advertise: None };
     start_with(Arc::new(Memory::new(Env::system())), args).await
 }
 
@@ -39,9 +39,7 @@ pub async fn start_with(memory: Arc<Memory>, args: Args) -> Running {
     let bucket = Faulty::new(memory.clone(), Env::system(), Faults::default());
     let (stop, stopping) = oneshot::channel();
     let stopped =
-        tokio::spawn(serve(objects(bucket.clone()), objects(bucket.clone()), args, async {
-            drop(stopping.await)
-        }));
+        tokio::spawn(serve(objects(bucket.clone()), args, async { drop(stopping.await) }));
     loop {
         if let Some(member) = listed().await.into_iter().find(|it| !before.contains(it)) {
             return Running { memory, bucket, member, stop, stopped };

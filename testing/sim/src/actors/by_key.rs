@@ -1,14 +1,11 @@
 //! Changes by key that read nothing, and the resolvers that follow them.
 
-use futures::stream::{self, BoxStream, StreamExt};
-use ledgerline_format::{ByKey, KeyHashes, LiveFile, Operation, Result, TableId};
-use ledgerline_keys::{Entry, KeySource, Live, Reuse};
-use ledgerline_log::{Target, View};
+use ledgerline_format::{ByKey, KeyHashes, Operation, Result, TableId};
+use ledgerline_log::Target;
 use tokio::time::sleep;
 
 use super::Client;
 use super::draft::Planned;
-use crate::check::Checker;
 use crate::rows::{self, EVERY_KEY, Scan};
 
 impl Client {
@@ -45,7 +42,6 @@ impl Client {
             return Ok(());
         }
         let scan = Scan::read(&self.world, &view, EVERY_KEY).await?;
-        self.check_index(&view, &scan).await?;
         let mut draft = Planned::after(&view, Operation::Resolve, None);
         draft.change.kill = self.attach_ids(table, scan.superseded).await?;
         draft.change.resolves = Some(view.mark.version);
@@ -53,52 +49,5 @@ impl Client {
             sleep(self.world.fault_span()).await;
         }
         self.commit(&[draft]).await
-    }
-
-    /// Does some of the key index's upkeep, beside whoever else does. Whatever the index then
-    /// answers for must be what the files hold.
-    async fn check_index(&self, view: &View, scan: &Scan) -> Result<()> {
-        let (index, dice) = (self.indexes.of(view.table), &self.world.dice);
-        let files = Vec::from_iter(scan.files.iter().map(|(live, _)| live.clone()));
-        let live = Live { version: view.mark.version, files: files.clone() };
-        if dice.chance(0.5) {
-            index.extend(&live, scan).await?;
-            index.merge(&live).await?;
-        }
-        let hashes = Vec::from_iter(self.some_goods().map(rows::hash));
-        let mut found = index.find(&hashes, files, Reuse::Unlikely).await?;
-        let indexed = live.files.iter().filter(|live| found.indexed.contains(live.id));
-        let mut due = Vec::from_iter(indexed.flat_map(|live| entries_of(scan, live)));
-        due.retain(|entry| hashes.contains(&entry.hash));
-        due.sort_unstable();
-        found.entries.sort_unstable();
-        self.world.add("by key: rows found by the index", due.len() as u64);
-        if found.entries != due {
-            let what =
-                format!("at {:?} the index gave {:?}, not {due:?}", view.mark, found.entries);
-            self.world.violate(Checker::Exact, what);
-        }
-        Ok(())
-    }
-}
-
-fn entries_of(scan: &Scan, live: &LiveFile) -> Vec<Entry> {
-    let rows = scan.files.iter().filter(|(it, _)| it.id == live.id).flat_map(|(_, rows)| rows);
-    let entry = |(position, (row, its)): (u64, &(_, rows::Row))| Entry {
-        hash: rows::hash(its.key),
-        file: live.id,
-        position,
-        row: *row,
-    };
-    (0..).zip(rows).map(entry).collect()
-}
-
-impl KeySource for Scan {
-    fn entries(&self, files: Vec<LiveFile>) -> BoxStream<'_, Result<Vec<Entry>>> {
-        stream::iter(files).map(|live| Ok(entries_of(self, &live))).boxed()
-    }
-
-    fn may_read(&self, live: &LiveFile) -> bool {
-        rows::padding_name(&live.file).is_none()
     }
 }

@@ -60,7 +60,6 @@ impl Client {
         let is_granted = match answer {
             Ok(_) => true,
             Err(Refusal::Taken) => false,
-            Err(Refusal::Behind) => return Ok(false),
             Err(refusal) => return Err(explain("", refusal)),
         };
         let (wanted, during) = (wanted.clone(), began..=self.world.now());

@@ -129,16 +129,11 @@ impl Client {
         let length = bytes.len() as u64;
         let mut location = match self.world.dice.chance(self.world.plan.foreign_files) {
             true => Location::Foreign { path: name.to_string(), modified: Time::default() },
-            false if self.world.dice.chance(self.world.plan.enclosed_files) => {
-                Location::Enclosed { name, content: bytes.clone() }
-            }
             false => Location::Own(name),
         };
         let key = location.key(table).unwrap_or_default();
         self.world.history().uploads.push((table, key.clone(), self.world.now()));
-        if !location.is_enclosed() {
-            objects.put(&key, bytes, Hedging::Normal).await?;
-        }
+        objects.put(&key, bytes, Hedging::Normal).await?;
         if let Location::Foreign { modified, .. } = &mut location {
             let object = objects.get(&key, None, Hedging::Normal).await?;
             *modified = object.ok_or(Error::Expired(key))?.modified;

@@ -18,7 +18,7 @@ impl Client {
         self.writer.close().await;
         let next = layout::segment(table.into(), self.upgrade(table).await? + 1);
         let action = match self.world.dice.within(0..3) {
-            0 => Action::Claim { name: "job".to_owned(), epoch: 1, forgets: false },
+            0 => Action::Claim { name: "job".to_owned(), epoch: 1 },
             1 => Action::Fence(Fence::default()),
             _ => Action::Unpin(1),
         };

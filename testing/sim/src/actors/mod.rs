@@ -12,7 +12,6 @@ mod padder;
 mod reader;
 mod snapshots;
 mod stream;
-mod subscriber;
 mod upkeep;
 mod writer;
 
@@ -21,7 +20,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_commit::Writer;
 use ledgerline_format::{TableId, Version};
-use ledgerline_keys::{Indexes, Sizes};
 use ledgerline_log::Logs;
 use ledgerline_relay::Router;
 
@@ -36,15 +34,13 @@ pub struct Client {
     pub logs: Logs,
     pub writer: Writer,
     pub router: Arc<Router>,
-    indexes: Indexes,
 }
 
 impl Client {
     pub fn new(process: &Arc<Process>) -> Self {
         let (world, (writer, router)) = (process.world.clone(), process.open());
         let logs = writer.logs().clone();
-        let indexes = Indexes::new(logs.objects().clone(), Sizes::TINY);
-        Self { world, process: process.clone(), logs, writer, router, indexes }
+        Self { world, process: process.clone(), logs, writer, router }
     }
 
     /// Writes down that this process knows of a version.
@@ -78,7 +74,7 @@ pub fn collect_stats(world: &World, writer: &Writer, router: &Router) {
         ("committer: won a position", &stats.won),
         ("committer: lost a position", &stats.lost),
         ("committer: posted to an inbox", &inbox.posted),
-        ("committer: took a post from an inbox", &inbox.taken),
+        ("committer: swept an inbox slot", &inbox.taken),
         ("committer: drove a posted transaction", &inbox.coordinated),
         ("committer: gave up on a part", &stats.aborts),
         ("committer: found itself under a floor", &stats.trimmed),

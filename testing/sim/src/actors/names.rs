@@ -14,10 +14,6 @@ impl Client {
             self.world.history().banks.push(table);
             self.commit(&[self.open_accounts(table).await?]).await?;
         }
-        if !self.world.plan.copiers.is_empty() {
-            let table = Box::pin(self.naming(None, Some("copies"), self.create("copies"))).await?;
-            self.world.history().copies = Some(table);
-        }
         Ok(())
     }
 
@@ -113,9 +109,6 @@ impl Client {
     pub(super) fn definition(&self) -> Definition {
         let settings = &self.world.plan.settings;
         let (retention, grace) = (settings.retention, settings.grace);
-        let hold = self.world.plan.subscriber_hold.map(|hold| hold.as_secs().to_string());
-        let properties =
-            hold.map(|it| ("subscriber-hold-seconds".to_owned(), it)).into_iter().collect();
-        Definition { next_column: 2, retention, grace, properties, ..Definition::default() }
+        Definition { next_column: 2, retention, grace, ..Definition::default() }
     }
 }

@@ -3,7 +3,6 @@
 use std::ops::{Range, RangeInclusive};
 
 use futures::TryStreamExt;
-use futures::future::join_all;
 use ledgerline_format::{LogId, Result, TableId, Version};
 use ledgerline_log::{Target, View};
 use tokio::time::sleep;
@@ -32,9 +31,6 @@ impl Client {
             if dice.chance(0.3) {
                 self.excuse(Self::new(&self.process).read_as_newcomer(table, as_of).await);
             }
-            if self.world.plan.relays > 0 && dice.chance(0.2) {
-                self.read_in_a_crowd(table).await;
-            }
             let result = match dice.within(0..10) {
                 0..2 => self.read_table(table, Target::Latest, keys).await,
                 2 => self.look_up(dice.one_of(["a", "b"])).await.map(drop),
@@ -46,16 +42,6 @@ impl Client {
             };
             self.excuse(result);
         }
-    }
-
-    /// Reads that overlap, so that some reach a relay while it is probing for others.
-    async fn read_in_a_crowd(&self, table: TableId) {
-        let span = self.world.dice.span(seconds(3));
-        let read = async |_| {
-            sleep(self.world.dice.span(span)).await;
-            self.excuse(self.read_table(table, Target::Latest, self.some_goods()).await);
-        };
-        join_all((0..10).map(read)).await;
     }
 
     /// With nothing cached, which is when a read starts from a summary and from labels.

@@ -50,7 +50,7 @@ impl Client {
     /// Claims a name that nobody else uses, so that the log shows what came of this very call.
     pub(super) async fn claim_new_name(&self) -> Result<()> {
         let name = format!("job-{}", self.world.next_number());
-        let claim = Action::Claim { name: name.clone(), epoch: 1, forgets: false };
+        let claim = Action::Claim { name: name.clone(), epoch: 1 };
         let result = self.writer.commit_record(self.some_tables(1)[0].into(), claim).await;
         if self.is_told_no(&result) {
             self.world.count("claim: failed with no effect");
@@ -65,7 +65,7 @@ impl Client {
         tables.truncate(if number == 0 { 2 } else { 1 });
         let head = self.logs.log(tables[0]).refresh().await?;
         let epoch = head.state.table.streams.get(&name).map_or(1, |stream| stream.epoch + 1);
-        let claim = Action::Claim { name: name.clone(), epoch, forgets: false };
+        let claim = Action::Claim { name: name.clone(), epoch };
         self.writer
             .commit_record(tables[0].into(), claim)
             .await?

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 
 use futures::FutureExt;
+use ledgerline_bucket::Bucket;
 use ledgerline_cleanup as cleanup;
-use ledgerline_format::{DataFile, LogId, Result, TableId, Version};
+use ledgerline_format::{DataFile, Error, LogId, Result, TableId, Version};
 use ledgerline_log::Target;
 use tokio::time::sleep;
 
 use super::Client;
 use crate::history::Pin;
 use crate::plan::seconds;
-use crate::rows;
 
 impl Client {
     /// Cleans until the storm is over.
@@ -53,10 +53,13 @@ impl Client {
 
     /// The system's own check, which must never find fault.
     pub async fn verify(&self, table: TableId) -> Result<()> {
-        let log = &self.logs.log(table);
-        let world = &*self.world;
+        let store = &self.world.store;
         let exists = |file: DataFile| {
-            async move { rows::content(world, log, table, &file.location).await.map(drop) }.boxed()
+            let look = async move {
+                let Some(key) = file.location.key(table) else { return Ok(()) };
+                store.get(&key, None).await?.map(drop).ok_or_else(|| Error::missing(&key))
+            };
+            look.boxed()
         };
         cleanup::verify(&self.logs, LogId::Table(table), &exists).await.map(drop)
     }

@@ -74,13 +74,7 @@ fn goes_by_bounds(taker: &Intent, other: &Intent) -> bool {
     other.is_by_key
         && taker.keys.is_empty()
         && taker.operation != Some(Operation::Compact)
-        && span(taker.removed.iter().map(|row| row.key))
-            .zip(span(other.keys.iter().copied()))
-            .is_some_and(|(taken, named)| taken.0 <= named.1 && named.0 <= taken.1)
-}
-
-fn span(keys: impl Iterator<Item = i64> + Clone) -> Option<(i64, i64)> {
-    keys.clone().min().zip(keys.max())
+        && !(taker.removed.is_empty() && taker.removed_files.is_empty())
 }
 
 fn touches(intent: &Intent, keys: &Range<i64>) -> bool {

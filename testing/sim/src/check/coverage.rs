@@ -2,7 +2,7 @@
 
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
-    Action, Checkpoint, Error, Location, Operation, Record, Refusal, Ruling, STRETCH, Segment,
+    Action, Checkpoint, Error, Operation, Record, Refusal, Ruling, STRETCH, Segment,
 };
 
 use super::Evidence;
@@ -20,15 +20,6 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
         world.count(operation(commit.change.operation));
         world.add("chunks: files added", u64::from(commit.change.add.is_long()));
         world.add("chunks: files revived", u64::from(commit.change.revive.is_long()));
-        for file in &commit.change.add {
-            let is_carried = matches!(file.location, Location::Carried { .. });
-            world.add("carry: saved in its segment", u64::from(is_carried));
-            let is_own = matches!(file.location, Location::Own(_));
-            world.add(
-                "carry: uploaded for want of room",
-                u64::from(is_own && world.plan.enclosed_files == 1.0),
-            );
-        }
         if let Some(by_key) = &commit.change.by_key {
             world.count("by key: saved");
             world.add("by key: keys in a file", u64::from(by_key.keys.file().is_some()));
@@ -95,12 +86,12 @@ fn operation(operation: Operation) -> &'static str {
     match operation {
         Operation::Create => "commit: create",
         Operation::Alter => "commit: alter",
-        Operation::Drop | Operation::Undrop => "commit: drop",
+        Operation::Drop => "commit: drop",
         Operation::Append | Operation::Import => "commit: append",
         Operation::Delete => "commit: delete",
         Operation::Update | Operation::Upsert | Operation::Merge => "commit: upsert",
         Operation::Overwrite => "commit: overwrite",
-        Operation::Restore(_) | Operation::Replace => "commit: restore",
+        Operation::Restore(_) => "commit: restore",
         Operation::Compact => "commit: compact",
         Operation::Resolve => "commit: resolve",
     }

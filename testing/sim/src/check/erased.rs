@@ -3,8 +3,8 @@
 use ledgerline_bucket::Bucket;
 use ledgerline_format::codec::Framed;
 use ledgerline_format::{
-    Action, FileName, Hint, KeyHashes, Manifest, Post, Record, Run, Segment, Stretch, TableId,
-    Time, WriteSet, codec, layout,
+    Action, Hint, KeyHashes, Manifest, Post, Record, Run, Segment, Stretch, TableId, WriteSet,
+    codec, layout,
 };
 use ledgerline_manifest::CommitColumns;
 use serde::{Deserialize, Serialize};
@@ -12,18 +12,16 @@ use serde::{Deserialize, Serialize};
 use super::Checker;
 use crate::world::World;
 
-/// Looks at every object of the lake log and of these tables, whose uploads from before
-/// `cleaned` have outlived their grace.
-pub async fn erased(world: &World, tables: &[TableId], cleaned: Time) {
+/// Looks at every object of the lake log and of these tables.
+pub async fn erased(world: &World, tables: &[TableId]) {
     let homes = tables.iter().map(|table| layout::home((*table).into()));
     let homes = Vec::from_iter(homes.chain(["lake".to_owned()]));
     let mut keys = Vec::from_iter(world.store.past().lives.keys().cloned());
     keys.retain(|key| homes.iter().any(|home| key.starts_with(home)));
+    let are_names_timely = world.plan.hazards.wrong_clock.is_none();
     for key in keys {
-        let name = key.rsplit('/').next().and_then(|name| name.parse::<FileName>().ok());
-        let is_due = name.is_none_or(|name| name.stamp < cleaned);
         if let Ok(Some(object)) = world.store.get(&key, None).await
-            && let Some(what) = remains(&object.bytes, is_due)
+            && let Some(what) = remains(&object.bytes, are_names_timely)
         {
             return world.violate(Checker::Erased, format!("{key} still holds {what}"));
         }
@@ -56,15 +54,18 @@ impl<const KIND: u8> Summary<KIND> {
     }
 }
 
-fn remains(bytes: &[u8], is_due: bool) -> Option<&'static str> {
+fn remains(bytes: &[u8], are_names_timely: bool) -> Option<&'static str> {
     let is_change =
         |record: &Record| matches!(record, Record::Accepted { action: Action::Change(_), .. });
     let whole = first([
-        (Segment::decode(bytes).is_ok_and(|it| it.records.iter().any(is_change)), "a change"),
+        (
+            codec::decode(bytes).is_ok_and(|it: Segment| it.records.iter().any(is_change)),
+            "a change",
+        ),
         (codec::decode(bytes).is_ok_and(|it: Post| !it.requests.is_empty()), "a request"),
         (codec::decode::<WriteSet>(bytes).is_ok(), "a write set"),
         // Like a data file, a set that was never committed stays until the date in its name.
-        (is_due && codec::decode::<KeyHashes>(bytes).is_ok(), "a list of keys"),
+        (are_names_timely && codec::decode::<KeyHashes>(bytes).is_ok(), "a list of keys"),
     ]);
     let roots = || Summary::<b'R'>::remains(bytes).or_else(|| Summary::<b'P'>::remains(bytes));
     whole.or_else(roots).or_else(|| Summary::<b'J'>::remains(bytes.get(Hint::BYTES..)?))

@@ -1,12 +1,10 @@
 //! P6, and the other half of P2: nothing goes before its time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{
-    Definition, Error, Floor, Location, LogId, Position, Segment, TableId, Time, Version, codec,
-};
+use ledgerline_format::{Definition, Error, LogId, Position, Segment, TableId, Time, Version};
 use ledgerline_log::Target;
 
 use super::truth::Commit;
@@ -40,7 +38,7 @@ impl Evidence<'_> {
     }
 
     /// Whether a version could expire by `time`, under a retention that had been set by then.
-    pub(super) fn is_due(&self, table: TableId, version: Version, time: Time) -> bool {
+    fn is_due(&self, table: TableId, version: Version, time: Time) -> bool {
         let next = self.truth.commit(table, version + 1).map(|next| next.mark.time);
         let Some(since) = next.or(self.truth.dropped(table)) else { return false };
         let definitions = self.in_force(table, version + 1, time);
@@ -118,28 +116,11 @@ pub fn dates(Evidence { truth, history, .. }: &Evidence) -> Finding {
     Ok(())
 }
 
-/// The carried files that had no copy when a floor passed their segments, each with that time.
-fn stranded(table: TableId, commits: &[Commit], past: &Past) -> BTreeMap<String, Time> {
-    let floors = (0..).map_while(|number| past.lives.get(&layout::floor(table.into(), number)));
-    let floors = Vec::from_iter(
-        floors.filter_map(|life| Some((codec::decode::<Floor>(&life.first).ok()?, life.written))),
-    );
-    let files = commits.iter().flat_map(|commit| &commit.change.add);
-    let stranded = files.filter_map(|file| {
-        let Location::Carried { position, .. } = file.location else { return None };
-        let (_, passed) = floors.iter().find(|(floor, _)| floor.position() >= position)?;
-        let key = file.location.key(table)?;
-        past.lives.get(&key).is_none_or(|copy| copy.written > *passed).then_some((key, *passed))
-    });
-    stranded.collect()
-}
-
 pub fn files(evidence: &Evidence, past: &Past) -> Finding {
     let Evidence { truth, history, plan } = evidence;
     let (mut committed, mut sets) = (BTreeSet::new(), BTreeSet::new());
     for &table in truth.tables.keys() {
         let (fences, is_dropped) = (evidence.fences(table, past), truth.dropped(table).is_some());
-        let stranded = stranded(table, truth.commits_of(table), past);
         for commit in truth.commits_of(table) {
             let version = commit.mark.version;
             sets.extend(
@@ -147,8 +128,9 @@ pub fn files(evidence: &Evidence, past: &Past) -> Finding {
             );
             for key in commit.files.values() {
                 committed.insert(&**key);
-                let deleted = past.lives.get(&**key).and_then(|life| life.deleted);
-                let Some(deleted) = stranded.get(&**key).copied().or(deleted) else { continue };
+                let Some(deleted) = past.lives.get(&**key).and_then(|life| life.deleted) else {
+                    continue;
+                };
                 let is_fenced =
                     fences.iter().any(|&(at, oldest)| at <= deleted && oldest > version);
                 let is_due = evidence.is_due(table, version, deleted);

@@ -9,7 +9,6 @@ mod order;
 mod past;
 mod reads;
 mod reservations;
-mod subscribers;
 mod truth;
 mod verdicts;
 mod writes;
@@ -41,8 +40,6 @@ pub enum Checker {
     Ordered,
     /// P8: a read of the past is the same whatever has since been renamed or dropped.
     Repeatable,
-    /// A subscriber gets every commit once and in order, and is stopped only with cause.
-    Subscribers,
     /// What only expired versions held leaves the bucket, metadata included.
     Erased,
     /// No write, file or batch of a named writer is committed twice.
@@ -74,7 +71,6 @@ impl fmt::Display for Checker {
             Self::Kept => "P6 kept",
             Self::Ordered => "P7 ordered",
             Self::Repeatable => "P8 repeatable",
-            Self::Subscribers => "subscribers",
             Self::Erased => "erased",
             Self::Once => "once",
             Self::NotSaved => "not saved",
@@ -144,9 +140,6 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::Ordered, order::serializable_readers(&evidence)),
         (Checker::Repeatable, past::names(&evidence, &past)),
         (Checker::Repeatable, past::dropped_tables(&evidence)),
-        (Checker::Subscribers, subscribers::delivered(&evidence)),
-        (Checker::Subscribers, subscribers::once(&evidence)),
-        (Checker::Subscribers, subscribers::stopped(&evidence)),
         (Checker::Once, writes::once(&evidence)),
         (Checker::NotSaved, writes::not_saved(&evidence)),
         (Checker::NotSaved, writes::records(&evidence)),

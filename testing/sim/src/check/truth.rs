@@ -131,7 +131,7 @@ fn segments(past: &Past, log: LogId) -> Vec<Segment> {
     let gone = floors.last().filter(|floor| matches!(codec::decode(&floor.first), Ok(Floor::Gone)));
     let lives = (1..).map_while(|position| past.lives.get(&layout::segment(log, position)));
     let lives = lives.take_while(|life| gone.is_none_or(|gone| life.written <= gone.written));
-    lives.map_while(|life| Segment::decode(&life.first).ok()).collect()
+    lives.map_while(|life| codec::decode(&life.first).ok()).collect()
 }
 
 /// The append that fills a reserved table is built by the code under test, so it has no label.
@@ -175,9 +175,7 @@ impl Table {
                 Action::Change(change) => table.commit(id, *request, change, (time, lake), history),
                 Action::Fence(fence) => table.fences.push((*fence, position, ahead)),
                 Action::Nothing => drop(table.only_read.insert(*request, ahead)),
-                Action::Claim { name, epoch, .. } => {
-                    table.claims.push((name.clone(), *epoch, ahead))
-                }
+                Action::Claim { name, epoch } => table.claims.push((name.clone(), *epoch, ahead)),
                 _ => {}
             }
         }

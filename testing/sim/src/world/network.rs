@@ -7,11 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use ledgerline_format::codec;
-use ledgerline_log::Report;
-use ledgerline_relay::{Member, Network, ReadService, Unreachable};
+use ledgerline_relay::{Member, Network, Unreachable};
 use tokio::time::{Instant, sleep};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::{Process, Role};
 use crate::plan::millis;
@@ -22,23 +19,6 @@ const EXPOSURE: f64 = 0.1;
 #[async_trait]
 impl Network for Process {
     async fn call(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
-        self.send(to, Call::Commit(call)).await
-    }
-
-    async fn read(&self, to: &Member, call: Bytes) -> Result<Bytes, Unreachable> {
-        self.send(to, Call::Read(call)).await
-    }
-}
-
-#[derive(Clone)]
-enum Call {
-    /// Or a ping.
-    Commit(Bytes),
-    Read(Bytes),
-}
-
-impl Process {
-    async fn send(&self, to: &Member, call: Call) -> Result<Bytes, Unreachable> {
         let (world, rate) = (&self.world, self.world.plan.hazards.bad_calls);
         let broken =
             |may_have_arrived| Unreachable { reason: "simulated".into(), may_have_arrived };
@@ -93,26 +73,13 @@ fn is_severed(from: &Process, to: &Process) -> bool {
     mute.max(to.troubles.lock().deaf) > Instant::now()
 }
 
-async fn serve(process: Arc<Process>, call: Call) -> Option<Bytes> {
+async fn serve(process: Arc<Process>, call: Bytes) -> Option<Bytes> {
     let relay = process.relay.get()?.upgrade()?;
     process.has_served.fetch_or(relay.is_ready(), Relaxed);
     let serving = async {
         process.stall(EXPOSURE).await;
         process.runs(EXPOSURE).await.then_some(())?;
-        let reply = match call {
-            Call::Commit(call) => relay.serve(&call).await,
-            Call::Read(call) => {
-                // On a task of its own, as a read may pass through two relays, and the stack is short.
-                let serving = tokio::spawn(async move { relay.reads().serve(&call).await });
-                let reply = AbortOnDropHandle::new(serving).await.ok()?;
-                process.world.count(match codec::decode::<Report>(&reply) {
-                    Ok(_) => "read: a relay's report",
-                    Err(_) if reply == ReadService::busy() => "read: a relay was busy",
-                    Err(_) => "read: a relay's other reply",
-                });
-                reply
-            }
-        };
+        let reply = relay.serve(&call).await;
         process.runs(EXPOSURE).await.then_some(reply)
     };
     process.crashed.run_until_cancelled(serving).await?

@@ -99,16 +99,14 @@ impl Process {
     /// The code under test, as this process runs it.
     pub fn open(self: &Arc<Self>) -> (Writer, Arc<Router>) {
         let via = if let Role::Writer(via) = self.role { via } else { Via::Auto };
-        let objects = self.objects();
-        let router = Router::new(objects.clone(), via, Some(self.clone()));
-        let logs = Logs::with(objects, Shape::TINY, self.observed.clone(), router.proxy());
+        let logs = self.logs();
+        let router = Router::new(logs.objects().clone(), via, Some(self.clone()));
         (Writer::new(logs, router.clone(), self.options()), router)
     }
 
     pub fn open_relay(self: &Arc<Self>, address: u64) -> Arc<Relay> {
         let me = Member { address: address.to_string(), public_key: self.public_key() };
-        let logs = Logs::with(self.objects(), Shape::TINY, self.observed.clone(), None);
-        let relay = Relay::new(logs, self.options(), self.clone(), me);
+        let relay = Relay::new(self.logs(), self.options(), self.clone(), me);
         let relay = Arc::new(relay);
         self.relay.get_or_init(|| Arc::downgrade(&relay));
         relay
@@ -119,13 +117,14 @@ impl Process {
         std::array::from_fn(|at| self.number.to_le_bytes()[at % 8])
     }
 
-    fn objects(self: &Arc<Self>) -> Objects {
+    fn logs(self: &Arc<Self>) -> Logs {
         let (me, settings) = (self.clone(), &self.world.plan.settings);
         let clock =
             move || Time(me.world.now().0 + me.skew.load(Relaxed) + me.machine_error.micros());
         let policy = Policy { patience: settings.patience, hedge: settings.hedge };
         let env = Env::seeded(self.world.dice.bits(), clock);
-        Objects::new(self.clone(), env, policy)
+        let objects = Objects::new(self.clone(), env, policy);
+        Logs::with_observed(objects, Shape::TINY, self.observed.clone())
     }
 
     fn options(self: &Arc<Self>) -> Options {
@@ -133,7 +132,6 @@ impl Process {
         Options {
             timeout: settings.timeout,
             checkpoint_every: settings.checkpoint_every,
-            most_carried_bytes: settings.most_carried_bytes,
             is_server: false,
         }
     }

@@ -90,7 +90,6 @@ pub enum Response {
     /// The map comes along if the digests differ.
     Hello {
         has_room: bool,
-        sync_time: std::time::Duration,
         map: Option<Box<Map>>,
     },
     Demand(Demand),

@@ -48,9 +48,6 @@ pub struct Serve {
     /// Threads for requests; by default one for each core, up to 4
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
-    /// Play a slow disk: each sync of this node's log takes so much longer
-    #[arg(long, default_value = "0s")]
-    sync_delay: humantime::Duration,
     #[command(flatten)]
     tuning: Tuning,
     #[command(flatten)]
@@ -133,11 +130,7 @@ impl Serve {
         let stop = stop_signal()?;
         let (failures, mut failure) = mpsc::unbounded_channel();
         // The engines panic on some garbled files.
-        let open = || {
-            let mut disk = Disk::open(&self.dir)?;
-            disk.sync_delay = *self.sync_delay;
-            Node::start(self.id, disk, map, dialer, failures)
-        };
+        let open = || Node::start(self.id, Disk::open(&self.dir)?, map, dialer, failures);
         let node = catch_unwind(AssertUnwindSafe(open)).unwrap_or(Err(Error::Corrupt))?;
         let listener = http::listen(&self.listen)
             .await

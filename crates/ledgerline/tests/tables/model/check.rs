@@ -1,8 +1,8 @@
 //! Compares a table with its model.
 
 use ledgerline::arrow::array::AsArray;
-use ledgerline::arrow::datatypes::{DataType, UInt64Type};
-use ledgerline::{Error, SubscribeOptions, Table, TableView, Target, Time};
+use ledgerline::arrow::datatypes::DataType;
+use ledgerline::{Error, Table, TableView, Target, Time};
 use rand::rngs::StdRng;
 
 use super::plain::{Plain, Values, values};
@@ -53,10 +53,6 @@ impl Run {
             let version = pair[0].version as usize;
             changes(&table, pair[0].version, &versions[version - 1], &versions[version]).await;
         }
-        let oldest = history.last().unwrap().version;
-        for old_rows in [false, true] {
-            mirror(&table, oldest, &versions, old_rows).await;
-        }
     }
 }
 
@@ -85,41 +81,4 @@ async fn changes(table: &Table, version: u64, before: &Plain, after: &Plain) {
     }
     sides.iter_mut().chain(&mut expected).for_each(|side| side.sort());
     assert_eq!(sides, expected, "the changes of version {version}");
-}
-
-/// A copy that a subscriber keeps has the table's rows after each of its `Changes`.
-async fn mirror(table: &Table, after: u64, versions: &[Plain], old_rows: bool) {
-    let options = SubscribeOptions { after: Some(after), old_rows, name: None };
-    let mut subscription = table.subscribe(options).await.unwrap();
-    while subscription.through() + 1 < versions.len() as u64 {
-        let from = subscription.through();
-        let changes = subscription.next().await.unwrap();
-        assert_eq!(changes.after(), from);
-        let [before, after] = [from, changes.through()].map(|at| &versions[at as usize]);
-        let (width, mut rows) = (after.columns.len(), after.show(before.rows.iter()));
-        let history = table.history(usize::MAX).await.unwrap();
-        for batch in changes.collect().await.unwrap() {
-            let version = batch.column(width + 1).as_primitive::<UInt64Type>().value(0);
-            let entry = history.iter().find(|entry| entry.version == version).unwrap();
-            let is_by_key = entry.rows_deleted.is_none() && !old_rows;
-            let kinds = batch.column(width).as_string::<i32>().iter().flatten();
-            for (row, kind) in values(&batch, width).into_iter().zip(kinds) {
-                if is_by_key && kind != "insert" {
-                    rows.retain(|other| other[0] != row[0]);
-                } else if let "delete" | "update_preimage" = kind {
-                    let at = rows.iter().position(|other| *other == row);
-                    at.map(|at| rows.remove(at));
-                    assert!(at.is_some() || before.columns != after.columns, "{row:?}");
-                }
-                rows.extend((kind != "delete" && kind != "update_preimage").then_some(row));
-            }
-        }
-        rows.sort();
-        // A restore can bring back a column, with its values in rows that it does not change.
-        let has_old_column =
-            |column: &super::Column| before.columns.iter().all(|other| other.place != column.place);
-        if !after.columns.iter().any(has_old_column) {
-            assert_eq!(rows, after.show(after.rows.iter()), "{from} to {}", changes.through());
-        }
-    }
 }

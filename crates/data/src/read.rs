@@ -1,0 +1,451 @@
+//! Streams the live rows of data files, in order and in bounded memory.
+//!
+//! Footers are fetched far ahead, row groups less far, and a few of those are decoded at once.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::SchemaRef;
+use datafusion::physical_expr::PhysicalExpr;
+use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
+use ledgerline_format::{
+    Bounds, Error, Field, FileId, Filter, IdSet, LiveFile, Location, Result, RowId, RowIds,
+};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection,
+    RowSelectionPolicy,
+};
+
+use crate::conform::{Conform, Origin};
+use crate::footer::{Chunk, Fetched, Footer, Source, WRONG_ROWS};
+use crate::ids::members;
+use crate::shape::{ROW_ID_FIELD, plain_schema};
+use crate::types::Form;
+use crate::work::{Task, compute, decode, parallelism};
+use crate::{Keys, Predicate, ROW_ID, Shape, Superseded, expr, invalid};
+
+const BATCH_ROWS: usize = 64 << 10;
+/// So many rows of a few columns stay in a core's cache.
+const PACED_ROWS: usize = 8 << 10;
+/// A row group is decoded this much at a time, as another engine's may be huge.
+const BURST_BYTES: usize = 32 << 20;
+/// A row group up to this long is fetched early.
+const EARLY_BYTES: u64 = 8 << 20;
+
+/// Rows on their way from one place to another.
+pub type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// Rows, each batch with the id of its file.
+pub type FileBatches = BoxStream<'static, Result<(FileId, RecordBatch)>>;
+
+/// For some files, the only rows to read: each by how many come before it, ascending.
+pub type Positions = BTreeMap<FileId, Vec<u64>>;
+
+/// What to read from files.
+#[derive(Clone, Debug)]
+pub struct Reader {
+    shape: Shape,
+    /// The columns to give.
+    schema: SchemaRef,
+    /// Those and the predicate's, without the row ids. These come from files.
+    fields: Vec<Field>,
+    fields_schema: SchemaRef,
+    /// The same, with the row ids last if they are needed.
+    working_schema: SchemaRef,
+    /// Where in the working schema each column to give is.
+    projection: Vec<usize>,
+    predicate: Option<Arc<dyn PhysicalExpr>>,
+    filter: Filter,
+    dead: Arc<IdSet>,
+    superseded: Option<Arc<Superseded>>,
+    only: Option<Arc<IdSet>>,
+    positions: Arc<Positions>,
+    keys: Option<Arc<Keys>>,
+    /// It reads the row groups whose numbers leave the first when divided by the second.
+    share: (usize, usize),
+    is_paced: bool,
+    parallelism: usize,
+    /// How many files are opened ahead of the one being read.
+    opening: usize,
+}
+
+impl Reader {
+    /// Reads the named columns, which may include [`crate::ROW_ID_COLUMN`], of the rows that match.
+    pub fn new(shape: &Shape, columns: &[String], predicate: Option<&Predicate>) -> Result<Self> {
+        let given = columns.iter().map(|name| shape.column(name).cloned());
+        let given = given.collect::<Result<Vec<_>>>()?;
+        let tested = predicate.map(Predicate::columns).unwrap_or_default();
+        let is_needed =
+            |field: &&Field| columns.contains(&field.name) || tested.contains(&field.name);
+        let fields: Vec<_> = shape.definition().fields.iter().filter(is_needed).cloned().collect();
+        let working = fields.iter().chain(Some(&*ROW_ID_FIELD).filter(is_needed));
+        let working_schema = plain_schema(&working.cloned().collect::<Vec<_>>());
+        let place = |name: &String| working_schema.index_of(name).map_err(invalid);
+        Ok(Self {
+            shape: shape.clone(),
+            schema: plain_schema(&given),
+            fields_schema: plain_schema(&fields),
+            fields,
+            projection: columns.iter().map(place).collect::<Result<_>>()?,
+            predicate: predicate.map(|p| expr::compile(p.expr(), &working_schema)).transpose()?,
+            working_schema,
+            filter: predicate.map_or(Filter::ALL, |predicate| predicate.filter().clone()),
+            dead: Arc::default(),
+            superseded: None,
+            only: None,
+            positions: Arc::default(),
+            keys: None,
+            share: (0, 1),
+            is_paced: false,
+            parallelism: parallelism(),
+            opening: parallelism() * 4,
+        })
+    }
+
+    /// Leaves out the rows with these ids.
+    pub fn without(self, dead: Arc<IdSet>) -> Self {
+        Self { dead, ..self }
+    }
+
+    /// Leaves out these rows too. It reads the key's columns of the files that may hold any.
+    pub fn without_superseded(self, superseded: Arc<Superseded>) -> Self {
+        Self { superseded: Some(superseded), ..self }
+    }
+
+    /// Leaves out all rows but those with these ids.
+    pub fn only(self, ids: Arc<IdSet>) -> Self {
+        Self { only: Some(ids), ..self }
+    }
+
+    /// Of the files that `positions` names, reads only those rows, and fetches only their pages.
+    pub fn at(self, positions: Arc<Positions>) -> Self {
+        Self { positions, ..self }
+    }
+
+    /// Leaves out all rows but those with these keys.
+    pub fn with_keys(self, keys: Arc<Keys>) -> Self {
+        let filter = keys.filter().clone();
+        Self { keys: Some(keys), ..self.skipping(filter) }
+    }
+
+    /// Also skips the row groups that cannot match `filter`. Other rows that fail it are still given.
+    pub fn skipping(self, filter: Filter) -> Self {
+        Self { filter: Filter::And(vec![self.filter, filter]), ..self }
+    }
+
+    /// Takes only its share of the machine, for when `readers` run side by side.
+    pub fn one_of(self, readers: usize) -> Self {
+        let parallelism = (self.parallelism / readers.max(1)).max(2);
+        Self { parallelism, opening: parallelism * 4, ..self }
+    }
+
+    /// Reads only one of several shares of each file's row groups. Together they give every row.
+    pub fn share(self, share: usize, shares: usize) -> Self {
+        Self { share: (share, shares.max(1)), ..self }
+    }
+
+    /// Decodes short batches as they are asked for, on the thread that asks. It still fetches ahead.
+    ///
+    /// For a caller that has a reader on every core, and is done with each batch before the next.
+    pub fn paced(self) -> Self {
+        Self { is_paced: true, ..self }
+    }
+
+    /// Opens this many files at once. Each may hold 2 MB, as a small file is fetched whole.
+    pub fn opening(self, files: usize) -> Self {
+        Self { opening: files.max(1), ..self }
+    }
+
+    /// The schema of its batches.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// The rows of `files`, in order. No batch is empty.
+    pub fn read(
+        self,
+        files: impl Stream<Item = Result<(LiveFile, Source)>> + Send + 'static,
+    ) -> Batches {
+        self.read_by_file(files).map_ok(|(_, batch)| batch).boxed()
+    }
+
+    /// Like [`Self::read`], and says which file each batch is from.
+    pub fn read_by_file(
+        self,
+        files: impl Stream<Item = Result<(LiveFile, Source)>> + Send + 'static,
+    ) -> FileBatches {
+        let (ahead, opening, reader) = (self.parallelism, self.opening, Arc::new(self));
+        let opened =
+            files.map_ok(move |(file, source)| Task::spawn(reader.clone().open(file, source)));
+        let groups = opened.try_buffered(opening).map_ok(|groups| stream::iter(groups).map(Ok));
+        let fetched = groups.try_flatten().map_ok(|group: Group| Task::spawn(group.fetch_early()));
+        let started = fetched
+            .try_buffered(ahead * 2)
+            .map_ok(|(group, material)| Task::spawn(group.start(material)));
+        started.try_buffered(ahead).try_flatten().boxed()
+    }
+
+    async fn open(self: Arc<Self>, file: LiveFile, source: Source) -> Result<Vec<Group>> {
+        let footer = Footer::read(source, &file.file.location, file.file.bytes).await?;
+        if footer.group_rows().fold(0, u64::saturating_add) != file.file.rows {
+            let problem = format!("it should hold {} rows", file.file.rows);
+            return Err(Error::corrupt(&footer.source.key, problem));
+        }
+        if file.first_row.checked_add(file.file.rows).is_none() {
+            return Err(Error::corrupt(&footer.source.key, "its rows' ids are out of range"));
+        }
+        let origin = self.origin(&file);
+        let mut bounds = vec![Bounds::default(); footer.group_rows().count()];
+        for field in self.shape.definition().fields.iter().filter(|f| names(&self.filter, f)) {
+            let columns = footer.bounds(origin, field).into_iter().flatten();
+            bounds.iter_mut().zip(columns).for_each(|(group, column)| group.0.push(column));
+        }
+        let has_dead = self.dead.range_cardinality(file.row_range()) > 0;
+        let superseded = self.superseded.clone().filter(|rows| rows.may_be_in(&file));
+        let needs_ids = has_dead || superseded.is_some() || self.only.is_some() || self.gives_ids();
+        let stores_ids = needs_ids && matches!(file.row_ids(), RowIds::Stored(_));
+        let wanted = self.fields.iter().chain(stores_ids.then_some(&*ROW_ID_FIELD));
+        let needs_key = superseded.is_some() || self.keys.is_some();
+        let key = self.shape.key().filter(|it| needs_key && !self.fields.contains(it));
+        let wanted = wanted.chain(key);
+        let roots = wanted.filter_map(|field| origin.find(footer.fields(), 0, field)).collect();
+        let mut next_row = file.first_row;
+        let open = Arc::new(OpenFile {
+            reader: self,
+            file,
+            footer,
+            roots,
+            has_dead,
+            superseded,
+            needs_ids,
+        });
+        let groups = open.footer.group_rows().enumerate().filter_map(|(index, rows)| {
+            let ids = next_row..next_row.saturating_add(rows);
+            next_row = ids.end;
+            let is_counted = open.file.file.stored_ids.is_none();
+            let holds = |set: &IdSet| set.range_cardinality(ids.clone());
+            let is_spent = is_counted
+                && (holds(&open.reader.dead) == rows
+                    || open.reader.only.as_deref().is_some_and(|only| holds(only) == 0));
+            let (share, shares) = open.reader.share;
+            let picked = open.reader.positions.get(&open.file.id).map(|all| {
+                let start = ids.start - open.file.first_row;
+                let rest = all[all.partition_point(|at| *at < start)..].iter();
+                Vec::from_iter(rest.map(|at| at - start).take_while(|row| *row < rows))
+            });
+            let unread = 0..picked.as_ref().map_or(rows, |picked| picked.len() as u64);
+            let is_wanted = index % shares == share
+                && !is_spent
+                && !unread.is_empty()
+                && open.reader.filter.may_match(&bounds[index]);
+            is_wanted.then(|| Group { open: open.clone(), index, ids, picked, unread })
+        });
+        Ok(groups.collect())
+    }
+
+    fn origin(&self, file: &LiveFile) -> Origin<'_> {
+        match file.file.location {
+            Location::Imported(_) => {
+                Origin::Import(file.file.revision, &self.shape.definition().former_names)
+            }
+            _ => Origin::File,
+        }
+    }
+
+    fn gives_ids(&self) -> bool {
+        self.working_schema.fields().len() > self.fields.len()
+    }
+}
+
+fn names(filter: &Filter, field: &Field) -> bool {
+    match filter {
+        Filter::And(parts) | Filter::Or(parts) => parts.iter().any(|part| names(part, field)),
+        Filter::Null(column) | Filter::Between(column, ..) => *column == field.id,
+    }
+}
+
+struct OpenFile {
+    reader: Arc<Reader>,
+    file: LiveFile,
+    footer: Footer,
+    /// The file's top-level columns that are read.
+    roots: Vec<usize>,
+    has_dead: bool,
+    /// None if the file holds no such row.
+    superseded: Option<Arc<Superseded>>,
+    needs_ids: bool,
+}
+
+/// A row group, and how far it has been read.
+struct Group {
+    open: Arc<OpenFile>,
+    index: usize,
+    /// The ids of its rows, if they are counted.
+    ids: Range<RowId>,
+    /// The only rows to read, counted from its first.
+    picked: Option<Vec<u64>>,
+    /// Which of the rows to read are still to come.
+    unread: Range<u64>,
+}
+
+/// What a row group is decoded from.
+struct Material {
+    chunks: Vec<Chunk>,
+    metadata: ArrowReaderMetadata,
+    fetched: Option<Fetched>,
+}
+
+type Unfinished = (Group, ParquetRecordBatchReader);
+
+impl Group {
+    /// A fetch takes longer than decoding does, so a small one goes well before its turn.
+    async fn fetch_early(self) -> Result<(Self, Material)> {
+        let OpenFile { footer, roots, .. } = &*self.open;
+        let chunks = footer.chunks(self.index, roots)?;
+        let pages = self.picked.as_ref().and_then(|rows| footer.pages(self.index, &chunks, rows));
+        let (chunks, metadata) = pages.unwrap_or_else(|| (chunks, footer.metadata.clone()));
+        let is_small = chunks.iter().map(Chunk::bytes).fold(0, u64::saturating_add) <= EARLY_BYTES;
+        let fetched = if is_small { Some(footer.fetch(&chunks).await?) } else { None };
+        Ok((self, Material { chunks, metadata, fetched }))
+    }
+
+    /// Decodes its first rows. The rest are decoded as they are asked for.
+    async fn start(self, Material { chunks, metadata, fetched }: Material) -> Result<FileBatches> {
+        let OpenFile { footer, roots, file: LiveFile { id, .. }, .. } = &*self.open;
+        let id = *id;
+        let fetched = match fetched {
+            Some(fetched) => fetched,
+            None => footer.fetch(&chunks).await?,
+        };
+        let rows = self.unread.end - self.unread.start;
+        let bytes = chunks.iter().map(|chunk| chunk.decoded_bytes).fold(0, u64::saturating_add);
+        let (effort, most_rows) = match self.open.reader.is_paced {
+            true => (0, PACED_ROWS),
+            false => (bytes.max(rows.saturating_mul(roots.len() as u64)), BATCH_ROWS),
+        };
+        // Wide rows come in shorter batches, which keeps a column of text within 32-bit offsets.
+        let batch_rows = most_rows.min((rows.saturating_mul(8 << 20) / bytes.max(1)) as usize);
+        let begin = move || {
+            self.open.footer.check(&chunks, &fetched)?;
+            let decoder = self.decoder(fetched, metadata, batch_rows.max(1))?;
+            self.burst(decoder)
+        };
+        let (first, rest) = compute(effort, begin).await?;
+        let rest = stream::try_unfold(rest, move |rest| async move {
+            let Some((group, decoder)) = rest else { return Ok(None) };
+            compute(effort, move || group.burst(decoder)).await.map(Some)
+        });
+        let bursts = stream::iter([Ok(first)]).chain(rest);
+        let batches = bursts.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten();
+        Ok(batches.map_ok(move |batch| (id, batch)).boxed())
+    }
+
+    fn decoder(
+        &self,
+        fetched: Fetched,
+        metadata: ArrowReaderMetadata,
+        batch_rows: usize,
+    ) -> Result<ParquetRecordBatchReader> {
+        let OpenFile { footer, roots, .. } = &*self.open;
+        decode(&footer.source.key, || {
+            let columns = ProjectionMask::roots(metadata.parquet_schema(), roots.iter().copied());
+            let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, metadata)
+                .with_row_groups(vec![self.index])
+                .with_projection(columns)
+                .with_batch_size(batch_rows);
+            let Some(picked) = &self.picked else { return builder.build() };
+            let rows = picked.iter().map(|row| *row as usize..*row as usize + 1);
+            let all = (self.ids.end - self.ids.start) as usize;
+            // Any other policy may decode the pages in between, which were not fetched.
+            builder
+                .with_row_selection(RowSelection::from_consecutive_ranges(rows, all))
+                .with_row_selection_policy(RowSelectionPolicy::Selectors)
+                .build()
+        })
+    }
+
+    fn burst(
+        mut self,
+        mut decoder: ParquetRecordBatchReader,
+    ) -> Result<(Vec<RecordBatch>, Option<Unfinished>)> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        let most_bytes = if self.open.reader.is_paced { 1 } else { BURST_BYTES };
+        while bytes < most_bytes {
+            let key = &self.open.footer.source.key;
+            let Some(stored) = decode(key, || decoder.next().transpose())? else {
+                if self.unread.start != self.unread.end {
+                    return Err(Error::corrupt(key, WRONG_ROWS));
+                }
+                return Ok((batches, None));
+            };
+            let batch = self.refine(&stored)?;
+            self.unread.start += stored.num_rows() as u64;
+            bytes += batch.get_array_memory_size();
+            batches.extend((batch.num_rows() > 0).then_some(batch));
+        }
+        Ok((batches, Some((self, decoder))))
+    }
+
+    /// Turns what the file stores into what was asked for.
+    fn refine(&self, stored: &RecordBatch) -> Result<RecordBatch> {
+        let OpenFile { reader, file, footer, has_dead, superseded, needs_ids, .. } = &*self.open;
+        let corrupt = |error: Error| Error::corrupt(&footer.source.key, error);
+        let conform = Conform { origin: reader.origin(file), form: Form::Plain };
+        let shaped =
+            conform.batch(stored, &reader.fields, &reader.fields_schema).map_err(corrupt)?;
+        let ids = needs_ids.then(|| self.ids(stored)).transpose().map_err(corrupt)?;
+        let (_, mut columns, rows) = shaped.into_parts();
+        columns.extend(
+            ids.clone().filter(|_| reader.gives_ids()).map(|ids| Arc::new(ids) as ArrayRef),
+        );
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch =
+            RecordBatch::try_new_with_options(reader.working_schema.clone(), columns, &options);
+        let mut batch = batch.map_err(invalid)?;
+        // Dead rows go first: a predicate must not fail on a row that is no longer there.
+        let ids = ids.as_ref().map(Int64Array::values);
+        let live = ids.filter(|_| *has_dead).map(|ids| !&members(ids, &reader.dead));
+        let chosen = ids.zip(reader.only.as_ref()).map(|(ids, only)| members(ids, only));
+        let mut masks = Vec::from_iter(live.into_iter().chain(chosen));
+        if superseded.is_some() || reader.keys.is_some() {
+            let (shape, key) = (&reader.shape, Vec::from_iter(reader.shape.key().cloned()));
+            let key = conform.batch(stored, &key, &plain_schema(&key)).map_err(corrupt)?;
+            let current =
+                ids.zip(superseded.as_ref()).map(|(ids, gone)| gone.spares(shape, &key, ids));
+            masks.extend(current.transpose()?);
+            masks.extend(reader.keys.as_ref().map(|keys| keys.find(shape, &key)).transpose()?);
+        }
+        if let Some(keep) = masks.into_iter().reduce(|a, b| &a & &b) {
+            batch = filter_record_batch(&batch, &keep.into()).map_err(invalid)?;
+        }
+        let given = batch.project(&reader.projection).map_err(invalid)?;
+        match &reader.predicate {
+            Some(predicate) if batch.num_rows() > 0 => {
+                filter_record_batch(&given, &expr::test(predicate, &batch)?).map_err(invalid)
+            }
+            _ => Ok(given),
+        }
+    }
+
+    fn ids(&self, stored: &RecordBatch) -> Result<Int64Array> {
+        if self.open.file.file.stored_ids.is_none() {
+            let (first, done) = (self.ids.start.cast_signed(), self.unread.start as usize);
+            let id = |row: u64| first.wrapping_add_unsigned(row);
+            return Ok(match &self.picked {
+                Some(picked) => {
+                    picked.iter().skip(done).take(stored.num_rows()).map(|row| id(*row)).collect()
+                }
+                None => Int64Array::from_iter_values(
+                    (done..done + stored.num_rows()).map(|row| id(row as u64)),
+                ),
+            });
+        }
+        let column = Origin::File.find(stored.schema_ref().fields(), 0, &ROW_ID_FIELD);
+        let ids = column.and_then(|column| stored.column(column).as_primitive_opt().cloned());
+        ids.ok_or_else(|| invalid(format!("it lacks its row ids, field {ROW_ID}")))
+    }
+}

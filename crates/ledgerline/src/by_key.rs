@@ -1,0 +1,174 @@
+//! The rows that changes by key have superseded: finding them, and marking them dead.
+//!
+//! A change by key commits without looking for its old rows. Until it is resolved, every reader
+//! leaves them out by their keys. `docs/format.md` has the rules.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Superseded, key_hashes, row_ids};
+use ledgerline_format::{Basis, Change, IdSet, RowId, backlog_weight};
+use ledgerline_keys::Found;
+use ledgerline_manifest::attach_ids;
+use tokio::sync::OnceCell;
+
+use crate::{Error, Operation, Plan, Result, Table, TableView, Target, Version};
+
+/// A backlog of this many keys takes 24 MB in each reader. Writers resolve one that is larger.
+const MOST_BACKLOG: u64 = 1 << 20;
+/// Between them, a table's writers look at its backlog once for every so many keys.
+const LOOK_EVERY: u64 = MOST_BACKLOG / 4;
+/// [`Table::resolve`] loses only to another resolver or to cleanup, and so seldom twice.
+const RESOLVE_TRIES: usize = 4;
+
+/// What a view has worked out about its unresolved changes.
+#[derive(Default)]
+pub(crate) struct Known {
+    keys: OnceCell<Arc<Superseded>>,
+    rows: OnceCell<IdSet>,
+}
+
+impl TableView {
+    /// What tells the superseded rows by their keys. None if every change is resolved.
+    pub(crate) async fn superseded(&self) -> Result<Option<&Arc<Superseded>>> {
+        if self.view.backlog() == 0 {
+            return Ok(None);
+        }
+        let load = async || Ok(Arc::new(Superseded::new(&self.view.unresolved().await?)));
+        self.known.keys.get_or_try_init(load).await.map(Some)
+    }
+
+    /// The ids of the rows that changes by key have taken away, and that are not marked dead yet.
+    pub async fn superseded_rows(&self) -> Result<&IdSet> {
+        let find = async || {
+            let Some(superseded) = self.superseded().await? else { return Ok(IdSet::new()) };
+            Ok(among(superseded, self.find_keys(superseded.keys()).await?))
+        };
+        self.known.rows.get_or_try_init(find).await
+    }
+
+    /// Adds to a plan's dead rows the superseded rows of its files.
+    pub(crate) async fn with_superseded(&self, mut plan: Plan) -> Result<Plan> {
+        let Some(superseded) = self.superseded().await? else { return Ok(plan) };
+        let mut suspects = plan.clone();
+        suspects.files.retain(|live| superseded.may_be_in(live));
+        let found = self.scan_keys(superseded.keys(), suspects).await?;
+        *Arc::make_mut(&mut plan.dead) |= among(superseded, found);
+        Ok(plan)
+    }
+
+    /// The ids of the rows that have these keys, whatever a transaction has done since.
+    pub(crate) async fn rows_with(&self, keys: &Arc<Keys>) -> Result<IdSet> {
+        let (found, superseded) = futures::try_join!(self.find_keys(keys), self.superseded())?;
+        let is_live = |&(hash, id): &_| !superseded.is_some_and(|rows| rows.holds(hash, id));
+        Ok(found.into_iter().filter(is_live).map(|(_, id)| id).collect())
+    }
+
+    /// The hash and id of each committed row that has one of these keys and is not marked dead.
+    /// Superseded rows are among them.
+    pub(crate) async fn find_keys(&self, keys: &Arc<Keys>) -> Result<Vec<(u128, RowId)>> {
+        let committed = Self::new(self.table().clone(), self.view.clone());
+        committed.scan_keys(keys, committed.plan_marked(keys.filter()).await?).await
+    }
+
+    /// The same for the rows of a plan. Reads the key columns of the files that are not indexed.
+    pub(crate) async fn scan_keys(
+        &self,
+        keys: &Arc<Keys>,
+        Plan { files, dead }: Plan,
+    ) -> Result<Vec<(u128, RowId)>> {
+        let Found { entries, unindexed, .. } = self.look_up(keys.hashes(), files).await?;
+        let live = entries.into_iter().filter(|entry| !dead.contains(entry.row));
+        let mut found = Vec::from_iter(live.map(|entry| (entry.hash, entry.row)));
+
+        let shape = self.shape();
+        let columns = [shape.key_names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
+        let reader = Reader::new(shape, &columns, None)?.with_keys(keys.clone());
+        let mut batches = self.read(reader, Plan { files: unindexed, dead });
+        while let Some(batch) = batches.try_next().await? {
+            found.extend(key_hashes(shape, &batch)?.into_iter().zip(row_ids(&batch)));
+        }
+        Ok(found)
+    }
+
+    /// Resolves the changes up to this version. None if another resolver, or cleanup, came first.
+    pub(crate) async fn resolve(&self) -> Result<Option<Version>> {
+        self.definition().check_writable()?;
+        let (table, version) = (Table { token: None, ..self.table().clone() }, self.version());
+        let commit = async {
+            let rows = self.superseded_rows().await?.clone();
+            let kill = attach_ids(table.lake.logs().objects(), table.id, rows).await?;
+            let (operation, resolves) = (Operation::Resolve, Some(version));
+            let change = Change { operation, kill, resolves, ..Change::default() };
+            table.commit_change(change, Some(Basis { version, read: None })).await
+        };
+        match commit.await {
+            Ok(commit) => Ok(Some(commit.version)),
+            Err(Error::Conflict { .. } | Error::Expired(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+fn among(superseded: &Superseded, rows: Vec<(u128, RowId)>) -> IdSet {
+    rows.into_iter().filter(|(hash, id)| superseded.holds(*hash, *id)).map(|(_, id)| id).collect()
+}
+
+impl Table {
+    /// Marks as dead the rows that changes by key have replaced or deleted, so that readers need
+    /// not tell them by their keys. It changes no row. Gives its version, if it made one.
+    ///
+    /// Maintainers and compaction call this, and so do writers when neither runs.
+    pub async fn resolve(&self) -> Result<Option<Version>> {
+        let mut view = self.view(Target::Latest).await?;
+        let through = view.version();
+        for _ in 0..RESOLVE_TRIES {
+            if view.view.backlog() == 0 {
+                break;
+            } else if let Some(version) = view.resolve().await? {
+                return Ok(Some(version));
+            }
+            view = self.view(Target::Latest).await?;
+            if view.view.unresolved().await?.first().is_none_or(|first| first.version > through) {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    /// Now and then, after a change by key is saved, resolves a backlog that nobody else has.
+    ///
+    /// The turn falls to each change in proportion to its keys. Its writer waits meanwhile, so the
+    /// further resolving falls behind, the fewer writers go on adding to it.
+    pub(crate) async fn share_resolving(&self, version: Version, keys: u64) {
+        if !is_turn(version, keys) {
+            return;
+        }
+        let resolve = async {
+            let view = self.view(Target::Latest).await?;
+            if view.view.backlog() > MOST_BACKLOG { view.resolve().await } else { Ok(None) }
+        };
+        if let Err(error) = resolve.await {
+            tracing::warn!(table = self.name(), %error, "changes by key could not be resolved");
+        }
+    }
+}
+
+/// Multiples of the golden ratio spread evenly, so this needs no count that writers share.
+fn is_turn(version: Version, keys: u64) -> bool {
+    version.wrapping_mul(0x9e37_79b9_7f4a_7c15) / (u64::MAX / LOOK_EVERY + 1) < backlog_weight(keys)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn turns_come_in_proportion_to_the_keys_written() {
+        for keys in [1, 100, 10_000] {
+            let turns = (1..=1_000_000).filter(|version| is_turn(*version, keys)).count() as u64;
+            assert!(turns.abs_diff(1_000_000 * backlog_weight(keys) / LOOK_EVERY) < 10, "{keys}");
+        }
+        assert!((1..1000).all(|version| is_turn(version, LOOK_EVERY)));
+    }
+}

@@ -1,0 +1,184 @@
+//! Which tables a statement reads, and at which versions.
+//!
+//! DataFusion knows tables only by name, so an old version goes by one that no table can have.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use datafusion::sql::parser::Statement as Parsed;
+use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast::{
+    self, Ident, Query, SelectItem, SetExpr, TableAlias, TableFactor, TableVersion, VisitMut,
+    VisitorMut,
+};
+use futures::future::try_join_all;
+use ledgerline::{Error, Lake, Result, Snapshot, TableView, Target, Transaction, Version};
+
+use crate::engine::Engine;
+use crate::statement::plain_name;
+use crate::{failed, invalid, refuse, unsupported};
+
+/// Where a statement finds the tables for which it names no version.
+#[derive(Clone, Debug)]
+pub enum Scope {
+    Latest,
+    Snapshot(Snapshot),
+    Transaction(Transaction),
+}
+
+#[derive(Debug, Default)]
+pub struct Wanted {
+    current: BTreeSet<String>,
+    versions: BTreeSet<(String, Version)>,
+    times: BTreeMap<ast::Expr, BTreeSet<String>>,
+    functions: BTreeSet<String>,
+}
+
+impl Wanted {
+    /// Finds the tables, and renames those that are read at an old version.
+    pub fn by(statement: &mut ast::Statement) -> Result<Self> {
+        let mut wanted = Self::default();
+        if let ControlFlow::Break(error) = statement.visit(&mut wanted) {
+            return Err(error);
+        }
+        let reading = match statement {
+            ast::Statement::CreateTable(create) => create.query.clone().map(ast::Statement::Query),
+            ast::Statement::Insert(insert) => insert.source.clone().map(ast::Statement::Query),
+            other => Some(other.clone()),
+        };
+        let Some(parsed) = reading.map(|reading| Parsed::Statement(reading.into())) else {
+            return Ok(wanted);
+        };
+        for table in resolve_table_references(&parsed, false).map_err(failed)?.0 {
+            let name = table.table();
+            let is_lakes = table.schema().is_none() && !name.contains('@');
+            if is_lakes && !wanted.functions.contains(name) {
+                wanted.current.insert(name.to_owned());
+            }
+        }
+        Ok(wanted)
+    }
+
+    /// Whether the statement reads a table's current rows. An `INSERT` need not read its target's.
+    pub fn reads(&self, table: &str) -> bool {
+        self.current.contains(table)
+    }
+
+    /// Gives them all to `engine`. Those of one time, or of none, come from one cut of the lake.
+    pub async fn load(self, lake: &Lake, scope: &Scope, engine: &Engine) -> Result<()> {
+        let names = Vec::from_iter(self.current);
+        for (name, view) in names.iter().zip(scope.views(lake, &names).await?) {
+            engine.add(name, view)?;
+        }
+        for (name, version) in self.versions {
+            let view = lake.table(&name).await?.view(Target::Version(version)).await?;
+            engine.add(&at_version(&name, version), view)?;
+        }
+        for (time, names) in self.times {
+            let (names, as_of) = (Vec::from_iter(names), engine.time(time.clone()).await?);
+            for (name, view) in lake.snapshot(Some(&names), Some(as_of)).await?.tables() {
+                engine.add(&at_time(name, &time), view.clone())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, factor: &mut TableFactor) -> Result<()> {
+        if let TableFactor::Derived { sample, .. } = factor {
+            return refuse(&[("TABLESAMPLE", sample.is_some())]);
+        }
+        let TableFactor::Table {
+            name, alias, args, version, sample, partitions, with_hints, ..
+        } = factor
+        else {
+            return Ok(());
+        };
+        refuse(&[
+            ("TABLESAMPLE", sample.is_some()),
+            ("PARTITION", !partitions.is_empty()),
+            ("a table hint", !with_hints.is_empty()),
+        ])?;
+        let table = plain_name(name)?;
+        self.functions.extend(args.is_some().then(|| table.clone()));
+        let renamed = match version.take() {
+            None => return Ok(()),
+            Some(TableVersion::VersionAsOf(number)) => {
+                let version = number.to_string().parse();
+                let version = version.map_err(|_| invalid(format!("{number} is no version")))?;
+                self.versions.insert((table.clone(), version));
+                at_version(&table, version)
+            }
+            Some(TableVersion::TimestampAsOf(time) | TableVersion::ForSystemTimeAsOf(time)) => {
+                self.times.entry(time.clone()).or_default().insert(table.clone());
+                at_time(&table, &time)
+            }
+            Some(other) => return Err(unsupported(other)),
+        };
+        alias.get_or_insert_with(|| alias_of(&table));
+        *name = quoted(&renamed).into();
+        Ok(())
+    }
+}
+
+impl VisitorMut for Wanted {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        name_repeats(&mut query.body);
+        let checked = refuse(&[("locking rows", !query.locks.is_empty())]);
+        checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        self.note(factor).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+}
+
+/// DataFusion refuses two columns of one name, as in `INSERT INTO t SELECT id, 0, 0`.
+fn name_repeats(body: &mut SetExpr) {
+    let SetExpr::Select(select) = body else { return };
+    let mut seen = BTreeSet::new();
+    for (at, item) in select.projection.iter_mut().enumerate() {
+        if let SelectItem::UnnamedExpr(expr) = item
+            && !seen.insert(expr.to_string())
+        {
+            let alias = quoted(&format!("{expr}:{at}"));
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+        }
+    }
+}
+
+impl Scope {
+    async fn views(&self, lake: &Lake, names: &[String]) -> Result<Vec<TableView>> {
+        let snapshot = match self {
+            _ if names.is_empty() => return Ok(Vec::new()),
+            Self::Latest => &lake.snapshot(Some(names), None).await?,
+            Self::Snapshot(snapshot) => snapshot,
+            Self::Transaction(transaction) => {
+                let views = names.iter().map(|name| view_within(transaction, name));
+                return try_join_all(views).await;
+            }
+        };
+        names.iter().map(|name| snapshot.table(name).cloned()).collect()
+    }
+}
+
+async fn view_within(transaction: &Transaction, name: &str) -> Result<TableView> {
+    transaction.table(name).await?.view().await
+}
+
+fn at_version(table: &str, version: Version) -> String {
+    format!("{table}@version {version}")
+}
+
+fn at_time(table: &str, time: &ast::Expr) -> String {
+    format!("{table}@time {time}")
+}
+
+pub fn quoted(name: &str) -> Ident {
+    Ident::with_quote('"', name)
+}
+
+pub fn alias_of(name: &str) -> TableAlias {
+    TableAlias { explicit: true, name: quoted(name), columns: Vec::new(), at: None }
+}
