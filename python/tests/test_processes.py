@@ -34,7 +34,9 @@ def test_a_call_lets_other_threads_run():
     def refuse(server):
         with server.accept()[0] as connection:
             connection.recv(65536)
-            connection.sendall(b"HTTP/1.1 403 Forbidden\r\ncontent-length: 0\r\n\r\n")
+            # A client that was not told of the close would send its next request into it.
+            headers = b"connection: close\r\ncontent-length: 0\r\n"
+            connection.sendall(b"HTTP/1.1 403 Forbidden\r\n" + headers + b"\r\n")
 
     def serve(server):
         with pytest.raises(OSError):
