@@ -8,7 +8,7 @@ PEERS := $(BENCH) with-store --set store.listing_lag_ms=0 -- bench/peers/.venv/b
 WORKLOAD ?= storm
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: build demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines browser develop format clean
+.PHONY: build demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines browser faketime develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
 .PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling
 .NOTPARALLEL:
@@ -69,7 +69,7 @@ test-rust: develop
 	scripts/with-radosgw cargo test --locked --workspace --test contract -- --ignored
 	scripts/with-cluster cargo test --locked --workspace --test contract -- --ignored
 
-test-python: develop engines browser
+test-python: develop engines browser faketime
 	.tools/bin/python -m mypy.stubtest --mypy-config-file pyproject.toml ledgerline._native
 	.tools/bin/pytest --numprocesses auto --maxprocesses 8
 
@@ -90,7 +90,11 @@ engines: .tools/ready .tools/jars/spark/ready
 	mvn --quiet --batch-mode --file $< -P$* dependency:copy-dependencies -DoutputDirectory=$(abspath $(@D))
 	touch $@
 
-test-checks: develop
+## libfaketime, for wrong clocks. Without it the checks fail in CI, and leave those faults out elsewhere.
+faketime:
+	-ls /usr/lib/*/faketime/libfaketimeMT.so.1 || scripts/install-packages libfaketime
+
+test-checks: develop faketime
 	cd testing/checks/go && go vet ./... && go test ./... && test -z "$$(gofmt -l .)"
 	.tools/bin/pytest testing/checks/tests
 

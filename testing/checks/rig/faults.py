@@ -1,6 +1,7 @@
 """The faults. Each is a method that does its harm, waits, and undoes it."""
 
 import itertools
+import os
 import random
 import signal
 import time
@@ -67,6 +68,8 @@ class Faults:
         lacking = dict.fromkeys(["skew_node", "skew_client", *CLOCKS], not FAKETIME)
         lacking["full_disk"] = not all(disk.can_fill for disk in self.cluster.disks.values())
         if lacking.get(name):
+            if os.environ.get("CI"):
+                raise SystemExit(f"{name} cannot be dealt without libfaketime or the right to mount")
             print(f"left out, for want of libfaketime or the right to mount: {name}")
         return not lacking.get(name)
 

@@ -2,9 +2,11 @@
 
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
+from testing.checks.rig import faults
 from testing.checks.rig.process import ROOT
 
 QUICK = "--nodes 3 --spell 1 --calm 0.5 --seconds 10"
@@ -32,3 +34,12 @@ def test_short_run(check):
     verb = "lake" if check in ("faces", "newcomers", "meddling") else check
     command = [sys.executable, "-m", "testing.checks", verb, *RUNS[check].split()]
     assert subprocess.run(command, cwd=ROOT).returncode == 0
+
+
+def test_ci_fails_if_a_fault_cannot_be_dealt(monkeypatch):
+    monkeypatch.setattr(faults, "FAKETIME", None)
+    cluster = SimpleNamespace(network=None, nodes=[], disks={})
+    dealer = faults.Faults(cluster, None, SimpleNamespace(seed=0))
+    monkeypatch.setenv("CI", "true")
+    with pytest.raises(SystemExit, match="skew_client"):
+        dealer.run(["skew_client"], 0)
