@@ -61,7 +61,7 @@ def streams(rows: Any) -> Iterator[object]:
     """
     if isinstance(source := getattr(rows, "_source", None), _native.Source):
         yield source
-    elif _is(rows, "pyarrow", "RecordBatchReader"):
+    elif is_reader(rows):
         yield from map(_capsule, rows)
     elif hasattr(rows, "__arrow_c_stream__") or isinstance(rows, Mapping) or _is_row_list(rows):
         yield _capsule(rows)
@@ -69,6 +69,10 @@ def streams(rows: Any) -> Iterator[object]:
         yield from map(_capsule, rows)
     else:
         raise _not_rows(rows)
+
+
+def is_reader(rows: object) -> bool:
+    return _is(rows, "pyarrow", "RecordBatchReader")
 
 
 def _capsule(rows: Any) -> object:

@@ -17,6 +17,7 @@ from . import _pushdown
 from .errors import InvalidInputError
 
 if TYPE_CHECKING:
+    import duckdb
     import polars
 
     from ._read import Scan
@@ -38,11 +39,29 @@ def lazy_frame(scan: Scan) -> polars.LazyFrame:
             where = _pushdown.of_polars(predicate, schema)
         for batch in _narrow(scan, [*wanted, *tested], where).to_batches():
             frame = polars.DataFrame(batch[:limit])
-            yield (frame if predicate is None else frame.filter(predicate)).select(wanted)
+            frame = frame if predicate is None else frame.filter(predicate)
+            # A frame keeps its height if its last column is dropped, but not if none is selected.
+            yield frame.select(wanted) if wanted else frame.drop(frame.columns)
             if limit is not None and (limit := limit - batch.num_rows) <= 0:
                 return
 
     return register_io_source(read, schema=polars.DataFrame(schema.empty_table()).schema)
+
+
+def relation(scan: Scan, connection: duckdb.DuckDBPyConnection) -> duckdb.DuckDBPyRelation:
+    """DuckDB leaves its filters on a bare column to pyarrow, which orders NaN and -0.0 otherwise.
+    It applies those on an expression itself, so each column with floats is made one."""
+    rows = connection.from_arrow(Dataset(scan))
+    floats = [_has_floats(field.type) for field in scan.schema]
+    if not any(floats):
+        return rows
+    columns = zip(map(_pushdown.quote, rows.columns), floats, strict=True)
+    return rows.project(", ".join(f"[{c}][1] AS {c}" if has else c for c, has in columns))
+
+
+def _has_floats(kind: pyarrow.DataType) -> bool:
+    children = (kind.field(at).type for at in range(kind.num_fields))
+    return pyarrow.types.is_floating(kind) or any(map(_has_floats, children))
 
 
 class Dataset(pyarrow.dataset.Dataset):  # type: ignore[misc]

@@ -220,6 +220,9 @@ class Lake:
         return self.uri, *self._options
 
 
+os.register_at_fork(before=_native.prepare_to_fork)
+
+
 @atexit.register
 def _close_all() -> None:
     for lake in list(_lakes):

@@ -60,7 +60,7 @@ def _polars_test(field: pyarrow.Field, test: Any, arguments: list[Any]) -> str |
 
     match test, arguments:
         case "IsNull", []:
-            return f"{_quote(field.name)} IS NULL"
+            return f"{quote(field.name)} IS NULL"
         case {"IsBetween": _}, [low, high]:
             ends = (">=", low), ("<=", high)
             return _all(_compare(field, op, _polars_value(end)) for op, end in ends)
@@ -137,7 +137,7 @@ def _of_arrow(node: Any, schema: pyarrow.Schema) -> str | None:
 
 def _compare(field: pyarrow.Field, op: str | None, value: pyarrow.Scalar | None) -> str | None:
     literal = _literal(value, field.type) if value is not None and value.is_valid else None
-    return f"{_quote(field.name)} {op} {literal}" if op and literal else None
+    return f"{quote(field.name)} {op} {literal}" if op and literal else None
 
 
 def _literal(value: pyarrow.Scalar, kind: pyarrow.DataType) -> str | None:
@@ -159,7 +159,7 @@ def _literal(value: pyarrow.Scalar, kind: pyarrow.DataType) -> str | None:
     return None
 
 
-def _quote(name: str) -> str:
+def quote(name: str) -> str:
     return '"{}"'.format(name.replace('"', '""'))
 
 

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import json
+import weakref
 from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
 from typing import TYPE_CHECKING, Any, cast
 
 from . import _convert, _native
 from ._convert import Rows
+from ._feed import feed, mark_used
 from ._records import Pin, Settings
 
 if TYPE_CHECKING:
@@ -52,8 +54,12 @@ class Result:
         def batches() -> Iterator[pyarrow.RecordBatch]:
             for capsule in iter(self._source.cursor().next, None):
                 yield from _reader(capsule)
+            if (spent := itself()) is not None:
+                mark_used(spent)
 
-        return pyarrow.RecordBatchReader.from_batches(self.schema, batches())
+        reader = pyarrow.RecordBatchReader.from_batches(self.schema, batches())
+        itself = weakref.ref(reader)
+        return reader
 
     def to_pandas(self, **options: Any) -> pandas.DataFrame:
         """All the rows, as a pandas frame. `options` go to `pyarrow.Table.to_pandas`."""
@@ -95,7 +101,7 @@ class Scan(Result):
 
         from . import _frames
 
-        return (connection or duckdb.default_connection()).from_arrow(_frames.Dataset(self))
+        return _frames.relation(self, connection or duckdb.default_connection())
 
     def __repr__(self) -> str:
         return f"<Scan of version {self.version}>"
@@ -152,7 +158,7 @@ class TableView:
     def get(self, keys: Rows, columns: Iterable[str] | None = None) -> Scan:
         """The given columns, or all, of the rows that have these keys. See `Table.get`."""
         columns = None if columns is None else _convert.names(columns)
-        return Scan(self._lake, self._view.get(_convert.streams(keys), columns))
+        return Scan(self._lake, feed(self._view.get(columns), keys))
 
     def __repr__(self) -> str:
         return f"<TableView {self.name!r} at version {self.version()}>"

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, Literal
 
 from . import _convert, _native
 from ._convert import ArrowSchema, Rows
+from ._feed import feed
 from ._read import Changes, Scan, TableView
 from ._records import Commit, HistoryEntry, Isolation, Settings, Staged, WriterState
 from ._reports import CompactReport, VacuumReport, VerifyReport
@@ -94,7 +95,7 @@ class Table(RowWrites[Commit]):
 
     def stage(self, rows: Rows) -> Staged:
         """Uploads rows without adding them. `commit` them within the table's grace period."""
-        return Staged(*self._handle.stage(_convert.streams(rows)))
+        return Staged(*feed(self._handle.stage(), rows))
 
     def restore(self, version: int | TableView) -> Commit:
         """Makes a new version with the rows and columns of an old one. No data is copied."""

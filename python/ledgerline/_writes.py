@@ -8,6 +8,7 @@ from typing import Any, Generic, TypeVar
 
 from . import _convert, _native
 from ._convert import Assignments, Rows
+from ._feed import feed
 from ._records import Staged, encode_staged
 from .errors import InvalidInputError
 
@@ -21,7 +22,7 @@ class RowWrites(ABC, Generic[Outcome]):
         self, rows: Rows, *, writer: str | None = None, sequence: int | None = None, epoch: int = 0
     ) -> Outcome:
         """Adds rows. This conflicts with no other change of rows, and does not check keys."""
-        return self._outcome(self._writer(writer, sequence, epoch).append(_convert.streams(rows)))
+        return self._outcome(feed(self._writer(writer, sequence, epoch).append(), rows))
 
     def commit(
         self,
@@ -49,7 +50,7 @@ class RowWrites(ABC, Generic[Outcome]):
         if any of its keys has changed after that version.
         """
         to = _since(self._writer(writer, sequence, epoch), since)
-        return self._outcome(to.upsert(_convert.streams(rows)))
+        return self._outcome(feed(to.upsert(), rows))
 
     def delete(
         self,
@@ -67,7 +68,7 @@ class RowWrites(ABC, Generic[Outcome]):
         """
         to = _since(self._writer(writer, sequence, epoch), since)
         if where is None and keys is not None:
-            return self._outcome(to.delete_keys(_convert.streams(keys)))
+            return self._outcome(feed(to.delete_keys(), keys))
         if where is None or keys is not None:
             raise InvalidInputError('a delete needs either a condition, such as "kg > 50", or keys')
         if since is not None:
@@ -92,7 +93,7 @@ class RowWrites(ABC, Generic[Outcome]):
         if not isinstance(deleted, str | None):
             raise InvalidInputError(f"deleted must be a column's name, not {deleted!r}")
         to = _since(self._writer(writer, sequence, epoch), since)
-        return self._outcome(to.apply(_convert.streams(rows), deleted))
+        return self._outcome(feed(to.apply(deleted), rows))
 
     def update(
         self,
@@ -120,8 +121,8 @@ class RowWrites(ABC, Generic[Outcome]):
         epoch: int = 0,
     ) -> Outcome:
         """Replaces the rows that meet a SQL condition, or all. The new rows must meet it too."""
-        arguments = _convert.streams(rows), _convert.optional_condition(where)
-        return self._outcome(self._writer(writer, sequence, epoch).overwrite(*arguments))
+        to = self._writer(writer, sequence, epoch)
+        return self._outcome(feed(to.overwrite(_convert.optional_condition(where)), rows))
 
     @abstractmethod
     def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer: ...

@@ -1,7 +1,8 @@
 //! Turns errors into the exceptions of `ledgerline.errors`.
 
-use ledgerline::Error;
-use pyo3::{PyErr, import_exception};
+use ledgerline::{CommitId, Error};
+use pyo3::import_exception;
+use pyo3::prelude::*;
 
 import_exception!(ledgerline.errors, AlreadyExistsError);
 import_exception!(ledgerline.errors, CommitUnknownError);
@@ -32,6 +33,19 @@ pub fn raise(error: Error) -> PyErr {
         Error::Unsupported(_) => UnsupportedError::new_err(message),
         Error::Corrupt { key, .. } => CorruptError::new_err((message, key)),
     }
+}
+
+/// Tells the exception that interrupted a call which commits `resolve` has to settle.
+pub fn interrupted(py: Python<'_>, error: PyErr, sent: &[CommitId]) -> PyErr {
+    let (value, ids) = (error.value(py), Vec::from_iter(sent.iter().map(CommitId::to_string)));
+    // A signal's handler may raise anything, and that must arrive even if it takes no attributes.
+    let _ = value.setattr("commit_id", ids.first());
+    let _ = value.setattr("commit_ids", &ids);
+    if !ids.is_empty() {
+        let note = format!("a commit may be saved: ask lake.resolve about {}", ids.join(", "));
+        let _ = value.call_method1("add_note", (note,));
+    }
+    error
 }
 
 pub fn invalid(problem: impl std::fmt::Display) -> PyErr {

@@ -2,6 +2,7 @@
 
 mod capsule;
 mod errors;
+mod feed;
 mod lake;
 mod read;
 mod runtime;
@@ -13,9 +14,13 @@ mod write;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
+    use crate::feed::Feed;
+    #[pymodule_export]
     use crate::lake::{Lake, Snapshot, Transaction, wait_for_closing};
     #[pymodule_export]
     use crate::read::{Cursor, Source, View, schema_metadata};
+    #[pymodule_export]
+    use crate::runtime::prepare_to_fork;
     #[pymodule_export]
     use crate::table::Table;
     #[pymodule_export]

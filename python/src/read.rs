@@ -8,14 +8,13 @@ use arrow::ipc::root_as_footer;
 use futures::{StreamExt, TryStreamExt};
 use ledgerline::{Batches, Changes, Scan, TableView};
 use pyo3::prelude::*;
-use pyo3::types::PyIterator;
 
 use crate::capsule::{Capsule, export_schema, export_stream};
 use crate::errors::{invalid, raise};
+use crate::feed::Feed;
 use crate::runtime::{Local, Threads, run};
 use crate::sql::Answer;
 use crate::values::json;
-use crate::write::feed;
 
 #[pyclass(frozen, module = "ledgerline._native")]
 pub struct View(pub Local<TableView>);
@@ -48,13 +47,9 @@ impl View {
         self.0.get()?.scan(columns, filter.map(Into::into)).map(Source::from).map_err(raise)
     }
 
-    fn get(
-        &self,
-        streams: Bound<'_, PyIterator>,
-        columns: Option<Vec<String>>,
-    ) -> PyResult<Source> {
-        let view = self.0.get()?;
-        feed(streams, |keys| view.get(keys, columns)).map(Source::from)
+    fn get(&self, columns: Option<Vec<String>>) -> PyResult<Feed> {
+        let view = self.0.get()?.clone();
+        Ok(Feed::new(|keys| async move { view.get(keys, columns).await.map(Source::from) }))
     }
 }
 
@@ -135,8 +130,11 @@ impl Source {
 
     /// A stream for another library to pull, from any thread. Its errors are only text.
     fn stream<'py>(&self, py: Python<'py>) -> PyResult<Capsule<'py>> {
-        let (runtime, mut batches) = (&Threads::get(py)?.runtime, self.batches()?.fuse());
-        let batches = std::iter::from_fn(move || runtime.block_on(batches.next()))
+        let (runtime, mut batches) =
+            (&Threads::get(py)?.runtime, Local::new(self.batches()?.fuse()));
+        let next =
+            move || batches.get_mut().and_then(|it| runtime.block_on(it.try_next())).transpose();
+        let batches = std::iter::from_fn(next)
             .map(|batch| batch.map_err(|error| ArrowError::ExternalError(error.into())));
         export_stream(py, RecordBatchIterator::new(batches, self.schema.clone()))
     }

@@ -6,12 +6,12 @@ use std::process;
 use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
-use ledgerline::Error;
+use ledgerline::{Error, Sent};
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::TaskTracker;
 
-use crate::errors::raise;
+use crate::errors::{interrupted, raise};
 
 /// Workers only wait on the network: encoding and decoding get threads of their own, as needed.
 const DEFAULT_WORKERS: usize = 2;
@@ -60,18 +60,28 @@ impl Threads {
     }
 }
 
-/// Waits for `work`. Ctrl-C drops it.
+/// Waits for `work`. Ctrl-C drops it, and the exception names the commits that it had sent.
 pub fn wait<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> PyResult<T> {
     let runtime = &Threads::get(py)?.runtime;
     let _for_destructors = runtime.enter();
-    let mut work = pin!(work);
+    let sent = Sent::default();
+    let mut work = pin!(sent.watch(work));
     loop {
         let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
-        match py.detach(|| runtime.block_on(slice)) {
-            Ok(result) => return Ok(result),
-            Err(_) => py.check_signals()?,
+        let ended = py.detach(|| runtime.block_on(slice));
+        // Also when it has ended, or Python would raise the exception next, with no word of a commit.
+        py.check_signals().map_err(|error| sent.inspect(|ids| interrupted(py, error, ids)))?;
+        if let Ok(result) = ended {
+            return Ok(result);
         }
     }
+}
+
+/// A child inherits the locks of threads that it lacks. So whatever one of them may be making for
+/// the first time, under a lock, is finished before the fork.
+#[pyfunction]
+pub fn prepare_to_fork() {
+    ledgerline::make_statics();
 }
 
 /// Like [`wait`], and raises its error.
@@ -97,10 +107,17 @@ impl<T> Local<T> {
     }
 
     pub fn get(&self) -> PyResult<&T> {
-        self.value.as_ref().filter(|_| self.owner == process::id()).ok_or_else(|| {
-            raise(Error::InvalidInput("this was made before a fork: make it again".to_owned()))
-        })
+        self.value.as_ref().filter(|_| self.owner == process::id()).ok_or_else(|| raise(forked()))
     }
+
+    /// Its error is not Python's, so that any thread may call it.
+    pub fn get_mut(&mut self) -> Result<&mut T, Error> {
+        self.value.as_mut().filter(|_| self.owner == process::id()).ok_or_else(forked)
+    }
+}
+
+fn forked() -> Error {
+    Error::InvalidInput("this was made before a fork: make it again".to_owned())
 }
 
 impl<T> Drop for Local<T> {

@@ -6,13 +6,13 @@ use std::time::Duration;
 use ledgerline::{CompactOptions, Target, Time, VacuumOptions};
 use ledgerline_cli::Progress;
 use pyo3::prelude::*;
-use pyo3::types::PyIterator;
 
 use crate::capsule::{Capsule, import_schema};
+use crate::feed::Feed;
 use crate::read::{Source, View};
 use crate::runtime::{Local, run};
 use crate::values::{self, Commit, Token, commit, json, variant};
-use crate::write::{Writer, feed};
+use crate::write::Writer;
 
 #[pyclass(frozen, module = "ledgerline._native")]
 pub struct Table(pub Local<ledgerline::Table>);
@@ -41,10 +41,12 @@ impl Table {
         Ok(values::token(token).map_or_else(|| table.clone(), |token| table.once(token)).into())
     }
 
-    fn stage(&self, streams: Bound<'_, PyIterator>) -> PyResult<(Vec<u8>, u64)> {
-        let table = self.0.get()?;
-        let staged = feed(streams, |rows| table.stage(rows))?;
-        Ok((staged.to_bytes().into(), staged.rows()))
+    fn stage(&self) -> PyResult<Feed> {
+        let table = self.0.get()?.clone();
+        Ok(Feed::new(|rows| async move {
+            let staged = table.stage(rows).await?;
+            Ok((staged.to_bytes().to_vec(), staged.rows()))
+        }))
     }
 
     fn writer_state(&self, py: Python<'_>, name: &str) -> PyResult<String> {

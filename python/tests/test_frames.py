@@ -5,6 +5,7 @@ from datetime import UTC, date, datetime
 from decimal import Decimal
 
 import duckdb
+import ledgerline as ll
 import polars as pl
 import pyarrow as pa
 import pytest
@@ -105,3 +106,36 @@ def test_duckdb_is_given_values_that_pyarrow_would_print_cut_short(lake):
     for wanted in urls[:4:2], urls[::2]:
         found = table.scan().to_duckdb().filter(f'"the (url)" IN {tuple(wanted)}').fetchall()
         assert found == [(url,) for url in wanted]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        lambda frame: frame.join(pl.LazyFrame({"week": [1, 2]}), how="cross").select("week"),
+        lambda frame: frame.with_row_index().filter(pl.col("index") < 2).select(pl.len()),
+        lambda frame: frame.filter(pl.col("id") > 1).with_row_index().select("index"),
+        lambda frame: frame.head(2).with_row_index().select("index"),
+    ],
+)
+def test_a_lazy_frame_has_its_rows_when_no_column_is_read(query):
+    table = ll.open("memory://").create_table("t", pa.schema([("id", pa.int64())]))
+    table.append({"id": [1, 2, 3]})
+    expected = query(table.scan().to_polars().lazy()).collect()
+    assert sorted(query(table.scan().to_lazy_polars()).collect().rows()) == sorted(expected.rows())
+
+
+def test_duckdb_filters_floats_as_in_a_table_of_its_own():
+    pair = pa.struct([("y", pa.float32()), ("pair", pa.list_(pa.int8(), 2))])
+    schema = pa.schema([("id", pa.int64()), ("x", pa.float64()), ("s", pair)])
+    values = [1.0, float("nan"), -0.0, 9.0, None]
+    inner = [None if it is None else {"y": it, "pair": [1, 2]} for it in values]
+    data = pa.table({"id": range(5), "x": values, "s": inner}, schema)
+    table = ll.open("memory://").create_table("t", schema)
+    table.append(data)
+    with duckdb.connect() as connection:
+        connection.from_arrow(data).create("own")
+        ours, own = table.scan().to_duckdb(connection), connection.table("own")
+        assert repr(ours.fetchall()) == repr(own.fetchall()) and ours.types == own.types
+        for condition in "x > 5", "s.y >= 5", "x IN (0, 1, 77, 99)", "x = 'nan'", "x < 'nan'":
+            found = (it.filter(condition).project("id").fetchall() for it in (ours, own))
+            assert next(found) == next(found), condition

@@ -1,10 +1,9 @@
 //! Why a command failed, and how it says so.
 
 use std::io::{self, Write};
-use std::process::ExitCode;
 
 use arrow::error::ArrowError;
-use ledgerline::Error;
+use ledgerline::{CommitId, Error};
 use serde_json::json;
 
 pub const EXIT_CODES: &str = "\
@@ -29,11 +28,24 @@ pub enum Failure {
 }
 
 impl Failure {
-    pub fn report(&self, as_json: bool) -> ExitCode {
+    /// What Ctrl-C means for work that has sent these commits.
+    pub fn interrupted(sent: &[CommitId]) -> Self {
+        match sent {
+            [] => io::Error::other("interrupted, and nothing was saved").into(),
+            [id] => Error::CommitUnknown(*id).into(),
+            ids => {
+                let ids = Vec::from_iter(ids.iter().map(CommitId::to_string)).join(", ");
+                Error::Indeterminate(format!("interrupted: resolve each of {ids}")).into()
+            }
+        }
+    }
+
+    /// Gives the exit code.
+    pub fn report(&self, as_json: bool) -> u8 {
         let (kind, code) = match self {
             // Whoever read the output has seen enough, as `head` does.
             Self::Io(error) if error.kind() == io::ErrorKind::BrokenPipe => {
-                return ExitCode::SUCCESS;
+                return 0;
             }
             Self::Io(_) | Self::Store(_) | Self::Unprintable(_) => ("other", 1),
             Self::Lake(Error::InvalidInput(_) | Error::Denied(_)) => ("invalid_input", 2),
@@ -49,7 +61,7 @@ impl Failure {
         };
         let line = if as_json { self.to_json(kind).to_string() } else { format!("error: {self}") };
         let _ = writeln!(io::stderr(), "{line}");
-        ExitCode::from(code)
+        code
     }
 
     fn to_json(&self, kind: &str) -> serde_json::Value {

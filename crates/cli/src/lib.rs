@@ -11,10 +11,15 @@ mod output;
 mod progress;
 mod time;
 
-use std::process::ExitCode;
+use std::io;
+use std::process::{self, ExitCode};
 
 use clap::Parser;
+use ledgerline::Sent;
 use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+
+use failure::Failure;
 
 pub use logging::log_if_asked;
 pub use progress::Progress;
@@ -47,12 +52,27 @@ pub fn main() -> ExitCode {
     };
     let result = runtime.map_err(Into::into).and_then(|runtime| {
         let result = runtime.block_on(async {
-            let result = command.run(&context).await;
+            let sent = Sent::default();
+            if command.may_commit() {
+                exit_on_ctrl_c(sent.clone(), context.json)?;
+            }
+            let result = sent.watch(command.run(&context)).await;
             context.close().await;
             result
         });
         runtime.shutdown_background();
         result
     });
-    result.map_or_else(|failure| failure.report(context.json), |()| ExitCode::SUCCESS)
+    result.map_or_else(|failure| failure.report(context.json).into(), |()| ExitCode::SUCCESS)
+}
+
+/// Has Ctrl-C say which commits are in doubt. It is a task apart, as the command may be computing.
+fn exit_on_ctrl_c(sent: Sent, as_json: bool) -> io::Result<()> {
+    let mut ctrl_c = signal(SignalKind::interrupt())?;
+    tokio::spawn(async move {
+        if ctrl_c.recv().await.is_some() {
+            sent.inspect(|ids| process::exit(Failure::interrupted(ids).report(as_json).into()));
+        }
+    });
+    Ok(())
 }

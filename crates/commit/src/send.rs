@@ -22,7 +22,7 @@ use ledgerline_format::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{Delivery, Edit, Writer};
+use crate::{Delivery, Edit, Sent, Writer};
 
 /// How long past its timeout a commit may take to find out that it was not saved.
 const WITHDRAW_TIMEOUT: Duration = Duration::from_secs(3);
@@ -68,8 +68,14 @@ impl Writer {
         delivery: &Delivery,
         deliver: impl Future<Output = Result<Ending>>,
     ) -> Result<Ending> {
+        Sent::note(id);
         let error = match timeout_at(deadline, deliver).await {
-            Ok(Ok(ending)) => return Ok(ending),
+            Ok(Ok(ending)) => {
+                if matches!(ending, Ending::Refused(..)) {
+                    Sent::forget(id);
+                }
+                return Ok(ending);
+            }
             Ok(Err(error)) => error,
             Err(_) => timed_out(),
         };

@@ -52,3 +52,10 @@ use ledgerline_format::Error;
 fn invalid(problem: impl std::fmt::Display) -> Error {
     Error::InvalidInput(problem.to_string())
 }
+
+/// Makes whatever this crate makes on first use, or waits for the thread that is making it.
+pub fn make_statics() {
+    language::session();
+    work::parallelism();
+    std::sync::LazyLock::force(&shape::ROW_ID_FIELD);
+}

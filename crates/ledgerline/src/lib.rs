@@ -57,7 +57,8 @@ pub use import::{ImportOptions, ImportReport};
 pub use input::{Expression, Rows};
 pub use lake::{Lake, Options};
 pub use ledgerline_cleanup::{Options as VacuumOptions, Report as VacuumReport, Verified};
-pub use ledgerline_data::{Batches, TableOptions, partition_text};
+pub use ledgerline_commit::Sent;
+pub use ledgerline_data::{Batches, TableOptions, make_statics, partition_text};
 pub use ledgerline_format::conflict::Reason;
 pub use ledgerline_format::{
     CommitId, Definition, Error, Isolation, LiveFile, Operation, Result, TableId, Time, Token,

@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::TryStreamExt;
-use ledgerline_data::{Folder, Shape, WriteOptions, Writer, slices};
+use ledgerline_data::{Folder, Predicate, Shape, WriteOptions, Writer, slices};
 use ledgerline_format::DataFile;
 use ledgerline_format::codec::{self, Framed};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,7 @@ impl Staged {
 }
 
 /// Uploads a user's rows.
+#[derive(Clone)]
 pub(crate) struct Stager {
     table: Table,
     folder: Folder,
@@ -86,6 +87,18 @@ impl Stager {
         }
         files.extend(writer.finish().await?);
         Ok(Staged { table: self.table.id, files })
+    }
+
+    /// Stages the rows of an overwrite, which must all lie in its range.
+    pub async fn stage_within(self, range: Option<&Predicate>, rows: Rows) -> Result<Staged> {
+        let check = |_: &_, batch: &RecordBatch| match range {
+            Some(range) if !range.holds_for(batch)? => Err(invalid(format!(
+                "some of the new rows lie outside what they overwrite, {}",
+                range.expr()
+            ))),
+            _ => Ok(()),
+        };
+        self.stage(rows, check).await
     }
 
     /// The key's columns of a user's rows, in the table's types.

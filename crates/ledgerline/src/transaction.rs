@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 
 use crate::draft::{self, Draft, Keyed, SharedCut};
+use crate::stage::Stager;
 use crate::{
     Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Staged, Table,
     TableId, TableView, Token, Version, invalid,
@@ -144,8 +145,8 @@ impl TransactionTable {
 
     /// Adds rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<()> {
-        let mut draft = self.draft_to_write().await?;
-        draft.append(rows.into()).await.map(|()| draft.set_token(self.token.as_ref()))
+        let rows = rows.into();
+        self.commit([self.stager().await?.stage(rows, |_, _| Ok(())).await?]).await
     }
 
     /// Adds staged rows. Makes no request.
@@ -173,8 +174,9 @@ impl TransactionTable {
     }
 
     async fn change_by_key(&self, how: Keyed<'_>, rows: Rows) -> Result<()> {
+        let written = how.stage(self.stager().await?, rows).await?;
         let mut draft = self.draft_to_write().await?;
-        let changed = draft.change_by_key(how, rows, self.since).await;
+        let changed = draft.add_by_key(written, self.since).await;
         changed.map(|()| draft.set_token(self.token.as_ref()))
     }
 
@@ -196,14 +198,22 @@ impl TransactionTable {
 
     /// Replaces the rows for which `filter` is true, or else all.
     pub async fn overwrite(&self, rows: impl Into<Rows>, filter: Option<Expression>) -> Result<()> {
+        let rows = rows.into();
+        let range = self.draft_to_write().await?.view().await?.predicate(filter)?;
+        let staged = self.stager().await?.stage_within(range.as_ref(), rows).await?;
         let mut draft = self.draft_to_write().await?;
-        draft.overwrite(rows.into(), filter).await.map(|()| draft.set_token(self.token.as_ref()))
+        draft.overwrite_with(staged, range).await.map(|()| draft.set_token(self.token.as_ref()))
     }
 
     /// Takes away rows by their ids and writes others, all or none. Counts the rows affected.
     pub async fn edit(&self, how: Editing, edits: BoxStream<'_, Result<Edit>>) -> Result<u64> {
         let mut draft = self.draft_to_write().await?;
         draft.edit_rows(how, edits).await.inspect(|_| draft.set_token(self.token.as_ref()))
+    }
+
+    /// The draft is free while rows are staged, since the code that makes them may use this table.
+    async fn stager(&self) -> Result<Stager> {
+        self.draft_to_write().await?.stager().await
     }
 
     async fn draft(&self) -> Result<MappedMutexGuard<'_, Draft>> {

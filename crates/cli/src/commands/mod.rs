@@ -77,6 +77,17 @@ impl Command {
         matches!(self, Self::Maintain(_) | Self::Relay(_) | Self::Iceberg(_) | Self::Console(_))
     }
 
+    /// Whether it may commit, and has no use of its own for Ctrl-C.
+    pub fn may_commit(&self) -> bool {
+        use Command::*;
+        match self {
+            Sql(sql) => !sql.prompts(),
+            Create(_) | Append(_) | Import(_) | Restore(_) | Rename { .. } | Drop { .. } => true,
+            Pin(_) | Unpin { .. } => true,
+            _ => false,
+        }
+    }
+
     /// What it logs by default. Those that run until they are stopped say what they do.
     pub fn log_filter(&self) -> &'static str {
         match self {

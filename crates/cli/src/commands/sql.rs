@@ -2,6 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
+use ledgerline::Sent;
 use ledgerline_sql::{Session, Statement, is_complete, parse};
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
@@ -24,6 +25,10 @@ pub struct Sql {
 }
 
 impl Sql {
+    pub fn prompts(&self) -> bool {
+        self.statement.is_none() && io::stdin().is_terminal()
+    }
+
     pub async fn run(self, context: &Context) -> Result<()> {
         let lake = context.lake()?;
         let mut session = match &self.pin {
@@ -32,7 +37,7 @@ impl Sql {
         };
         let script = match &self.statement {
             Some(script) => script,
-            None if io::stdin().is_terminal() => return self.prompt(context, session).await,
+            None if self.prompts() => return self.prompt(context, session).await,
             None => &io::read_to_string(io::stdin())?,
         };
         self.each(context, &mut session, Session::script(script)?).await
@@ -66,10 +71,10 @@ impl Sql {
         eprintln!("End each statement with a semicolon. Ctrl-D leaves.");
         while let Some(text) = block_in_place(|| read(&mut editor, session.has_begun()))? {
             let work = async { self.each(context, &mut session, parse(&text)?).await };
-            let interrupted = "interrupted: a commit that was under way may have been saved";
+            let sent = Sent::default();
             let result = tokio::select! {
-                result = work => result,
-                _ = tokio::signal::ctrl_c() => Err(io::Error::other(interrupted).into()),
+                result = sent.watch(work) => result,
+                _ = tokio::signal::ctrl_c() => Err(sent.inspect(Failure::interrupted)),
             };
             if let Err(failure) = result {
                 session.spoil();

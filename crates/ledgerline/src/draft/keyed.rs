@@ -14,6 +14,7 @@ use ledgerline_data::{Batches, KeyCollector, Keys, key_hashes, slices};
 use ledgerline_format::{DataFile, IdSet};
 
 use super::Draft;
+use crate::stage::Stager;
 use crate::{Operation, Plan, Result, Rows, Version, invalid};
 
 /// `apply` picks each key's last row among this much of its input at a time.
@@ -38,6 +39,33 @@ struct Written {
     revision: u32,
 }
 
+/// A change by key whose rows are uploaded. Each chunk comes after those before it.
+pub(crate) struct KeyedWrite {
+    operation: Operation,
+    chunks: Vec<Written>,
+}
+
+impl Keyed<'_> {
+    /// Uploads the rows. It needs no draft, so whatever makes them may use the draft meanwhile.
+    pub(crate) async fn stage(self, stager: Stager, mut rows: Rows) -> Result<KeyedWrite> {
+        let (operation, chunks) = match self {
+            Self::Upsert => (Operation::Upsert, vec![upserts(stager, rows).await?]),
+            Self::Delete => (Operation::Delete, vec![deletes(stager, rows).await?]),
+            Self::Apply { deleted } => {
+                let mut chunks = Vec::new();
+                loop {
+                    let (chunk, is_last) = next_chunk(&mut rows.0).await?;
+                    chunks.push(last_rows(stager.clone(), &chunk, deleted).await?);
+                    if is_last {
+                        break (Operation::Merge, chunks);
+                    }
+                }
+            }
+        };
+        Ok(KeyedWrite { operation, chunks })
+    }
+}
+
 impl Draft {
     pub async fn change_by_key(
         &mut self,
@@ -45,13 +73,29 @@ impl Draft {
         rows: Rows,
         since: Option<Version>,
     ) -> Result<()> {
+        let written = how.stage(self.stager().await?, rows).await?;
+        self.add_by_key(written, since).await
+    }
+
+    /// Takes in a change by key whose rows are uploaded: all of it, or after an error none.
+    pub(crate) async fn add_by_key(
+        &mut self,
+        change: KeyedWrite,
+        since: Option<Version>,
+    ) -> Result<()> {
         if let Some(version) = since {
             self.check_exists(version).await?;
         }
-        match how {
-            Keyed::Upsert => self.replace(self.upserts(rows).await?, Operation::Upsert).await?,
-            Keyed::Delete => self.replace(self.deletes(rows).await?, Operation::Delete).await?,
-            Keyed::Apply { deleted } => *self = self.clone().apply(rows, deleted).await?,
+        let KeyedWrite { operation, chunks } = change;
+        match <[_; 1]>::try_from(chunks) {
+            Ok([written]) => self.replace(written, operation).await?,
+            Err(chunks) => {
+                let mut draft = self.clone();
+                for written in chunks {
+                    draft.replace(written, operation).await?;
+                }
+                *self = draft;
+            }
         }
         self.since = self.since.into_iter().chain(since).min();
         Ok(())
@@ -66,65 +110,15 @@ impl Draft {
         Err(invalid(format!("{:?} has no version {version} yet", self.table.name())))
     }
 
-    /// The rows go straight to their files, and only their keys' hashes stay in memory.
-    async fn upserts(&self, rows: Rows) -> Result<Written> {
-        let stager = self.stager().await?;
-        let mut collector = KeyCollector::new(&stager.shape)?;
-        let staged = stager.stage(rows, |shape, batch| collector.add(shape, batch)).await?;
-        let revision = collector.revision();
-        Ok(Written { keys: Arc::new(collector.finish()?), files: staged.files, revision })
-    }
-
-    async fn deletes(&self, Rows(mut batches): Rows) -> Result<Written> {
-        let mut stager = self.stager().await?;
-        let mut collector = KeyCollector::new(&stager.shape)?;
-        while let Some(batch) = batches.try_next().await? {
-            for slice in slices(&batch) {
-                let keys = stager.keys_of(&slice).await?;
-                collector.add(&stager.shape, &keys)?;
-            }
-        }
-        let revision = collector.revision();
-        Ok(Written { keys: Arc::new(collector.distinct()), files: Vec::new(), revision })
-    }
-
-    /// Takes the draft by value, so that one which fails after some chunks is dropped.
-    async fn apply(mut self, Rows(mut batches): Rows, deleted: Option<&str>) -> Result<Self> {
-        loop {
-            let (chunk, is_last) = next_chunk(&mut batches).await?;
-            self.replace(self.last_rows(&chunk, deleted).await?, Operation::Merge).await?;
-            if is_last {
-                return Ok(self);
-            }
-        }
-    }
-
-    /// Writes each key's last row, unless that row deletes it.
-    async fn last_rows(&self, chunk: &[RecordBatch], deleted: Option<&str>) -> Result<Written> {
-        let mut stager = self.stager().await?;
-        let mut collector = KeyCollector::new(&stager.shape)?;
-        let (mut seen, mut kept) = (HashSet::new(), Vec::new());
-        for batch in chunk.iter().rev() {
-            let (batch, is_deleted) = split_deleted(batch, deleted)?;
-            let keys = stager.keys_of(&batch).await?;
-            collector.add(&stager.shape, &keys)?;
-            let rows = key_hashes(&stager.shape, &keys)?.into_iter().zip(is_deleted).rev();
-            let mut is_kept = Vec::from_iter(rows.map(|(key, gone)| seen.insert(key) && !gone));
-            is_kept.reverse();
-            kept.push(filter_record_batch(&batch, &BooleanArray::from(is_kept)).map_err(invalid)?);
-        }
-        kept.retain(|batch| batch.num_rows() > 0);
-        kept.reverse();
-        let files = stager.stage(kept.into(), |_, _| Ok(())).await?.files;
-        let revision = collector.revision();
-        Ok(Written { keys: Arc::new(collector.distinct()), files, revision })
-    }
-
     /// Takes away the rows that have these keys so far, and adds the new ones.
     async fn replace(&mut self, written: Written, operation: Operation) -> Result<()> {
         let Written { keys, files, revision } = written;
         if self.base.is_some() {
             let view = self.view().await?;
+            // The draft may have come to read its table while these keys were gathered.
+            if !view.definition().accepts_keys(revision) {
+                return Err(self.other_definition(view.version()));
+            }
             let removals = super::rows::with_keys(&view, &keys, |_| true).await?;
             self.kill(removals);
         } else {
@@ -147,6 +141,50 @@ impl Draft {
         let found = self.peek().await?.scan_keys(keys, plan).await?;
         Ok(found.into_iter().map(|(_, id)| id).collect())
     }
+}
+
+/// The rows go straight to their files, and only their keys' hashes stay in memory.
+async fn upserts(stager: Stager, rows: Rows) -> Result<Written> {
+    let mut collector = KeyCollector::new(&stager.shape)?;
+    let staged = stager.stage(rows, |shape, batch| collector.add(shape, batch)).await?;
+    let revision = collector.revision();
+    Ok(Written { keys: Arc::new(collector.finish()?), files: staged.files, revision })
+}
+
+async fn deletes(mut stager: Stager, Rows(mut batches): Rows) -> Result<Written> {
+    let mut collector = KeyCollector::new(&stager.shape)?;
+    while let Some(batch) = batches.try_next().await? {
+        for slice in slices(&batch) {
+            let keys = stager.keys_of(&slice).await?;
+            collector.add(&stager.shape, &keys)?;
+        }
+    }
+    let revision = collector.revision();
+    Ok(Written { keys: Arc::new(collector.distinct()), files: Vec::new(), revision })
+}
+
+/// Writes each key's last row, unless that row deletes it.
+async fn last_rows(
+    mut stager: Stager,
+    chunk: &[RecordBatch],
+    deleted: Option<&str>,
+) -> Result<Written> {
+    let mut collector = KeyCollector::new(&stager.shape)?;
+    let (mut seen, mut kept) = (HashSet::new(), Vec::new());
+    for batch in chunk.iter().rev() {
+        let (batch, is_deleted) = split_deleted(batch, deleted)?;
+        let keys = stager.keys_of(&batch).await?;
+        collector.add(&stager.shape, &keys)?;
+        let rows = key_hashes(&stager.shape, &keys)?.into_iter().zip(is_deleted).rev();
+        let mut is_kept = Vec::from_iter(rows.map(|(key, gone)| seen.insert(key) && !gone));
+        is_kept.reverse();
+        kept.push(filter_record_batch(&batch, &BooleanArray::from(is_kept)).map_err(invalid)?);
+    }
+    kept.retain(|batch| batch.num_rows() > 0);
+    kept.reverse();
+    let files = stager.stage(kept.into(), |_, _| Ok(())).await?.files;
+    let revision = collector.revision();
+    Ok(Written { keys: Arc::new(collector.distinct()), files, revision })
 }
 
 /// The next batches, and whether they are the last.

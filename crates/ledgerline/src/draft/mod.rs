@@ -21,7 +21,7 @@ pub use keyed::Keyed;
 use crate::stage::Stager;
 use crate::view::{Overlay, Reads};
 use crate::{
-    Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Rows, Staged, Table, TableView,
+    Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Staged, Table, TableView,
     Target, Token, Version, invalid,
 };
 
@@ -130,8 +130,7 @@ impl Draft {
         if !self.overlay.added.iter().all(|live| fits(&live.file))
             || !self.unread.iter().all(|(_, revision)| definition.accepts_keys(*revision))
         {
-            let (table, version) = (self.table.name().to_owned(), base.mark.version);
-            return Err(Error::Conflict { table, version, reason: Reason::Definition });
+            return Err(self.other_definition(base.mark.version));
         }
         let is_strict = self.isolation.max(definition.isolation) == Isolation::Serializable;
         let mut view = TableView::new(self.table.clone(), base);
@@ -140,8 +139,12 @@ impl Draft {
         Ok(view)
     }
 
+    fn other_definition(&self, version: Version) -> Error {
+        Error::Conflict { table: self.table.name().to_owned(), version, reason: Reason::Definition }
+    }
+
     /// Once the draft has read the table, it writes the columns that it saw.
-    async fn stager(&self) -> Result<Stager> {
+    pub(crate) async fn stager(&self) -> Result<Stager> {
         // A lone write is made again if its columns were out of date. A transaction cannot be.
         if self.cut.is_some() && self.base.is_none() && self.operation.is_none() {
             self.table.lake.writer().latest_definition(self.table.id).await?;
@@ -152,11 +155,6 @@ impl Draft {
 
     pub async fn schema(&self) -> Result<SchemaRef> {
         Ok(self.stager().await?.shape.schema().clone())
-    }
-
-    pub async fn append(&mut self, rows: Rows) -> Result<()> {
-        let staged = self.stager().await?.stage(rows, |_, _| Ok(())).await?;
-        self.add(vec![staged])
     }
 
     pub fn add(&mut self, staged: Vec<Staged>) -> Result<()> {

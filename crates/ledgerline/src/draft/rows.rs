@@ -16,7 +16,7 @@ use ledgerline_format::{Bounds, FileId, Filter, IdSet, KeySet};
 use super::Draft;
 use crate::view::{Overlay, filter_of};
 use crate::{
-    Edit, Editing, Expression, LiveFile, Operation, Plan, Result, Rows, TableView, invalid,
+    Edit, Editing, Expression, LiveFile, Operation, Plan, Result, Rows, Staged, TableView, invalid,
 };
 
 /// A commit describes the rows that it takes away by at most this many bounds.
@@ -176,19 +176,19 @@ impl Draft {
         Ok(())
     }
 
-    /// Files that are replaced as a whole leave the table, so that cleanup can take them.
     pub async fn overwrite(&mut self, rows: Rows, filter: Option<Expression>) -> Result<()> {
-        let view = self.view().await?;
-        let predicate = view.predicate(filter)?;
-        let check = |_: &_, batch: &RecordBatch| match &predicate {
-            Some(predicate) if !predicate.holds_for(batch)? => Err(invalid(format!(
-                "some of the new rows lie outside what they overwrite, {}",
-                predicate.expr()
-            ))),
-            _ => Ok(()),
-        };
-        let staged = self.stager().await?.stage(rows, check).await?;
+        let predicate = self.view().await?.predicate(filter)?;
+        let staged = self.stager().await?.stage_within(predicate.as_ref(), rows).await?;
+        self.overwrite_with(staged, predicate).await
+    }
 
+    /// Files that are replaced as a whole leave the table, so that cleanup can take them.
+    pub async fn overwrite_with(
+        &mut self,
+        staged: Staged,
+        predicate: Option<Predicate>,
+    ) -> Result<()> {
+        let view = self.view().await?;
         let plan = search(&view, predicate.as_ref()).await?;
         // It reads their keys only if it meets a change by key that wrote outside its range.
         let mut removals = Removals { keys: None, ..Removals::among(&view, &plan) };

@@ -1,0 +1,34 @@
+//! The ids of a call's commits, for a caller who may drop the call before it ends.
+
+use std::sync::Arc;
+
+use ledgerline_format::CommitId;
+use parking_lot::Mutex;
+
+tokio::task_local! {
+    static WATCHER: Sent;
+}
+
+/// The commits that some work has sent, and that were not refused. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub struct Sent(Arc<Mutex<Vec<CommitId>>>);
+
+impl Sent {
+    /// Runs `work`, and notes each of its commits before any copy of it leaves.
+    pub fn watch<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
+        WATCHER.scope(self.clone(), work)
+    }
+
+    /// Shows them, oldest first. The work sends no other until `look` returns.
+    pub fn inspect<T>(&self, look: impl FnOnce(&[CommitId]) -> T) -> T {
+        look(&self.0.lock())
+    }
+
+    pub(crate) fn note(id: CommitId) {
+        let _ = WATCHER.try_with(|sent| sent.0.lock().push(id));
+    }
+
+    pub(crate) fn forget(id: CommitId) {
+        let _ = WATCHER.try_with(|sent| sent.0.lock().retain(|other| *other != id));
+    }
+}

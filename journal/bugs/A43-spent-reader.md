@@ -1,0 +1,13 @@
+# An overwrite with a spent reader emptied the table
+
+**Showed.** `overwrite(reader)` after `reader.read_all()`. A retry after an error, with the same generator, likewise saved only the rows that were left.
+
+**Cause.** A source that has been read looks like one with fewer rows.
+
+**Fix.** Every write refuses a generator that has ended, a `to_batches()` reader that was read to its end, and any generator or pyarrow reader that a write has taken before. Another library's reader that was drained elsewhere cannot be told from an empty one.
+
+**Test.** `python/tests/test_sources.py`: `test_a_source_that_is_spent_is_refused`, `test_a_write_that_failed_is_not_made_again_with_what_is_left_of_its_source`.
+
+**Cost.** None.
+
+**Tried.** Refusing every overwrite with no batches was rejected: an empty result must still empty a table.

@@ -1,0 +1,131 @@
+//! Calls that take rows, which Python hands over one stream at a time.
+//!
+//! Making rows may run any Python code: a generator that is tied to its thread, one that calls
+//! Ledgerline itself, or one whose thread is ended under it. So that code runs between the calls of
+//! a [`Feed`], with no frame of Rust's beneath it, and only while the call is waiting for rows.
+//! Stopped anywhere else, the call might hold a lock that this code needs.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::Poll;
+
+use arrow::array::RecordBatch;
+use futures::future::{self, BoxFuture};
+use futures::{FutureExt, TryFutureExt, TryStreamExt, stream};
+use ledgerline::{Error, Rows};
+use pyo3::IntoPyObjectExt;
+use pyo3::prelude::*;
+
+use crate::capsule::import_stream;
+use crate::errors::invalid;
+use crate::read::Source;
+use crate::runtime::{Local, Threads, run};
+
+/// What a call returned, ready to be made an object.
+type Outcome = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
+
+/// Where rows pass from Python to the call.
+#[derive(Default)]
+enum Slot {
+    #[default]
+    Empty,
+    Wanted,
+    Full(RecordBatch),
+    Ended,
+}
+
+struct Call {
+    slot: Arc<Mutex<Slot>>,
+    work: BoxFuture<'static, Result<Outcome, Error>>,
+}
+
+/// A call that is under way. One that fails is dropped, so it never takes half its rows for all.
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct Feed(Local<Mutex<Option<Call>>>);
+
+impl Feed {
+    pub fn new<T, F>(call: impl FnOnce(Rows) -> F) -> Self
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let slot = Arc::new(Mutex::default());
+        let source = slot.clone();
+        // No waker is needed, as the call is polled each time that the slot is filled.
+        let rows = stream::poll_fn(move |_| {
+            let mut slot = lock(&source);
+            let (next, left) = match std::mem::take(&mut *slot) {
+                Slot::Full(batch) => (Poll::Ready(Some(Ok(batch))), Slot::Empty),
+                Slot::Ended => (Poll::Ready(None), Slot::Ended),
+                Slot::Empty | Slot::Wanted => (Poll::Pending, Slot::Wanted),
+            };
+            *slot = left;
+            next
+        });
+        let outcome = |value: T| Box::new(|py: Python<'_>| value.into_py_any(py)) as Outcome;
+        let work = call(Rows::stream(rows)).map_ok(outcome).boxed();
+        Self(Local::new(Mutex::new(Some(Call { slot, work }))))
+    }
+
+    fn take(&self) -> PyResult<Call> {
+        lock(self.0.get()?).take().ok_or_else(|| invalid("this call has ended"))
+    }
+}
+
+#[pymethods]
+impl Feed {
+    /// Hands over the rows of an Arrow stream or of a source.
+    fn give(&self, rows: &Bound<'_, PyAny>) -> PyResult<()> {
+        let py = rows.py();
+        let _for_destructors = Threads::get(py)?.runtime.enter();
+        let mut call = self.take()?;
+        if let Ok(source) = rows.cast::<Source>() {
+            // Read directly, so that its errors keep their types.
+            let mut batches = source.get().batches()?;
+            while let Some(batch) = run(py, batches.try_next())? {
+                run(py, call.give(batch))?;
+            }
+        } else {
+            let mut reader = import_stream(rows.cast()?)?;
+            while let Some(batch) = py.detach(|| reader.next()).transpose().map_err(invalid)? {
+                run(py, call.give(batch))?;
+            }
+        }
+        *lock(self.0.get()?) = Some(call);
+        Ok(())
+    }
+
+    /// Says that there are no more rows, and gives the call's result.
+    fn finish(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        let Call { slot, work } = self.take()?;
+        *lock(&slot) = Slot::Ended;
+        run(py, work)?(py)
+    }
+
+    /// Drops the call, if it has not ended.
+    fn abandon(&self, py: Python<'_>) -> PyResult<()> {
+        let _for_destructors = Threads::get(py)?.runtime.enter();
+        drop(self.take());
+        Ok(())
+    }
+}
+
+impl Call {
+    /// Runs the call until it has taken this batch and waits for the next.
+    async fn give(&mut self, batch: RecordBatch) -> Result<(), Error> {
+        *lock(&self.slot) = Slot::Full(batch);
+        future::poll_fn(|context| match self.work.poll_unpin(context) {
+            Poll::Ready(Err(error)) => Poll::Ready(Err(error)),
+            Poll::Ready(Ok(_)) => {
+                let early = "the call ended before it had all its rows".to_owned();
+                Poll::Ready(Err(Error::Indeterminate(early)))
+            }
+            Poll::Pending if matches!(*lock(&self.slot), Slot::Wanted) => Poll::Ready(Ok(())),
+            Poll::Pending => Poll::Pending,
+        })
+        .await
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

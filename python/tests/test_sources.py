@@ -1,0 +1,216 @@
+"""The code that makes a write's rows may do anything, and a write may be stopped at any time."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+import ledgerline as ll
+import pyarrow as pa
+import pytest
+from conftest import SCHEMA, command, ids, rows
+from gateway import gateway
+
+
+def python(program, *arguments, env=None):
+    """In a process of its own, since what is wrong here hangs or aborts."""
+    run = [sys.executable, "-c", f"if True:\n{program}", *map(str, arguments)]
+    done = subprocess.run(run, env=env, capture_output=True, text=True, timeout=120)
+    assert (done.returncode, done.stderr) == (0, "")
+
+
+@pytest.mark.parametrize("write", ["append", "upsert", "apply", "overwrite", "delete"])
+def test_a_write_in_a_transaction_may_be_fed_by_reads_of_its_table(table, folder, write):
+    table.append(rows(0, 1, 2, 3, 4))
+    program = """
+        import sys, ledgerline as ll
+        with ll.open(sys.argv[1]).transaction() as tx:
+            table = tx.table("shipments")
+            found = (table.get({"id": [id]}, ["id"]).to_arrow() for id in range(1, 9))
+            if sys.argv[2] == "delete":
+                table.delete(keys=found)
+            else:
+                getattr(table, sys.argv[2])(found)"""
+    python(program, folder, write)
+    left = {"append": [0, 1, 1, 2, 2, 3, 3, 4, 4], "overwrite": [1, 2, 3, 4], "delete": [0]}
+    assert ids(table.scan()) == left.get(write, [0, 1, 2, 3, 4])
+
+
+def test_a_write_comes_after_those_that_its_source_makes(table, folder):
+    program = """
+        import sys, ledgerline as ll
+        with ll.open(sys.argv[1]).transaction() as tx:
+            table = tx.table("shipments")
+
+            def source():
+                for id in range(4):
+                    yield {"id": [id], "depot": ["outer"]}
+                    table.upsert({"id": [id, id + 10], "depot": ["inner"] * 2})
+
+            table.upsert(source())"""
+    python(program, folder)
+    assert ids(table.scan(where="depot = 'outer'")) == [0, 1, 2, 3]
+    assert ids(table.scan(where="depot = 'inner'")) == [10, 11, 12, 13]
+
+
+def test_the_source_of_apply_may_write_while_the_clock_is_being_read(shared_cluster, tmp_path):
+    lake = ll.open(f"s3://corvid/{tmp_path.name}")
+    lake.create_table("parcels", SCHEMA, key=["id"])
+    lake.create_table("audit", SCHEMA)
+
+    def slow_probes(method, path, forward):
+        time.sleep(0.2 * ("/probes/" in path))
+        return forward()
+
+    program = """
+        import sys, ledgerline as ll
+        lake = ll.open(sys.argv[1])
+        parcels, audit = lake.table("parcels"), lake.table("audit")
+
+        def changes():
+            yield {"id": range(70), "depot": ["n" * 2**20] * 70}
+            yield {"id": [70]}
+            audit.append({"id": [1]})
+
+        parcels.apply(changes())"""
+    with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], slow_probes) as url:
+        python(program, lake.uri, env=os.environ | {"AWS_ENDPOINT_URL": url})
+    assert (lake.table("parcels").scan().count(), ids(lake.table("audit").scan())) == (71, [1])
+
+
+def test_a_program_may_end_while_a_daemon_thread_is_making_rows():
+    python("""
+        import ledgerline as ll, pyarrow as pa, threading, time
+        rows, feeding = pa.table({"x": [1]}), threading.Event()
+        table = ll.open("memory://").create_table("t", rows.schema)
+
+        def batches():
+            yield rows
+            feeding.set()
+            while True:
+                time.sleep(0.01)
+
+        class SlowToGo:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.5)
+
+        threading.Thread(target=lambda: table.append(batches()), daemon=True).start()
+        feeding.wait()
+        time.module_state = SlowToGo()""")
+
+
+def test_a_child_may_be_forked_during_the_first_query():
+    python("""
+        import os, signal, threading, ledgerline as ll
+
+        def fork(work):
+            if (pid := os.fork()) == 0:
+                os._exit(work())
+            return pid
+
+        def query():
+            signal.alarm(60)
+            return ll.open("memory://").sql("SELECT 1").count() - 1
+
+        first, children = threading.Thread(target=ll.open("memory://").sql, args=["SELECT 1"]), []
+        first.start()
+        while first.is_alive() and len(children) < 8:
+            children.append(fork(query))
+        assert not any([os.waitpid(child, 0)[1] for child in children])""")
+
+
+def test_a_stream_from_before_a_fork_is_refused_in_the_child(table, folder):
+    table.append(rows(1))
+    program = """
+        import os, signal, sys, ledgerline as ll, pyarrow as pa
+        reader = pa.RecordBatchReader.from_stream(ll.open(sys.argv[1]).table("shipments").scan())
+        if not (child := os.fork()):
+            signal.alarm(60)
+            try:
+                reader.read_all()
+            except pa.ArrowException as error:
+                os._exit("fork" not in str(error))
+            os._exit(1)
+        assert os.waitpid(child, 0)[1] == 0
+        assert reader.read_all().num_rows == 1"""
+    python(program, folder)
+
+
+@pytest.mark.parametrize("write", ["overwrite", "append", "upsert"])
+def test_a_source_that_is_spent_is_refused(table, write):
+    table.append(rows(1, 2))
+    reader, generator = table.scan().to_batches(), (rows(id) for id in (1, 2))
+    reader.read_all(), list(generator)
+    for spent in reader, generator:
+        with pytest.raises(ll.InvalidInputError, match="read already"):
+            getattr(table, write)(spent)
+    assert table.version() == 1
+
+
+def test_a_write_that_failed_is_not_made_again_with_what_is_left_of_its_source(table):
+    batches = [*rows(1).to_batches(), *rows(2).to_batches(), *rows(3).to_batches()]
+    for source in pa.RecordBatchReader.from_batches(SCHEMA, batches), (it for it in batches):
+        with pytest.raises(ll.InvalidInputError, match="outside"):
+            table.overwrite(source, "id > 1")
+        with pytest.raises(ll.InvalidInputError, match="read already"):
+            table.overwrite(source)
+    assert table.version() == 0
+
+
+def test_a_source_with_no_rows_still_empties_a_table(table):
+    table.append(rows(1))
+    table.overwrite(table.scan(where="id > 5").to_batches())
+    assert ids(table.scan()) == []
+
+
+INTERRUPTED = """if True:
+    import signal, sys, ledgerline as ll
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    lake = ll.open(sys.argv[1], via="direct")
+    try:
+        exec(sys.argv[2])
+    except KeyboardInterrupt as error:
+        sys.exit('{"commit_id": "%s"}' % error.commit_id)"""
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+@pytest.mark.parametrize("way", ["append", "sql", "command"])
+def test_ctrl_c_in_a_write_gives_the_id_to_resolve(shared_cluster, tmp_path, way, is_saved):
+    lake = ll.open(f"s3://corvid/{tmp_path.name}")
+    table, insert = lake.create_table("t", SCHEMA), "INSERT INTO t (id) VALUES (1)"
+    committing, ended = threading.Event(), threading.Event()
+
+    def hold_the_commit(method, path, forward):
+        if method != "PUT" or "/tables/" not in path or "/log/" not in path:
+            return None if committing.is_set() else forward()
+        if is_saved:
+            forward()
+        committing.set()
+        ended.wait()
+
+    run = {
+        "append": [
+            sys.executable,
+            "-c",
+            INTERRUPTED,
+            lake.uri,
+            "lake.table('t').append({'id': [1]})",
+        ],
+        "sql": [sys.executable, "-c", INTERRUPTED, lake.uri, f"lake.sql({insert!r})"],
+        "command": [command(), "--json", "--lake", lake.uri, "--via", "direct", "sql", insert],
+    }
+    with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], hold_the_commit) as url:
+        env = os.environ | {"AWS_ENDPOINT_URL": url}
+        child = subprocess.Popen(run[way], env=env, stderr=subprocess.PIPE)
+        try:
+            assert committing.wait(60)
+            child.send_signal(signal.SIGINT)
+            said = json.loads(child.communicate(timeout=60)[1].splitlines()[-1])
+        finally:
+            ended.set()
+            child.kill()
+    assert (lake.resolve(said["commit_id"]) is not None) == is_saved
+    assert ids(table.scan()) == [1] * is_saved
