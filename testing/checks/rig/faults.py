@@ -69,7 +69,9 @@ class Faults:
         lacking["full_disk"] = not all(disk.can_fill for disk in self.cluster.disks.values())
         if lacking.get(name):
             if os.environ.get("CI"):
-                raise SystemExit(f"{name} cannot be dealt without libfaketime or the right to mount")
+                raise SystemExit(
+                    f"{name} cannot be dealt without libfaketime or the right to mount"
+                )
             print(f"left out, for want of libfaketime or the right to mount: {name}")
         return not lacking.get(name)
 
