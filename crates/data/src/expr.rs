@@ -14,8 +14,8 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use ledgerline_format::{Bounds, Error, Filter, Result, Time};
 
-use crate::conform::{Conform, Origin, cast};
-use crate::language::{assigned, session, settle, unwound};
+use crate::conform::{Conform, Origin};
+use crate::language::{assigned, one_nan, session, settle, unwound};
 use crate::prune::filter_against;
 use crate::types::Form;
 use crate::{Shape, arrow_type, filter_for, invalid};
@@ -130,10 +130,11 @@ impl Assignments {
 pub fn constant(shape: &Shape, column: &str, value: &ScalarValue) -> Result<Expr> {
     let (field, given) = (shape.column(column)?, value.to_array().map_err(bad_expression)?);
     let kind = arrow_type(&field.kind);
-    let fitted = match given.data_type().is_floating() && kind.is_floating() {
-        true => cast(&given, &kind).map_err(invalid)?,
-        false => Conform { origin: Origin::User, form: Form::Plain }.array(&given, field)?,
-    };
+    if given.data_type().is_floating() && kind.is_floating() {
+        // It is cast with every other assignment.
+        return Ok(lit(value.clone()));
+    }
+    let fitted = Conform { origin: Origin::User, form: Form::Plain }.array(&given, field)?;
     ScalarValue::try_from_array(&fitted, 0).map(lit).map_err(bad_expression)
 }
 
@@ -158,7 +159,12 @@ fn resolve(shape: &Shape, expr: Expr, now: Time) -> Result<Expr> {
 pub fn compile(expr: &Expr, schema: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
     let (schema, mut properties) = (frame(schema)?, ExecutionProps::new());
     properties.config_options = Some(session().config_options().clone());
-    let compiled = create_physical_expr(expr, &schema, &properties, &Default::default());
+    let read = |part| match part {
+        Expr::Column(_) => one_nan(part, &schema).map(Transformed::yes),
+        other => Ok(Transformed::no(other)),
+    };
+    let expr = expr.clone().transform_up(read).map_err(bad_expression)?.data;
+    let compiled = create_physical_expr(&expr, &schema, &properties, &Default::default());
     compiled.map_err(bad_expression)
 }
 

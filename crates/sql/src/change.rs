@@ -61,6 +61,7 @@ impl Change {
     pub fn update(update: ast::Update) -> Result<Self> {
         refuse(&[
             ("RETURNING", update.returning.is_some() || update.output.is_some()),
+            ("a hint", !update.optimizer_hints.is_empty()),
             ("UPDATE OR", update.or.is_some()),
             ("UPDATE with a limit", update.limit.is_some() || !update.order_by.is_empty()),
         ])?;
@@ -79,6 +80,7 @@ impl Change {
             delete.from;
         refuse(&[
             ("RETURNING", delete.returning.is_some() || delete.output.is_some()),
+            ("a hint", !delete.optimizer_hints.is_empty()),
             ("DELETE with a limit", delete.limit.is_some() || !delete.order_by.is_empty()),
             ("deleting from several tables", from.len() != 1 || !delete.tables.is_empty()),
         ])?;
@@ -90,6 +92,7 @@ impl Change {
     pub fn merge(merge: ast::Merge) -> Result<Self> {
         refuse(&[
             ("RETURNING", merge.output.is_some()),
+            ("a hint", !merge.optimizer_hints.is_empty()),
             ("MERGE without WHEN", merge.clauses.is_empty()),
         ])?;
         let mut change = Self::of(Operation::Merge, alone(merge.table))?;

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
     self, CastKind, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, Expr, SqlOption,
@@ -12,8 +11,9 @@ use datafusion::sql::sqlparser::ast::{
 use ledgerline::{Error, Isolation, Lake, Result, TableOptions};
 
 use crate::engine::{Engine, select};
+use crate::insert::fitted;
 use crate::statement::plain_name;
-use crate::{failed, invalid, refuse, unsupported};
+use crate::{invalid, refuse, unsupported};
 
 #[derive(Debug)]
 pub struct Create {
@@ -77,10 +77,10 @@ impl Create {
                 lake.create_table(&self.name, &self.schema(fields), &self.options).await.map(drop)
             }
             Some(query) => {
-                let mut plan = engine.plan(ast::Statement::Query(query)).await?;
-                if !fields.is_empty() {
-                    plan = fit(plan, &fields)?;
-                }
+                let plan = match fields.is_empty() {
+                    true => engine.plan(ast::Statement::Query(query)).await?,
+                    false => fitted(query, &fields, engine).await?,
+                };
                 let rows = engine.answer(plan)?;
                 if fields.is_empty() {
                     fields.extend(rows.schema().fields().iter().map(|field| (**field).clone()));
@@ -104,21 +104,6 @@ impl Create {
     }
 }
 
-/// Gives a query's columns the names and types of `fields`, in order.
-fn fit(plan: LogicalPlan, fields: &[Field]) -> Result<LogicalPlan> {
-    let columns = plan.schema().columns();
-    if columns.len() != fields.len() {
-        return Err(invalid("the query needs one value for each column"));
-    }
-    let fitted = columns.into_iter().zip(fields).map(|(column, field)| {
-        logical_expr::cast(column.into(), field.data_type().clone()).alias(field.name())
-    });
-    LogicalPlanBuilder::new(plan)
-        .project(fitted)
-        .and_then(LogicalPlanBuilder::build)
-        .map_err(failed)
-}
-
 /// The Arrow type that a type of SQL stands for.
 pub async fn stored_type(kind: &ast::DataType, engine: &Engine) -> Result<DataType> {
     let null = Expr::Cast {
@@ -137,19 +122,30 @@ fn key(create: &CreateTable) -> Result<Vec<String>> {
         for option in &column.options {
             match &option.option {
                 ColumnOption::Null | ColumnOption::NotNull => {}
-                ColumnOption::PrimaryKey(_) => keys.push(vec![column.name.value.clone()]),
+                ColumnOption::PrimaryKey(key) if is_plain(key) => keys.push(vec![column.name.value.clone()]),
                 other => return Err(unsupported(other)),
             }
         }
     }
     for constraint in &create.constraints {
-        let TableConstraint::PrimaryKey(key) = constraint else {
-            return Err(unsupported(constraint));
+        let key = match constraint {
+            TableConstraint::PrimaryKey(key) if is_plain(key) => key,
+            _ => return Err(unsupported(constraint)),
         };
         keys.push(key.columns.iter().map(|column| unquoted(&column.column.expr)).collect());
     }
     refuse(&[("a second PRIMARY KEY", keys.len() > 1)])?;
     Ok(keys.concat())
+}
+
+/// Whether a key says no more than what its columns are.
+fn is_plain(key: &ast::PrimaryKeyConstraint) -> bool {
+    let ast::PrimaryKeyConstraint {
+        name: _, index_name, index_type, columns, include, index_options, characteristics,
+    } = key;
+    let has_index = index_name.is_some() || index_type.is_some() || !index_options.is_empty();
+    let is_name = |it: &ast::IndexColumn| it.to_string() == it.column.expr.to_string();
+    !has_index && include.is_empty() && characteristics.is_none() && columns.iter().all(is_name)
 }
 
 /// One `name = value` of a table's.

@@ -19,10 +19,10 @@ use datafusion::sql::sqlparser::ast;
 use futures::StreamExt;
 use ledgerline::{Edit, Operation, Result, TableView, TransactionTable};
 use ledgerline_data::ROW_ID_COLUMN;
-use ledgerline_data::language::assigned;
 
 use crate::change::{Action, Branch, Change, IN_SOURCE, Side, TARGET};
 use crate::engine::{Engine, select};
+use crate::insert::stored;
 use crate::tables::quoted;
 use crate::{claims, failed, invalid, lookups, unsupported};
 
@@ -118,7 +118,7 @@ async fn plan(
     for (at, field) in view.schema().fields().iter().enumerate().take(new.len()) {
         // Each branch's value is cast alone. Their common type might be a float, and lose digits.
         let values =
-            values.iter().map(|row| assigned(row[at].clone(), field, &joined).map_err(failed));
+            values.iter().map(|row| stored(row[at].clone(), field, &select.input).map_err(failed));
         output.push(case(writers.iter().cloned().zip(values.collect::<Result<Vec<_>>>()?)));
     }
     let output = output.into_iter().enumerate().map(|(at, expr)| expr.alias(format!("_{at}")));

@@ -19,11 +19,12 @@ use ledgerline::{Result, Time};
 use ledgerline_data::language::{Ledgerline, session, unwound};
 
 use crate::ambiguity::BareNames;
-use crate::settle::{settle, uncast_values};
+use crate::settle::settle;
 use crate::sum::ExactSum;
 use crate::tables::quoted;
 use crate::using::{self, UsingPlanner};
-use crate::{Answer, failed, invalid};
+use crate::values::uncast_values;
+use crate::{Answer, failed, grouping, invalid, named};
 
 pub struct Engine(SessionContext);
 
@@ -44,6 +45,8 @@ impl Engine {
 
     /// A plan that may be built upon. Its types are not final until [`Self::answer`] settles it.
     pub async fn plan(&self, mut statement: ast::Statement) -> Result<LogicalPlan> {
+        named::prepare(&mut statement);
+        grouping::prepare(&mut statement);
         using::prepare(&mut statement);
         let (state, bare) = (self.0.state(), BareNames::of(&statement));
         let plan = AssertUnwindSafe(state.statement_to_plan(Parsed::Statement(statement.into())));

@@ -4,15 +4,22 @@
 //! runs. A [`Session`] runs each against one snapshot, and gives an [`Answer`]. `UPDATE`, `DELETE`
 //! and `MERGE` become a query for the rows that go and come. `docs/sql.md` has the language.
 
+mod aggregates;
 mod alter;
 mod ambiguity;
 mod answer;
 mod change;
 mod claims;
+mod correlated;
 mod create;
 mod edits;
 mod engine;
+mod grouping;
+mod insert;
 mod lookups;
+mod mean;
+mod moving;
+mod named;
 mod session;
 mod set_operations;
 mod settle;
@@ -21,6 +28,7 @@ mod statement;
 mod sum;
 mod tables;
 mod using;
+mod values;
 
 pub use answer::Answer;
 pub use session::Session;

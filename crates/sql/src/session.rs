@@ -6,18 +6,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::{ArrayRef, StringArray, UInt64Array};
-use datafusion::datasource::empty::EmptyTable;
 use datafusion::logical_expr::dml::InsertOp;
-use datafusion::logical_expr::{DmlStatement, LogicalPlan, WriteOp};
-use datafusion::sql::sqlparser::ast;
 use futures::TryStreamExt;
 use ledgerline::{Error, Isolation, Lake, Result, Rows, Snapshot, Transaction, TransactionTable};
 
 use crate::engine::Engine;
+use crate::insert::Insert;
 use crate::stack::with_room;
 use crate::statement::{Kind, check_transactions};
 use crate::tables::{Scope, Wanted};
-use crate::{Answer, Statement, edits, invalid, parse, unsupported};
+use crate::{Answer, Statement, edits, invalid, parse};
 
 /// One user's statements, in turn. Dropping it rolls back any transaction that it began.
 #[derive(Debug)]
@@ -173,15 +171,11 @@ impl Session {
 
 /// Makes a write within a transaction, and counts its rows.
 async fn stage(write: Kind, wanted: Wanted, within: &Transaction, engine: &Engine) -> Result<u64> {
-    if let Kind::Insert { table, .. } = &write
-        && !wanted.reads(table)
-    {
-        engine.add(table, EmptyTable::new(within.table(table).await?.schema().await?))?;
-    }
     wanted.load(within.lake(), &Scope::Transaction(within.clone()), engine).await?;
     match write {
-        Kind::Insert { table, statement } => {
-            insert(*statement, &within.table(&table).await?, engine).await
+        Kind::Insert(rows) => {
+            let table = within.table(&rows.table).await?;
+            insert(rows, &table, engine).await
         }
         Kind::Change(change) => {
             let table = within.table(&change.table).await?;
@@ -191,14 +185,10 @@ async fn stage(write: Kind, wanted: Wanted, within: &Transaction, engine: &Engin
     }
 }
 
-async fn insert(sql: ast::Statement, table: &TransactionTable, engine: &Engine) -> Result<u64> {
-    let LogicalPlan::Dml(DmlStatement { op: WriteOp::Insert(how), input, .. }) =
-        engine.plan(sql).await?
-    else {
-        return Err(unsupported("this INSERT"));
-    };
+async fn insert(insert: Insert, table: &TransactionTable, engine: &Engine) -> Result<u64> {
+    let (how, plan) = (insert.how, insert.plan(&*table.schema().await?, engine).await?);
     let count = Arc::new(AtomicU64::new(0));
-    let (counter, batches) = (count.clone(), engine.answer(Arc::unwrap_or_clone(input))?.stream());
+    let (counter, batches) = (count.clone(), engine.answer(plan)?.stream());
     let rows = Rows::stream(batches.inspect_ok(move |batch| {
         counter.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
     }));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::common::{NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{
-    Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder, ident,
+    Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder, ident,
 };
 
 /// Whether a join is an `EXCEPT` or an `INTERSECT`. No other is planned with nulls that are equal.
@@ -20,7 +20,7 @@ pub fn is_one(join: &Join) -> bool {
 pub fn count_duplicates(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut join = match plan {
         LogicalPlan::Join(join)
-            if is_one(&join) && !matches!(*join.left, LogicalPlan::Distinct(_)) =>
+            if is_one(&join) && !matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_))) =>
         {
             join
         }

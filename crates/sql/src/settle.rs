@@ -5,19 +5,20 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, plan_err};
-use datafusion::logical_expr::binary::{comparison_coercion, type_union_resolution};
+use datafusion::common::{Column, DFSchema, Result, plan_err};
+use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Subquery, Union,
+    Distinct, Expr, ExprSchemable, LogicalPlan, MaterializedCtePlan, Operator, Projection, Subquery, Union,
     Values,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
-use ledgerline_data::language::{self, Purpose, check_unasked, settle_operation, unify};
+use ledgerline_data::language::{self, Purpose, check_unasked, one_nan, settle_operation, sort_key, unify};
 
-use crate::{set_operations, using};
+use crate::values::unite_cells;
+use crate::{aggregates, correlated, named, set_operations, using};
 
 pub fn settle(plan: LogicalPlan) -> Result<LogicalPlan> {
     Outer(Vec::new()).settle(plan)
@@ -34,9 +35,14 @@ impl<'a> Outer<'a> {
     fn settle(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan = self.settle_inputs(using::unmarked(plan))?;
         let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
+        let totals = Vec::from_iter(plan.inputs().into_iter().flat_map(totals_of));
+        let operation = |expr: Expr| match expr.try_as_col() {
+            Some(column) if totals.contains(column) => one_nan(expr, &schema),
+            _ => self.operation(expr, &schema),
+        };
         let settle = |expr: Expr| {
             let name = names.save(&expr);
-            let settled = expr.transform_up(|it| self.operation(it, &schema).map(Transformed::yes));
+            let settled = expr.transform_up(|it| operation(it).map(Transformed::yes));
             Ok(settled?.update_data(|expr| name.restore(expr)))
         };
         let plan = plan.map_expressions(|expr| match expr {
@@ -45,10 +51,18 @@ impl<'a> Outer<'a> {
         });
         let plan = between_inputs(plan?.data)?.recompute_schema()?;
         refuse_interval_keys(&plan, &schema)?;
-        set_operations::count_duplicates(plan)
+        if let LogicalPlan::Subquery(lateral) = &plan {
+            correlated::check_lateral(&lateral.subquery)?;
+        }
+        set_operations::count_duplicates(correlated::name_keys(with_sort_keys(plan, &schema)?)?)
     }
 
     fn settle_inputs(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if let LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(mut kept)) = plan {
+            kept.cte = self.settle(Arc::unwrap_or_clone(kept.cte))?.into();
+            kept.continuation = self.settle(named::retyped(&kept)?)?.into();
+            return Ok(LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(kept)));
+        }
         let is_recursive = matches!(plan, LogicalPlan::RecursiveQuery(_));
         let (is_join, mut first) = (matches!(plan, LogicalPlan::Join(_)), None);
         let plan = plan.map_children(|input| {
@@ -74,14 +88,17 @@ impl<'a> Outer<'a> {
             Expr::ScalarSubquery(subquery) | Expr::Exists(Exists { subquery, .. }) => {
                 self.and(schema).subquery(subquery)?;
             }
-            Expr::InSubquery(InSubquery { expr: value, subquery, .. })
-            | Expr::SetComparison(SetComparison { expr: value, subquery, .. }) => {
+            Expr::InSubquery(InSubquery { expr: value, subquery, .. }) => {
                 self.and(schema).subquery(subquery)?;
-                compare_with_rows(value, schema, &mut subquery.subquery)?;
+                compare_with_rows(value, Operator::Eq, schema, &mut subquery.subquery)?;
             }
-            _ => return settle_operation(expr, schema),
+            Expr::SetComparison(SetComparison { expr: value, subquery, op, .. }) => {
+                self.and(schema).subquery(subquery)?;
+                compare_with_rows(value, *op, schema, &mut subquery.subquery)?;
+            }
+            _ => return aggregates::replace(settle_operation(expr, schema)?, schema),
         }
-        Ok(expr)
+        correlated::lift(expr, schema)
     }
 
     fn subquery(&self, subquery: &mut Subquery) -> Result<()> {
@@ -100,12 +117,36 @@ impl<'a> Outer<'a> {
     }
 }
 
-fn types(schema: &DFSchema) -> impl Iterator<Item = &DataType> {
+pub fn types(schema: &DFSchema) -> impl Iterator<Item = &DataType> {
     schema.fields().iter().map(|field| field.data_type())
 }
 
 fn columns(plan: &LogicalPlan) -> Vec<Expr> {
     Vec::from_iter(plan.schema().columns().into_iter().map(Expr::Column))
+}
+
+/// The columns that aggregates and windows have computed, and that no projection has yet passed on.
+fn totals_of(plan: &LogicalPlan) -> Vec<Column> {
+    let last = |count: usize| plan.schema().columns().into_iter().rev().take(count);
+    match plan {
+        LogicalPlan::Aggregate(aggregate) => last(aggregate.aggr_expr.len()).collect(),
+        LogicalPlan::Window(it) => last(it.window_expr.len()).chain(totals_of(&it.input)).collect(),
+        LogicalPlan::Filter(filter) => totals_of(&filter.input),
+        _ => Vec::new(),
+    }
+}
+
+fn with_sort_keys(mut plan: LogicalPlan, schema: &DFSchema) -> Result<LogicalPlan> {
+    let keys: Vec<_> = match &mut plan {
+        LogicalPlan::Sort(sort) => sort.expr.iter_mut().map(|sort| &mut sort.expr).collect(),
+        LogicalPlan::Distinct(Distinct::On(it)) => {
+            let sorts = it.sort_expr.iter_mut().flatten().map(|sort| &mut sort.expr);
+            sorts.chain(&mut it.on_expr).collect()
+        }
+        _ => Vec::new(),
+    };
+    keys.into_iter().try_for_each(|key| sort_key(key, schema))?;
+    Ok(plan)
 }
 
 /// Makes a plan give these values in place of its columns, and under their names.
@@ -121,6 +162,7 @@ fn replace_columns(plan: &mut Arc<LogicalPlan>, values: Vec<Expr>) -> Result<()>
 /// `IN` and `ANY` compare a value, or each of a tuple's, with a column of a subquery.
 fn compare_with_rows(
     value: &mut Expr,
+    op: Operator,
     schema: &DFSchema,
     rows: &mut Arc<LogicalPlan>,
 ) -> Result<()> {
@@ -131,6 +173,10 @@ fn compare_with_rows(
     };
     for (one, other) in ours.into_iter().zip(&mut theirs) {
         compare((one, schema), (other, rows.schema()))?;
+        if !matches!(op, Operator::Eq | Operator::NotEq) {
+            sort_key(one, schema)?;
+            sort_key(other, rows.schema())?;
+        }
     }
     replace_columns(rows, theirs)
 }
@@ -209,54 +255,4 @@ fn refuse_interval_keys(plan: &LogicalPlan, schema: &DFSchema) -> Result<()> {
         _ => Vec::new(),
     };
     keys.iter().try_for_each(|key| language::check_key(&key.get_type(schema)?))
-}
-
-fn unite_cells(mut rows: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
-    let nothing = DFSchema::empty();
-    for at in 0..rows.first().map_or(0, Vec::len) {
-        unify(rows.iter_mut().map(|row| (&mut row[at], &nothing)).collect(), Purpose::Compute)?;
-    }
-    let given = rows.iter().flatten().map(|cell| cell.get_type(&nothing));
-    let given = given.collect::<Result<Vec<_>>>()?;
-    let united = LogicalPlanBuilder::values(rows)?.build()?;
-    for (from, to) in given.iter().zip(Vec::from_iter(types(united.schema())).iter().cycle()) {
-        check_unasked(from, to)?;
-    }
-    Ok(united)
-}
-
-/// Undoes the casts with which the planner gave one type to each column of a `VALUES` list, so
-/// that [`settle`] can choose that type.
-pub fn uncast_values(plan: LogicalPlan) -> Result<LogicalPlan> {
-    // These were cast to the table's types, as they should be.
-    if let LogicalPlan::Dml(insert) = &plan
-        && matches!(insert.input.inputs()[..], [LogicalPlan::Values(_)])
-    {
-        return Ok(plan);
-    }
-    let uncast = plan.transform_up_with_subqueries(|mut plan| {
-        if let LogicalPlan::Values(values) = &mut plan {
-            (0..values.schema.fields().len()).try_for_each(|at| uncast_column(values, at))?;
-        }
-        Ok(Transformed::yes(plan))
-    });
-    Ok(uncast?.data)
-}
-
-fn uncast_column(Values { schema, values }: &mut Values, at: usize) -> Result<()> {
-    let (column, nothing) = (schema.field(at).data_type(), DFSchema::empty());
-    let uncast = |row: &Vec<Expr>| match &row[at] {
-        Expr::Cast(cast) if cast.field.data_type() == column => (*cast.expr).clone(),
-        cell => cell.clone(),
-    };
-    let cells = Vec::from_iter(values.iter().map(uncast));
-    let given = cells.iter().filter(|cell| !cell.as_literal().is_some_and(|it| it.is_null()));
-    let kinds = given.map(|cell| cell.get_type(&nothing)).collect::<Result<Vec<_>>>()?;
-    // Unless the planner would have chosen this very type, it was asked for.
-    let unite =
-        |all: Option<DataType>, next: Option<DataType>| type_union_resolution(&[all?, next?]);
-    if kinds.into_iter().map(Some).reduce(unite).flatten().as_ref() == Some(column) {
-        values.iter_mut().zip(cells).for_each(|(row, cell)| row[at] = cell);
-    }
-    Ok(())
 }

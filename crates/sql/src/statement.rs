@@ -11,6 +11,7 @@ use ledgerline_data::language::{Ledgerline, tidy};
 use crate::alter::Alter;
 use crate::change::Change;
 use crate::create::Create;
+use crate::insert::Insert;
 use crate::stack::{MOST_CONNECTIVES, with_room};
 use crate::tables::Wanted;
 use crate::{invalid, refuse, unsupported};
@@ -25,7 +26,7 @@ pub struct Statement {
 #[derive(Debug)]
 pub(crate) enum Kind {
     Query(Box<ast::Statement>),
-    Insert { table: String, statement: Box<ast::Statement> },
+    Insert(Insert),
     Change(Box<Change>),
     Create(Box<Create>),
     Alter(Alter),
@@ -71,27 +72,29 @@ pub fn is_complete(text: &str) -> bool {
 fn classify(statement: ast::Statement) -> Result<Kind> {
     use ast::Statement as Sql;
     Ok(match statement {
-        Sql::Query(_) | Sql::ExplainTable { .. } => Kind::Query(statement.into()),
-        Sql::Explain { statement: ref inner, .. } if matches!(**inner, Sql::Query(_)) => {
+        Sql::Query(_) | Sql::ExplainTable { hive_format: None, .. } => Kind::Query(statement.into()),
+        Sql::Explain {
+            describe_alias: _, analyze: _, verbose: _, query_plan: false, estimate: false, statement: ref inner, format: _, options: None,
+        } if matches!(**inner, Sql::Query(_)) => {
             Kind::Query(statement.into())
         }
-        Sql::Insert(ast::Insert { table: ast::TableObject::TableName(ref name), .. }) => {
-            Kind::Insert { table: plain_name(name)?, statement: statement.into() }
-        }
+        Sql::Insert(insert) => Kind::Insert(Insert::new(insert)?),
         Sql::Update(update) => Kind::Change(Change::update(update)?.into()),
         Sql::Delete(delete) => Kind::Change(Change::delete(delete)?.into()),
         Sql::Merge(merge) => Kind::Change(Change::merge(merge)?.into()),
         Sql::CreateTable(create) => Kind::Create(Create::new(create)?.into()),
         Sql::AlterTable(alter) => Kind::Alter(Alter::new(alter)?),
         Sql::Drop {
-            object_type: ObjectType::Table, if_exists, names, purge, temporary, ..
+            object_type: ObjectType::Table, if_exists, names, purge, temporary, table: None,
+            // Nothing can depend on a table.
+            cascade: _, restrict: _,
         } => {
             refuse(&[("PURGE", purge), ("TEMPORARY", temporary)])?;
             let [name] = &names[..] else { return Err(unsupported("dropping several tables")) };
             Kind::Drop { table: plain_name(name)?, if_exists }
         }
         Sql::ShowTables { .. } if statement.to_string() == "SHOW TABLES" => Kind::ShowTables,
-        Sql::StartTransaction { modes, statements, modifier: None, .. }
+        Sql::StartTransaction { modes, statements, modifier: None, exception: None, .. }
             if statements.is_empty() =>
         {
             Kind::Begin(isolation(&modes)?)

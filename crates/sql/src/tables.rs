@@ -16,7 +16,7 @@ use ledgerline::{Error, Lake, Result, Snapshot, TableView, Target, Transaction, 
 
 use crate::engine::Engine;
 use crate::statement::plain_name;
-use crate::{failed, invalid, refuse, unsupported};
+use crate::{failed, invalid, unsupported};
 
 /// Where a statement finds the tables for which it names no version.
 #[derive(Clone, Debug)]
@@ -59,11 +59,6 @@ impl Wanted {
         Ok(wanted)
     }
 
-    /// Whether the statement reads a table's current rows. An `INSERT` need not read its target's.
-    pub fn reads(&self, table: &str) -> bool {
-        self.current.contains(table)
-    }
-
     /// Gives them all to `engine`. Those of one time, or of none, come from one cut of the lake.
     pub async fn load(self, lake: &Lake, scope: &Scope, engine: &Engine) -> Result<()> {
         let names = Vec::from_iter(self.current);
@@ -84,20 +79,7 @@ impl Wanted {
     }
 
     fn note(&mut self, factor: &mut TableFactor) -> Result<()> {
-        if let TableFactor::Derived { sample, .. } = factor {
-            return refuse(&[("TABLESAMPLE", sample.is_some())]);
-        }
-        let TableFactor::Table {
-            name, alias, args, version, sample, partitions, with_hints, ..
-        } = factor
-        else {
-            return Ok(());
-        };
-        refuse(&[
-            ("TABLESAMPLE", sample.is_some()),
-            ("PARTITION", !partitions.is_empty()),
-            ("a table hint", !with_hints.is_empty()),
-        ])?;
+        let TableFactor::Table { name, alias, args, version, .. } = factor else { return Ok(()) };
         let table = plain_name(name)?;
         self.functions.extend(args.is_some().then(|| table.clone()));
         let renamed = match version.take() {
@@ -125,8 +107,7 @@ impl VisitorMut for Wanted {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         name_repeats(&mut query.body);
-        let checked = refuse(&[("locking rows", !query.locks.is_empty())]);
-        checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {

@@ -2,7 +2,7 @@
 //!
 //! DataFusion has no such column. A bare `id` is the left side's, and `*` takes that of the table
 //! whose name sorts first, so an outer join gives nulls. Here the join gains a third column: `id` of
-//! a table called `(a, b)`, which is first by place and by name. `a.id` and `b.id` stay as they are.
+//! a table called `(a, b)`, which is first by place and is made first by name. `a.id` and `b.id` stay as they are.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -22,15 +22,19 @@ use datafusion::sql::sqlparser::ast::{
     self, JoinOperator, TableFactor, TableWithJoins, VisitMut, VisitorMut,
 };
 
-use crate::tables::quoted;
+use crate::tables::{alias_of, quoted};
 
 /// Puts brackets around each such join, since a [`RelationPlanner`] is shown no other joins, and
 /// gives each bare name of a `USING` list its table, which the planner would not always find.
 pub fn prepare(statement: &mut ast::Statement) {
-    let _ = statement.visit(&mut Prepare);
+    let _ = statement.visit(&mut Prepare::default());
 }
 
-struct Prepare;
+#[derive(Default)]
+struct Prepare {
+    /// How many subqueries have been given a name.
+    unnamed: usize,
+}
 
 impl VisitorMut for Prepare {
     type Break = ();
@@ -38,7 +42,7 @@ impl VisitorMut for Prepare {
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
         let mut qualify = Qualify::default();
         for from in &mut select.from {
-            nest(from);
+            nest(from, &mut self.unnamed);
             qualify.learn(from);
         }
         select.projection.visit(&mut qualify)?;
@@ -47,18 +51,36 @@ impl VisitorMut for Prepare {
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
         if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
-            nest(table_with_joins);
+            nest(table_with_joins, &mut self.unnamed);
         }
         ControlFlow::Continue(())
     }
 }
 
-fn nest(from: &mut TableWithJoins) {
+fn nest(from: &mut TableWithJoins, unnamed: &mut usize) {
     for join in std::mem::take(&mut from.joins) {
         from.joins.push(join);
         if Sharing::at_end(from).is_some() {
+            name_subqueries(from, unnamed);
             from.relation = nested(from.clone());
             from.joins.clear();
+        }
+    }
+}
+
+/// A column of no table would sort before the shared one.
+fn name_subqueries(from: &mut TableWithJoins, unnamed: &mut usize) {
+    let joined = from.joins.iter_mut().map(|join| &mut join.relation);
+    for factor in std::iter::once(&mut from.relation).chain(joined) {
+        match factor {
+            TableFactor::Derived { alias: alias @ None, .. } => {
+                *unnamed += 1;
+                *alias = Some(alias_of(&format!("?{unnamed}")));
+            }
+            TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                name_subqueries(table_with_joins, unnamed);
+            }
+            _ => {}
         }
     }
 }
@@ -126,6 +148,8 @@ struct Sharing {
     names: Option<Vec<String>>,
     /// The table that the shared columns are said to be of.
     table: String,
+    /// What the statement calls the tables that are joined.
+    tables: Vec<String>,
 }
 
 impl Sharing {
@@ -138,16 +162,17 @@ impl Sharing {
             JoinOperator::FullOuter(it) => (JoinType::Full, it),
             _ => return None,
         };
-        let plain = |name: &ast::ObjectName| match &name.0[..] {
-            [ast::ObjectNamePart::Identifier(name)] => name.value.clone(),
-            _ => name.to_string(),
-        };
         let names = match constraint {
             ast::JoinConstraint::Using(names) => Some(names.iter().map(plain).collect()),
             ast::JoinConstraint::Natural => None,
             _ => return None,
         };
-        Some(Self { kind, names, table: format!("({})", table_names(from)) })
+        let tables = table_names(from);
+        let mut table = format!("({})", tables.join(", "));
+        if tables.iter().any(|name| *name < table) {
+            table.insert(0, '\u{1}');
+        }
+        Some(Self { kind, names, table, tables })
     }
 
     fn plan(self, left: LogicalPlan, right: LogicalPlan) -> Result<LogicalPlan> {
@@ -175,25 +200,37 @@ impl Sharing {
                 };
                 values.push(value.alias_qualified(Some(table.clone()), &column.name));
             }
-            let was_shared = column.relation.as_ref().is_some_and(|of| of.table().starts_with('('));
-            if !(was_shared && names.contains(&column.name)) {
-                values.push(column.into());
+            let of = column.relation.as_ref().map_or("", TableReference::table);
+            let was_shared = of.starts_with(['(', '\u{1}']) && !self.tables.iter().any(|it| it == of);
+            if names.contains(&column.name) && was_shared {
+                continue;
+            } else if names.contains(&column.name) && of <= table.table() {
+                return plan_err!("give each side of this join a plain name");
             }
+            values.push(column.into());
         }
         mark(joined.project(values)?.build()?, &names)
     }
 }
 
-fn table_names(from: &TableWithJoins) -> String {
-    let names = factors(from).map(|factor| match factor {
+fn table_names(from: &TableWithJoins) -> Vec<String> {
+    let names = factors(from).flat_map(|factor| match factor {
         TableFactor::Table { alias: Some(alias), .. }
         | TableFactor::Derived { alias: Some(alias), .. }
-        | TableFactor::NestedJoin { alias: Some(alias), .. } => alias.name.value.clone(),
-        TableFactor::Table { name, .. } => name.to_string(),
+        | TableFactor::UNNEST { alias: Some(alias), .. }
+        | TableFactor::NestedJoin { alias: Some(alias), .. } => vec![alias.name.value.clone()],
+        TableFactor::Table { name, .. } => vec![plain(name)],
         TableFactor::NestedJoin { table_with_joins, .. } => table_names(table_with_joins),
-        _ => "?".to_owned(),
+        _ => vec!["?".to_owned()],
     });
-    Vec::from_iter(names).join(", ")
+    names.collect()
+}
+
+fn plain(name: &ast::ObjectName) -> String {
+    match &name.0[..] {
+        [ast::ObjectNamePart::Identifier(name)] => name.value.clone(),
+        _ => name.to_string(),
+    }
 }
 
 #[derive(Debug)]

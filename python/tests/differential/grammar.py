@@ -10,6 +10,7 @@ from pathlib import Path
 
 HOLE = re.compile(r"\{(\w+)(?::([\w,]+))?\}")
 EXPRESSIONS = ["int", "decimal", "float", "text", "date", "time", "instant", "span", "bool"]
+EXPRESSIONS += ["odd", "corner"]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -84,7 +85,7 @@ class Grammar:
         return Node(kind, rule, tuple(parts))
 
     def leaf(self, kind, tables):
-        columns = [column for column in self.columns if column.kind == kind]
+        columns = [column for column in self.columns if kind in (column.kind, column.name)]
         if not columns:
             return None
         column, table = self.chance.choice(columns), self.chance.choice(tables)

@@ -119,6 +119,30 @@ class Delete(Where):
         return self.in_transaction(lambda transaction: transaction.table("t").delete(case.sql()))
 
 
+class CornerQuery(Query):
+    """lake.sql({sql!r})"""
+
+    @classmethod
+    def case(cls, chance):
+        return Grammar(chance, cls.columns).grow("corner_query")
+
+
+class CornerChange(Change):
+    """lake.sql({sql!r})"""
+
+    @classmethod
+    def case(cls, chance):
+        return Grammar(chance, cls.columns).grow("corner_change")
+
+
+class CornerDelete(Delete):
+    """t.delete({sql!r})"""
+
+    @classmethod
+    def case(cls, chance):
+        return Grammar(chance, cls.columns, bare=True).grow("corner")
+
+
 class Update(Way):
     """t.update(...) of {sql}"""
 

@@ -6,6 +6,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast, lit, try_cast};
 
+use super::floats::{ToFloat, may_overflow};
+use super::kernel::Kernel;
 use super::spans::{Months, to_duration};
 use crate::conform::{self, item_of};
 
@@ -25,6 +27,7 @@ fn in_utc(kind: &DataType) -> Option<DataType> {
 pub fn operands_in_utc(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let keeps_zone = match &expr {
         Expr::Alias(_) | Expr::GroupingSet(_) | Expr::IsNull(_) | Expr::IsNotNull(_) => true,
+        Expr::AggregateFunction(call) => call.func.name() == "grouping",
         Expr::Cast(cast) => matches!(cast.field.data_type(), Timestamp(_, Some(_))),
         Expr::ScalarFunction(call) => {
             matches!(call.name(), "arrow_cast" | "arrow_typeof" | "to_local_time")
@@ -43,7 +46,8 @@ pub fn operands_in_utc(expr: Expr, schema: &DFSchema) -> Result<Expr> {
 
 /// Settles a `CAST` or a `TRY_CAST`.
 pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    let recast = if matches!(expr, Expr::Cast(_)) { cast } else { try_cast };
+    let is_lenient = matches!(expr, Expr::TryCast(_));
+    let recast = if is_lenient { try_cast } else { cast };
     let (Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })) =
         &mut expr
     else {
@@ -60,6 +64,9 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     }
     if to.is_nested() && within(&from, to, &reads_in_zone) {
         return plan_err!("{from} cannot become {to}: cast its times to TIMESTAMPTZ");
+    }
+    if within(&from, to, &may_overflow) {
+        return Ok(ToFloat { to: to.clone(), is_lenient }.of([std::mem::take(&mut **value)]));
     }
     match (&from, to) {
         (Interval(_), Duration(unit)) => **value = to_duration(value, *unit, Months::Refused),
@@ -136,6 +143,9 @@ fn within(from: &DataType, to: &DataType, does: &dyn Fn(&DataType, &DataType) ->
             let from = from.find(to.name()).map_or(by_place, |(_, by_name)| by_name);
             within(from.data_type(), to.data_type(), does)
         }),
+        (DataType::Map(from, _), DataType::Map(to, _), _) => {
+            within(from.data_type(), to.data_type(), does)
+        }
         _ => false,
     };
     in_a_part || does(from, to)

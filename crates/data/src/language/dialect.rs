@@ -34,6 +34,7 @@ impl Dialect for Ledgerline {
         supports_filter_during_aggregation,
         supports_group_by_expr,
         supports_nested_comments,
+        supports_numeric_literal_underscores,
         supports_parens_around_table_factor,
         supports_select_wildcard_except,
         supports_select_wildcard_exclude,

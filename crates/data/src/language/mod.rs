@@ -7,11 +7,19 @@
 mod arithmetic;
 mod casts;
 mod checked;
+mod clauses;
 mod dialect;
+mod floats;
+mod kernel;
+mod once;
+mod order;
 mod parse;
 mod peers;
 mod planner;
+mod pushdown;
+mod quantified;
 mod spans;
+mod times;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion, TreeNodeRewriter};
@@ -21,10 +29,14 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 pub use casts::{assigned, check_unasked};
 pub use dialect::Ledgerline;
+pub use floats::{one_nan, with_one_nan};
+pub use order::sort_key;
 pub use parse::{parse, tidy};
 pub use peers::{Purpose, unify};
 pub use planner::{session, unwound};
 pub use spans::check_key;
+
+use self::kernel::Kernel;
 
 /// Gives a freshly planned expression its meaning, with a cast wherever a type must change.
 /// An expression is settled once: the casts that this adds would be refused as a user's.
@@ -35,12 +47,24 @@ pub fn settle(expr: Expr, schema: &DFSchema) -> Result<Expr> {
 
 /// Settles the topmost operation of an expression whose operands are settled already.
 pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    let expr = casts::operands_in_utc(expr, schema)?;
+    let mut expr = casts::operands_in_utc(expr, schema)?;
+    match &mut expr {
+        Expr::ScalarFunction(call) if call.name() == quantified::Unsettled::NAME => {
+            return quantified::settle(std::mem::take(&mut call.args), schema);
+        }
+        Expr::ScalarFunction(call) => {
+            if let Some(ours) = times::call(call.name(), &call.args, schema)? {
+                return Ok(ours);
+            }
+        }
+        Expr::WindowFunction(call) => times::frame(&mut call.params, schema)?,
+        _ => {}
+    }
     let expr = match expr {
         Expr::Cast(_) | Expr::TryCast(_) => return casts::settle(expr, schema),
         Expr::Negative(_) => checked::negation(expr, schema)?,
         Expr::BinaryExpr(binary) if binary.op.is_numerical_operators() => {
-            return coerce(arithmetic::settle(binary, schema)?, schema);
+            return floats::settle(coerce(arithmetic::settle(binary, schema)?, schema)?, schema);
         }
         other => peers::settle(other, schema)?,
     };
@@ -50,7 +74,7 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     for (from, to) in given.iter().zip(operand_types(&expr, schema)?) {
         check_unasked(from, &to)?;
     }
-    Ok(expr)
+    floats::settle(once::settle(order::settle(expr, schema)?)?, schema)
 }
 
 /// DataFusion's own coercion, of the topmost operation only.

@@ -5,12 +5,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::Expr;
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Visit, VisitMut, VisitorMut};
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use ledgerline_format::Result;
 
-use super::{Ledgerline, session, unwound};
+use super::{Ledgerline, clauses, quantified, session, unwound};
 use crate::{Shape, invalid};
 
 const DEEPEST: usize = 128;
@@ -33,21 +33,22 @@ pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
     planned.map_err(|error| bad(error.strip_backtrace()))
 }
 
-/// Readies freshly parsed SQL for planning, or refuses it as too deep. Counts its ANDs and ORs.
-pub fn tidy(sql: &mut impl VisitMut) -> Result<usize> {
+/// Readies freshly parsed SQL for planning, or refuses it as too deep or for a clause that would
+/// not be honoured. Counts its ANDs and ORs.
+pub fn tidy(sql: &mut (impl Visit + VisitMut)) -> Result<usize> {
     let mut tidy = Tidy::default();
-    let _ = sql.visit(&mut tidy);
+    let _ = VisitMut::visit(sql, &mut tidy);
     let problem = if tidy.relations > MOST_RELATIONS {
         format!("it has more than {MOST_RELATIONS} set operations, tables and named subqueries")
     } else if !tidy.cut_off.is_empty() {
         format!("it nests more than {DEEPEST} deep")
     } else {
-        return Ok(tidy.connectives);
+        return clauses::check(sql).map(|()| tidy.connectives);
     };
     // Even dropping it whole could overflow the stack.
     while !(tidy.cut_off.is_empty() && tidy.cut_off_queries.is_empty()) {
-        let _ = tidy.cut_off.pop().visit(&mut tidy);
-        let _ = tidy.cut_off_queries.pop().visit(&mut tidy);
+        let _ = VisitMut::visit(&mut tidy.cut_off.pop(), &mut tidy);
+        let _ = VisitMut::visit(&mut tidy.cut_off_queries.pop(), &mut tidy);
     }
     Err(invalid(problem))
 }
@@ -109,6 +110,12 @@ impl VisitorMut for Tidy {
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        quantified::reparse(expr);
+        if let ast::Expr::Value(literal) = expr
+            && let ast::Value::Number(text, _) = &mut literal.value
+        {
+            text.retain(|letter| letter != '_');
+        }
         if let ast::Expr::Value(literal) = expr
             && let ast::Value::Number(text, _) = &literal.value
             && text.contains(['e', 'E'])

@@ -10,11 +10,17 @@ use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr, TypePlanner,
 };
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
+use datafusion::optimizer::{Optimizer, OptimizerRule};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, TimezoneInfo};
 
 use super::arithmetic;
 use super::casts::timestamp;
+use super::kernel::Kernel;
+use super::pushdown::CarefulPushDown;
+use super::quantified::Unsettled;
 
 /// Functions, rules and settings, without any table. A process that uses no SQL never makes it.
 pub fn session() -> &'static SessionState {
@@ -24,17 +30,39 @@ pub fn session() -> &'static SessionState {
         options.sql_parser.enable_ident_normalization = false;
         options.sql_parser.parse_float_as_decimal = true;
         options.sql_parser.map_string_types_to_utf8view = false;
+        options.sql_parser.enable_subquery_sort_elimination = false;
         options.execution.time_zone = "+00:00".parse().ok();
         let mut planners = SessionStateDefaults::default_expr_planners();
         planners.insert(0, Arc::new(Hooks));
+        let mut functions = SessionStateDefaults::default_scalar_functions();
+        functions.push(Unsettled.function().into());
         SessionStateBuilder::new()
             .with_config(config)
             .with_default_features()
+            .with_scalar_functions(functions)
+            .with_optimizer_rules(rules())
+            .with_physical_optimizer_rules(physical_rules())
             .with_expr_planners(planners)
             .with_type_planner(Arc::new(Hooks))
             .build()
     });
     &SESSION
+}
+
+fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
+    let careful = Arc::new(CarefulPushDown::default());
+    let ours = |rule: Arc<dyn OptimizerRule + Send + Sync>| match rule.name() == careful.name() {
+        true => careful.clone() as _,
+        false => rule,
+    };
+    Optimizer::new().rules.into_iter().map(ours).collect()
+}
+
+/// Conditions are not moved a second time. No scan of ours would take one at that stage.
+fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    let mut rules = PhysicalOptimizer::new().rules;
+    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
+    rules
 }
 
 /// The error for a panic that was caught in DataFusion, as some malformed queries cause.

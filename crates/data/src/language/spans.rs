@@ -34,6 +34,15 @@ pub fn to_duration(interval: &Expr, unit: TimeUnit, months: Months) -> Expr {
     ScalarUDF::from(ToDuration { unit, months, signature }).call(vec![interval.clone()])
 }
 
+pub fn nanoseconds_in(unit: TimeUnit) -> i64 {
+    match unit {
+        TimeUnit::Second => NANOSECONDS,
+        TimeUnit::Millisecond => 1_000_000,
+        TimeUnit::Microsecond => 1_000,
+        TimeUnit::Nanosecond => 1,
+    }
+}
+
 /// Refuses to sort, group or choose by a value of this type, if it is an interval.
 pub fn check_key(kind: &DataType) -> Result<()> {
     if matches!(kind, DataType::Interval(_)) {
@@ -65,12 +74,7 @@ impl ToDuration {
         }
         let days = i128::from(interval.months) * 30 + i128::from(interval.days);
         let nanoseconds = days * i128::from(NANOSECONDS_IN_DAY) + i128::from(interval.nanoseconds);
-        let tick = i128::from(match self.unit {
-            TimeUnit::Second => NANOSECONDS,
-            TimeUnit::Millisecond => 1_000_000,
-            TimeUnit::Microsecond => 1_000,
-            TimeUnit::Nanosecond => 1,
-        });
+        let tick = i128::from(nanoseconds_in(self.unit));
         let ticks = i64::try_from(nanoseconds / tick).ok().filter(|_| nanoseconds % tick == 0);
         ticks.ok_or_else(|| {
             exec_datafusion_err!("Duration({}) cannot hold this interval", self.unit)

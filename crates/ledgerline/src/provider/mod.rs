@@ -21,7 +21,8 @@ use datafusion::physical_plan::limit::LimitStream;
 use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayFormatType, ExecutionPlan, Partitioning};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
+use ledgerline_data::language::with_one_nan;
 use ledgerline_data::{Reader, filter_for};
 use ledgerline_format::{Filter, IdSet};
 
@@ -115,6 +116,7 @@ impl DataSource for Shares {
         let plan = Plan { files: hand.files.clone(), dead: self.dead.clone() };
         let reader = self.reader.clone().one_of(self.hands.len()).share(hand.share, hand.shares);
         let batches = self.view.read(reader, plan).map_err(to_datafusion);
+        let batches = batches.map(|batch| with_one_nan(&batch?));
         let batches =
             Box::pin(RecordBatchStreamAdapter::new(self.reader.schema().clone(), batches));
         let metrics = BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), share);

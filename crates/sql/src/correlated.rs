@@ -1,0 +1,178 @@
+//! Subqueries that read the row around them, put in the forms that DataFusion joins rightly.
+//!
+//! It runs such a subquery once, grouped by what it compares with the outer row. A total, which is
+//! an aggregate without `GROUP BY`, then loses its row wherever nothing matches. DataFusion makes up
+//! for that only if nothing stands above the aggregate. So whatever does is lifted out:
+//! `(SELECT max(kg) ... HAVING count(*) < 2)` becomes
+//! `CASE WHEN (SELECT count(*) ...) < 2 THEN (SELECT max(kg) ...) END`.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Distinct, Expr, FetchType, Filter, LogicalPlan, LogicalPlanBuilder,
+    Operator, SkipType, binary_expr, ident, lit, scalar_subquery, when,
+};
+
+/// Rewrites a settled expression that is a subquery of a correlated total. `outer` is what the
+/// expression itself may read.
+pub fn lift(expr: Expr, outer: &DFSchema) -> Result<Expr> {
+    let (Expr::ScalarSubquery(subquery)
+    | Expr::Exists(Exists { subquery, .. })
+    | Expr::InSubquery(InSubquery { subquery, .. })
+    | Expr::SetComparison(SetComparison { subquery, .. })) = &expr
+    else {
+        return Ok(expr);
+    };
+    if !has_total(&subquery.subquery)? {
+        return Ok(expr);
+    }
+    let Row { mut values, is_there } = Row::of(&subquery.subquery, outer)?;
+    let (if_there, if_not) = match expr {
+        Expr::Exists(Exists { negated, .. }) => (lit(!negated), Some(negated)),
+        Expr::InSubquery(InSubquery { expr, negated, .. }) => {
+            let ours = match *expr {
+                Expr::ScalarFunction(tuple) if values.len() > 1 => tuple.args,
+                single => vec![single],
+            };
+            let pairs = (ours.len() == values.len()).then(|| ours.into_iter().zip(values));
+            let Some(equal) = conjunction(pairs.into_iter().flatten().map(|(a, b)| a.eq(b))) else {
+                return plan_err!("IN needs a subquery with a column for each value");
+            };
+            (if negated { !equal } else { equal }, Some(negated))
+        }
+        _ if values.len() != 1 => return plan_err!("this subquery must give one column"),
+        Expr::SetComparison(SetComparison { expr, op, quantifier, .. }) => {
+            (binary_expr(*expr, op, values.remove(0)), Some(quantifier == SetQuantifier::All))
+        }
+        _ => (values.remove(0), None),
+    };
+    match (is_there, if_not) {
+        (None, _) => Ok(if_there),
+        (Some(is_there), None) => when(is_there, if_there).end(),
+        (Some(is_there), Some(if_not)) => when(is_there, if_there).otherwise(lit(if_not)),
+    }
+}
+
+/// The rows of a lateral join cannot be lifted, so only columns may be made of its total.
+pub fn check_lateral(plan: &LogicalPlan) -> Result<()> {
+    match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
+            plan.inputs().into_iter().try_for_each(check_lateral)
+        }
+        LogicalPlan::Aggregate(aggregate) if !has_total(&aggregate.input)? => Ok(()),
+        _ if has_total(plan)? => refuse(),
+        _ => Ok(()),
+    }
+}
+
+fn has_total(plan: &LogicalPlan) -> Result<bool> {
+    plan.exists(|node| {
+        let is_total = matches!(node, LogicalPlan::Aggregate(it) if it.group_expr.is_empty());
+        Ok(is_total && !node.all_out_ref_exprs().is_empty())
+    })
+}
+
+fn refuse<T>() -> Result<T> {
+    plan_err!("this use of a correlated aggregate is not supported: join to a grouped subquery")
+}
+
+/// The one row of a plan over a total, as expressions of the query around it.
+struct Row {
+    values: Vec<Expr>,
+    /// None if it always is.
+    is_there: Option<Expr>,
+}
+
+impl Row {
+    fn of(plan: &LogicalPlan, outer: &DFSchema) -> Result<Self> {
+        let input = match (plan, &plan.inputs()[..]) {
+            (LogicalPlan::Aggregate(total), _) => return Self::of_total(total),
+            (_, [input]) => *input,
+            _ => return refuse(),
+        };
+        let mut row = Self::of(input, outer)?;
+        let lifted = |expr: &Expr| {
+            let lifted = expr.clone().unalias().transform_up(|part| {
+                Ok(Transformed::yes(match part {
+                    Expr::Column(it) => row.values[input.schema().index_of_column(&it)?].clone(),
+                    Expr::OuterReferenceColumn(_, it) if outer.has_column(&it) => it.into(),
+                    Expr::ScalarSubquery(ref subquery)
+                    | Expr::Exists(Exists { ref subquery, .. })
+                    | Expr::InSubquery(InSubquery { ref subquery, .. })
+                    | Expr::SetComparison(SetComparison { ref subquery, .. })
+                        if !subquery.outer_ref_columns.is_empty() =>
+                    {
+                        return refuse();
+                    }
+                    other => other,
+                }))
+            });
+            lifted.map(|lifted| lifted.data)
+        };
+        match plan {
+            LogicalPlan::Projection(projection) => {
+                row.values = projection.expr.iter().map(lifted).collect::<Result<_>>()?;
+            }
+            LogicalPlan::Filter(filter) => {
+                let condition = lifted(&filter.predicate)?;
+                row.is_there = conjunction(row.is_there.into_iter().chain([condition]));
+            }
+            LogicalPlan::Limit(limit) => match (limit.get_skip_type()?, limit.get_fetch_type()?) {
+                (SkipType::Literal(0), FetchType::Literal(None | Some(1..))) => {}
+                (SkipType::Literal(_), FetchType::Literal(_)) => row.is_there = Some(lit(false)),
+                _ => return refuse(),
+            },
+            LogicalPlan::SubqueryAlias(_)
+            | LogicalPlan::Sort(_)
+            | LogicalPlan::Distinct(Distinct::All(_)) => {}
+            _ => return refuse(),
+        }
+        Ok(row)
+    }
+
+    fn of_total(total: &Aggregate) -> Result<Self> {
+        if !total.group_expr.is_empty() || has_total(&total.input)? {
+            return refuse();
+        }
+        let alone = |aggregate: &Expr| {
+            let rows = LogicalPlanBuilder::new_from_arc(total.input.clone());
+            let named = aggregate.clone().unalias().alias("@total");
+            let value = rows.aggregate(Vec::<Expr>::new(), [named])?.project([ident("@total")])?;
+            Ok(scalar_subquery(value.build()?.into()))
+        };
+        let values = total.aggr_expr.iter().map(alone).collect::<Result<_>>()?;
+        Ok(Self { values, is_there: None })
+    }
+}
+
+/// Makes a column of each computed value that a filter equates with the outer row.
+///
+/// Given `CAST(seen AS DATE) = outer.day`, DataFusion would group by `seen`, and so give the outer
+/// row a partial aggregate for each time of its day.
+pub fn name_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let filter = match &plan {
+        LogicalPlan::Filter(filter) if filter.predicate.contains_outer() => filter,
+        _ => return Ok(plan),
+    };
+    let (mut terms, mut keys) = (split_conjunction_owned(filter.predicate.clone()), Vec::new());
+    for term in &mut terms {
+        let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = term else { continue };
+        let (inner, outer) = if left.contains_outer() { (right, left) } else { (left, right) };
+        let is_inner = inner.try_as_col().is_none() && !inner.contains_outer() && !inner.is_volatile();
+        if is_inner && outer.contains_outer() && !outer.any_column_refs() {
+            let name = format!("@{inner}");
+            let key = std::mem::replace(&mut **inner, ident(&name)).alias(name);
+            keys.extend((!keys.contains(&key)).then_some(key));
+        }
+    }
+    let Some(predicate) = conjunction(terms).filter(|_| !keys.is_empty()) else { return Ok(plan) };
+    let columns = filter.input.schema().columns().into_iter().map(Expr::Column);
+    let keyed = LogicalPlanBuilder::new_from_arc(filter.input.clone());
+    let keyed = keyed.project(columns.clone().chain(keys))?.build()?;
+    let filter = LogicalPlan::Filter(Filter::try_new(predicate, Arc::new(keyed))?);
+    LogicalPlanBuilder::new(filter).project(columns)?.build()
+}

@@ -1,0 +1,50 @@
+//! `GROUP BY a, ROLLUP (b)`, with just the keys that it names.
+//!
+//! To a plain key the planner adds every column that depends on it, which is harmless only if there
+//! are no grouping sets: `b` would be in all of them. So beside a set, a key is made a set of one.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, SelectItem, VisitMut, VisitorMut};
+
+pub fn prepare(statement: &mut ast::Statement) {
+    let _ = statement.visit(&mut Prepare);
+}
+
+struct Prepare;
+
+impl VisitorMut for Prepare {
+    type Break = ();
+
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        let is_set = |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
+        if let GroupByExpr::Expressions(keys, _) = &mut select.group_by
+            && keys.iter().any(is_set)
+        {
+            for key in keys {
+                if !is_set(key) {
+                    let set = if let Expr::Tuple(set) = key { set.clone() } else { vec![key.clone()] };
+                    *key = Expr::GroupingSets(vec![set]);
+                }
+                if let Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) = key {
+                    sets.iter_mut().flatten().for_each(|key| resolve(key, &select.projection));
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Within a set, the planner would take a column's number for a constant.
+fn resolve(key: &mut Expr, items: &[SelectItem]) {
+    let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) = key else {
+        return;
+    };
+    let mut values = items.iter().map_while(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    });
+    let found = number.parse::<usize>().ok().and_then(|place| values.nth(place.checked_sub(1)?));
+    // No column has such a name, so the planner refuses it.
+    *key = found.cloned().unwrap_or_else(|| Expr::Identifier(format!("@{number}").as_str().into()));
+}

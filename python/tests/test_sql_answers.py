@@ -1,0 +1,315 @@
+"""Statements that DataFusion by itself gets wrong, against DuckDB."""
+
+import math
+import struct
+from collections import Counter
+from datetime import timedelta
+
+import duckdb
+import ledgerline as ll
+import pyarrow as pa
+import pytest
+from differential.search import are_close, values_of
+
+TABLES = """
+    CREATE TABLE loads (id INT, depot INT, kg INT);
+    INSERT INTO loads VALUES (1, 1, 10), (2, 1, NULL), (3, 2, 30), (4, 2, 40), (5, NULL, 50);
+    CREATE TABLE bids (depot INT, kg INT, seen TIMESTAMP);
+    INSERT INTO bids VALUES
+        (1, 10, '2027-01-01 08:00:00'), (1, 5, '2027-01-01 09:00:00'), (2, 30, '2027-01-20');
+    CREATE TABLE parcels (id BIGINT, kg DOUBLE, zip TEXT, light REAL);
+    INSERT INTO parcels (id, kg) VALUES (1, 0), (2, 'inf'), (3, 'NaN'), (4, '-inf'), (5, 1e20),
+        (6, 1), (7, 2), (8, NULL), (9, 4), (10, -0e0);
+"""
+OWN = "FROM bids WHERE bids.depot = loads.depot"
+NEGATIVE_NAN = struct.unpack("<d", struct.pack("<Q", 0xFFF8_0000_0000_0001))[0]
+
+
+def filled():
+    lake = ll.open("memory://")
+    lake.sql(TABLES)
+    return lake
+
+
+@pytest.fixture
+def lake():
+    return filled()
+
+
+def rows(table):
+    return sorted(zip(*map(values_of, table.columns), strict=True), key=str)
+
+
+def check(lake, script):
+    oracle = duckdb.connect().execute("SET TimeZone = 'UTC'")
+    expected = rows(oracle.execute(TABLES + script).to_arrow_table())
+    found = rows(lake.sql(script).to_arrow())
+    if not (len(found) == len(expected) and all(map(are_close, found, expected))):
+        assert Counter(found) == Counter(expected)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "DELETE FROM parcels WHERE kg / kg < 0; SELECT id FROM parcels",
+        "SELECT id FROM parcels WHERE -kg < 0",
+        "SELECT kg - kg, count(*) FROM parcels GROUP BY 1",
+        "SELECT min(kg * 0), max(kg * 0), count(DISTINCT kg - kg) FROM parcels",
+        "SELECT sum(kg) < 0 FROM parcels WHERE id IN (2, 4)",
+        "SELECT id, sum(kg) OVER (ORDER BY id) < 0 FROM parcels WHERE id IN (2, 4)",
+        "SELECT id, rank() OVER (ORDER BY -kg), count(*) OVER (PARTITION BY kg) FROM parcels",
+        "SELECT a.id, b.id FROM parcels a JOIN parcels b ON a.kg - a.kg = b.kg",
+        "SELECT '-nan'::DOUBLE < 0",
+    ],
+)
+def test_there_is_one_nan_and_it_is_greatest(lake, script):
+    check(lake, script)
+
+
+@pytest.mark.parametrize("condition", ["x < 0", "x <> 'NaN'::DOUBLE", "xs[1] < 0", "xs < [0e0]"])
+def test_a_stored_nan_is_greatest_whatever_its_bits(lake, condition):
+    given = pa.table({"x": [NEGATIVE_NAN], "xs": [[NEGATIVE_NAN]]})
+    table = lake.create_table("t", given.schema)
+    table.append(given)
+    assert table.delete(condition).rows_removed == 0
+    lake.sql(f"DELETE FROM t WHERE {condition}")
+    (kept,) = table.scan(where="x > 0").to_arrow()["x"].to_pylist()
+    assert math.copysign(1, kept) == -1
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "(depot, kg) < (1, 10)",
+        "(depot, kg) >= (2, 35)",
+        "(depot, kg) NOT BETWEEN (0, 0) AND (1, 10)",
+        "[depot, kg] <= [1, 10]",
+        "{'a': depot, 'b': kg} < {'a': 1, 'b': 10}",
+        "least((depot, kg), (1, 20)) = (1, 20)",
+        "NOT (kg = ANY([10, NULL]))",
+        "NOT (kg > ANY([35, NULL]))",
+        "NOT (10 = ANY([kg, depot]))",
+        "kg <> ALL([10, 30])",
+        "NOT (kg >= ALL([depot, 35]))",
+        "kg = ANY(CAST([10, 40] AS BIGINT[]))",
+        "kg < 1_0 + 2_5",
+    ],
+)
+def test_a_delete_takes_the_rows_that_its_condition_names(lake, condition):
+    check(lake, f"DELETE FROM loads WHERE {condition}; SELECT * FROM loads")
+    table = filled().table("loads")
+    table.delete(condition)
+    assert rows(table.scan().to_arrow()) == rows(lake.table("loads").scan().to_arrow())
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM loads ORDER BY (depot, kg) LIMIT 1",
+        "SELECT id, rank() OVER (ORDER BY [depot, kg] DESC) FROM loads",
+        "SELECT min([depot, kg]), max([kg, depot]) FROM loads",
+        "SELECT id FROM loads WHERE (depot, kg) < ANY (SELECT (depot, kg) FROM bids WHERE kg = 10)",
+    ],
+)
+def test_a_null_member_comes_last(lake, query):
+    check(lake, query)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        """MERGE INTO loads USING (SELECT max(kg) AS most FROM bids) b ON loads.id = NULL
+           WHEN MATCHED THEN DELETE; SELECT * FROM loads""",
+        "SELECT count(*) FROM loads WHERE id > 1 HAVING (SELECT false)",
+        "SELECT * FROM (SELECT count(*) n FROM loads) WHERE n > 0 AND (SELECT min(kg) FROM bids) = 0",
+        "SELECT depot, count(*) FROM loads GROUP BY ROLLUP (depot) HAVING (SELECT false)",
+        "SELECT count(*) FROM loads HAVING random() > 2",
+    ],
+)
+def test_a_condition_that_names_no_column_drops_a_total(lake, script):
+    check(lake, script)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        f"kg = (SELECT max(kg) {OWN} HAVING count(*) < 2)",
+        f"(SELECT count(*) {OWN} HAVING count(*) > 0) IS NULL",
+        f"(SELECT 1 {OWN} HAVING count(*) = 0 OR max(kg) > loads.id * 8) = 1",
+        f"EXISTS (SELECT 1 {OWN} HAVING count(*) < 2)",
+        f"NOT EXISTS (SELECT max(kg) {OWN})",
+        f"EXISTS (SELECT 1 FROM (SELECT count(*) AS n {OWN}) c WHERE n < loads.id - 2)",
+        f"0 IN (SELECT count(*) {OWN})",
+        f"kg NOT IN (SELECT max(kg) {OWN} HAVING count(*) = 1)",
+        f"id > ALL (SELECT count(*) + 3 {OWN})",
+        f"(SELECT count(*) {OWN} LIMIT 1) = 0",
+        "1 = (SELECT count(*) FROM bids WHERE seen::DATE = DATE '2026-12-31' + loads.id)",
+    ],
+)
+def test_a_correlated_total_has_one_row_less_its_having(lake, condition):
+    check(lake, f"DELETE FROM loads WHERE {condition}; SELECT * FROM loads")
+
+
+@pytest.mark.parametrize(
+    "insert",
+    [
+        "(id, kg) SELECT id, kg FROM (VALUES (7.5, 11)) v (kg, id)",
+        "(id, zip) SELECT id, zip FROM (VALUES ('00456', 11)) v (zip, id)",
+        "(id, kg) WITH r (rate, base) AS (VALUES (0.25, 100)) SELECT 11, base * rate FROM r",
+        "(id, kg) VALUES (11, (SELECT a FROM (VALUES (7.5, 1)) v (a, b))), (12, 1), (13, 2)",
+        "(id, zip) VALUES ((SELECT max(id) + 1 FROM parcels), 'a'), (9007199254740993, NULL)",
+        "(id) VALUES (9007199254740993), (1e0)",
+        "(id, kg) SELECT id, kg * 1_000.0_5 FROM loads",
+        "(id) SELECT * FROM (VALUES (0), ((SELECT count(*) FROM bids)), ((3 IN (SELECT 3))::INT))",
+    ],
+)
+def test_values_keep_their_own_types_and_may_hold_subqueries(lake, insert):
+    check(lake, f"INSERT INTO parcels {insert}; SELECT * FROM parcels")
+
+
+@pytest.mark.parametrize(
+    ("statement", "problem"),
+    [
+        ("INSERT INTO parcels (zip) VALUES ('a'), (00456)", "quote it"),
+        ("INSERT INTO parcels (id, zip) SELECT id, 00456 FROM loads", "quote it"),
+        ("INSERT INTO parcels (zip) SELECT * FROM (VALUES (00456))", "quote it"),
+        ("CREATE TABLE zips (zip TEXT) AS VALUES (00456)", "quote it"),
+        (
+            """MERGE INTO parcels p USING (VALUES (1, 00456)) s (id, zip) ON p.id = s.id
+               WHEN MATCHED THEN UPDATE SET zip = s.zip""",
+            "quote it",
+        ),
+        ("UPDATE parcels SET light = kg * 1e30", "too large"),
+        ("INSERT INTO parcels (light) VALUES (1e300)", "too large"),
+        ("INSERT INTO parcels (light) VALUES ('1e300')", "too large"),
+        ("INSERT INTO parcels (kg) VALUES (1e400)", "too large"),
+        ("SELECT CAST([1, 1e300] AS REAL[])", "too large"),
+    ],
+)
+def test_a_value_that_would_be_changed_is_not_stored(lake, statement, problem):
+    with pytest.raises(ll.InvalidInputError, match=problem):
+        lake.sql(statement).to_arrow()
+
+
+def test_an_update_stores_infinity_only_for_infinity(lake):
+    table = lake.table("parcels")
+    for value in ("kg * 1e30", 1e300):
+        with pytest.raises(ll.InvalidInputError):
+            table.update({"light": value})
+    table.update({"light": "kg"})
+    assert table.scan(where="light = 'inf'::REAL").count() == 1
+    check(lake, "SELECT TRY_CAST(kg * 1e30 AS REAL) FROM parcels WHERE id < 6")
+
+
+@pytest.mark.parametrize("rest", ["", "GROUP BY n % 2"])
+def test_the_average_of_durations_does_not_wrap(lake, rest):
+    took = "'2027-01-04'::TIMESTAMP(9) - '2027-01-01'::TIMESTAMP(9)"
+    means = lake.sql(f"SELECT avg({took}) AS mean FROM generate_series(1, 80000) g (n) {rest}")
+    assert set(means.to_arrow()["mean"].to_pylist()) == {timedelta(days=3)}
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        "ROWS 1 PRECEDING",
+        "ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING",
+        "RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
+    ],
+)
+def test_a_moving_aggregate_forgets_what_has_left_its_frame(lake, frame):
+    over = f"OVER (ORDER BY id {frame})"
+    check(lake, f"SELECT id, sum(kg) {over}, avg(kg) {over} FROM parcels")
+    check(
+        lake,
+        f"SELECT id, stddev(kg) {over}, covar_pop(kg, kg) {over} FROM parcels WHERE id > 4",
+    )
+
+
+@pytest.mark.parametrize(
+    "window",
+    [
+        "seen::DATE RANGE 6 PRECEDING",
+        "seen::DATE RANGE BETWEEN CURRENT ROW AND 19 FOLLOWING",
+        "seen::DATE RANGE BETWEEN CURRENT ROW AND INTERVAL '455 hours' FOLLOWING",
+        "seen::DATE RANGE INTERVAL '455 hours' PRECEDING",
+    ],
+)
+def test_a_frame_reaches_as_far_as_it_says(lake, window):
+    check(lake, f"SELECT kg, count(*) OVER (ORDER BY {window}) FROM bids")
+
+
+@pytest.mark.parametrize("keys", ["depot, ROLLUP (name)", "CUBE (name), 1", "1, ROLLUP (2)"])
+def test_grouping_sets_have_only_the_keys_that_they_name(lake, keys):
+    named = "SELECT depot, min('depot ' || depot) AS name FROM bids GROUP BY depot"
+    check(lake, f"SELECT depot, name, count(*) FROM ({named}) GROUP BY {keys}")
+
+
+@pytest.mark.parametrize("operation", ["EXCEPT ALL", "INTERSECT ALL"])
+def test_a_set_operation_counts_what_distinct_on_leaves(lake, operation):
+    check(lake, f"SELECT DISTINCT ON (id) depot FROM loads {operation} SELECT 1")
+
+
+@pytest.mark.parametrize("alias", ['"#b"', '" b"', '"(b"', '"(z)"', ""])
+def test_a_shared_column_does_not_depend_on_a_tables_name(lake, alias):
+    sides = f"(SELECT kg FROM bids) {alias} FULL JOIN (SELECT kg FROM loads) l"
+    check(lake, f"SELECT * FROM {sides} USING (kg)")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*) FROM sample a JOIN sample b USING (n)",
+        "SELECT count(*) FROM sample WHERE n <= (SELECT max(n) FROM sample)",
+        "SELECT count(*) FROM sample WHERE n IN (SELECT n FROM sample)",
+        ", again AS (SELECT n / 0.5 AS n FROM sample) SELECT count(*) FROM again NATURAL JOIN again b",
+    ],
+)
+def test_a_named_subquery_has_the_same_rows_at_each_use(lake, query):
+    sample = "SELECT n FROM generate_series(1, 10000) g (n) ORDER BY random() LIMIT 10"
+    assert rows(lake.sql(f"WITH sample AS ({sample}) {query}").to_arrow()) == [(10,)]
+
+
+@pytest.mark.parametrize("condition", ["random() BETWEEN 0.5 AND 0.5", "random() IN (0.5, 0.6)"])
+def test_a_value_is_drawn_once(lake, condition):
+    assert lake.sql(f"SELECT * FROM generate_series(1, 1000) WHERE {condition}").count() == 0
+
+
+def test_numbers_and_times_convert_over_their_whole_range(lake):
+    hour = "TIMESTAMP '2027-01-01 01:00:00' - TIMESTAMP '2027-01-01'"
+    assert rows(lake.sql(f"SELECT extract(microsecond FROM {hour})").to_arrow()) == [(36 * 10**8,)]
+    late = "extract(epoch FROM TIMESTAMP '9999-06-30')"
+    check(lake, f"SELECT to_timestamp({late}), to_timestamp(253402214400), to_timestamp(-1.5)")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT id FROM loads START WITH id = 5 CONNECT BY id = 0",
+        "SELECT id FROM loads PREWHERE id = 5",
+        "SELECT id FROM loads SETTINGS a = 1",
+        "SELECT id FROM loads FOR XML AUTO",
+        "SELECT * FROM generate_series(7, 8) WITH ORDINALITY",
+        "SELECT * FROM loads POSITIONAL JOIN bids",
+        "SELECT * FROM (VALUES (1.5)) v (n INT)",
+        "SELECT 1 UNION SELECT 2 INTO other",
+        "SELECT abs(kg) FILTER (WHERE id = 1) FROM loads",
+        "SELECT abs(DISTINCT kg) OVER () FROM loads",
+        "SELECT sum(2)(kg) FROM loads",
+        "SELECT row_number() FILTER (WHERE id > 2) OVER () FROM loads",
+        "SELECT array_agg(kg) IGNORE NULLS OVER () FROM loads",
+        "SELECT covar_pop(DISTINCT depot, depot) FROM loads",
+        "SELECT count(*) OVER (ORDER BY seen RANGE 6 PRECEDING) FROM bids",
+        "SELECT count(*) OVER (ORDER BY seen RANGE INTERVAL '6' PRECEDING) FROM bids",
+        """WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 5 LIMIT 2)
+           SELECT * FROM r""",
+        "CREATE TABLE t (id INT, PRIMARY KEY (id) NOT ENFORCED)",
+        "DELETE FROM loads WHERE abs(kg) FILTER (WHERE id = 1) > 0",
+    ],
+)
+def test_no_clause_is_passed_over(lake, statement):
+    with pytest.raises(ll.InvalidInputError):
+        lake.sql(statement).to_arrow()
+
+
+def test_a_subquery_keeps_its_order(lake):
+    check(lake, "SELECT id FROM (SELECT id FROM loads ORDER BY id DESC) LIMIT 2")
