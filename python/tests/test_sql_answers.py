@@ -66,6 +66,19 @@ def test_there_is_one_nan_and_it_is_greatest(lake, script):
     check(lake, script)
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id, nullif(kg, 0), CASE kg WHEN 0 THEN 1 END, array_has([0e0], kg) FROM parcels",
+        "SELECT count(DISTINCT kg), min(id) FROM parcels",
+        "SELECT kg FROM parcels EXCEPT ALL SELECT 0e0",
+        "SELECT id FROM parcels WHERE kg = 0 ORDER BY kg, id LIMIT 1",
+    ],
+)
+def test_the_two_zeros_are_equal(lake, query):
+    check(lake, query)
+
+
 @pytest.mark.parametrize("condition", ["x < 0", "x <> 'NaN'::DOUBLE", "xs[1] < 0", "xs < [0e0]"])
 def test_a_stored_nan_is_greatest_whatever_its_bits(lake, condition):
     given = pa.table({"x": [NEGATIVE_NAN], "xs": [[NEGATIVE_NAN]]})
@@ -121,7 +134,7 @@ def test_a_null_member_comes_last(lake, query):
         """MERGE INTO loads USING (SELECT max(kg) AS most FROM bids) b ON loads.id = NULL
            WHEN MATCHED THEN DELETE; SELECT * FROM loads""",
         "SELECT count(*) FROM loads WHERE id > 1 HAVING (SELECT false)",
-        "SELECT * FROM (SELECT count(*) n FROM loads) WHERE n > 0 AND (SELECT min(kg) FROM bids) = 0",
+        "SELECT * FROM (SELECT count(*) n FROM loads) WHERE n > 0 AND (SELECT 1) = 0",
         "SELECT depot, count(*) FROM loads GROUP BY ROLLUP (depot) HAVING (SELECT false)",
         "SELECT count(*) FROM loads HAVING random() > 2",
     ],
@@ -261,7 +274,7 @@ def test_a_shared_column_does_not_depend_on_a_tables_name(lake, alias):
         "SELECT count(*) FROM sample a JOIN sample b USING (n)",
         "SELECT count(*) FROM sample WHERE n <= (SELECT max(n) FROM sample)",
         "SELECT count(*) FROM sample WHERE n IN (SELECT n FROM sample)",
-        ", again AS (SELECT n / 0.5 AS n FROM sample) SELECT count(*) FROM again NATURAL JOIN again b",
+        ", z AS (SELECT n / 0.5 AS n FROM sample) SELECT count(*) FROM z NATURAL JOIN z y",
     ],
 )
 def test_a_named_subquery_has_the_same_rows_at_each_use(lake, query):

@@ -162,7 +162,8 @@ pub fn name_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
     for term in &mut terms {
         let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = term else { continue };
         let (inner, outer) = if left.contains_outer() { (right, left) } else { (left, right) };
-        let is_inner = inner.try_as_col().is_none() && !inner.contains_outer() && !inner.is_volatile();
+        let is_inner =
+            inner.try_as_col().is_none() && !inner.contains_outer() && !inner.is_volatile();
         if is_inner && outer.contains_outer() && !outer.any_column_refs() {
             let name = format!("@{inner}");
             let key = std::mem::replace(&mut **inner, ident(&name)).alias(name);

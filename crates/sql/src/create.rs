@@ -122,7 +122,9 @@ fn key(create: &CreateTable) -> Result<Vec<String>> {
         for option in &column.options {
             match &option.option {
                 ColumnOption::Null | ColumnOption::NotNull => {}
-                ColumnOption::PrimaryKey(key) if is_plain(key) => keys.push(vec![column.name.value.clone()]),
+                ColumnOption::PrimaryKey(key) if is_plain(key) => {
+                    keys.push(vec![column.name.value.clone()])
+                }
                 other => return Err(unsupported(other)),
             }
         }
@@ -141,7 +143,13 @@ fn key(create: &CreateTable) -> Result<Vec<String>> {
 /// Whether a key says no more than what its columns are.
 fn is_plain(key: &ast::PrimaryKeyConstraint) -> bool {
     let ast::PrimaryKeyConstraint {
-        name: _, index_name, index_type, columns, include, index_options, characteristics,
+        name: _,
+        index_name,
+        index_type,
+        columns,
+        include,
+        index_options,
+        characteristics,
     } = key;
     let has_index = index_name.is_some() || index_type.is_some() || !index_options.is_empty();
     let is_name = |it: &ast::IndexColumn| it.to_string() == it.column.expr.to_string();

@@ -17,13 +17,15 @@ impl VisitorMut for Prepare {
     type Break = ();
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
-        let is_set = |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
+        let is_set =
+            |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by
             && keys.iter().any(is_set)
         {
             for key in keys {
                 if !is_set(key) {
-                    let set = if let Expr::Tuple(set) = key { set.clone() } else { vec![key.clone()] };
+                    let set =
+                        if let Expr::Tuple(set) = key { set.clone() } else { vec![key.clone()] };
                     *key = Expr::GroupingSets(vec![set]);
                 }
                 if let Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) = key {

@@ -9,7 +9,9 @@ use arrow::datatypes::{Field, Schema};
 use datafusion::common::{Column, DFSchema, ScalarValue, plan_err};
 use datafusion::logical_expr::MaterializedCtePlan::Cte;
 use datafusion::logical_expr::dml::InsertOp;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, MaterializedCte, Values, cast, lit};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, LogicalPlanBuilder, MaterializedCte, Values, cast, lit,
+};
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SqliteOnConflict, TableObject};
 use ledgerline::Result;
 use ledgerline_data::language::assigned;
@@ -152,7 +154,8 @@ fn into_rows(plan: LogicalPlan, fields: &[Field]) -> datafusion::common::Result<
         LogicalPlan::Values(Values { values, .. }) => {
             let (nothing, mut rows) = (DFSchema::empty(), Vec::new());
             for row in values.concat().chunks(fields.len()) {
-                let cells = row.iter().zip(fields).map(|(it, of)| assigned(it.clone(), of, &nothing));
+                let cells =
+                    row.iter().zip(fields).map(|(it, of)| assigned(it.clone(), of, &nothing));
                 rows.push(cells.collect::<Result<_, _>>()?);
             }
             LogicalPlanBuilder::values(rows)?.build()

@@ -64,7 +64,8 @@ struct Mean {
 
 impl Mean {
     fn add(&mut self, durations: &ArrayRef, sign: i128) -> Result<()> {
-        for ticks in cast(durations, &DataType::Int64)?.as_primitive::<Int64Type>().iter().flatten() {
+        for ticks in cast(durations, &DataType::Int64)?.as_primitive::<Int64Type>().iter().flatten()
+        {
             self.sum += sign * i128::from(ticks);
             self.count += sign;
         }

@@ -146,7 +146,8 @@ impl Accumulator for Queue {
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let mut total = self.totals.start()?;
         for state in self.older.last().into_iter().chain([&self.newer_total.state()?]) {
-            total.merge_batch(&state.iter().map(|it| it.to_array()).collect::<Result<Vec<_>>>()?)?;
+            total
+                .merge_batch(&state.iter().map(|it| it.to_array()).collect::<Result<Vec<_>>>()?)?;
         }
         total.evaluate()
     }

@@ -100,7 +100,8 @@ impl Visitor for Survey {
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
         if let ast::Expr::Function(call) = expr {
             let scalar = session().scalar_functions().get(&call.name.to_string().to_lowercase());
-            self.may_vary |= scalar.is_none_or(|it| it.signature().volatility == Volatility::Volatile);
+            self.may_vary |=
+                scalar.is_none_or(|it| it.signature().volatility == Volatility::Volatile);
         }
         ControlFlow::Continue(())
     }

@@ -10,6 +10,7 @@ use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{
     Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder, ident,
 };
+use ledgerline_data::language::sort_key;
 
 /// Whether a join is an `EXCEPT` or an `INTERSECT`. No other is planned with nulls that are equal.
 pub fn is_one(join: &Join) -> bool {
@@ -34,7 +35,8 @@ pub fn count_duplicates(plan: LogicalPlan) -> Result<LogicalPlan> {
     LogicalPlanBuilder::new(LogicalPlan::Join(join).recompute_schema()?).project(columns)?.build()
 }
 
-fn numbered(rows: Arc<LogicalPlan>, keys: Vec<Expr>, name: &str) -> Result<Arc<LogicalPlan>> {
+fn numbered(rows: Arc<LogicalPlan>, mut keys: Vec<Expr>, name: &str) -> Result<Arc<LogicalPlan>> {
+    keys.iter_mut().try_for_each(|key| sort_key(key, rows.schema()))?;
     let number = row_number().partition_by(keys).build()?.alias(name);
     LogicalPlanBuilder::new_from_arc(rows).window([number])?.build().map(Arc::new)
 }

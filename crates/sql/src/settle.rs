@@ -11,11 +11,13 @@ use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, LogicalPlan, MaterializedCtePlan, Operator, Projection, Subquery, Union,
-    Values,
+    Distinct, Expr, ExprSchemable, LogicalPlan, MaterializedCtePlan, Operator, Projection,
+    Subquery, Union, Values,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
-use ledgerline_data::language::{self, Purpose, check_unasked, one_nan, settle_operation, sort_key, unify};
+use ledgerline_data::language::{
+    self, Purpose, check_unasked, one_nan, settle_operation, sort_key, unify,
+};
 
 use crate::values::unite_cells;
 use crate::{aggregates, correlated, named, set_operations, using};

@@ -72,12 +72,19 @@ pub fn is_complete(text: &str) -> bool {
 fn classify(statement: ast::Statement) -> Result<Kind> {
     use ast::Statement as Sql;
     Ok(match statement {
-        Sql::Query(_) | Sql::ExplainTable { hive_format: None, .. } => Kind::Query(statement.into()),
-        Sql::Explain {
-            describe_alias: _, analyze: _, verbose: _, query_plan: false, estimate: false, statement: ref inner, format: _, options: None,
-        } if matches!(**inner, Sql::Query(_)) => {
+        Sql::Query(_) | Sql::ExplainTable { hive_format: None, .. } => {
             Kind::Query(statement.into())
         }
+        Sql::Explain {
+            describe_alias: _,
+            analyze: _,
+            verbose: _,
+            query_plan: false,
+            estimate: false,
+            statement: ref inner,
+            format: _,
+            options: None,
+        } if matches!(**inner, Sql::Query(_)) => Kind::Query(statement.into()),
         Sql::Insert(insert) => Kind::Insert(Insert::new(insert)?),
         Sql::Update(update) => Kind::Change(Change::update(update)?.into()),
         Sql::Delete(delete) => Kind::Change(Change::delete(delete)?.into()),
@@ -85,9 +92,15 @@ fn classify(statement: ast::Statement) -> Result<Kind> {
         Sql::CreateTable(create) => Kind::Create(Create::new(create)?.into()),
         Sql::AlterTable(alter) => Kind::Alter(Alter::new(alter)?),
         Sql::Drop {
-            object_type: ObjectType::Table, if_exists, names, purge, temporary, table: None,
+            object_type: ObjectType::Table,
+            if_exists,
+            names,
+            purge,
+            temporary,
+            table: None,
             // Nothing can depend on a table.
-            cascade: _, restrict: _,
+            cascade: _,
+            restrict: _,
         } => {
             refuse(&[("PURGE", purge), ("TEMPORARY", temporary)])?;
             let [name] = &names[..] else { return Err(unsupported("dropping several tables")) };

@@ -201,7 +201,8 @@ impl Sharing {
                 values.push(value.alias_qualified(Some(table.clone()), &column.name));
             }
             let of = column.relation.as_ref().map_or("", TableReference::table);
-            let was_shared = of.starts_with(['(', '\u{1}']) && !self.tables.iter().any(|it| it == of);
+            let was_shared =
+                of.starts_with(['(', '\u{1}']) && !self.tables.iter().any(|it| it == of);
             if names.contains(&column.name) && was_shared {
                 continue;
             } else if names.contains(&column.name) && of <= table.table() {

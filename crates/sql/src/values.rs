@@ -6,7 +6,9 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::binary::type_union_resolution;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Union, Values};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Union, Values,
+};
 use ledgerline_data::language::{Purpose, check_unasked, unify};
 
 use crate::settle::types;
@@ -33,7 +35,8 @@ fn without_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
         use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
         Ok(matches!(part, ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_)))
     };
-    let has_subquery = |row: &Vec<Expr>| row.iter().any(|it| it.exists(is_subquery).unwrap_or(true));
+    let has_subquery =
+        |row: &Vec<Expr>| row.iter().any(|it| it.exists(is_subquery).unwrap_or(true));
     let (schema, rows) = match &plan {
         LogicalPlan::Values(list) if list.values.iter().any(has_subquery) => {
             (&list.schema, &list.values)
@@ -43,7 +46,8 @@ fn without_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut inputs = Vec::new();
     for run in rows.chunk_by(|one, next| !has_subquery(one) && !has_subquery(next)) {
         let input = if has_subquery(&run[0]) {
-            let named = run[0].iter().zip(schema.fields()).map(|(it, of)| it.clone().alias(of.name()));
+            let named =
+                run[0].iter().zip(schema.fields()).map(|(it, of)| it.clone().alias(of.name()));
             LogicalPlanBuilder::empty(true).project(named)?.build()?
         } else {
             LogicalPlan::Values(Values { schema: schema.clone(), values: run.to_vec() })

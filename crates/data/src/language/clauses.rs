@@ -331,7 +331,8 @@ fn window(it: &WindowSpec) -> ControlFlow<Error> {
                 fractional_seconds_precision,
             } = interval;
             // The planner could not tell one without a unit from a number.
-            let has_unit = leading_field.is_some() || value.to_string().contains(char::is_alphabetic);
+            let has_unit =
+                leading_field.is_some() || value.to_string().contains(char::is_alphabetic);
             let has_digits = leading_precision.or(*fractional_seconds_precision).is_some();
             require(has_unit && !has_digits && last_field.is_none(), bound)
         }

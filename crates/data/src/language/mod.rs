@@ -20,6 +20,7 @@ mod pushdown;
 mod quantified;
 mod spans;
 mod times;
+mod zeros;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion, TreeNodeRewriter};
@@ -74,7 +75,8 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     for (from, to) in given.iter().zip(operand_types(&expr, schema)?) {
         check_unasked(from, &to)?;
     }
-    floats::settle(once::settle(order::settle(expr, schema)?)?, schema)
+    let expr = zeros::settle(order::settle(expr, schema)?, schema)?;
+    floats::settle(once::settle(expr)?, schema)
 }
 
 /// DataFusion's own coercion, of the topmost operation only.

@@ -38,7 +38,8 @@ impl Kernel for Within {
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let (value, rows) = (arguments[0].clone().into(), arguments[0].len());
-        let test = |op, end: &ArrayRef| apply_cmp(op, &value, &end.clone().into())?.into_array(rows);
+        let test =
+            |op, end: &ArrayRef| apply_cmp(op, &value, &end.clone().into())?.into_array(rows);
         let (above, below) =
             (test(Operator::GtEq, &arguments[1])?, test(Operator::LtEq, &arguments[2])?);
         let within = and_kleene(above.as_boolean(), below.as_boolean())?;

@@ -114,7 +114,8 @@ impl Kernel for Quantified {
         let items = list.iter().next()?.filter(|items| !items.is_empty())?;
         let items = (0..items.len()).map(|at| ScalarValue::try_from_array(&items, at).map(lit));
         let is_in = matches!((self.op, self.is_all), (Eq, false) | (NotEq, true));
-        is_in.then(|| Some(value.clone().in_list(items.collect::<Result<_>>().ok()?, self.is_all)))?
+        is_in
+            .then(|| Some(value.clone().in_list(items.collect::<Result<_>>().ok()?, self.is_all)))?
     }
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {

@@ -1,0 +1,71 @@
+//! `-0.0` equals `0.0`. DataFusion's operators know that, but some of its functions compare bits.
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::nullif;
+use arrow::datatypes::DataType;
+use datafusion::common::float_semantics::{has_float_leaf, normalize_floats};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator};
+use datafusion::physical_expr_common::datum::apply_cmp;
+
+use super::kernel::Kernel;
+
+/// For an operation whose operands have come to one type.
+pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let has_float = |value: &Expr| value.get_type(schema).is_ok_and(|kind| has_float_leaf(&kind));
+    let compared: Vec<_> = match &mut expr {
+        Expr::ScalarFunction(call) => match call.name() {
+            "nullif" if call.args.iter().any(has_float) => {
+                return Ok(NullIf.of(std::mem::take(&mut call.args)));
+            }
+            "array_has" | "array_has_all" | "array_has_any" | "array_position"
+            | "array_positions" => call.args.iter_mut().collect(),
+            _ => Vec::new(),
+        },
+        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
+            when_then_expr.iter_mut().map(|it| &mut *it.0).chain([&mut **value]).collect()
+        }
+        Expr::AggregateFunction(call) if call.params.distinct => {
+            let sorts = call.params.order_by.iter_mut().map(|sort| &mut sort.expr);
+            sorts.chain(&mut call.params.args).collect()
+        }
+        Expr::WindowFunction(call) if call.params.distinct => call.params.args.iter_mut().collect(),
+        _ => Vec::new(),
+    };
+    for value in compared.into_iter().filter(|value| has_float(value)) {
+        *value = OneZero.of([std::mem::take(value)]);
+    }
+    Ok(expr)
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct OneZero;
+
+impl Kernel for OneZero {
+    const NAME: &str = "one_zero";
+
+    fn gives(&self, given: &[DataType]) -> DataType {
+        given[0].clone()
+    }
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        Ok(normalize_floats(&arguments[0]))
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct NullIf;
+
+impl Kernel for NullIf {
+    const NAME: &str = "null_if_equal";
+
+    fn gives(&self, given: &[DataType]) -> DataType {
+        given[0].clone()
+    }
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        let (value, other) = (&arguments[0], &arguments[1]);
+        let is_equal = apply_cmp(Operator::Eq, &value.clone().into(), &other.clone().into())?;
+        Ok(nullif(value, is_equal.into_array(value.len())?.as_boolean())?)
+    }
+}
