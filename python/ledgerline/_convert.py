@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from fractions import Fraction
+from itertools import compress
 from typing import Any, Protocol, TypeAlias
 
 from . import _native
@@ -103,7 +104,9 @@ def _to_arrow(rows: Any) -> Any:
 
     if _is(rows, "pandas", "DataFrame"):
         # A named index is data. An unnamed one is only what filtering left behind.
-        return pa.Table.from_pandas(rows, preserve_index=any(rows.index.names))
+        table = pa.Table.from_pandas(rows, preserve_index=any(rows.index.names))
+        levels = map(rows.index.get_level_values, range(rows.index.nlevels))
+        return _checked(table, [*(values for _, values in rows.items()), *levels])
     if isinstance(rows, Mapping):
         for name, values in rows.items():
             # pyarrow would make a row of each letter of a text.
@@ -111,27 +114,68 @@ def _to_arrow(rows: Any) -> Any:
                 raise InvalidInputError(
                     f"the column {name!r} must be a list of values: put a single row in a list"
                 )
-        table = pa.table(dict(rows))
-        for field, values in zip(table.schema, rows.values(), strict=True):
-            if pa.types.is_temporal(field.type) and isinstance(values, list | tuple):
-                _check_times(field.name, values)
-        return table
+        # An iterator gives its values only once, and they are looked at again.
+        given = {name: list(it) if isinstance(it, Iterator) else it for name, it in rows.items()}
+        return _checked(pa.table(given), given.values())
     if _is_row_list(rows):
         columns = dict.fromkeys(name for row in rows for name in row)
         return _to_arrow({name: [row.get(name) for row in rows] for name in columns})
     raise _not_rows(rows)
 
 
-def _check_times(name: str, values: Sequence[Any]) -> None:
-    """pyarrow cuts the values of a list to microseconds, and to the kind of the first."""
-    times = [value for value in values if value is not None]
-    kinds = {(isinstance(it, datetime), getattr(it, "tzinfo", None) is None) for it in times}
-    if len(kinds) > 1:
+def _checked(table: Any, columns: Iterable[Any]) -> Any:
+    """The table, if pyarrow has changed none of the Python values that it was made from."""
+    for name, array, values in zip(table.column_names, table.columns, columns, strict=False):
+        has_objects = str(getattr(values, "dtype", "object")) == "object"
+        if has_objects and not hasattr(values, "type") and _may_be_changed(array.type):
+            _check_values(name, array.combine_chunks(), list(values))
+    return table
+
+
+def _may_be_changed(kind: Any) -> bool:
+    import pyarrow as pa
+
+    parts = (kind.field(at).type for at in range(kind.num_fields))
+    is_guessed = pa.types.is_temporal(kind) or pa.types.is_floating(kind)
+    return bool(is_guessed) or any(map(_may_be_changed, parts))
+
+
+def _check_values(name: str, array: Any, values: list[Any]) -> None:
+    """pyarrow takes the kind of a column's first value, and makes all the others fit it."""
+    import pyarrow as pa
+
+    if not _may_be_changed(array.type):
+        return
+    if array.null_count:
+        values, array = list(compress(values, array.is_valid().to_pylist())), array.drop_null()
+    if pa.types.is_struct(array.type):
+        for at, (field, part) in enumerate(zip(array.type, array.flatten(), strict=True)):
+            members = [it.get(field.name) if isinstance(it, Mapping) else it[at] for it in values]
+            _check_values(name, part, members)
+    elif pa.types.is_list(array.type):
+        _check_values(name, array.flatten(), [item for items in values for item in items])
+    elif pa.types.is_temporal(array.type):
+        _check_times(name, array.type, values)
+    elif any(kind.__name__ in ("bool", "bool_") for kind in set(map(type, values))):
+        raise InvalidInputError(f"the column {name!r} mixes numbers with True or False")
+
+
+def _check_times(name: str, kind: Any, times: list[Any]) -> None:
+    def sort(value: Any) -> tuple[bool, bool, bool]:
+        is_number = isinstance(value, numbers.Real) and not _is(value, "numpy", "timedelta64")
+        return is_number, isinstance(value, datetime), getattr(value, "tzinfo", None) is None
+
+    if len(set(map(sort, times))) > 1:
         raise InvalidInputError(
-            f"the column {name!r} mixes dates and times, or times with and without a zone"
+            f"the column {name!r} mixes dates, times and numbers, or times with and without a zone"
         )
-    if any(getattr(it, "nanosecond", 0) or getattr(it, "nanoseconds", 0) for it in times):
-        raise InvalidInputError(f"the column {name!r} has nanoseconds: give it in a frame")
+    if getattr(kind, "tz", None) is None and any(getattr(it, "tzinfo", None) for it in times):
+        raise InvalidInputError(f"the column {name!r} has a zone, which a time of day cannot keep")
+    is_cut = getattr(kind, "unit", None) != "ns"
+    if is_cut and any(
+        getattr(it, "nanosecond", 0) or getattr(it, "nanoseconds", 0) for it in times
+    ):
+        raise InvalidInputError(f"the column {name!r} has nanoseconds: give it a type that has too")
 
 
 def _is(value: object, module: str, kind: str) -> bool:

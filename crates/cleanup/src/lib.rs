@@ -7,6 +7,7 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod cache;
 mod dropped;
 mod expired;
 mod index;

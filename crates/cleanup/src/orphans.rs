@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{DataFile, Result, TableId, Time};
+use ledgerline_format::{DataFile, Result, Time};
 
 use crate::expired::{Oldest, batches, queued};
 use crate::listing::Listing;
@@ -17,13 +17,6 @@ use crate::trim::Retained;
 const USUAL_LAG: Duration = Duration::from_secs(300);
 
 impl Sweep<'_> {
-    /// Deletes Iceberg metadata from before yesterday, which no catalog hands out any more.
-    pub async fn delete_old_cache(&mut self, table: TableId) -> Result<()> {
-        let kept = layout::cache(table, layout::cache_day(self.now()).saturating_sub(1));
-        let listing = Listing::all(table.into(), layout::CACHE).before(kept);
-        self.delete_listed(Kind::Metadata, listing, |_, _| true).await
-    }
-
     /// Lists only the names that the fence has passed since the last run. The table's state
     /// remembers which of those were committed, so neither log nor manifest is read.
     ///

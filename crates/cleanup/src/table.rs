@@ -34,12 +34,15 @@ pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> 
         sweep.finish_dropped(table, &head, &lapsed).await?;
         return Ok(sweep.report);
     }
-    sweep.delete_old_cache(table).await?;
+    let copies = sweep.delete_old_cache(table).await?;
     let due = sweep.oldest_due(table, &definition).await?;
     if let Err(error) = sweep.scrub_if_due(&head, due, &definition).await {
         sweep.excuse(error, &head).await?;
     }
     while sweep.round(table, due, &definition).await? {}
+    if let Err(error) = sweep.delete_unused_copies(table, copies).await {
+        sweep.excuse(error, &head).await?;
+    }
     if let Err(error) = sweep.sweep_index(table, &head, &definition).await {
         sweep.excuse(error, &head).await?;
     }

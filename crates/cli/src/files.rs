@@ -1,19 +1,20 @@
 //! Reads rows from local files, by their extension.
 
 use std::fs::File;
-use std::io::{BufReader, Seek};
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use arrow::array::RecordBatchReader;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::array::{RecordBatch, RecordBatchIterator, RecordBatchReader};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::{csv, ipc, json};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Error, Result, Rows};
-use ledgerline_data::read_local;
+use ledgerline_data::{Guess, as_text, from_text, read_local};
 
 use crate::Progress;
+use crate::quotes::CheckedQuotes;
 
 const BATCH_ROWS: usize = 8192;
 
@@ -21,7 +22,7 @@ type Reader = Box<dyn RecordBatchReader + Send>;
 
 /// A file's columns. Those of a text file are guessed from all its rows.
 pub fn schema(path: &Path) -> Result<SchemaRef> {
-    open(path, None).map(|reader| reader.schema()).map_err(|error| unreadable(path, &error))
+    columns(path).map_err(|error| unreadable(path, &error))
 }
 
 /// The rows of some files. Text is read as the types of `table`, so `007` stays a string.
@@ -29,69 +30,98 @@ pub fn rows(paths: Vec<PathBuf>, table: SchemaRef) -> Rows {
     let (progress, total) = (Progress::new("reading files").callback(), paths.len() as u64);
     let files = stream::iter(paths.into_iter().zip(0..)).map(move |(path, done)| {
         progress(done, total);
-        let reader = open(&path, Some(&table)).map_err(|error| unreadable(&path, &error))?;
+        let reader = open(&path, &table).map_err(|error| unreadable(&path, &error))?;
         Result::<_>::Ok(stream::iter(reader).map_err(move |error| unreadable(&path, &error)))
     });
     Rows::stream(files.try_flatten())
 }
 
-fn open(path: &Path, table: Option<&SchemaRef>) -> Result<Reader, ArrowError> {
-    let mut file = BufReader::new(File::open(path)?);
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Parquet,
+    Arrow,
+    Csv,
+    Json,
+}
+
+fn kind(path: &Path) -> Result<Kind, ArrowError> {
     let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
-    Ok(match extension.to_str().unwrap_or_default() {
-        "parquet" | "pq" => Box::new(read_local(file.into_inner(), BATCH_ROWS)?),
-        "arrow" | "feather" => Box::new(ipc::reader::FileReader::try_new(file, None)?),
-        "csv" => {
-            let format = csv::reader::Format::default().with_header(true);
-            let (guessed, _) = format.infer_schema(&mut file, table.map(|_| 0))?;
-            file.rewind()?;
-            let builder = csv::ReaderBuilder::new(typed(&guessed, table)).with_format(format);
-            Box::new(builder.with_batch_size(BATCH_ROWS).build_buffered(file)?)
-        }
-        "jsonl" | "ndjson" | "json" => {
-            let schema = match table {
-                Some(table) => typed(table, Some(table)),
-                None => {
-                    typed(&json::reader::infer_json_schema_from_seekable(&mut file, None)?.0, None)
-                }
-            };
-            let builder = json::ReaderBuilder::new(schema).with_strict_mode(true);
-            Box::new(builder.with_batch_size(BATCH_ROWS).build(file)?)
-        }
+    match extension.to_str().unwrap_or_default() {
+        "parquet" | "pq" => Ok(Kind::Parquet),
+        "arrow" | "feather" => Ok(Kind::Arrow),
+        "csv" => Ok(Kind::Csv),
+        "jsonl" | "ndjson" | "json" => Ok(Kind::Json),
         _ => {
             let expected = "expected a .parquet, .csv, .jsonl or .arrow file";
-            return Err(ArrowError::InvalidArgumentError(expected.to_owned()));
+            Err(ArrowError::InvalidArgumentError(expected.to_owned()))
         }
-    })
-}
-
-/// The table's type for each column that it has. A column with nothing to guess from is text.
-fn typed(guessed: &Schema, table: Option<&SchemaRef>) -> SchemaRef {
-    let fields = guessed.fields().iter().map(|field| {
-        let known = table.and_then(|table| table.field_with_name(field.name()).ok());
-        let kind = known.map_or_else(|| field.data_type().clone(), |it| roomy(it.data_type()));
-        Field::new(field.name(), if kind.is_null() { DataType::Utf8 } else { kind }, true)
-    });
-    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
-}
-
-/// A type with digits to spare. Arrow's parsers cut a number to fit, and would store 2.7 as 2. Read
-/// as this, it reaches the table whole, and the table refuses what it cannot hold exactly.
-fn roomy(kind: &DataType) -> DataType {
-    let inner =
-        |field: &FieldRef| Arc::new(Field::clone(field).with_data_type(roomy(field.data_type())));
-    match kind {
-        _ if kind.is_integer() => DataType::Decimal128(DECIMAL128_MAX_PRECISION, 18),
-        DataType::Decimal128(precision, scale) => {
-            let spare = DECIMAL128_MAX_PRECISION.saturating_sub(*precision);
-            DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale.saturating_add_unsigned(spare))
-        }
-        DataType::List(item) => DataType::List(inner(item)),
-        DataType::FixedSizeList(item, length) => DataType::FixedSizeList(inner(item), *length),
-        DataType::Map(entries, is_sorted) => DataType::Map(inner(entries), *is_sorted),
-        DataType::Struct(fields) => DataType::Struct(fields.iter().map(inner).collect()),
-        _ => kind.clone(),
     }
+}
+
+fn columns(path: &Path) -> Result<SchemaRef, ArrowError> {
+    let looks = match kind(path)? {
+        Kind::Parquet | Kind::Arrow => return Ok(open(path, &Schema::empty())?.schema()),
+        Kind::Csv => csv_format().infer_schema(csv_bytes(path)?, None)?.0,
+        Kind::Json => json::reader::infer_json_schema(BufReader::new(File::open(path)?), None)?.0,
+    };
+    let mut guesses = Vec::from_iter(looks.fields().iter().map(|it| Guess::new(it.data_type())));
+    for batch in texts(path, &looks)? {
+        guesses.iter_mut().zip(batch?.columns()).for_each(|(guess, column)| guess.see(column));
+    }
+    Ok(retyped(&looks, guesses.iter().map(Guess::finish)))
+}
+
+fn open(path: &Path, table: &Schema) -> Result<Reader, ArrowError> {
+    let file = File::open(path)?;
+    let named = match kind(path)? {
+        Kind::Parquet => return Ok(Box::new(read_local(file, BATCH_ROWS)?)),
+        Kind::Arrow => return Ok(Box::new(ipc::reader::FileReader::try_new_buffered(file, None)?)),
+        Kind::Csv => csv_format().infer_schema(csv_bytes(path)?, Some(0))?.0,
+        Kind::Json => table.clone(),
+    };
+    // The table itself refuses a column that it lacks.
+    let kinds = named.fields().iter().map(|field| {
+        table.field_with_name(field.name()).map_or(DataType::Utf8, |it| it.data_type().clone())
+    });
+    let schema = retyped(&named, kinds);
+    let (batches, typed) = (texts(path, &schema)?, schema.clone());
+    let batches = batches.map(move |batch| {
+        let batch = batch?;
+        let columns = batch.columns().iter().zip(typed.fields()).map(|(column, field)| {
+            let named = |error| ArrowError::ParseError(format!("in {:?}: {error}", field.name()));
+            from_text(column, field.data_type()).map_err(named)
+        });
+        RecordBatch::try_new(typed.clone(), columns.collect::<Result<_, _>>()?)
+    });
+    Ok(Box::new(RecordBatchIterator::new(batches, schema)))
+}
+
+/// A text file's rows, with its numbers and times still as they are written.
+fn texts(path: &Path, columns: &Schema) -> Result<Reader, ArrowError> {
+    let schema = retyped(columns, columns.fields().iter().map(|it| as_text(it.data_type())));
+    if kind(path)? == Kind::Csv {
+        let builder = csv::ReaderBuilder::new(schema).with_format(csv_format());
+        return Ok(Box::new(builder.with_batch_size(BATCH_ROWS).build(csv_bytes(path)?)?));
+    }
+    let builder = json::ReaderBuilder::new(schema).with_strict_mode(true);
+    let builder = builder.with_coerce_primitive(true).with_batch_size(BATCH_ROWS);
+    Ok(Box::new(builder.build(BufReader::new(File::open(path)?))?))
+}
+
+fn csv_format() -> csv::reader::Format {
+    csv::reader::Format::default().with_header(true)
+}
+
+fn csv_bytes(path: &Path) -> Result<CheckedQuotes<File>, ArrowError> {
+    Ok(CheckedQuotes::new(File::open(path)?))
+}
+
+/// Columns of the same names and these types, which may all be null.
+fn retyped(columns: &Schema, kinds: impl Iterator<Item = DataType>) -> SchemaRef {
+    let fields = columns.fields().iter().zip(kinds);
+    Arc::new(Schema::new(Vec::from_iter(
+        fields.map(|(it, kind)| Field::new(it.name(), kind, true)),
+    )))
 }
 
 fn unreadable(path: &Path, error: &ArrowError) -> Error {

@@ -6,9 +6,11 @@ mod commands;
 mod context;
 mod failure;
 mod files;
+mod floats;
 mod logging;
 mod output;
 mod progress;
+mod quotes;
 mod time;
 
 use std::io;

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -15,6 +16,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::failure::{Failure, Result};
+use crate::floats::NamedFloats;
 use crate::time;
 
 /// A table's columns are as wide as its cells, so a long one is printed in pages.
@@ -35,6 +37,18 @@ impl Context {
         Ok(writeln!(io::stdout(), "{}", if self.json { json()? } else { text.to_string() })?)
     }
 
+    /// Prints what a command has changed. That stays changed if it cannot be printed, so the command
+    /// still succeeds: any other exit code would have its caller do the work again.
+    #[allow(clippy::unnecessary_wraps, reason = "it is what commands end with")]
+    pub fn print_saved(&self, value: impl Serialize, text: impl Display) -> Result<()> {
+        if let Err(error) = self.print(value, &text) {
+            let warning = format!("done, but that cannot be printed ({error}): {text}");
+            let line = if self.json { json!({ "warning": warning }).to_string() } else { warning };
+            let _ = writeln!(io::stderr(), "{line}");
+        }
+        Ok(())
+    }
+
     /// Prints a commit, after saying what it did.
     pub fn print_commit(&self, did: impl Display, commit: Commit) -> Result<()> {
         let Commit { version, replayed, .. } = commit;
@@ -42,7 +56,7 @@ impl Context {
             true => format!("nothing added: this writer had saved as far, by version {version}"),
             false => format!("{did}: version {version}"),
         };
-        self.print(commit_json(commit), text)
+        self.print_saved(commit_json(commit), text)
     }
 
     /// Prints any number of rows, in bounded memory.
@@ -53,6 +67,7 @@ impl Context {
         format: Option<Format>,
     ) -> Result<()> {
         let json = arrow::json::WriterBuilder::new().with_explicit_nulls(true);
+        let json = json.with_encoder_factory(Arc::new(NamedFloats));
         let mut out = Stdout { buffer: io::BufWriter::new(io::stdout()), error: None };
         let printed = match format.unwrap_or(if self.json { Format::Json } else { Format::Table }) {
             Format::Table => return print_pages(schema, batches).await,

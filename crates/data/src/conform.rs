@@ -4,13 +4,18 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, FixedSizeListArray, ListArray, MapArray, RecordBatch,
-    RecordBatchOptions, StructArray, new_null_array,
+    RecordBatchOptions, StringArray, StructArray, new_null_array,
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Decimal128Type, Field as ArrowField, Fields, SchemaRef};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Field as ArrowField, Fields, Float64Type, SchemaRef,
+};
 use arrow::error::ArrowError;
-use ledgerline_format::{ColumnId, Field, FormerName, Result, Type};
+use arrow::util::display::array_value_to_string;
+use ledgerline_format::{
+    ColumnId, DataFile, Definition, Field, FormerName, Location, Result, Type,
+};
 
 use crate::types::{Form, leaf_type, stored_id};
 use crate::{define, invalid, widens};
@@ -28,7 +33,15 @@ pub enum Origin<'a> {
     Import(u32, &'a [FormerName]),
 }
 
-impl Origin<'_> {
+impl<'a> Origin<'a> {
+    /// That of a file which is in a table.
+    pub fn of(file: &DataFile, table: &'a Definition) -> Self {
+        match file.location {
+            Location::Imported(_) => Self::Import(file.revision, &table.former_names),
+            _ => Self::File,
+        }
+    }
+
     /// Which of `given` holds `field`, a member of the struct `parent`.
     pub fn find(self, given: &Fields, parent: ColumnId, field: &Field) -> Option<usize> {
         given.iter().position(|candidate| match self {
@@ -165,18 +178,40 @@ impl Conform<'_> {
     }
 
     fn leaf(self, array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
+        let fitted = self.fit(array, field)?;
+        let checked = match (self.origin, fitted.data_type()) {
+            (Origin::User, DataType::Utf8) => check_utf8(fitted.as_string()),
+            // Parquet keeps only as many bytes as the precision needs.
+            (Origin::User | Origin::Import(..), DataType::Decimal128(precision, _)) => {
+                fitted.as_primitive::<Decimal128Type>().validate_decimal_precision(*precision)
+            }
+            _ => Ok(()),
+        };
+        checked.map_err(|error| invalid(format!("in {:?}: {error}", field.name)))?;
+        Ok(fitted)
+    }
+
+    fn fit(self, array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
         let wanted = self.form.data_type(&field.kind);
         let misfit = |error| invalid(format!("{:?} must be {wanted}: {error}", field.name));
+        let inexact = || {
+            let (name, given) = (&field.name, array.data_type());
+            invalid(format!(
+                "{name:?} must be {wanted}, which cannot hold these {given} values exactly: \
+                 cast them first"
+            ))
+        };
         if *array.data_type() == wanted {
-            // A sum's type cannot grow past 38 digits, though its value can.
-            if let (Origin::User, DataType::Decimal128(38, _)) = (self.origin, &wanted) {
-                let decimals = array.as_primitive::<Decimal128Type>();
-                decimals.validate_decimal_precision(38).map_err(misfit)?;
-            }
             return Ok(array.clone());
         }
         if !matches!(self.origin, Origin::User) {
-            return cast(&in_utc(array, &wanted).map_err(misfit)?, &wanted).map_err(misfit);
+            let array = in_utc(array, &wanted).map_err(misfit)?;
+            let converted = cast(&array, &wanted).map_err(misfit)?;
+            // Parquet has no seconds, so a file's unit may be finer than its column's.
+            let is_finer = matches!((array.data_type(), &wanted),
+                (DataType::Timestamp(from, _), DataType::Timestamp(to, _)) if from > to);
+            let is_cut = is_finer && !comes_back(&array, &converted);
+            return if is_cut { Err(inexact()) } else { Ok(converted) };
         }
         let given = match leaf_type(array.data_type()) {
             Some(given) if is_same_sort(&given, &field.kind) => given,
@@ -187,17 +222,9 @@ impl Conform<'_> {
             _ => return Err(self.mismatch(array, field)),
         };
         let converted = cast(array, &wanted).map_err(misfit)?;
-        let is_exact = (widens(&given, &field.kind) && given != Type::Date)
-            || cast(&converted, array.data_type())
-                .is_ok_and(|back| back.as_ref() == array.as_ref());
-        if !is_exact {
-            let (name, given) = (&field.name, array.data_type());
-            return Err(invalid(format!(
-                "{name:?} must be {wanted}, which cannot hold these {given} values exactly: \
-                 cast them first"
-            )));
-        }
-        Ok(converted)
+        let is_exact =
+            (widens(&given, &field.kind) && given != Type::Date) || comes_back(array, &converted);
+        if is_exact { Ok(converted) } else { Err(inexact()) }
     }
 
     fn mismatch(self, array: &ArrayRef, field: &Field) -> ledgerline_format::Error {
@@ -206,13 +233,55 @@ impl Conform<'_> {
     }
 }
 
-/// Fails where Arrow's default would put a null.
+/// Fails where Arrow's default would put a null, or infinity for a number.
 pub fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
     // Arrow divides by a power of ten, which can miss the nearest float. Parsing never does.
     if array.data_type().is_decimal() && to.is_floating() {
         return cast(&cast(array, &DataType::Utf8)?, to);
     }
-    cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() })
+    let options = CastOptions { safe: false, ..CastOptions::default() };
+    let converted = cast_with_options(array, to, &options)?;
+    if to.is_floating() && (array.data_type().is_floating() || array.data_type().is_string()) {
+        check_finite(array, &converted)?;
+    }
+    Ok(converted)
+}
+
+/// Fails if a number has become infinity.
+fn check_finite(given: &ArrayRef, floats: &ArrayRef) -> Result<(), ArrowError> {
+    let wide = arrow::compute::cast(floats, &DataType::Float64)?;
+    for (row, float) in wide.as_primitive::<Float64Type>().iter().enumerate() {
+        if float.is_some_and(f64::is_infinite) {
+            let text = array_value_to_string(given, row)?;
+            if text.contains(|letter: char| letter.is_ascii_digit()) {
+                let kind = floats.data_type();
+                return Err(ArrowError::CastError(format!("{text} is too large for {kind}")));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether a cast has lost nothing.
+fn comes_back(given: &ArrayRef, converted: &ArrayRef) -> bool {
+    cast(converted, given.data_type()).is_ok_and(|back| back.as_ref() == given.as_ref())
+}
+
+/// Arrays from other libraries arrive unchecked, and no reader of Parquet takes text that is not.
+fn check_utf8(texts: &StringArray) -> Result<(), ArrowError> {
+    let (ends, bytes) = (texts.value_offsets(), texts.value_data());
+    let text =
+        |first: i32, last: i32| str::from_utf8(bytes.get(first as usize..last as usize)?).ok();
+    let is_whole = text(ends[0], ends[texts.len()]).is_some_and(|all| {
+        ends.iter().all(|end| all.is_char_boundary(end.wrapping_sub(ends[0]) as usize))
+    });
+    // Anything may lie under a null.
+    let is_sound = |row: usize| texts.is_null(row) || text(ends[row], ends[row + 1]).is_some();
+    if is_whole || (0..texts.len()).all(is_sound) {
+        return Ok(());
+    }
+    let problem = "some text is not UTF-8: decode it first, or use a binary column";
+    Err(ArrowError::InvalidArgumentError(problem.to_owned()))
 }
 
 /// A file's timestamps count from the epoch in UTC even if it does not say so, as with INT96.

@@ -21,10 +21,10 @@ use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 
 use crate::conform::{Conform, Origin};
-use crate::int96::int96_as_microseconds;
+use crate::int96::{Fit, int96_as_microseconds, rounded_leaves};
 use crate::pages::Pages;
 use crate::types::Form;
-use crate::work::decode;
+use crate::work::{compute, decode};
 use crate::{Shape, WriteOptions, checksums, invalid, stats};
 
 /// A file up to this long is read with one request, whatever is wanted of it.
@@ -131,7 +131,7 @@ pub struct Footer {
     pub source: Source,
     pub metadata: ArrowReaderMetadata,
     tail: Fetched,
-    has_checksums: bool,
+    pub has_checksums: bool,
 }
 
 impl Footer {
@@ -263,6 +263,23 @@ impl Footer {
         Ok(Fetched { length, parts })
     }
 
+    /// Whether it has 96-bit times of which a reader would drop the nanoseconds.
+    async fn would_be_rounded(&self) -> Result<bool> {
+        let (leaves, schema) = (rounded_leaves(&self.metadata), self.metadata.parquet_schema());
+        let roots = Vec::from_iter(leaves.iter().map(|leaf| schema.get_column_root_idx(*leaf)));
+        let mut fit = Fit::ANY;
+        for group in 0..if leaves.is_empty() { 0 } else { self.group_rows().count() } {
+            let mut chunks = self.chunks(group, &roots)?;
+            chunks.retain(|chunk| leaves.contains(&chunk.leaf));
+            let (fetched, leaves) = (Arc::new(self.fetch(&chunks).await?), leaves.clone());
+            let (key, metadata) = (self.source.key.clone(), self.metadata.metadata().clone());
+            let see = move || fit.see(&fetched, metadata.row_group(group), &leaves).map(|()| fit);
+            let bytes = chunks.iter().map(Chunk::bytes).sum();
+            fit = compute(bytes, move || decode(&key, see)).await?;
+        }
+        Ok(!fit.microseconds)
+    }
+
     /// Checks fetched chunks against their checksums, if the file has any.
     pub fn check(&self, chunks: &[Chunk], fetched: &Fetched) -> Result<()> {
         let is_intact = |Chunk { checksum, range, .. }: &Chunk| {
@@ -331,6 +348,10 @@ pub async fn describe(
         {
             return Err(misfit(format!("it may hold nulls in {:?}", field.name)));
         }
+    }
+    if footer.would_be_rounded().await? {
+        let advice = "copy its rows in with the command's `append` or `create --from`";
+        return Err(misfit(format!("its 96-bit times would lose their nanoseconds: {advice}")));
     }
     let recorded = stats::recorded(shape, WriteOptions::of(definition)?.bounds_columns);
     let bounds = recorded.filter_map(|f| stats::summarise(shape, f, footer.bounds(origin, f)?));

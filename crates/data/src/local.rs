@@ -2,14 +2,19 @@
 
 use std::fs::File;
 use std::iter::from_fn;
+use std::sync::Arc;
 
 use arrow::array::{RecordBatchIterator, RecordBatchReader};
 use arrow::error::ArrowError;
 use ledgerline_format::Error;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaDataReader;
 
 use crate::footer::{WRONG_ROWS, arrow_metadata};
+use crate::int96::{Fit, rounded_leaves};
 use crate::work::decode;
 
 /// Gives every row that the file's row groups list, or an error.
@@ -23,6 +28,7 @@ pub fn read_local(
     };
     let open = || {
         let metadata = arrow_metadata(ParquetMetaDataReader::new().parse_and_finish(&file)?)?;
+        let metadata = with_nanoseconds_kept(metadata, &file)?;
         let rows = metadata.metadata().file_metadata().num_rows();
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
         builder.with_batch_size(batch_rows).build().map(|decoder| (decoder, rows))
@@ -39,4 +45,24 @@ pub fn read_local(
         Ok(batch)
     };
     Ok(RecordBatchIterator::new(from_fn(move || next().transpose()), schema))
+}
+
+/// Reads 96-bit times as nanoseconds if any has some.
+fn with_nanoseconds_kept(
+    read: ArrowReaderMetadata,
+    file: &File,
+) -> Result<ArrowReaderMetadata, ParquetError> {
+    let (file, leaves, mut fit) = (Arc::new(file.try_clone()?), rounded_leaves(&read), Fit::ANY);
+    for group in read.metadata().row_groups() {
+        fit.see(&file, group, &leaves)?;
+    }
+    match fit {
+        Fit { microseconds: true, .. } => Ok(read),
+        Fit { nanoseconds: true, .. } => {
+            ArrowReaderMetadata::try_new(read.metadata().clone(), ArrowReaderOptions::new())
+        }
+        _ => Err(ParquetError::General(
+            "its 96-bit times have nanoseconds, and also years that nanoseconds cannot hold".into(),
+        )),
+    }
 }

@@ -12,7 +12,7 @@ use arrow::datatypes::SchemaRef;
 use datafusion::physical_expr::PhysicalExpr;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use ledgerline_format::{
-    Bounds, Error, Field, FileId, Filter, IdSet, LiveFile, Location, Result, RowId, RowIds,
+    Bounds, Error, Field, FileId, Filter, IdSet, LiveFile, Result, RowId, RowIds,
 };
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
@@ -248,12 +248,7 @@ impl Reader {
     }
 
     fn origin(&self, file: &LiveFile) -> Origin<'_> {
-        match file.file.location {
-            Location::Imported(_) => {
-                Origin::Import(file.file.revision, &self.shape.definition().former_names)
-            }
-            _ => Origin::File,
-        }
+        Origin::of(&file.file, self.shape.definition())
     }
 
     fn gives_ids(&self) -> bool {

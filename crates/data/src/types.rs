@@ -17,7 +17,8 @@ const DEEPEST_NESTING: usize = 32;
 pub enum Form {
     /// What users and expressions see.
     Plain,
-    /// What goes to Parquet: with field ids, its names for the parts of lists, and no seconds.
+    /// What goes to Parquet: with field ids, its names for the parts of lists, and timestamps in
+    /// microseconds or finer, as engines take them to be.
     Stored,
 }
 
@@ -74,7 +75,10 @@ impl Form {
             }
             Type::Time(unit) => DataType::Time64(self.unit(*unit)),
             Type::Timestamp { unit, zone } => {
-                DataType::Timestamp(self.unit(*unit), zone.as_deref().map(Arc::from))
+                let coarsest = arrow_types::TimeUnit::Microsecond;
+                let unit = self.unit(*unit);
+                let unit = if self == Self::Stored { unit.max(coarsest) } else { unit };
+                DataType::Timestamp(unit, zone.as_deref().map(Arc::from))
             }
             Type::Duration(unit) => DataType::Duration(Self::Plain.unit(*unit)),
             Type::List(item) => DataType::List(self.item(item)),
@@ -239,6 +243,8 @@ impl Numbering<'_> {
 }
 
 /// Whether a file's column can be read as `kind` whatever it holds. Fields are matched by name.
+///
+/// Parquet has no seconds, so milliseconds pass for them here, and fail to be read if they are not whole.
 pub fn always_fits(given: &DataType, kind: &Type) -> bool {
     use DataType as Arrow;
     match (given, kind) {

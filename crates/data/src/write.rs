@@ -19,7 +19,7 @@ use crate::{Shape, invalid, partition};
 
 const SLICE_ROWS: usize = 64 << 10;
 const SLICE_BYTES: u64 = 8 << 20;
-const GROUP_BYTES: u64 = 16 << 20;
+pub const GROUP_BYTES: u64 = 16 << 20;
 /// Beyond this, over all partitions, the fullest one moves on early.
 const WAITING_BYTES: u64 = 256 << 20;
 const UPLOADING_BYTES: u64 = 256 << 20;
@@ -240,7 +240,7 @@ impl Writer {
 }
 
 /// About how much memory a batch's own rows take.
-fn weight(batch: &RecordBatch) -> u64 {
+pub fn weight(batch: &RecordBatch) -> u64 {
     let column = |array: &arrow::array::ArrayRef| {
         const OVERHEAD: usize = 256;
         OVERHEAD + array.to_data().get_slice_memory_size().unwrap_or_default()

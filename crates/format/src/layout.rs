@@ -2,7 +2,7 @@
 //!
 //! Stores limit the request rate of a prefix, so busy folders are split into [`SHARDS`].
 
-use crate::{FileName, Lane, LogId, Position, TableId, Time};
+use crate::{FileId, FileName, Lane, LogId, Position, TableId, Time};
 
 /// How many ways a busy folder is split.
 pub const SHARDS: u64 = 16;
@@ -99,6 +99,21 @@ pub fn cache_day(now: Time) -> u64 {
 /// One day's folder in [`CACHE`], with a trailing slash.
 pub fn cache(table: TableId, day: u64) -> String {
     format!("{}/{CACHE}{day:06}/", home(table.into()))
+}
+
+/// The folder in [`CACHE`] of the copies that engines are shown in place of some data files. It sorts
+/// before every day's, so that the listing of old days finds it too.
+const COPIES: &str = "0-copies/";
+
+/// The folder of one data file's copies, with a trailing slash.
+pub fn copies_of(table: TableId, file: FileId) -> String {
+    format!("{}/{CACHE}{COPIES}{file}/", home(table.into()))
+}
+
+/// The data file of which `key` is a copy.
+pub fn copied_file(table: TableId, key: &str) -> Option<FileId> {
+    let file = key.rsplit('/').nth(1)?.parse().ok()?;
+    key.starts_with(&copies_of(table, file)).then_some(file)
 }
 
 /// One shard of an area, with a trailing slash.

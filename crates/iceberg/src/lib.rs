@@ -6,7 +6,8 @@
 //! ```
 //!
 //! The log is the only truth. Whatever this crate stores may be lost at any moment, at the cost of
-//! some time and of the engines' rewrites that are under way. No data file is copied.
+//! some time and of the engines' rewrites that are under way. A data file is copied only if
+//! engines would misread it.
 
 mod access;
 mod failure;

@@ -51,6 +51,13 @@ pub fn shown(definition: &Definition, data: &str, metadata: &str) -> Properties 
     all
 }
 
+/// Whether engines are told that bounds of text are never cut short, and so are values. Ours may be.
+pub fn has_full_metrics(definition: &Definition) -> bool {
+    definition.properties.iter().any(|(key, mode)| {
+        key.starts_with("write.metadata.metrics.") && mode.trim().eq_ignore_ascii_case("full")
+    })
+}
+
 /// Whether the catalog derives a property, so that no engine sets it.
 pub fn is_derived(key: &str) -> bool {
     [PARTITION_BY, DATA_PATH, METADATA_PATH, NAME_MAPPING].contains(&key)

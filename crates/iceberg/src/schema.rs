@@ -189,6 +189,10 @@ pub fn bound(kind: &Type, value: &Value) -> Option<Vec<u8>> {
         _ => 1,
     };
     Some(match (kind, value) {
+        // Engines take these for values of the column, so one that was cut short is withheld.
+        (Type::FixedBinary(length), Value::Bytes(bytes)) if bytes.len() != *length as usize => {
+            return None;
+        }
         (_, Value::Bytes(bytes)) => bytes.to_vec(),
         (Type::Float32, Value::Float(float)) => (*float as f32).to_le_bytes().into(),
         (_, Value::Float(float)) => float.to_le_bytes().into(),
@@ -207,6 +211,39 @@ pub fn bound(kind: &Type, value: &Value) -> Option<Vec<u8>> {
 fn shortest(number: i128) -> Vec<u8> {
     let sign_bits = if number < 0 { number.leading_ones() } else { number.leading_zeros() };
     number.to_be_bytes()[(sign_bits as usize - 1) / 8..].to_vec()
+}
+
+/// Every field at any depth, with the id of the field that holds it.
+fn all_fields(definition: &Definition) -> Vec<(ColumnId, &Field)> {
+    let (mut all, mut done) = (Vec::from_iter(definition.fields.iter().map(|it| (0, it))), 0);
+    while let Some(&(_, Field { id, kind, .. })) = all.get(done) {
+        match kind {
+            Type::Struct(fields) => all.extend(fields.iter().map(|field| (*id, field))),
+            Type::List(item) | Type::FixedList(item, _) => all.push((*id, item)),
+            Type::Map { key, value } => all.extend([(*id, &**key), (*id, &**value)]),
+            _ => {}
+        }
+        done += 1;
+    }
+    all
+}
+
+/// Whether any timestamp is in seconds or milliseconds.
+pub fn has_coarse_times(definition: &Definition) -> bool {
+    all_fields(definition).iter().any(|(_, field)| {
+        matches!(field.kind, Type::Timestamp { unit: TimeUnit::Second | TimeUnit::Millisecond, .. })
+    })
+}
+
+/// Whether two fields have had names that differ only in case, which DuckDB takes for one.
+pub fn has_names_alike(definition: &Definition) -> bool {
+    let present = all_fields(definition).into_iter().map(|(parent, it)| (parent, &it.name, it.id));
+    let former = definition.former_names.iter().map(|it| (it.parent, &it.name, it.id));
+    let mut first = BTreeMap::new();
+    present.chain(former).any(|(parent, name, id)| {
+        let (other_name, other) = *first.entry((parent, name.to_lowercase())).or_insert((name, id));
+        other != id && other_name != name
+    })
 }
 
 /// How engines find the columns of imported files, which have names and no ids.

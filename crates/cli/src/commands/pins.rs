@@ -28,13 +28,13 @@ impl Pin {
         let tables = Some(self.tables.as_slice()).filter(|tables| !tables.is_empty());
         let snapshot = context.lake()?.snapshot(tables, self.as_of).await?;
         let pin = snapshot.pin(&self.name, self.ttl).await?;
-        context.print(to_json(&pin), to_grid(&[pin]))
+        context.print_saved(to_json(&pin), to_grid(&[pin]))
     }
 }
 
 pub async fn unpin(context: &Context, name: &str) -> Result<()> {
     context.lake()?.unpin(name).await?;
-    context.print(json!({ "unpinned": name }), format!("unpinned {name}"))
+    context.print_saved(json!({ "unpinned": name }), format!("unpinned {name}"))
 }
 
 pub async fn list(context: &Context) -> Result<()> {

@@ -37,7 +37,7 @@ impl Compact {
                 HumanBytes(report.bytes_written - report.bytes_wasted),
             ),
         };
-        context.print(report, text)
+        context.print_saved(report, text)
     }
 }
 
@@ -72,7 +72,7 @@ impl Vacuum {
             if self.dry_run { "would delete" } else { "deleted" },
             HumanBytes(report.bytes),
         );
-        context.print(report, text)
+        if self.dry_run { context.print(report, text) } else { context.print_saved(report, text) }
     }
 }
 

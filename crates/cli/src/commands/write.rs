@@ -52,7 +52,8 @@ impl Create {
         let (name, schema) = (self.table, files::schema(&self.from)?);
         if self.empty {
             context.lake()?.create_table(&name, &schema, &options).await?;
-            return context.print(json!({ "version": 0 }), format!("created {name}: version 0"));
+            return context
+                .print_saved(json!({ "version": 0 }), format!("created {name}: version 0"));
         }
         let rows = files::rows(vec![self.from], schema.clone());
         let commit = context.lake()?.create_table_as(&name, &schema, &options, rows).await?;
@@ -113,7 +114,7 @@ impl Import {
             let count = left_out.len();
             text += &format!("\nleft out {count} hidden, empty or text files, such as {first}");
         }
-        context.print(report, text)
+        context.print_saved(report, text)
     }
 }
 
@@ -136,12 +137,13 @@ impl Restore {
 
 pub async fn rename(context: &Context, table: &str, name: &str) -> Result<()> {
     context.lake()?.rename_table(table, name).await?;
-    context.print(json!({ "renamed": table, "to": name }), format!("renamed {table} to {name}"))
+    context
+        .print_saved(json!({ "renamed": table, "to": name }), format!("renamed {table} to {name}"))
 }
 
 pub async fn drop(context: &Context, table: &str) -> Result<()> {
     context.lake()?.drop_table(table).await?;
-    context.print(json!({ "dropped": table }), format!("dropped {table}"))
+    context.print_saved(json!({ "dropped": table }), format!("dropped {table}"))
 }
 
 pub async fn resolve(context: &Context, id: CommitId) -> Result<()> {

@@ -3,7 +3,8 @@
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use ledgerline::{Error, LiveFile, Result, TableView, Version};
+use ledgerline::{Error, LiveFile, Result, TableView};
+use ledgerline_data::evolve;
 use ledgerline_format::IdSet;
 
 use super::history::Operation;
@@ -22,30 +23,37 @@ pub struct Appends {
 impl Appends {
     pub const UNKNOWN: Self = Self { files: None, rest: Some(Operation::Overwrite) };
 
-    /// Those after a version, up to `view`. Unknown if the commits are too many, or have expired.
-    pub async fn after(version: Version, view: &TableView) -> Result<Self> {
+    /// Those after `before`, or from the start, up to `view`. Unknown if the commits are too many, or have expired.
+    pub async fn after(before: Option<&TableView>, view: &TableView) -> Result<Self> {
+        let version = before.map_or(0, TableView::version);
         let most = view.definition().properties.get(MOST_COMMITS).and_then(|it| it.parse().ok());
         if view.version() - version > most.unwrap_or(USUAL_MOST_COMMITS) {
             return Ok(Self::UNKNOWN);
         }
-        match Self::read(version, view).await {
+        match Self::read(before, view).await {
             Err(Error::Expired(_)) => Ok(Self::UNKNOWN),
             result => result,
         }
     }
 
-    async fn read(version: Version, view: &TableView) -> Result<Self> {
+    async fn read(before: Option<&TableView>, view: &TableView) -> Result<Self> {
         let (mut files, mut rest) = (Vec::new(), None);
-        let mut batches = pin!(view.log_view().commits_after(version).await?);
+        let mut definitions = Vec::from_iter(before.map(|it| it.definition().clone()));
+        let after = before.map_or(0, TableView::version);
+        let mut batches = pin!(view.log_view().commits_after(after).await?);
         while let Some(commits) = batches.try_next().await? {
             for commit in commits {
+                definitions.extend(commit.change.definition.clone());
                 match Operation::of(&commit.change) {
                     Operation::Append => files.extend(commit.added()),
                     other => rest = rest.max(Some(other)),
                 }
             }
         }
-        Ok(Self { files: Some(files), rest })
+        // After a restore, a column may be narrower than it was when they were written.
+        let fields = &view.definition().fields;
+        let is_readable = definitions.iter().all(|then| evolve::can_read(fields, &then.fields));
+        Ok(Self { files: (is_readable || files.is_empty()).then_some(files), rest })
     }
 
     pub fn known(&self) -> &[LiveFile] {

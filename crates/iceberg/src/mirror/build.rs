@@ -13,12 +13,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::appends::Appends;
 use super::chunks::{self, Chunk};
+use super::copies::{self, Copies};
 use super::encode::{self, Content, DeleteFile, Entry, Manifest, Status};
 use super::history::{self, Operation, Snapshot, SnapshotId, Span, Totals};
 use super::rows::{StoredIds, positions};
 use super::uploads::{Uploads, joined};
 use super::{Dead, Mirror, Served, metadata_of};
 use crate::failure::{Failure, Result, invalid, unsupported};
+use crate::properties::has_full_metrics;
 use crate::schema::Schema;
 
 const CHUNKS_AT_ONCE: usize = 128;
@@ -44,8 +46,14 @@ struct Builder {
     appends: Appends,
     /// The ids of the files in `appends`.
     appended: IdSet,
-    /// The files that the old mirror lacks.
+    /// The files that the old mirror lacks, or shows at another path.
     added: IdSet,
+    /// Those of the live files, and of the files in `appends`.
+    copies: Copies,
+    /// Whether the old mirror's manifests are of today, and say what new ones would.
+    reuses_manifests: bool,
+    /// Whether engines can still read the old mirror's snapshots.
+    keeps_history: bool,
     dead: IdSet,
     /// The rows that have died since the old mirror, or stopped being dead.
     changed: IdSet,
@@ -77,13 +85,27 @@ pub async fn mirror(
     let appends = async {
         match lineage {
             Lineage::Unknown => Ok(Appends::UNKNOWN),
-            _ => Ok(Appends::after(span.after, view).await?),
+            _ => Ok(Appends::after(before, view).await?),
         }
     };
-    let ((live, dead), (was_live, was_dead), appends) =
+    let ((live, dead), (was_live, was_dead), mut appends) =
         try_join!(contents(Some(view)), contents(before), appends)?;
-    let (added, changed, turns) =
-        (&live - &was_live, &dead ^ was_dead, Semaphore::new(FILES_AT_ONCE));
+    let (then, now) = (before.map(TableView::definition), view.definition());
+    let carries_over = then.is_some_and(|then| copies::carry_over(then, now));
+    let known = carries_over.then_some((&*old, &was_live));
+    let copies = find_copies(view, day, known, &live, &mut appends).await?;
+    // A file that is shown at another path has been replaced, as if by a compaction.
+    let moved = copies.keys().chain(old.copies.keys()).copied();
+    let moved = moved.filter(|id| copies.get(id) != old.copies.get(id));
+    let moved = IdSet::from_iter(moved) & &live & &was_live;
+    appends.rest = appends.rest.max((!moved.is_empty()).then_some(Operation::Replace));
+    let (added, mut removed) = ((&live - &was_live) | &moved, (was_live - &live) | moved);
+    // Bounds are as wide as their column, and engines read them by its present type.
+    let reuses_manifests = old.day == day
+        && then.is_some_and(|then| {
+            then.fields == now.fields && has_full_metrics(then) == has_full_metrics(now)
+        });
+    let (changed, turns) = (&dead ^ was_dead, Semaphore::new(FILES_AT_ONCE));
     let uploads = Uploads::new(view.table().lake().logs().objects().clone());
     let (view, stored_ids) = (view.clone(), stored_ids.clone());
     let builder = Arc::new(Builder {
@@ -95,6 +117,9 @@ pub async fn mirror(
         appended: appends.ids(),
         appends,
         added,
+        copies,
+        reuses_manifests,
+        keeps_history: carries_over,
         dead,
         changed,
         stored_ids,
@@ -102,8 +127,11 @@ pub async fn mirror(
         uploads,
     });
 
-    let mut removed = was_live - &live;
-    let mut next = Mirror { dead: builder.old.dead.clone(), ..Mirror::default() };
+    let mut next = Mirror {
+        dead: builder.old.dead.clone(),
+        copies: builder.copies.clone(),
+        ..Mirror::default()
+    };
     let (built, appends) =
         try_join!(builder.chunks(&live, &removed, &mut next.chunks), builder.list_appends())?;
     let short_lived = builder.appends.known().iter().filter(|file| !live.contains(file.id));
@@ -115,12 +143,48 @@ pub async fn mirror(
         gone.extend(emptied);
     }
     next.dead.retain(|id, _| live.contains(*id));
+    next.copies.retain(|id, _| live.contains(*id));
     next.chunks.sort_unstable_by_key(|chunk| *chunk.files.start());
+    let deleted = (Status::Deleted, span.id_of_the_rest());
+    let mut gone = Vec::from_iter(gone.iter().map(|live| builder.entry(deleted, live)));
     if let Some(before) = before {
-        removed = removed.into_iter().filter(|id| builder.was_shown(*id)).collect();
-        gone.extend(before.log_view().files_by_id(&removed).await?);
+        let old = &builder.old;
+        removed =
+            removed.iter().filter(|id| !matches!(old.dead.get(id), Some(Dead::All))).collect();
+        for live in before.log_view().files_by_id(&removed).await? {
+            let place = builder.place(&live, &old.copies);
+            gone.push(Entry::data(deleted, place, &live.file, now));
+        }
     }
-    builder.finish(next, appends, &gone).await
+    builder.finish(next, appends, gone).await
+}
+
+/// The copies of the live files and of the appended. `known` is a mirror whose copies still do, with
+/// its files.
+async fn find_copies(
+    view: &TableView,
+    day: u64,
+    known: Option<(&Mirror, &IdSet)>,
+    live: &IdSet,
+    appends: &mut Appends,
+) -> Result<Copies> {
+    let (mut copies, mut unseen) = (Copies::new(), live.clone());
+    if let Some((old, was_live)) = known {
+        unseen -= was_live;
+        copies.extend(old.copies.clone().into_iter().filter(|(id, _)| live.contains(*id)));
+        // They are looked for again each day, in case the cache was emptied.
+        if old.day != day {
+            unseen.extend(std::mem::take(&mut copies).into_keys());
+        }
+    }
+    copies.extend(copies::of_live(view, &unseen).await?);
+    // A file that has left the table is no reason to refuse the whole load.
+    let gone = Vec::from_iter(appends.known().iter().filter(|it| !live.contains(it.id)).cloned());
+    match copies::of_files(view, &gone).await {
+        Ok(more) => copies.extend(more),
+        Err(_) => appends.files = None,
+    }
+    Ok(copies)
 }
 
 fn totals(manifests: &[&Manifest]) -> Totals {
@@ -155,7 +219,7 @@ impl Builder {
         removed: &IdSet,
         unchanged: &mut Vec<Chunk>,
     ) -> Result<Vec<Built>> {
-        let reusable = if self.old.day == self.day { &self.old.chunks[..] } else { &[] };
+        let reusable = if self.reuses_manifests { &self.old.chunks[..] } else { &[] };
         let (kept, fresh) = chunks::plan(reusable, live, &(&self.added | removed));
         let mut builds = Vec::from_iter(fresh.into_iter().map(|ids| (ids, None)));
         for chunk in kept {
@@ -221,14 +285,14 @@ impl Builder {
     /// Writes a file's deletes, unless the old mirror's still do.
     async fn dead_of(&self, live: &LiveFile) -> Result<Option<Dead>> {
         let is_whole = self.dead.range_cardinality(live.row_range()) == 0;
-        if is_whole && !matches!(live.file.location, Location::Imported(_)) {
+        if is_whole {
             return Ok(None);
         }
         let _turn = self.turns.acquire().await;
         let mut version = self.version();
-        if self.added.contains(live.id) {
-            self.check_import(live).await?;
-        } else if !self.stored_ids.holds_any(&self.view, live, &self.changed).await? {
+        if !self.added.contains(live.id)
+            && !self.stored_ids.holds_any(&self.view, live, &self.changed).await?
+        {
             match self.old.dead.get(&live.id) {
                 Some(Dead::Some(old)) if self.old.day != self.day => version = old.version,
                 old => return Ok(old.cloned()),
@@ -246,29 +310,12 @@ impl Builder {
         Ok(Some(Dead::Some(DeleteFile { key, bytes, rows: positions.len() as u64, version })))
     }
 
-    /// Engines prefer a file's field ids to its names, and an imported file's are another table's.
-    async fn check_import(&self, live: &LiveFile) -> Result<()> {
-        let (table, location) = (self.view.table(), &live.file.location);
-        let Location::Imported(uri) = location else { return Ok(()) };
-        let source = table.lake().source(table.id(), location)?;
-        if ledgerline_data::has_field_ids(source, location, live.file.bytes).await? {
-            return Err(unsupported(format!("engines would misread the field ids of {uri}")));
-        }
-        Ok(())
-    }
-
     /// Stores the snapshot of the appends, unless there were none.
     async fn list_appends(self: &Arc<Self>) -> Result<Option<Snapshot>> {
         let (id, files) = (self.span.id_of_appends(), self.appends.known());
         let unknown = self.snapshot(id, Operation::Append, oldest_import(files));
         if files.is_empty() {
             return Ok(self.appends.files.is_none().then_some(unknown));
-        }
-        // A file that has left the table is no reason to refuse the whole load.
-        let gone = files.iter().filter(|file| !self.added.contains(file.id));
-        let checks = stream::iter(Vec::from_iter(gone.map(|file| self.check_import(file))));
-        if checks.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await.is_err() {
-            return Ok(Some(unknown));
         }
         // Spark miscounts its place in a manifest that has other files beside the new ones.
         let manifests = (0..files.len()).step_by(chunks::MOST_FILES).map(|first| {
@@ -291,7 +338,7 @@ impl Builder {
         &self,
         mut next: Mirror,
         appends: Option<Snapshot>,
-        gone: &[LiveFile],
+        gone: Vec<Entry>,
     ) -> Result<Mirror> {
         let (lake, definition) = (self.view.table().lake(), self.view.definition());
         let is_mapped = |oldest_import: Option<u32>| {
@@ -304,8 +351,7 @@ impl Builder {
             ));
         }
         let rest = self.span.id_of_the_rest();
-        let gone = gone.iter().map(|live| self.entry((Status::Deleted, rest), live));
-        let gone = self.manifest(rest, Content::Data, gone.collect()).await;
+        let gone = self.manifest(rest, Content::Data, gone).await;
         let chunks = next.chunks.iter().flat_map(|chunk| chunk.data.iter().chain(&chunk.deletes));
         let manifests = Vec::from_iter(chunks.chain(&gone));
         let list_key = Some(self.list(self.version(), &manifests).await);
@@ -321,7 +367,10 @@ impl Builder {
             let totals = Some(totals(&manifests));
             let version = Snapshot { totals, ..listed(self.version(), Operation::Append) };
             let new = appends.into_iter().chain(rest).chain([version]).collect();
-            let usable = |it: &Snapshot| it.day + 1 >= self.day && is_mapped(it.oldest_import);
+            let usable = |it: &Snapshot| {
+                let is_readable = self.keeps_history || it.version > self.span.after;
+                is_readable && it.day + 1 >= self.day && is_mapped(it.oldest_import)
+            };
             next.history = history::extend(&self.old.history, new, usable);
         }
         let is_used = |id| next.history.iter().any(|snapshot| snapshot.revision == id);
@@ -390,7 +439,7 @@ impl Builder {
     }
 
     fn entry(&self, since: (Status, SnapshotId), live: &LiveFile) -> Entry {
-        Entry::data(since, self.path(live), &live.file, self.view.definition())
+        Entry::data(since, self.place(live, &self.copies), &live.file, self.view.definition())
     }
 
     /// Whether the old mirror listed a file that one of the two versions has.
@@ -408,7 +457,16 @@ impl Builder {
     }
 
     fn path(&self, live: &LiveFile) -> String {
-        self.view.table().lake().path(self.view.table().id(), &live.file.location)
+        self.place(live, &self.copies).0
+    }
+
+    /// Where engines read a file's rows, and the length of what lies there.
+    fn place(&self, live: &LiveFile, copies: &Copies) -> (String, u64) {
+        let (lake, table) = (self.view.table().lake(), self.view.table().id());
+        match copies.get(&live.id) {
+            Some(copy) => (format!("{}{}", lake.uri(), copy.key), copy.bytes),
+            None => (lake.path(table, &live.file.location), live.file.bytes),
+        }
     }
 
     fn new_key(&self, suffix: &str) -> String {

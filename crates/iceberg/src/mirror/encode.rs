@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema as ArrowSchema};
 use ledgerline::{Definition, Version};
-use ledgerline_format::{ColumnId, DataFile};
+use ledgerline_format::{ColumnId, DataFile, Type};
 use parquet::arrow::{ArrowWriter, PARQUET_FIELD_ID_META_KEY};
 use parquet::basic::Compression;
 use parquet::errors::ParquetError;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::avro::{Encoder, container};
 use super::history::SnapshotId;
+use crate::properties;
 use crate::schema::{self, Schema};
 
 const DELETED_PATH: ColumnId = 2_147_483_546;
@@ -52,11 +53,12 @@ pub struct Entry {
 impl Entry {
     pub fn data(
         (status, snapshot): (Status, SnapshotId),
-        path: String,
+        (path, bytes): (String, u64),
         file: &DataFile,
         definition: &Definition,
     ) -> Self {
         let (mut nulls, mut lower, mut upper) = (Vec::new(), Vec::new(), Vec::new());
+        let trusts_text = properties::has_full_metrics(definition);
         // Bounds do not count nulls, and engines take bounds without a count to mean that there are
         // none: a DELETE would then drop the whole file. So a column with both says nothing.
         for bounds in file.bounds.0.iter().filter(|bounds| bounds.nulls != bounds.values) {
@@ -65,6 +67,9 @@ impl Entry {
                 continue;
             };
             nulls.push((field.id, if bounds.nulls { file.rows } else { 0 }));
+            if trusts_text && matches!(field.kind, Type::String | Type::Binary) {
+                continue;
+            }
             let end =
                 |end: &Option<_>| Some((field.id, schema::bound(&field.kind, end.as_ref()?)?));
             if let Some((min, max)) = end(&bounds.min).zip(end(&bounds.max)) {
@@ -72,7 +77,7 @@ impl Entry {
                 upper.push(max);
             }
         }
-        let (rows, bytes, sequence) = (file.rows, file.bytes, DATA_SEQUENCE);
+        let (rows, sequence) = (file.rows, DATA_SEQUENCE);
         Self {
             status,
             snapshot,

@@ -8,6 +8,7 @@ mod appends;
 mod avro;
 mod build;
 mod chunks;
+pub mod copies;
 mod encode;
 mod history;
 pub mod metadata;
@@ -31,6 +32,7 @@ use serde_json::{Value, json};
 
 use self::build::Lineage;
 use self::chunks::Chunk;
+use self::copies::Copies;
 use self::encode::DeleteFile;
 use self::history::Snapshot;
 use self::metadata::Metadata;
@@ -54,11 +56,12 @@ struct Mirror {
     /// Its files spell out the lake's URI, so they are of no use under another.
     lake_uri: String,
     version: Version,
-    /// It names only cached files of this day, which cleanup leaves for all of the next.
+    /// But for copies, it names only cached files of this day, which cleanup leaves for all of the next.
     day: u64,
     metadata_key: String,
     chunks: Vec<Chunk>,
     dead: BTreeMap<FileId, Dead>,
+    copies: Copies,
     /// Oldest first. Empty at version 0.
     history: Vec<Snapshot>,
     schemas: Vec<Schema>,

@@ -7,11 +7,12 @@
 use futures::{TryStreamExt, try_join};
 use ledgerline::{Isolation, LiveFile, Operation, Plan, Table, TableView, Target, Version};
 use ledgerline_data::{Reader, key_hashes};
-use ledgerline_format::{Basis, Bounds, Change, Filter, KeySet, Location};
+use ledgerline_format::{Basis, Bounds, Change, Filter, IdSet, KeySet, Location};
 use ledgerline_manifest::{attach_ids, attach_keys};
 
 use super::files::FileEdit;
 use crate::failure::{Result, invalid};
+use crate::mirror::copies::original_of;
 use crate::mirror::metadata::loaded_version;
 
 const MOST_BOUNDS: usize = 4;
@@ -62,7 +63,8 @@ async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<LiveFile
     let table: &Table = view.table();
     let path = |live: &LiveFile| table.lake().path(table.id(), &live.file.location);
     let mut files = view.files(&Filter::ALL).await?;
-    files.retain(|live| edit.removed.contains(&path(live)));
+    let copied = IdSet::from_iter(edit.removed.iter().filter_map(|uri| original_of(table, uri)));
+    files.retain(|live| copied.contains(live.id) || edit.removed.contains(&path(live)));
     if files.len() != edit.removed.len() {
         return Err(invalid("a removed file is not in the parent snapshot"));
     }

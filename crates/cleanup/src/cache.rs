@@ -1,0 +1,58 @@
+//! What the catalog keeps for engines: each day's metadata, and copies of some data files.
+
+use futures::TryStreamExt;
+use ledgerline_bucket::Listed;
+use ledgerline_format::{FileId, IdSet, Result, TableId, layout};
+use ledgerline_log::Target;
+
+use crate::listing::Listing;
+use crate::sweep::{Kind, Sweep};
+
+impl Sweep<'_> {
+    /// Deletes Iceberg metadata from before yesterday, which no catalog hands out any more. Gives
+    /// the copies, which the same listing finds.
+    pub async fn delete_old_cache(&mut self, table: TableId) -> Result<Vec<(FileId, Listed)>> {
+        let kept = layout::cache(table, layout::cache_day(self.now()).saturating_sub(1));
+        let mut listing = Listing::all(table.into(), layout::CACHE).before(kept);
+        let mut copies = Vec::new();
+        while let Some(page) = listing.next(self.objects).await? {
+            let mut old = Vec::new();
+            for found in page {
+                match layout::copied_file(table, &found.key) {
+                    Some(file) => copies.push((file, found)),
+                    None => old.push((found.key, found.bytes)),
+                }
+            }
+            self.delete(Kind::Metadata, old).await?;
+        }
+        Ok(copies)
+    }
+
+    /// Deletes those of the copies whose files are in no retained version and no pin.
+    pub async fn delete_unused_copies(
+        &mut self,
+        table: TableId,
+        mut copies: Vec<(FileId, Listed)>,
+    ) -> Result<()> {
+        if copies.is_empty() {
+            return Ok(());
+        }
+        let head = self.logs.settled(&self.log).await?;
+        let (state, oldest) = (&head.state.table, head.state.fence.oldest);
+        // A file is in the oldest version, or a restore brings it back, or a later commit adds it.
+        let mut used = IdSet::new();
+        let restores = state.restores.iter().copied().filter(|version| *version > oldest);
+        for version in Vec::from_iter(restores.chain([oldest])) {
+            used |= self.logs.view(table, Target::Version(version)).await?.ids().await?;
+        }
+        for pin in state.pins.values() {
+            used |= self.logs.pinned(&self.log, pin).await?.ids().await?;
+        }
+        if oldest < state.mark.version {
+            let next = self.log.commits(&head, oldest + 1..=oldest + 1).try_concat().await?;
+            copies.retain(|(file, _)| next.iter().any(|commit| *file < commit.first_file));
+        }
+        let unused = copies.into_iter().filter(|(file, _)| !used.contains(*file));
+        self.delete(Kind::Metadata, unused.map(|(_, it)| (it.key, it.bytes)).collect()).await
+    }
+}

@@ -1,0 +1,125 @@
+//! Whether a file holds its values in the forms that Iceberg specifies, and a copy that does.
+//!
+//! Engines take a file's numbers to be in those forms, whatever its footer says.
+
+use arrow::datatypes::DataType;
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use ledgerline_format::{DataFile, Definition, LiveFile, Result};
+use parquet::basic::{ConvertedType, Repetition, Type as Physical};
+use parquet::schema::types::Type as Node;
+
+use crate::conform::Origin;
+use crate::encode::Encoder;
+use crate::footer::{Footer, Source};
+use crate::text::map_leaves;
+use crate::types::stored_id;
+use crate::work::compute;
+use crate::write::{GROUP_BYTES, weight};
+use crate::{Reader, Shape, WriteOptions};
+
+/// What a file's footer tells of how engines would read it.
+#[derive(Clone, Copy, Debug)]
+pub struct FileForm {
+    /// Whether all the columns that the table still has are in Iceberg's forms.
+    pub is_portable: bool,
+    /// Whether any column has a field id.
+    pub has_field_ids: bool,
+    /// Whether a [`crate::Writer`] wrote it, in the same form as all files of its revision.
+    pub is_native: bool,
+}
+
+/// Reads a file's footer.
+pub async fn file_form(table: &Definition, file: &DataFile, source: Source) -> Result<FileForm> {
+    let footer = Footer::read(source, &file.location, file.bytes).await?;
+    let (origin, fields) = (Origin::of(file, table), footer.fields());
+    let nodes = footer.metadata.parquet_schema().root_schema().get_fields();
+    let has_field_ids = fields.iter().any(|field| stored_id(field).is_some());
+    let is_sound = |root: usize| {
+        let is_stored_so = nodes.get(root).is_some_and(|it| is_portable(it, has_field_ids));
+        is_stored_so && !names_a_zone(fields[root].data_type())
+    };
+    let mut roots = table.fields.iter().filter_map(|field| origin.find(fields, 0, field));
+    Ok(FileForm {
+        is_portable: roots.all(is_sound),
+        has_field_ids,
+        is_native: footer.has_checksums,
+    })
+}
+
+fn is_portable(node: &Node, has_ids: bool) -> bool {
+    use ConvertedType as Is;
+    let info = node.get_basic_info();
+    let is_repeated = |node: &Node| {
+        let info = node.get_basic_info();
+        info.has_repetition() && info.repetition() == Repetition::REPEATED
+    };
+    // Nanoseconds, half floats and other newer types have no converted type.
+    let is_newer = info.converted_type() == Is::NONE && info.logical_type_ref().is_some();
+    if is_repeated(node) || is_newer || info.has_id() != has_ids {
+        return false;
+    }
+    if node.is_primitive() {
+        return matches!(
+            (node.get_physical_type(), info.converted_type()),
+            (Physical::BOOLEAN | Physical::FLOAT | Physical::DOUBLE, Is::NONE)
+                | (Physical::INT32, Is::NONE | Is::INT_8 | Is::INT_16 | Is::INT_32 | Is::DATE)
+                | (Physical::INT32, Is::UINT_8 | Is::UINT_16 | Is::DECIMAL)
+                | (Physical::INT64, Is::NONE | Is::INT_64 | Is::DECIMAL)
+                | (Physical::INT64, Is::TIME_MICROS | Is::TIMESTAMP_MICROS)
+                | (Physical::BYTE_ARRAY, Is::NONE | Is::UTF8)
+                | (Physical::FIXED_LEN_BYTE_ARRAY, Is::NONE | Is::DECIMAL)
+        );
+    }
+    let are_portable = |group: &Node| group.get_fields().iter().all(|it| is_portable(it, has_ids));
+    let repeats = |name: &str, parts: &[&str]| {
+        matches!(node.get_fields(), [group] if group.is_group()
+            && is_repeated(group)
+            && group.name() == name
+            && group.get_fields().iter().map(|part| part.name()).eq(parts.iter().copied())
+            && are_portable(group))
+    };
+    match info.converted_type() {
+        Is::NONE => are_portable(node),
+        Is::LIST => repeats("list", &["element"]),
+        Is::MAP => repeats("key_value", &["key", "value"]),
+        _ => false,
+    }
+}
+
+/// Arrow's note in a footer may give a type that Parquet's schema does not show, and some engines
+/// go by it.
+fn names_a_zone(kind: &DataType) -> bool {
+    let mut found = false;
+    map_leaves(kind, &mut |leaf| {
+        found |= match leaf {
+            DataType::Timestamp(_, Some(zone)) => !matches!(&**zone, "UTC" | "+00:00"),
+            _ => false,
+        };
+        leaf.clone()
+    });
+    found
+}
+
+/// All of a file's rows, dead ones too and each at its position, as this shape's writer stores them.
+pub async fn portable_copy(shape: &Shape, live: LiveFile, source: Source) -> Result<Bytes> {
+    let encoder = Encoder::new(shape.clone(), WriteOptions::of(shape.definition())?)?;
+    let (encoder, location) = (std::sync::Arc::new(encoder), live.file.location.clone());
+    let reader = Reader::new(shape, &shape.names(), None)?.one_of(usize::MAX);
+    let mut batches = reader.read(stream::iter([Ok((live, source))]));
+    let (mut groups, mut waiting, mut bytes) = (Vec::new(), Vec::new(), 0);
+    loop {
+        let batch = batches.try_next().await?;
+        let is_last = batch.is_none();
+        bytes += batch.as_ref().map_or(0, weight);
+        waiting.extend(batch);
+        if bytes >= GROUP_BYTES || is_last && !waiting.is_empty() {
+            let (encoder, rows) = (encoder.clone(), std::mem::take(&mut waiting));
+            groups.push(compute(std::mem::take(&mut bytes), move || encoder.encode(rows)).await?);
+        }
+        if is_last {
+            let assemble = move || encoder.assemble(groups, Vec::new(), location);
+            return Ok(compute(u64::MAX, assemble).await?.0);
+        }
+    }
+}

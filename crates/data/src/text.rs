@@ -1,0 +1,189 @@
+//! Values that are written as text. Each is kept as it is written, or refused.
+//!
+//! Arrow's parsers round and cut to fit a type. So a text file is read with [`as_text`] types, and
+//! only [`from_text`] turns text into numbers and times.
+
+use std::fmt::LowerExp;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray, StringArray, make_array};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, FieldRef,
+    Float32Type, Float64Type, TimeUnit,
+};
+use arrow::error::ArrowError;
+
+use crate::conform::cast;
+
+type Result<T> = std::result::Result<T, ArrowError>;
+
+/// The same type, with text in place of its numbers and times.
+pub fn as_text(kind: &DataType) -> DataType {
+    map_leaves(kind, &mut |leaf| match leaf.is_numeric() || leaf.is_temporal() {
+        true => DataType::Utf8,
+        false => leaf.clone(),
+    })
+}
+
+/// Converts an array of the type `as_text(to)`, or fails at a value that `to` would change.
+pub fn from_text(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    if array.data_type() == to {
+        return Ok(array.clone());
+    }
+    if let Some(texts) = array.as_string_opt() {
+        return parse(texts, to);
+    }
+    let data = array.to_data();
+    let parts = data.child_data().iter().zip(parts_of(to)).map(|(part, field)| {
+        Ok(from_text(&make_array(part.clone()), field.data_type())?.into_data())
+    });
+    let parts = parts.collect::<Result<_>>()?;
+    data.into_builder().data_type(to.clone()).child_data(parts).build().map(make_array)
+}
+
+fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
+    let decimals = |precision, scale| -> Result<ArrayRef> {
+        let unscaled = |text: &str| Number::of(text)?.unscaled(precision, scale);
+        let values = each::<Decimal128Type>(texts, to, unscaled)?;
+        Ok(Arc::new(values.with_precision_and_scale(precision, scale)?))
+    };
+    match to {
+        DataType::Decimal128(precision, scale) => decimals(*precision, *scale),
+        DataType::Duration(_) => cast(&parse(texts, &DataType::Int64)?, to),
+        DataType::Float32 => Ok(Arc::new(each::<Float32Type>(texts, to, float)?)),
+        DataType::Float64 => Ok(Arc::new(each::<Float64Type>(texts, to, float)?)),
+        _ if to.is_integer() => cast(&decimals(DECIMAL128_MAX_PRECISION, 0)?, to),
+        _ => match texts.iter().flatten().find(|text| !keeps_time(text, to)) {
+            Some(text) => Err(misfit(text, to)),
+            None => cast(&(Arc::new(texts.clone()) as ArrayRef), to),
+        },
+    }
+}
+
+fn each<T: ArrowPrimitiveType>(
+    texts: &StringArray,
+    to: &DataType,
+    parse: impl Fn(&str) -> Option<T::Native>,
+) -> Result<PrimitiveArray<T>> {
+    let value = |text: &str| parse(text.trim()).ok_or_else(|| misfit(text, to));
+    texts.iter().map(|text| text.map(value).transpose()).collect()
+}
+
+fn misfit(text: &str, to: &DataType) -> ArrowError {
+    ArrowError::ParseError(format!("{to} cannot hold {text:?} exactly"))
+}
+
+/// A number in decimal notation: its digits, times a power of ten.
+#[derive(Debug, PartialEq)]
+pub struct Number {
+    is_negative: bool,
+    /// With no zero at either end, so none for zero itself.
+    digits: String,
+    exponent: i64,
+}
+
+impl Number {
+    pub fn of(text: &str) -> Option<Self> {
+        let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
+        let (plain, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
+        let (whole, fraction) = plain.split_once('.').unwrap_or((plain, ""));
+        let (all, exponent) = ([whole, fraction].concat(), exponent.parse::<i32>().ok()?);
+        if all.is_empty() || !all.bytes().all(|byte| byte.is_ascii_digit()) {
+            return None;
+        }
+        let zeros = all.len() - all.trim_end_matches('0').len();
+        let exponent = i64::from(exponent) + zeros as i64 - fraction.len() as i64;
+        let digits = all.trim_matches('0').to_owned();
+        let exponent = if digits.is_empty() { 0 } else { exponent };
+        Some(Self { is_negative: text.starts_with('-'), digits, exponent })
+    }
+
+    /// How many digits it has before the point, and how many after.
+    pub fn places(&self) -> (i64, i64) {
+        ((self.digits.len() as i64 + self.exponent).max(0), (-self.exponent).max(0))
+    }
+
+    fn unscaled(&self, precision: u8, scale: i8) -> Option<i128> {
+        if self.digits.is_empty() {
+            return Some(0);
+        }
+        let zeros = u32::try_from(self.exponent + i64::from(scale)).ok()?;
+        let size = self.digits.parse::<i128>().ok()?.checked_mul(10_i128.checked_pow(zeros)?)?;
+        (size < 10_i128.pow(precision.into())).then_some(if self.is_negative {
+            -size
+        } else {
+            size
+        })
+    }
+}
+
+/// The nearest float, if it gives the text back when printed to as many digits, or in the fewest.
+fn float<F: FromStr + LowerExp>(text: &str) -> Option<F> {
+    let value = text.parse().ok()?;
+    // Infinity and NaN, by name.
+    if !text.contains(|letter: char| letter.is_ascii_digit()) {
+        return Some(value);
+    }
+    let given = Number::of(text)?;
+    let is_given = |printed: String| Number::of(&printed).as_ref() == Some(&given);
+    // No float has more digits than this.
+    let places = given.digits.len().clamp(1, 800) - 1;
+    (is_given(format!("{value:e}")) || is_given(format!("{value:.places$e}"))).then_some(value)
+}
+
+/// The clock in a date or timestamp, and the zone after it. Either may be empty.
+pub fn clock_and_zone(text: &str) -> (&str, &str) {
+    let rest = text.trim().split_once(['T', 't', ' ']).map_or("", |(_, rest)| rest);
+    let zone = rest.trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it));
+    (&rest[..rest.len() - zone.len()], zone.trim())
+}
+
+/// Whether a type has room for all that the text says, supposing that it is a time.
+fn keeps_time(text: &str, to: &DataType) -> bool {
+    let is_zero = |text: &str| text.chars().all(|it| "0:.+-".contains(it));
+    let fits = |clock: &str, unit: &TimeUnit| {
+        let (whole, fraction) = clock.split_once('.').unwrap_or((clock, ""));
+        let places = match unit {
+            TimeUnit::Second => 0,
+            TimeUnit::Millisecond => 3,
+            TimeUnit::Microsecond => 6,
+            TimeUnit::Nanosecond => 9,
+        };
+        // A leap second would become the second after it.
+        fraction.trim_end_matches('0').len() <= places && !whole.ends_with("60")
+    };
+    let (clock, zone) = clock_and_zone(text);
+    // Arrow moves a time to UTC as it drops its zone, which changes what the clock says.
+    let keeps_clock = is_zero(zone) || ["Z", "z", "UTC"].contains(&zone);
+    match to {
+        DataType::Timestamp(unit, zone) => fits(clock, unit) && (keeps_clock || zone.is_some()),
+        DataType::Time32(unit) | DataType::Time64(unit) => {
+            text.contains(':') && fits(text.split_whitespace().next().unwrap_or(text), unit)
+        }
+        _ => is_zero(clock) && keeps_clock,
+    }
+}
+
+fn parts_of(kind: &DataType) -> &[FieldRef] {
+    match kind {
+        DataType::Struct(fields) => fields,
+        DataType::List(part) | DataType::FixedSizeList(part, _) | DataType::Map(part, _) => {
+            std::slice::from_ref(part)
+        }
+        _ => &[],
+    }
+}
+
+/// The same nesting, with each type that holds no other replaced, depth first.
+pub fn map_leaves(kind: &DataType, leaf: &mut impl FnMut(&DataType) -> DataType) -> DataType {
+    let mut part =
+        |it: &FieldRef| Arc::new(Field::clone(it).with_data_type(map_leaves(it.data_type(), leaf)));
+    match kind {
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(part).collect()),
+        DataType::List(item) => DataType::List(part(item)),
+        DataType::FixedSizeList(item, length) => DataType::FixedSizeList(part(item), *length),
+        DataType::Map(entries, is_sorted) => DataType::Map(part(entries), *is_sorted),
+        _ => leaf(kind),
+    }
+}

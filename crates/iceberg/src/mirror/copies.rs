@@ -1,0 +1,157 @@
+//! Copies of the data files that engines would misread. Engines are shown a copy in its file's place.
+//!
+//! A copy has the same rows at the same positions, so dead rows are listed as for any file. It is
+//! made once, under the table's definition at the time, and cleanup leaves it as long as its file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use ledgerline::{Definition, LiveFile, Table, TableView};
+use ledgerline_bucket::Hedging;
+use ledgerline_data::{FileForm, Source, file_form, portable_copy};
+use ledgerline_format::{FileId, IdSet, Location, layout};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::failure::{Failure, Result, unsupported};
+use crate::schema::{has_coarse_times, has_names_alike};
+
+const FILES_PER_BATCH: usize = 32 << 10;
+const FILES_AT_ONCE: usize = 64;
+/// A copy is put together in memory, so files of this many MiB in all are copied at once.
+const MOST_MEBIBYTES: u32 = 256;
+static ROOM: Semaphore = Semaphore::const_new(MOST_MEBIBYTES as usize);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileCopy {
+    pub key: String,
+    pub bytes: u64,
+}
+
+pub type Copies = BTreeMap<FileId, FileCopy>;
+
+/// Whether the files that need a copy under one definition, and those copies, do for a later one.
+pub fn carry_over(earlier: &Definition, later: &Definition) -> bool {
+    earlier.reverted_at == later.reverted_at && has_names_alike(earlier) == has_names_alike(later)
+}
+
+/// The file of which an engine's URI names a copy, if it names one.
+pub fn original_of(table: &Table, uri: &str) -> Option<FileId> {
+    layout::copied_file(table.id(), uri.strip_prefix(table.lake().uri())?)
+}
+
+/// The copies that the live files with these ids need.
+pub async fn of_live(view: &TableView, ids: &IdSet) -> Result<Copies> {
+    let batches =
+        Vec::from_iter(ids.iter().chunks(FILES_PER_BATCH).into_iter().map(IdSet::from_iter));
+    let mut copies = Copies::new();
+    for ids in batches {
+        copies.extend(of_files(view, &view.log_view().files_by_id(&ids).await?).await?);
+    }
+    Ok(copies)
+}
+
+/// The copies that these files need, which must be in the order of their ids.
+pub async fn of_files(view: &TableView, files: &[LiveFile]) -> Result<Copies> {
+    let find = async {
+        let sound = sound_revisions(view, files).await?;
+        let doubtful = files.iter().filter(|it| !is_own(it) || !sound.contains(&it.file.revision));
+        let copies = stream::iter(Vec::from_iter(doubtful.map(|live| copy_if_needed(view, live))));
+        let copies: Vec<_> = copies.buffer_unordered(FILES_AT_ONCE).try_collect().await?;
+        Ok(copies.into_iter().flatten().collect())
+    };
+    match find.await {
+        Err(Failure::Lake(error)) => Err(view.log_view().explain(error).await.into()),
+        result => result,
+    }
+}
+
+fn is_own(live: &LiveFile) -> bool {
+    matches!(live.file.location, Location::Own(_))
+}
+
+/// The revisions whose own files need no copy. They share a form, so the oldest speaks for all.
+async fn sound_revisions(view: &TableView, files: &[LiveFile]) -> Result<BTreeSet<u32>> {
+    let definition = view.definition();
+    let check = async |live: &LiveFile| {
+        let revision = live.file.revision;
+        // Seconds and milliseconds were once stored as milliseconds.
+        let is_sound = revision == definition.revision && !has_coarse_times(definition)
+            || form(view, live).await.map(|form| form.is_native && form.is_portable)?;
+        Result::<_>::Ok(is_sound.then_some(revision))
+    };
+    let oldest = files.iter().filter(|live| is_own(live)).unique_by(|live| live.file.revision);
+    let checks = Vec::from_iter(oldest.map(check));
+    let mut sound = BTreeSet::new();
+    let mut checks = checks.into_iter().peekable();
+    while checks.peek().is_some() {
+        let some = Vec::from_iter(checks.by_ref().take(FILES_AT_ONCE));
+        sound.extend(futures::future::try_join_all(some).await?.into_iter().flatten());
+    }
+    Ok(sound)
+}
+
+fn source(view: &TableView, live: &LiveFile) -> ledgerline::Result<Source> {
+    view.table().lake().source(view.table().id(), &live.file.location)
+}
+
+async fn form(view: &TableView, live: &LiveFile) -> Result<FileForm> {
+    Ok(file_form(view.definition(), &live.file, source(view, live)?).await?)
+}
+
+async fn copy_if_needed(view: &TableView, live: &LiveFile) -> Result<Option<(FileId, FileCopy)>> {
+    let FileForm { mut is_portable, has_field_ids, .. } = form(view, live).await?;
+    if let Location::Imported(uri) = &live.file.location {
+        // Engines prefer a file's field ids to its names, and an imported file's are another table's.
+        if has_field_ids {
+            return Err(unsupported(format!("engines would misread the field ids of {uri}")));
+        }
+        is_portable &= !has_names_alike(view.definition());
+    }
+    if is_portable {
+        return Ok(None);
+    }
+    // It goes on if its load is given up, so that a later load finds even the longest copy made.
+    let task = tokio::spawn(find_or_make(view.clone(), live.clone()));
+    let copy = task.await.map_err(|error| ledgerline::Error::Unavailable(error.to_string()))?;
+    Ok(Some((live.id, copy?)))
+}
+
+async fn find_or_make(view: TableView, live: LiveFile) -> Result<FileCopy> {
+    if let Some(copy) = find(&view, live.id).await? {
+        return Ok(copy);
+    }
+    let mebibytes = (live.file.bytes >> 20).clamp(4, MOST_MEBIBYTES.into());
+    let _room = ROOM.acquire_many(mebibytes as u32).await;
+    // Another load may have made it during the wait.
+    if let Some(copy) = find(&view, live.id).await? {
+        return Ok(copy);
+    }
+    let (table, id, source) = (view.table(), live.id, source(&view, &live)?);
+    let content: Bytes = portable_copy(view.shape(), live, source).await?;
+    // Its name follows from its bytes, so copies that race never put other bytes under one key.
+    let (revision, hash) = (view.definition().revision, xxh3_64(&content));
+    let key = format!("{}{revision}-{hash:016x}.parquet", layout::copies_of(table.id(), id));
+    let bytes = content.len() as u64;
+    table.lake().logs().objects().put(&key, content, Hedging::Normal).await?;
+    Ok(FileCopy { key, bytes })
+}
+
+/// The first copy that has all the columns of this version. A listing that lags costs only work.
+async fn find(view: &TableView, file: FileId) -> Result<Option<FileCopy>> {
+    let (table, definition) = (view.table(), view.definition());
+    let folder = layout::copies_of(table.id(), file);
+    let listed = table.lake().logs().objects().list(&folder, None).await?;
+    let usable = listed.into_iter().filter_map(|found| {
+        let name = found.key.strip_prefix(&folder)?.strip_suffix(".parquet")?;
+        let revision: u32 = name.split_once('-')?.0.parse().ok()?;
+        let copy = FileCopy { key: found.key, bytes: found.bytes };
+        (definition.reverted_at..=definition.revision)
+            .contains(&revision)
+            .then_some((revision, copy))
+    });
+    Ok(usable.min_by_key(|(revision, _)| *revision).map(|(_, copy)| copy))
+}

@@ -1,0 +1,193 @@
+"""Engines are served only files and bounds in the forms that Iceberg specifies."""
+
+import time
+from datetime import UTC, datetime
+from decimal import Decimal
+
+import ledgerline as ll
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import ids
+from engines import Catalog, by_id
+from test_spark import start_spark
+
+OLD, NEW, NEVER = datetime(2020, 1, 1), datetime(2027, 1, 1), datetime(9999, 12, 31)
+
+
+@pytest.fixture
+def old(tmp_path):
+    (tmp_path / "old").mkdir()
+    return tmp_path / "old"
+
+
+@pytest.fixture
+def local(shared_cluster, folder, old):
+    """A catalog over a lake in a folder, which may import from `old`."""
+    with Catalog(str(folder)) as catalog:
+        catalog.restart("--allow-imports", old)
+        yield catalog
+
+
+def imported(catalog, old, name, values, kind=None, **options):
+    """A table that has imported the rows 1 and 2, with these values in `v`."""
+    rows = pa.table({"id": [1, 2], "v": values})
+    pq.write_table(rows, old / name, **options)
+    if kind:
+        catalog.lake.create_table(name, pa.schema({"id": pa.int64(), "v": kind}))
+    catalog.lake.import_files(name, old / name)
+    return catalog.lake.table(name)
+
+
+def appended(catalog, name, values):
+    rows = pa.table({"id": [1, 2], "v": values})
+    table = catalog.lake.create_table(name, rows.schema)
+    table.append(rows)
+    return table
+
+
+def odd_tables(catalog, old):
+    """Makes tables that engines once misread. Gives each name, and what holds of row 2 alone."""
+    times, late = [OLD, NEW], "v > '2026-01-01T00:00:00'"
+    for unit in "s", "ms":
+        appended(catalog, f"in_{unit}", pa.array(times, pa.timestamp(unit)))
+        yield f"in_{unit}", late
+    imported(catalog, old, "coarser", pa.array(times, pa.timestamp("ms")), pa.timestamp("us"))
+    yield "coarser", late
+    hive = {"use_deprecated_int96_timestamps": True, "store_schema": False}
+    imported(catalog, old, "hive", [OLD, NEVER], **hive)
+    yield "hive", late
+
+    large = pa.array([5, 3_000_000_000], pa.uint32())
+    appended(catalog, "widened", large).widen_column("v", pa.int64())
+    imported(catalog, old, "unsigned", large, pa.int64())
+    yield from [(name, "v > 2500000000") for name in ("widened", "unsigned")]
+    for kind, top in (pa.uint8(), 255), (pa.uint16(), 65535), (pa.int8(), 127):
+        appended(catalog, f"small_{kind}", pa.array([5, top], kind))
+        appended(catalog, f"was_{kind}", pa.array([5, top], kind)).widen_column("v", pa.int64())
+        yield from [(f"{name}_{kind}", "v > 100") for name in ("small", "was")]
+    for digits in 1, 9, 18:
+        amounts = pa.array([Decimal(-5), Decimal(7)], pa.decimal128(digits, 0))
+        table = appended(catalog, f"digits_{digits}", amounts)
+        catalog.load(f"digits_{digits}")
+        table.widen_column("v", pa.decimal128(30, 0))
+        yield f"digits_{digits}", "v > 0"
+
+    table = appended(catalog, "restored", pa.array([7.5, 80.0], pa.float32()))
+    table.widen_column("v", pa.float64())
+    catalog.load("restored")
+    table.restore(1)
+    yield "restored", "v > 50"
+
+    imported(catalog, old, "items", [[{"n": 1}], [{"n": 2}]], use_compliant_nested_type=False)
+    imported(catalog, old, "nothing", [None, None], pa.string())
+    imported(catalog, old, "categories", pa.array(["a", "b"]).dictionary_encode())
+    yield from [(name, "id = 2") for name in ("items", "nothing", "categories")]
+
+
+def test_engines_read_and_rewrite_files_in_other_forms(local, old):
+    db = local.duckdb()
+    for name, where in odd_tables(local, old):
+        table, engine = local.lake.table(name), local.load(name)
+        rows = by_id(table.scan().to_arrow())
+        assert by_id(engine.scan().to_arrow()) == rows, name
+        assert by_id(engine.scan(row_filter=where).to_arrow()) == rows[1:], name
+        found = db.sql(f"FROM lake.default.{name} WHERE {where}").to_arrow_table()
+        assert by_id(found) == rows[1:], name
+        if not name.startswith(("in_", "small_")):
+            engine.delete("id = 1")
+            assert by_id(table.scan().to_arrow()) == rows[1:], name
+
+
+def test_a_zone_in_arrow_s_note_does_not_reach_engines(local, old):
+    zoned = pa.array([OLD, NEW], pa.timestamp("us", "Europe/Oslo"))
+    local.check("t", imported(local, old, "t", zoned).scan())
+
+
+def test_a_dropped_column_does_not_show_under_a_name_in_another_case(local, old):
+    table = imported(local, old, "t", ["dropped", "too"])
+    table.delete("id = 1")
+    local.check("t", table.scan())
+    table.drop_column("v")
+    table.add_column(pa.field("V", pa.string()))
+    local.check("t", table.scan())
+    local.check("t@v1", table.scan(version=1))
+
+
+def test_appends_from_a_widening_that_was_undone_are_not_misread(local):
+    for name, loads_between in ("loaded", True), ("unloaded", False):
+        table = appended(local, name, pa.array([1, 2], pa.int32()))
+        local.load(name)
+        table.widen_column("v", pa.int64())
+        table.append({"id": [3], "v": [2**32 + 3]})
+        if loads_between:
+            local.load(name)
+        table.restore(1)
+        with pytest.raises((FileNotFoundError, ValueError), match=r"unknown|ancestor"):
+            local.load(name).incremental_append_scan(from_snapshot_id_exclusive=1).to_arrow()
+
+
+def test_a_copy_is_made_once_and_lasts_as_long_as_its_file(local, old, folder):
+    def copies():
+        return {path: path.stat().st_mtime_ns for path in folder.glob("**/0-copies/*/*.parquet")}
+
+    def vacuum():
+        table.configure(retention=0.001)
+        time.sleep(0.01)
+        ll.open(folder).table("t").vacuum()
+
+    table = imported(local, old, "t", pa.array([OLD, NEW], pa.timestamp("ms")))
+    local.check("t", table.scan())
+    made = copies()
+    table.add_column(pa.field("later", pa.int64()))
+    local.check("t@v2", table.scan())
+    table.delete("id = 1")
+    vacuum()
+    local.check("t", table.scan())
+    local.lake.snapshot().pin("audit")
+    table.compact(effort="full")
+    vacuum()
+    assert (len(made), copies()) == (1, made)
+    local.lake.unpin("audit")
+    deadline = time.monotonic() + 60
+    while copies():
+        assert time.monotonic() < deadline
+        vacuum()
+    local.check("t", table.scan())
+
+
+@pytest.mark.timeout(600)
+def test_spark_reads_and_rewrites_files_in_other_forms(local, old, tmp_path):
+    with start_spark(local, tmp_path) as spark:
+        for name, where in odd_tables(local, old):
+            table, source = local.lake.table(name), f"FROM lake.default.{name}"
+            rows = by_id(table.scan().to_arrow())
+            if not name.startswith(("items", "digits_", "in_", "coarser", "hive")):
+                assert spark.sql(f"{source} ORDER BY id") == rows, name
+            assert spark.sql(f"SELECT id {source} WHERE {where}") == [{"id": 2}], name
+            if not name.startswith(("in_", "small_", "was_", "digits_")):
+                spark.sql(f"DELETE {source} WHERE NOT ({where})")
+                assert by_id(table.scan().to_arrow()) == rows[1:], name
+
+        # Spark answers these from the bounds, if it has any.
+        digests = pa.array([b"a" * 32, b"b" * 32], pa.binary(32))
+        appended(local, "fixed", digests)
+        texts = appended(local, "texts", digests.cast(pa.binary()).cast(pa.string()))
+        local.load("texts")
+        texts.configure(properties={"write.metadata.metrics.default": "full"})
+        for name in "fixed", "texts":
+            ends = f"SELECT string(min(v)) low, string(max(v)) high FROM lake.default.{name}"
+            assert spark.sql(ends) == [{"low": "a" * 32, "high": "b" * 32}], name
+
+        spark.sql("SET spark.sql.parquet.writeLegacyFormat = true")
+        spark.sql(f"""INSERT OVERWRITE DIRECTORY '{old}/legs' USING parquet
+                      SELECT 1L id, array(named_struct('n', 2, 'depot', 'oslo')) legs, array(3) ns,
+                             TIMESTAMP '2027-01-01 00:00:00Z' at""")
+        local.lake.import_files("legs", old / "legs")
+        legs = local.lake.table("legs").scan()
+        assert ids(legs) == [1]
+        assert legs.to_arrow()["at"][0].as_py().replace(tzinfo=UTC) == NEW.replace(tzinfo=UTC)
+        local.check("legs", legs)
+        assert spark.sql("SELECT legs[0].n, ns FROM lake.default.legs") == [
+            {"legs[0].n": 2, "ns": [3]}
+        ]

@@ -1,0 +1,241 @@
+"""A value is stored as it was given, or refused, by every way in."""
+
+import json
+import math
+import subprocess
+from datetime import UTC, date, datetime, time, timedelta
+from decimal import Decimal
+
+import ledgerline as ll
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import command
+
+DAY, TEN = date(2027, 1, 5), datetime(2027, 1, 5, 10)
+LATIN = pa.array([b"Oslo", "Malmö".encode("latin-1")]).view(pa.string())
+REFUSED = object()
+
+
+def table_of(lake, kind):
+    return lake.create_table("t", pa.schema({"v": kind}))
+
+
+def stored(lake):
+    return lake.table("t").scan().to_arrow()["v"].to_pylist()
+
+
+@pytest.fixture
+def run(folder):
+    def run(*words, stdout=subprocess.PIPE):
+        words = [command(), "--lake", folder, *words]
+        return subprocess.run(words, stdout=stdout, stderr=subprocess.PIPE, text=True, timeout=60)
+
+    return run
+
+
+@pytest.mark.parametrize(
+    ("kind", "values"),
+    [
+        (pa.string(), LATIN),
+        (pa.string(), LATIN.cast(pa.large_string())),
+        (pa.string(), LATIN.cast(pa.string_view())),
+        (pa.string(), LATIN.dictionary_encode()),
+        (pa.string(), pa.array([b"\xc3", b"\xb6"]).view(pa.string())),
+        (pa.list_(pa.string()), pa.ListArray.from_arrays([0, 2], LATIN)),
+        (pa.map_(pa.string(), pa.int64()), pa.MapArray.from_arrays([0, 2], LATIN, [1, 2])),
+        (pa.decimal128(5, 0), pa.array([Decimal(2**32 + 7)]).view(pa.decimal128(5, 0))),
+    ],
+    ids=range(8),
+)
+def test_an_array_that_breaks_its_own_type_is_refused(lake, kind, values):
+    table = table_of(lake, kind)
+    for write in table.append, table.overwrite, table.stage:
+        with pytest.raises(ll.InvalidInputError, match='"'):
+            write(pa.table({"v": values}))
+    assert stored(lake) == []
+
+
+def test_bytes_that_no_row_holds_are_not_looked_at(lake):
+    hidden = pa.Array.from_buffers(pa.string(), 2, [pa.py_buffer(b"\x01"), *LATIN.buffers()[1:]])
+    table_of(lake, pa.string()).append([pa.table({"v": it}) for it in (LATIN[:1], hidden)])
+    assert stored(lake) == ["Oslo", "Oslo", None]
+
+
+@pytest.mark.parametrize(
+    ("kind", "values"),
+    [
+        (pa.timestamp("us"), [DAY, TEN]),
+        (pa.timestamp("us"), [TEN, TEN.replace(tzinfo=UTC)]),
+        (pa.date32(), [DAY, 270105]),
+        (pa.duration("us"), [timedelta(days=1), 5]),
+        (pa.time64("us"), [time(10, tzinfo=UTC)]),
+        (pa.float64(), [1.5, True]),
+        (pa.struct({"at": pa.timestamp("us")}), [None, {"at": DAY}, {"at": TEN}]),
+        (pa.list_(pa.timestamp("us")), [[DAY], None, [None, TEN]]),
+    ],
+    ids=range(8),
+)
+def test_a_value_is_not_made_like_the_first_in_its_column(lake, kind, values):
+    table, column = table_of(lake, kind), pd.Series(values, dtype=object, name="v")
+    ways = [{"v": values}, {"v": iter(values)}, {"v": column}, {"v": column.to_numpy()}]
+    ways += [[{"v": value} for value in values], column.to_frame(), pd.DataFrame(index=column)]
+    for given in ways:
+        with pytest.raises(ll.InvalidInputError):
+            table.append(given)
+    assert stored(lake) == []
+
+
+def test_the_gaps_in_a_frame_are_of_no_kind(lake):
+    column = pd.Series([DAY, None, np.nan, pd.NaT], dtype=object)
+    table_of(lake, pa.date32()).append(pd.DataFrame({"v": column}))
+    assert stored(lake) == [DAY, None, None, None]
+
+
+def test_an_import_takes_milliseconds_for_seconds_only_if_they_are_whole(lake, tmp_path):
+    table_of(lake, pa.list_(pa.timestamp("s")))
+    for name, value in ("whole", TEN), ("finer", TEN.replace(microsecond=750_000)):
+        values = pa.array([[value]], pa.list_(pa.timestamp("ms")))
+        pq.write_table(pa.table({"v": values}), tmp_path / name)
+    lake.import_files("t", tmp_path / "whole")
+    with pytest.raises(ll.InvalidInputError, match="exactly"):
+        lake.import_files("t", tmp_path / "finer")
+    assert stored(lake) == [[TEN]]
+
+
+def test_the_nanoseconds_of_96_bit_times_are_kept_or_refused(lake, run, tmp_path):
+    counts = [[0], None, [None, 1_800_000_000_000_000_999]]
+    rows, file = pa.table({"v": pa.array(counts, pa.list_(pa.timestamp("ns")))}), tmp_path / "a.pq"
+    options = {"use_deprecated_int96_timestamps": True, "store_schema": False, "row_group_size": 2}
+    pq.write_table(rows, file, **options)
+    with pytest.raises(ll.InvalidInputError, match="nanoseconds"):
+        lake.import_files("t", file)
+    assert run("create", "t", "--from", file).returncode == 0
+    assert stored(lake) == rows["v"].to_pylist()
+
+
+@pytest.mark.parametrize(
+    ("text", "notes"),
+    [
+        ('1,"open\n2,fine\n', REFUSED),
+        ('1,"open\n2,fine\n3,"closed"\n4,fine\n', REFUSED),
+        ('1,"a"b\n', REFUSED),
+        (
+            '1,"two\nlines, ""quoted"""\r\n2,5" pipe\n3,"end"',
+            ['two\nlines, "quoted"', '5" pipe', "end"],
+        ),
+    ],
+    ids=range(4),
+)
+def test_a_quote_that_is_left_open_is_refused(lake, run, tmp_path, text, notes):
+    (file := tmp_path / "a.csv").write_text(f'\ufeff"id",v\n{text}')
+    lake.create_table("t", pa.schema({"id": pa.int64(), "v": pa.string()}))
+    codes = {run(*words, file).returncode for words in (["append", "t"], ["create", "u", "--from"])}
+    assert (codes, stored(lake)) == (({2}, []) if notes is REFUSED else ({0}, notes))
+
+
+def text_files(folder, *values):
+    """The same values as CSV and as JSON. Those in quotes are strings in JSON."""
+    (folder / "a.csv").write_text("".join(f"{value}\n" for value in ("v", *values)))
+    (folder / "a.jsonl").write_text("".join(f'{{"v": {value}}}\n' for value in values))
+    return folder / "a.csv", folder / "a.jsonl"
+
+
+@pytest.mark.parametrize(
+    ("kind", "fits", "value", "misfits"),
+    [
+        (pa.int64(), "1.20e2", 120, ["1.0000000000000000001", "1e-30", "9223372036854775808"]),
+        (pa.decimal128(38, 2), "-1.230", Decimal("-1.23"), ["1.239", "1e36"]),
+        (pa.float32(), "0.1", np.float32(0.1), ["1e300", "1e-300", "16777217"]),
+        (pa.float64(), "0.10000000000000001", 0.1, ["1e999", "9007199254740993"]),
+        (pa.date32(), "20270105", DAY, ["20823", '"2027-01-05T10:00:00"']),
+        (pa.time32("s"), '"10:00:00.0"', time(10), ['"10:00:00.5"', "36000"]),
+        (
+            pa.timestamp("s"),
+            '"2027-01-05T10:00:00.000Z"',
+            TEN,
+            ['"2027-01-05T10:00:00.987"', "1800000000", '"2027-01-05T10:00:00+02:00"'],
+        ),
+        (
+            pa.timestamp("ns", "UTC"),
+            '"2027-01-05 12:00:00+02:00"',
+            TEN.replace(tzinfo=UTC),
+            ['"2027-01-05T10:00:00.0000000001Z"', '"9999-12-31"'],
+        ),
+    ],
+    ids=lambda it: str(it) if isinstance(it, pa.DataType) else "",
+)
+def test_text_is_appended_exactly_or_refused(lake, run, tmp_path, kind, fits, value, misfits):
+    table_of(lake, kind)
+    for text, code in [*((misfit, 2) for misfit in misfits), (fits, 0)]:
+        for file in text_files(tmp_path, text):
+            assert run("append", "t", file).returncode == code, (text, file.name)
+    assert stored(lake) == [value, value]
+
+
+@pytest.mark.parametrize(
+    ("texts", "values"),
+    [
+        (["1", "-2"], [1, -2]),
+        (["1", "0.10"], [1.0, 0.1]),
+        (["12345678901234567.89", "0.10"], [Decimal("12345678901234567.89"), Decimal("0.1")]),
+        (["9007199254740993", "0.5"], [Decimal(9007199254740993), Decimal("0.5")]),
+        (["1e-999", "1"], ["1e-999", "1"]),
+        (['"007"', '"07"'], ["007", "07"]),
+        (['"+4722334455"'], ["+4722334455"]),
+    ],
+    ids=range(7),
+)
+def test_a_guessed_type_keeps_every_digit(lake, run, tmp_path, texts, values):
+    for file in text_files(tmp_path, *texts):
+        assert run("create", "t", "--from", file).returncode == 0
+        assert [(type(it), it) for it in stored(lake)] == [(type(it), it) for it in values]
+        lake.drop_table("t")
+
+
+def test_guesses_within_lists_and_of_times(lake, run, tmp_path):
+    rows = [{"ids": [2**64 - 1, None], "leg": {"id": -(2**64), "kg": 0.5}}]
+    (tmp_path / "a.jsonl").write_text(json.dumps(rows[0]))
+    noon = "2027-01-05T12:00:00"
+    (tmp_path / "a.csv").write_text(f"zoned,mixed\n{noon}+02:00,{noon}\n,{noon}Z\n")
+    times = [
+        {"zoned": TEN.replace(tzinfo=UTC), "mixed": noon},
+        {"zoned": None, "mixed": f"{noon}Z"},
+    ]
+    for name, expected in ("a.jsonl", rows), ("a.csv", times):
+        assert run("create", name, "--from", tmp_path / name).returncode == 0
+        assert lake.table(name).scan().to_arrow().to_pylist() == expected
+
+
+def test_an_export_keeps_infinity_and_nan(lake, run, tmp_path):
+    table_of(lake, pa.list_(pa.float32())).append({"v": [[math.inf, -math.inf, 0.5, None]]})
+    lake.table("t").append(pa.table({"v": pa.array([[math.nan]], pa.list_(pa.float32()))}))
+    printed = run("scan", "t", "--format", "jsonl").stdout
+    expected = [["Infinity", "-Infinity", 0.5, None], ["NaN"]]
+    assert [json.loads(line)["v"] for line in printed.splitlines()] == expected
+    (tmp_path / "a.jsonl").write_text(printed)
+    assert run("append", "t", tmp_path / "a.jsonl").returncode == 0
+    assert str(stored(lake)[2:]) == str(stored(lake)[:2])
+
+
+def test_a_command_that_has_saved_succeeds_though_it_cannot_print(lake, run, tmp_path):
+    file, _ = text_files(tmp_path, "1")
+    pq.write_table(pa.table({"v": [2]}), tmp_path / "b.parquet")
+    with open("/dev/full", "w") as full:
+        for words in [
+            ["create", "u", "--from", file],
+            ["create", "gone", "--from", file, "--empty"],
+            ["drop", "gone"],
+            ["append", "u", file],
+            ["restore", "u", "--version", "1"],
+            ["rename", "u", "t"],
+            ["import", "t", tmp_path / "b.parquet"],
+            ["pin", "audit"],
+            ["unpin", "audit"],
+        ]:
+            done = run(*words, stdout=full)
+            assert (done.returncode, "cannot be printed" in done.stderr) == (0, True), words
+        assert run("scan", "t", stdout=full).returncode == 1
+    assert (lake.tables(), stored(lake)) == (["t"], [1, 2])
