@@ -157,7 +157,8 @@ def test_a_copy_is_made_once_and_lasts_as_long_as_its_file(local, old, folder):
 
 
 @pytest.mark.timeout(600)
-def test_spark_reads_and_rewrites_files_in_other_forms(local, old, tmp_path):
+def test_spark_reads_and_rewrites_files_in_other_forms(local, old, tmp_path, monkeypatch):
+    monkeypatch.setenv("MASTER", "local[1]")
     with start_spark(local, tmp_path) as spark:
         for name, where in odd_tables(local, old):
             table, source = local.lake.table(name), f"FROM lake.default.{name}"

@@ -64,7 +64,7 @@ fn is_portable(node: &Node, has_ids: bool) -> bool {
             (node.get_physical_type(), info.converted_type()),
             (Physical::BOOLEAN | Physical::FLOAT | Physical::DOUBLE, Is::NONE)
                 | (Physical::INT32, Is::NONE | Is::INT_8 | Is::INT_16 | Is::INT_32 | Is::DATE)
-                | (Physical::INT32, Is::UINT_8 | Is::UINT_16 | Is::DECIMAL)
+                | (Physical::INT32, Is::DECIMAL)
                 | (Physical::INT64, Is::NONE | Is::INT_64 | Is::DECIMAL)
                 | (Physical::INT64, Is::TIME_MICROS | Is::TIMESTAMP_MICROS)
                 | (Physical::BYTE_ARRAY, Is::NONE | Is::UTF8)

@@ -17,8 +17,8 @@ const DEEPEST_NESTING: usize = 32;
 pub enum Form {
     /// What users and expressions see.
     Plain,
-    /// What goes to Parquet: with field ids, its names for the parts of lists, and timestamps in
-    /// microseconds or finer, as engines take them to be.
+    /// What goes to Parquet: with field ids, its names for the parts of lists, no seconds, and
+    /// Iceberg's type for whatever engines are shown.
     Stored,
 }
 
@@ -59,6 +59,7 @@ impl Form {
             Type::Int16 => DataType::Int16,
             Type::Int32 => DataType::Int32,
             Type::Int64 => DataType::Int64,
+            Type::Uint8 | Type::Uint16 if self == Self::Stored => DataType::Int32,
             Type::Uint8 => DataType::UInt8,
             Type::Uint16 => DataType::UInt16,
             Type::Uint32 => DataType::UInt32,

@@ -228,10 +228,12 @@ fn all_fields(definition: &Definition) -> Vec<(ColumnId, &Field)> {
     all
 }
 
-/// Whether any timestamp is in seconds or milliseconds.
-pub fn has_coarse_times(definition: &Definition) -> bool {
-    all_fields(definition).iter().any(|(_, field)| {
-        matches!(field.kind, Type::Timestamp { unit: TimeUnit::Second | TimeUnit::Millisecond, .. })
+/// Whether any field has a type that own files once held in a form that is not Iceberg's.
+pub fn had_other_forms(definition: &Definition) -> bool {
+    all_fields(definition).iter().any(|(_, field)| match field.kind {
+        Type::Timestamp { unit, .. } => unit != TimeUnit::Microsecond,
+        Type::Uint8 | Type::Uint16 => true,
+        _ => false,
     })
 }
 

@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::failure::{Failure, Result, unsupported};
-use crate::schema::{has_coarse_times, has_names_alike};
+use crate::schema::{had_other_forms, has_names_alike};
 
 const FILES_PER_BATCH: usize = 32 << 10;
 const FILES_AT_ONCE: usize = 64;
@@ -78,8 +78,7 @@ async fn sound_revisions(view: &TableView, files: &[LiveFile]) -> Result<BTreeSe
     let definition = view.definition();
     let check = async |live: &LiveFile| {
         let revision = live.file.revision;
-        // Seconds and milliseconds were once stored as milliseconds.
-        let is_sound = revision == definition.revision && !has_coarse_times(definition)
+        let is_sound = revision == definition.revision && !had_other_forms(definition)
             || form(view, live).await.map(|form| form.is_native && form.is_portable)?;
         Result::<_>::Ok(is_sound.then_some(revision))
     };
