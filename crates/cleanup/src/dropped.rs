@@ -9,6 +9,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Floors, Head};
 
+use crate::end::check_end;
 use crate::listing::Listing;
 use crate::sweep::{Fate, Kind, Sweep};
 use crate::trim::{segment_at, trimmed};
@@ -64,6 +65,7 @@ impl Sweep<'_> {
         if state.position == 0 || is_young || state.table.definition.is_some() {
             return Ok(());
         }
+        check_end(self.logs, &self.log, &head).await?;
         // This settles any attempt at creating it, and refuses all later ones.
         if !self.raise_fence(Fence { stamp, ..Fence::default() }).await? {
             return Ok(());

@@ -12,6 +12,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Head, Log};
 
+use crate::end::check_end;
 use crate::sweep::{Sweep, outrun};
 use crate::trim::Retained;
 use crate::{Options, Report, vacuum_table};
@@ -57,6 +58,7 @@ pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report
         return Ok(Report::default());
     }
     let mut sweep = Sweep::begin(writer, LogId::Lake, options).await?;
+    check_end(sweep.logs, &sweep.log, &head).await?;
     let catalog = &head.state.catalog;
     for (name, pin) in &catalog.pins {
         if pin.expires <= sweep.now() {

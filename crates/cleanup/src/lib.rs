@@ -9,6 +9,7 @@
 
 mod cache;
 mod dropped;
+mod end;
 mod expired;
 mod index;
 mod lake;

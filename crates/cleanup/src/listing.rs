@@ -42,6 +42,12 @@ impl Listing {
         Self::sharded(Self::all(log, "log/").folder, String::new()..end)
     }
 
+    /// The segments after a position, and perhaps that one.
+    pub fn segments_after(log: LogId, position: Position) -> Self {
+        // ':' is the character after the digits.
+        Self::sharded(Self::all(log, "log/").folder, format!("{position:020}")..":".to_owned())
+    }
+
     fn sharded(folder: String, names: Range<String>) -> Self {
         let after = Some(format!("{folder}0/{}", names.start));
         Self { folder, is_done: names.is_empty(), names: Some(names), after, end: None }

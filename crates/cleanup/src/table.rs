@@ -10,6 +10,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Head, Target, View};
 
+use crate::end::{check_end, check_end_of_lake};
 use crate::sweep::{Sweep, outrun};
 use crate::trim::Retained;
 use crate::{Options, Report};
@@ -28,6 +29,11 @@ pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> 
         return Err(Error::NotFound(format!("there is no table with the id {table}")));
     };
     definition.check_writable()?;
+    check_end(sweep.logs, &sweep.log, &head).await?;
+    if head.state.undecided().next().is_some() {
+        // A fence has such a part aborted, so its verdict must not lie past a gap.
+        check_end_of_lake(sweep.logs).await?;
+    }
     let lapsed = sweep.release_lapsed_pins(&head).await?;
     if head.state.table.dropped {
         sweep.sweep_index(table, &head, &definition).await?;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_bucket::Hedging;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Layers, LiveFile, LogId,
@@ -16,13 +15,12 @@ use ledgerline_log::{Head, Log, Logs};
 use ledgerline_manifest::{Manifests, fetch};
 use serde::Serialize;
 
+use crate::end::check_end;
 use crate::expired::batches;
 
 const FILES_AT_ONCE: usize = 32;
 /// Cleanup that runs meanwhile takes objects away, and then the check begins again.
 const TRIES: usize = 8;
-/// A lost segment looks like the end of the log, so this many positions past the end are probed.
-const PAST_THE_END: u64 = 8;
 
 /// What was checked, and found sound.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -150,7 +148,7 @@ impl<'a, 'f> Check<'a, 'f> {
                 self.segment(segment).await?;
             }
         }
-        self.end_of_log().await?;
+        check_end(self.logs, self.log, self.head).await?;
         if self.state.table.definition.is_some() {
             self.versions().await?;
         }
@@ -258,19 +256,6 @@ impl<'a, 'f> Check<'a, 'f> {
 
     fn disagrees(&self, checkpoint: Checkpoint) -> Error {
         Error::corrupt(&self.log.root_key(checkpoint), "it disagrees with the log")
-    }
-
-    async fn end_of_log(&self) -> Result<()> {
-        let next = self.state.position + 1;
-        for position in next + 1..next + PAST_THE_END {
-            if self.log.segment(position, Hedging::Normal).await?.is_some() {
-                let filled = self.log.segment(next, Hedging::Normal).await?;
-                return filled
-                    .map(drop)
-                    .ok_or_else(|| Error::missing(&layout::segment(self.log.id(), next)));
-            }
-        }
-        Ok(())
     }
 
     /// Checks the files of the oldest retained version, of every later commit, and of every pin.

@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use crate::part::{Entry, Part};
-use crate::root::{Live, MOST_INPUTS, Root, Run, next_merge, sift};
+use crate::root::{Live, MOST_INPUTS, Root, Run, fingerprint, next_merge, sift};
 use crate::store::PartWriter;
 use crate::{Index, KeySource, compute};
 
@@ -74,8 +74,8 @@ impl Index {
     /// does, if they are enough to be worth it. Says how many rows it indexed.
     pub async fn extend(&self, live: &Live, source: &impl KeySource) -> Result<u64> {
         let (_alone, sizes) = (self.builder.extending.lock().await, self.store.sizes);
-        let covered = self.publish(live, None).await?.files();
-        let is_new = |live: &&LiveFile| !covered.contains(live.id) && source.may_read(live);
+        let root = self.publish(live, None).await?;
+        let is_new = |live: &&LiveFile| !root.covers(live) && source.may_read(live);
         let mut files = Vec::from_iter(live.files.iter().filter(is_new));
         if sizes.cost_of(files.clone()) < sizes.least_rows {
             return Ok(0);
@@ -125,10 +125,11 @@ impl Index {
 
     /// Puts one run in the place of several. If one of them is damaged, only takes that one out.
     async fn replace(&self, inputs: &[Run], live: &Live) -> Result<()> {
-        let files = inputs.iter().flat_map(|run| live.within(run)).map(|live| live.id).collect();
+        let files = Vec::from_iter(inputs.iter().flat_map(|run| live.within(run)));
         let turn = self.builder.turn(inputs.iter().map(Run::entries).sum()).await;
         let mut run = self.new_run(live, files);
-        let parts = self.merge_parts(inputs, &run.files).await?;
+        let still_live = |input: &Run| live.within(input).map(|live| live.id).collect();
+        let parts = self.merge_parts(inputs, still_live).await?;
         drop(turn);
         let merged = parts.map(|parts| {
             run.parts = parts;
@@ -137,12 +138,15 @@ impl Index {
         self.publish(live, merged).await.map(drop)
     }
 
-    fn new_run(&self, live: &Live, mut files: IdSet) -> Run {
+    fn new_run<'a>(&self, live: &Live, files: impl IntoIterator<Item = &'a LiveFile>) -> Run {
+        let by_id = BTreeMap::from_iter(files.into_iter().map(|live| (live.id, fingerprint(live))));
+        let mut files = IdSet::from_iter(by_id.keys());
         files.optimize();
         Run {
             id: self.store.objects.upload_name(),
             version: live.version,
             files,
+            fingerprints: by_id.into_values().collect(),
             parts: Vec::new(),
         }
     }
@@ -162,20 +166,20 @@ impl Index {
     ) -> Result<Run> {
         let rows = files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add);
         let _turn = self.builder.turn(rows).await;
-        let mut run = self.new_run(live, files.iter().map(|live| live.id).collect());
+        let mut run = self.new_run(live, &files);
         let (mut batches, mut waiting, mut spills) =
             (source.entries(files), Vec::new(), Vec::new());
         while let Some(batch) = batches.try_next().await? {
             if waiting.len() + batch.len() > self.store.sizes.sort_entries {
                 let parts = self.sort(std::mem::take(&mut waiting), false).await?;
-                spills.push(Run { parts, ..self.new_run(live, IdSet::new()) });
+                spills.push(Run { parts, ..self.new_run(live, []) });
             }
             waiting.extend(batch);
         }
         run.parts = self.sort(waiting, spills.is_empty() && self.is_hot()).await?;
         if !spills.is_empty() {
-            spills.push(Run { parts: run.parts, ..self.new_run(live, IdSet::new()) });
-            run.parts = self.merge_parts(&spills, &run.files).await?.unwrap_or_default();
+            spills.push(Run { parts: run.parts, ..self.new_run(live, []) });
+            run.parts = self.merge_parts(&spills, |_| run.files.clone()).await?.unwrap_or_default();
             self.delete(&spills).await?;
         }
         if run.entries() != rows {
@@ -196,17 +200,21 @@ impl Index {
         writer.finish().await
     }
 
-    /// Writes the entries that some runs have for `files`. None if one of the runs is damaged.
-    async fn merge_parts(&self, runs: &[Run], files: &IdSet) -> Result<Option<Vec<Part>>> {
+    /// Writes the entries that each of some runs has for its `files`. None if one is damaged.
+    async fn merge_parts(
+        &self,
+        runs: &[Run],
+        files: impl Fn(&Run) -> IdSet,
+    ) -> Result<Option<Vec<Part>>> {
         let input = |run: &Run| Input {
             id: run.id,
+            files: Arc::new(files(run)),
             rest: Some(self.store.read_through(run)),
             next: Vec::new(),
             piece: 0,
         };
         let mut inputs = Vec::from_iter(runs.iter().map(input));
-        let (mut writer, files) =
-            (PartWriter::new(&self.store, self.is_hot()), Arc::new(files.clone()));
+        let mut writer = PartWriter::new(&self.store, self.is_hot());
         loop {
             let refills = Vec::from_iter(inputs.iter_mut().map(|input| input.refill(self)));
             if try_join_all(refills).await?.contains(&None) {
@@ -215,14 +223,17 @@ impl Index {
             // No entry that has yet to be read comes before this one.
             let unfinished = inputs.iter().filter(|input| input.rest.is_some());
             let bound = unfinished.filter_map(|input| input.next.last()).min().copied();
-            let mut entries = Vec::new();
-            for Input { next, .. } in &mut inputs {
+            let mut stretches = Vec::new();
+            for Input { next, files, .. } in &mut inputs {
                 let count = next.partition_point(|entry| bound.is_none_or(|bound| *entry <= bound));
-                entries.extend(next.drain(..count));
+                stretches.push((Vec::from_iter(next.drain(..count)), files.clone()));
             }
-            let files = files.clone();
-            let merged = compute(entries.len(), move || {
-                entries.retain(|entry| files.contains(entry.file));
+            let count = stretches.iter().map(|(stretch, _)| stretch.len()).sum();
+            let merged = compute(count, move || {
+                let mut entries = Vec::with_capacity(count);
+                for (stretch, files) in stretches {
+                    entries.extend(stretch.into_iter().filter(|entry| files.contains(entry.file)));
+                }
                 // The stable sort finds the stretches that are in order already, and merges them.
                 entries.sort();
                 entries.dedup();
@@ -291,6 +302,8 @@ impl Index {
 /// A run on its way through a merge.
 struct Input<'a> {
     id: FileName,
+    /// The files whose entries are kept.
+    files: Arc<IdSet>,
     /// None once it has all been read.
     rest: Option<BoxStream<'a, Result<Vec<Entry>>>>,
     next: Vec<Entry>,

@@ -1,8 +1,9 @@
 //! The key index: where the rows of a key lie, without reading the table.
 //!
 //! The index is a few *runs*. A run names some data files, and lists every row of them, dead or
-//! not, by the hash of its key. Data files never change and their ids are never used again, so a
-//! run is true of every version. A lookup asks the runs about the files of its own version, and
+//! not, by the hash of its key. Data files never change and a log never uses their ids again, so
+//! a run is true of every version. A copy of the log may give those ids to other files, so a run
+//! also has a fingerprint of each. A lookup asks the runs about the files of its own version, and
 //! hands back the files that no run covers, for the caller to scan.
 //!
 //! Nothing here is in the log. A *root* lists the runs and is overwritten at will. An old root, a

@@ -72,8 +72,7 @@ impl Index {
         let mut found = Found { unindexed: files, ..Found::default() };
 
         let (mut root, sizes) = (self.known_root(Duration::MAX).await?, self.store.sizes);
-        let covered = root.files();
-        let uncovered = found.unindexed.iter().filter(|live| !covered.contains(live.id));
+        let uncovered = found.unindexed.iter().filter(|live| !root.covers(live));
         if sizes.cost_of(uncovered) >= sizes.least_rows {
             root = self.known_root(FRESH).await?;
         }
@@ -91,7 +90,7 @@ impl Lookup<'_> {
         let (damaged, mut taken) = (self.index.damaged.lock().clone(), IdSet::new());
         let (mut chosen, mut is_complete) = (Vec::new(), true);
         for run in root.runs.iter().filter(|run| !damaged.contains(&run.id)) {
-            let is_its = |live: &&LiveFile| run.files.contains(live.id) && !taken.contains(live.id);
+            let is_its = |live: &&LiveFile| run.covers(live) && !taken.contains(live.id);
             let files = Vec::from_iter(found.unindexed.iter().filter(is_its));
             if !files.is_empty() && self.cost(run) <= self.index.store.sizes.cost_of(files.clone())
             {

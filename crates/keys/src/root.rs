@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 
 use ledgerline_format::codec::Framed;
-use ledgerline_format::{FileName, IdSet, LiveFile, Version};
+use ledgerline_format::{FileName, IdSet, LiveFile, Location, Version};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::part::Part;
 
@@ -25,7 +26,7 @@ pub struct Live {
 impl Live {
     /// Those of the files that a run covers.
     pub(crate) fn within<'a>(&'a self, run: &'a Run) -> impl Iterator<Item = &'a LiveFile> {
-        self.files.iter().filter(|live| run.files.contains(live.id))
+        self.files.iter().filter(|live| run.covers(live))
     }
 
     /// How many of a run's entries are still of use.
@@ -37,6 +38,11 @@ impl Live {
     /// that have yet to be added.
     fn knows(&self, run: &Run) -> bool {
         run.version <= self.version
+    }
+
+    /// Whether a run was made from another log, which gave one of these ids to another file.
+    fn disowns(&self, run: &Run) -> bool {
+        self.files.iter().any(|live| run.files.contains(live.id) && !run.covers(live))
     }
 
     /// Whether a run lists rows of a file that has been removed.
@@ -53,11 +59,36 @@ pub struct Run {
     /// A version at which all its files were live.
     pub version: Version,
     pub files: IdSet,
+    /// The [`fingerprint`] of each file, by ascending id.
+    #[serde(default)]
+    pub fingerprints: Vec<u64>,
     /// In the order of their entries.
     pub parts: Vec<Part>,
 }
 
+/// Tells a file from one that has the same id in a copy of the lake, or had it before the lake was
+/// brought back from a backup.
+pub fn fingerprint(LiveFile { first_row, file, .. }: &LiveFile) -> u64 {
+    let mut hasher = Xxh3Default::new();
+    hasher.update([*first_row, file.rows, file.bytes].map(u64::to_le_bytes).as_flattened());
+    match &file.location {
+        Location::Own(name) => {
+            let numbers = [name.stamp.0.cast_unsigned(), name.origin, name.number.into()];
+            hasher.update(numbers.map(u64::to_le_bytes).as_flattened());
+        }
+        Location::Foreign { path, .. } | Location::Imported(path) => hasher.update(path.as_bytes()),
+    }
+    hasher.digest()
+}
+
 impl Run {
+    /// Whether it lists the rows of this very file.
+    pub fn covers(&self, live: &LiveFile) -> bool {
+        self.files.contains(live.id)
+            && self.fingerprints.get(self.files.rank(live.id) as usize - 1)
+                == Some(&fingerprint(live))
+    }
+
     pub fn entries(&self) -> u64 {
         self.parts.iter().map(|part| u64::from(part.entries)).sum()
     }
@@ -80,9 +111,9 @@ impl Root {
         self.runs.iter().flat_map(|run| &run.parts)
     }
 
-    /// The files that some run covers.
-    pub fn files(&self) -> IdSet {
-        self.runs.iter().fold(IdSet::new(), |files, run| files | &run.files)
+    /// Whether some run covers a file.
+    pub fn covers(&self, live: &LiveFile) -> bool {
+        self.runs.iter().any(|run| run.covers(live))
     }
 
     /// What a builder goes on from, when it last wrote `self` and now finds `found`.
@@ -99,7 +130,8 @@ impl Root {
     }
 }
 
-/// Splits runs into those to keep, largest first, and those that add no live file to larger ones.
+/// Splits runs into those to keep, largest first, and those that add no live file to larger ones
+/// or are of another log.
 ///
 /// This one rule retires the inputs of a merge, the runs of compacted files, and the work of a
 /// second builder.
@@ -107,6 +139,9 @@ pub fn sift(mut runs: Vec<Run>, live: &Live) -> (Vec<Run>, Vec<Run>) {
     runs.sort_by_cached_key(|run| (Reverse(live.weight(run)), run.entries(), run.id));
     let mut wanted = IdSet::from_iter(live.files.iter().map(|live| live.id));
     runs.into_iter().partition(|run| {
+        if live.disowns(run) {
+            return false;
+        }
         let is_useful = !wanted.is_disjoint(&run.files);
         wanted -= &run.files;
         is_useful || !live.knows(run)

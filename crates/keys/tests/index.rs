@@ -279,3 +279,21 @@ async fn many_keys_in_one_small_file_are_left_to_a_scan() {
     assert_eq!(check(&world.index(), &table.live, 0..1, Reuse::Unlikely).await, 0);
     assert_eq!(unindexed(&world.index(), &table.live).await, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_run_of_another_log_answers_only_for_the_files_that_the_logs_share() {
+    let (world, mut original) = (World::new(8), table_of(2));
+    let mut copy = original.clone();
+    (0..9).for_each(|_| original.append(20));
+    maintain(&world.index(), &original.live).await.unwrap();
+    (0..3).for_each(|_| copy.append(7));
+    assert_eq!(unindexed(&world.index(), &copy.live).await, 3);
+
+    let builder = world.index();
+    for _ in 0..20 {
+        maintain(&builder, &copy.live).await.unwrap();
+        assert_eq!(unindexed(&world.index(), &copy.live).await, 0);
+        builder.verify(&copy.live, &KEYS).await.unwrap();
+        copy.append(7);
+    }
+}

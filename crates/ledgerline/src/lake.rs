@@ -1,7 +1,7 @@
 //! A lake: a place in a bucket, and the tables in it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
@@ -102,6 +102,7 @@ struct Shared {
     router: Arc<Router>,
     outside: Outside,
     indexes: Indexes,
+    handle: OnceLock<u64>,
 }
 
 impl Lake {
@@ -134,7 +135,7 @@ impl Lake {
         let options = ledgerline_commit::Options { timeout, checkpoint_every, is_server: false };
         let logs = Logs::with_observed(objects, manifest_shape, observed);
         let writer = Writer::new(logs, router.clone(), options);
-        Self(Arc::new(Shared { uri, writer, router, outside, indexes }))
+        Self(Arc::new(Shared { uri, writer, router, outside, indexes, handle: OnceLock::new() }))
     }
 
     /// Where it lies, with a trailing slash. Empty for a lake made with [`Self::new`].
@@ -155,6 +156,11 @@ impl Lake {
     /// How its commits reach a committer.
     pub fn router(&self) -> &Router {
         &self.0.router
+    }
+
+    /// A number that only this handle and its clones have.
+    pub(crate) fn handle(&self) -> u64 {
+        *self.0.handle.get_or_init(|| self.logs().objects().env().random())
     }
 
     pub(crate) fn indexes(&self) -> &Indexes {

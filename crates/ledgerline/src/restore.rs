@@ -13,14 +13,24 @@ use crate::{
 impl Table {
     /// Makes a new version with the rows and columns of an old one. No data file is copied.
     pub async fn restore(&self, version: Version) -> Result<Commit> {
-        self.restore_to(&self.view(Target::Version(version)).await?).await
+        self.restore_own(&self.view(Target::Version(version)).await?).await
     }
 
     /// Like [`Self::restore`], for a version that is open already, such as a pinned one.
     pub async fn restore_to(&self, then: &TableView) -> Result<Commit> {
+        let another = || invalid("a table can be restored only to a version of its own");
         if then.table().id != self.id {
-            return Err(invalid("a table can be restored only to a version of its own"));
+            return Err(another());
         }
+        // A copy of the lake has the same ids, and its later versions have files that are not here.
+        let own = self.view(Target::Version(then.version())).await?;
+        if own.log_view().mark != then.log_view().mark {
+            return Err(another());
+        }
+        self.restore_own(&own).await
+    }
+
+    async fn restore_own(&self, then: &TableView) -> Result<Commit> {
         let now = self.view(Target::Latest).await?;
         let ((mut files_then, dead_then, imported_then), (files_now, dead_now, imported_now)) =
             futures::try_join!(contents(then), contents(&now))?;

@@ -2,13 +2,16 @@
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_bucket::Hedging;
 use ledgerline_data::{Folder, Predicate, Shape, WriteOptions, Writer, slices};
-use ledgerline_format::DataFile;
 use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::{DataFile, Location};
 use serde::{Deserialize, Serialize};
 
 use crate::{Result, Rows, Table, TableId, invalid};
+
+const LOOKS_AT_ONCE: usize = 64;
 
 /// Files that are ready to be committed to one table, once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +20,9 @@ pub struct Staged {
     pub table: TableId,
     /// The files.
     pub files: Vec<DataFile>,
+    /// The handle on a lake that uploaded them, which need not look for them again.
+    #[serde(default)]
+    pub(crate) by: Option<u64>,
 }
 
 impl Framed for Staged {
@@ -37,6 +43,33 @@ impl Staged {
     /// Reads what [`Self::to_bytes`] gave.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         codec::decode(bytes).map_err(|error| invalid(format!("this is no staged write: {error}")))
+    }
+}
+
+impl Table {
+    /// Fails unless these rows were uploaded to this lake. A copy of it has tables with the same ids.
+    pub(crate) async fn check_staged(&self, staged: &[Staged]) -> Result<()> {
+        let others =
+            staged.iter().filter(|it| it.table == self.id && it.by != Some(self.lake.handle()));
+        let looks = Vec::from_iter(others.flat_map(|it| &it.files).map(|file| self.look_for(file)));
+        stream::iter(looks).buffer_unordered(LOOKS_AT_ONCE).try_collect().await
+    }
+
+    async fn look_for(&self, file: &DataFile) -> Result<()> {
+        let elsewhere =
+            || invalid(format!("these rows were not staged for {:?} in this lake", self.name));
+        let (Location::Own(name), Some(key)) = (&file.location, file.location.key(self.id)) else {
+            return Err(elsewhere());
+        };
+        let last_byte = file.bytes.saturating_sub(1)..file.bytes;
+        let found = self.lake.logs().objects().get(&key, Some(last_byte), Hedging::Normal).await?;
+        if found.is_some_and(|found| !found.bytes.is_empty()) {
+            return Ok(());
+        }
+        // Cleanup may have taken it. Then the log refuses it too, and says why.
+        let state = &self.head().await?.state;
+        let is_refused = name.stamp < state.fence.stamp || state.table.has_committed(*name);
+        if is_refused { Ok(()) } else { Err(elsewhere()) }
     }
 }
 
@@ -86,7 +119,7 @@ impl Stager {
             }
         }
         files.extend(writer.finish().await?);
-        Ok(Staged { table: self.table.id, files })
+        Ok(Staged { table: self.table.id, files, by: None })
     }
 
     /// Stages the rows of an overwrite, which must all lie in its range.

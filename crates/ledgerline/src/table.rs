@@ -110,18 +110,30 @@ impl Table {
 
     /// Adds rows. This reads nothing, and conflicts with no change of rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<Commit> {
-        rows.into().write(|rows| async { self.commit([self.stage(rows).await?]).await }).await
+        let append = |rows| async { self.add(vec![self.upload(rows).await?]).await };
+        rows.into().write(append).await
     }
 
     /// Uploads rows without adding them. Commit them, from any process, within the grace period.
     pub async fn stage(&self, rows: impl Into<Rows>) -> Result<Staged> {
-        Stager::new(self, None).await?.stage(rows.into(), |_, _| Ok(())).await
+        let staged = self.upload(rows.into()).await?;
+        Ok(Staged { by: Some(self.lake.handle()), ..staged })
+    }
+
+    async fn upload(&self, rows: Rows) -> Result<Staged> {
+        Stager::new(self, None).await?.stage(rows, |_, _| Ok(())).await
     }
 
     /// Adds staged rows, as one commit.
     pub async fn commit(&self, staged: impl IntoIterator<Item = Staged>) -> Result<Commit> {
+        let staged = Vec::from_iter(staged);
+        self.check_staged(&staged).await?;
+        self.add(staged).await
+    }
+
+    async fn add(&self, staged: Vec<Staged>) -> Result<Commit> {
         let mut draft = Draft::alone(self);
-        draft.add(staged.into_iter().collect())?;
+        draft.add(staged)?;
         draft::commit_one(draft).await
     }
 

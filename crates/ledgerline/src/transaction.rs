@@ -149,9 +149,10 @@ impl TransactionTable {
         self.commit([self.stager().await?.stage(rows, |_, _| Ok(())).await?]).await
     }
 
-    /// Adds staged rows. Makes no request.
+    /// Adds staged rows. Makes a request only to look for files that another handle uploaded.
     pub async fn commit(&self, staged: impl IntoIterator<Item = Staged>) -> Result<()> {
-        let staged = staged.into_iter().collect();
+        let staged = Vec::from_iter(staged);
+        self.table.check_staged(&staged).await?;
         let mut draft = self.draft_to_write().await?;
         draft.add(staged).map(|()| draft.set_token(self.token.as_ref()))
     }

@@ -125,7 +125,26 @@ impl Changes {
             });
             Result::<_>::Ok(streams.try_buffered(COMMITS_AT_ONCE).try_flatten())
         };
-        stream::once(batches).try_flatten().boxed()
+        let this = self.clone();
+        let explain = move |error| {
+            let this = this.clone();
+            async move { Err(this.explain(error).await) }
+        };
+        stream::once(batches).try_flatten().or_else(explain).boxed()
+    }
+
+    /// Tells damage from cleanup. The changes need every version from `after` on, so neither a
+    /// pin on that one nor the retention of the last keeps them.
+    async fn explain(&self, error: Error) -> Error {
+        let Error::Corrupt { .. } = error else { return error };
+        match self.through.table().head().await.map(|head| head.state.fence.oldest) {
+            Ok(oldest) if self.after < oldest => Error::Expired(format!(
+                "the changes after version {} have expired: the oldest retained version is {oldest}",
+                self.after
+            )),
+            Ok(_) => error,
+            Err(other) => other,
+        }
     }
 
     /// All its rows at once.

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_data::Shape;
-use ledgerline_format::IdSet;
+use ledgerline_format::{Filter, IdSet};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -23,7 +23,7 @@ use self::job::Job;
 pub use self::plan::RIPE_AGE;
 use self::plan::{Group, Rules};
 use self::survey::{Horizon, Surveyor};
-use crate::{Result, Table, TableView, Target, Time, Version, invalid};
+use crate::{Error, Result, Table, TableView, Target, Time, Version, invalid};
 
 const TARGET_BYTES: u64 = 128 << 20;
 /// While one job waits for the log or an upload, the other reads.
@@ -33,6 +33,8 @@ const SURVEY_LASTS: Duration = Duration::from_secs(5);
 /// A run gives up after this many surveys in a row that led to no commit.
 const MOST_SETBACKS: u32 = 16;
 const POLL: Duration = Duration::from_millis(500);
+/// How long a full run waits for other compactors to let go of the files that it must rewrite.
+const LONGEST_WAIT: Duration = Duration::from_mins(10);
 
 /// How much rewriting a tidier table is worth.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -43,7 +45,7 @@ pub enum Effort {
     /// Merges small files at once, but does not rewrite a far larger one for their sake.
     #[default]
     Normal,
-    /// Merges all small files, and leaves no dead row.
+    /// Merges all small files, and leaves no row that was dead when it began, or else fails.
     Full,
 }
 
@@ -179,11 +181,25 @@ impl Compactor {
         }
         let horizon = Horizon::of(&view).await?;
         let (mut report, mut setbacks, mut awaited) = (CompactReport::default(), 0, None);
+        let (mut doomed, mut waited) = (IdSet::new(), Duration::ZERO);
+        if self.options.effort == Effort::Full {
+            // Counts of dead rows from an earlier run are only roughly right.
+            self.surveyor = Surveyor::default();
+            doomed = dead_rows(&view).await?;
+        }
         while setbacks < MOST_SETBACKS {
             let settings = Settings::new(&self.options, view.shape())?;
             let reservations = self.reservations().await?;
-            let jobs = self.survey(&view, &settings, horizon, &reservations).await?;
-            if jobs.is_empty() {
+            let jobs = self.survey(&view, &settings, horizon, &reservations, &doomed).await?;
+            if jobs.is_empty() && !doomed.is_empty() {
+                // Another compactor has their files, and may have read them before these rows died.
+                if waited >= LONGEST_WAIT {
+                    break;
+                }
+                setbacks += u32::from(reservations.is_empty());
+                waited += POLL;
+                tokio::time::sleep(POLL).await;
+            } else if jobs.is_empty() {
                 // Their holders may be dead, and then the work falls to this run.
                 let awaited = awaited.get_or_insert_with(|| reservations.clone());
                 let is_open = awaited.iter().any(|held| reservations.contains(held));
@@ -197,6 +213,12 @@ impl Compactor {
                 setbacks = if report.commits > commits { 0 } else { setbacks + 1 };
             }
             view = self.table.view(Target::Latest).await?;
+            if !doomed.is_empty() {
+                doomed &= dead_rows(&view).await?;
+            }
+        }
+        if !doomed.is_empty() {
+            return Err(unfinished(&view, &doomed).await?);
         }
         // The new files are not in the key index, and there may be no maintainer to add them.
         if self.options.effort != Effort::Background
@@ -224,19 +246,45 @@ impl Compactor {
         settings: &Settings,
         horizon: Horizon,
         reservations: &[(IdSet, Time)],
+        doomed: &IdSet,
     ) -> Result<Vec<Vec<Group>>> {
         let (objects, effort) = (self.table.lake.logs().objects(), self.options.effort);
         let rules = Rules { effort, target_bytes: settings.target_bytes, now: objects.now() };
         let reserved = reservations.iter().fold(IdSet::new(), |all, (files, _)| all | files);
-        let groups = if self.options.sort_by.is_empty() || effort == Effort::Background {
-            self.surveyor.tidy(view, rules, horizon, &reserved).await?
-        } else {
-            survey::everything(view, rules, horizon, &reserved).await?
-        };
+        let sorts = !self.options.sort_by.is_empty() && effort != Effort::Background;
+        let mut groups = Vec::new();
+        if sorts {
+            groups = survey::everything(view, rules, horizon, &reserved).await?;
+        }
+        // Another compactor may have moved doomed rows to a file that is past the horizon.
+        if !sorts || groups.is_empty() && !doomed.is_empty() {
+            groups = self.surveyor.tidy(view, rules, horizon, &reserved).await?;
+        }
         let mut jobs = rules.jobs(groups);
         jobs.sort_by_cached_key(|_| objects.env().random());
         Ok(jobs)
     }
+}
+
+/// A row stops being dead once no live file holds it.
+async fn dead_rows(view: &TableView) -> Result<IdSet> {
+    view.log_view().dead_rows(&[0..=u64::MAX]).await
+}
+
+/// Why a full run has left some of the rows that it was to drop.
+async fn unfinished(view: &TableView, doomed: &IdSet) -> Result<Error> {
+    let table = view.table();
+    for live in view.files(&Filter::ALL).await? {
+        if doomed.range_cardinality(live.row_range()) > 0 {
+            // This fails for an imported file that the process may not read.
+            table.lake.source(table.id, &live.file.location)?;
+        }
+    }
+    Ok(Error::Unavailable(format!(
+        "{} deleted rows are still in the files of {:?}, which others are rewriting; compact again",
+        doomed.len(),
+        table.name()
+    )))
 }
 
 /// Does jobs until there are no more, or the survey that found them looks out of date.

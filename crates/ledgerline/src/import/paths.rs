@@ -8,8 +8,8 @@ pub const MARKER_FOLDERS: [&str; 5] =
 pub fn table_format(uri: &str) -> Option<&'static str> {
     let parts = Vec::from_iter(uri.split('/'));
     let is_id = |id: &str| id.len() == 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
-    let in_a_lake =
-        |run: &[&str]| matches!(run, ["tables", id, "data" | "foreign" | "iceberg"] if is_id(id));
+    // Purging a table empties the whole of its folder.
+    let in_a_lake = |run: &[&str]| matches!(run, ["tables", id, _] if is_id(id));
     let is_snapshot = |name: &str| {
         name.strip_prefix("snapshot-").is_some_and(|number| number.parse::<u64>().is_ok())
     };

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline::arrow::array::StringArray;
-use ledgerline::{CompactOptions, Effort, VacuumOptions, Via};
+use ledgerline::{CompactOptions, Effort, Error, VacuumOptions, Via};
 use ledgerline_bucket::Bucket;
-use ledgerline_bucket::testing::Profile;
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{
     Action, ClientId, LogId, Post, Request, RequestId, Run, Write, codec, layout,
 };
@@ -265,5 +265,39 @@ async fn leave_posts(world: World, days_ahead: &AtomicU32, by: u32) {
     assert_eq!(places(&world).await, [].into());
     for slot in &slots {
         assert!(world.bucket.get(slot, None).await.unwrap().is_some(), "{slot} is now a gap");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_compaction_outlasts_a_rival_that_is_copying_the_row_or_says_that_it_did_not() {
+    for (stall, sort_by) in [(25, None), (25, Some("email")), (3600, None)] {
+        let (world, stall) = (World::new(10), Duration::from_secs(stall));
+        let table = people(&world).await;
+        table.append(emails(&["a", SECRET])).await.unwrap();
+        append_quickly(&table, 5).await;
+        let slow = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
+        slow.script(move |verb, key| {
+            (verb == Verb::Put && key.contains("/data/")).then_some(Fault::Stall(stall))
+        });
+        let rival = Lake::new(slow, world.env.clone(), Options::default());
+        let rival = rival.table_by_id(table.id(), "people");
+        // Whatever befalls an upload, it tries again, and so keeps its files reserved.
+        let rival = tokio::spawn(async move {
+            while rival.compact(CompactOptions::default()).await.is_err() {}
+        });
+        sleep(Duration::from_secs(1)).await;
+
+        table.delete(format!("email = '{SECRET}'")).await.unwrap();
+        let sort_by = Vec::from_iter(sort_by.map(str::to_owned));
+        let full = CompactOptions { effort: Effort::Full, sort_by, ..Default::default() };
+        let outcome = table.compact(full).await;
+        if stall == HOUR && matches!(outcome, Err(Error::Unavailable(_))) {
+            continue;
+        }
+        outcome.unwrap();
+        let _ = tokio::time::timeout(HOUR, rival).await;
+        let view = table.view(Target::Latest).await.unwrap();
+        let files = view.files(&Filter::ALL).await.unwrap();
+        assert_eq!(files.iter().map(|live| live.file.rows).sum::<u64>(), 6);
     }
 }

@@ -147,3 +147,23 @@ async fn a_writers_last_transaction_is_replayed_after_it_has_expired() {
 async fn a_version_that_no_table_remembers_is_not_made_up_for_a_replay() {
     assert!(matches!(replay_expired_transaction(1).await, Err(Error::AlreadyExists(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn changes_whose_versions_have_expired_are_not_called_corrupt() {
+    for is_pinned in [false, true] {
+        let table = World::new(1).table("t", &[&[(1, 1)]]).await;
+        if is_pinned {
+            let snapshot = table.lake().snapshot(None, None).await.unwrap();
+            snapshot.pin("audit", Duration::from_hours(24 * 900)).await.unwrap();
+        }
+        table.append(rows(&[(2, 2)])).await.unwrap();
+        table.overwrite(rows(&[(3, 3)]), None).await.unwrap();
+        tokio::time::sleep(Duration::from_hours(24 * 90)).await;
+        table.append(rows(&[(4, 4)])).await.unwrap();
+        let early = table.changes(1, None).await.unwrap();
+        assert!(table.vacuum(VacuumOptions::default()).await.unwrap().data_files > 0);
+        let changes = if is_pinned { table.changes(1, None).await.unwrap() } else { early };
+        let outcome = changes.collect().await;
+        assert!(matches!(outcome, Err(Error::Expired(_))), "{outcome:?}");
+    }
+}

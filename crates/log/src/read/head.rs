@@ -166,7 +166,8 @@ impl Log {
             let probe = self.probe(head.state.position + 1, width, Gaps::Ignore);
             let (hint, probed) = futures::try_join!(self.hint(), probe)?;
             let (head, ended) = self.extend(head, probed)?;
-            if ended { Ok(head) } else { self.walk_by(head, hint, Gaps::Ignore).await }
+            let head = if ended { head } else { self.walk_by(head, hint, Gaps::Ignore).await? };
+            self.check_reaches(&head, hint).await.map(|()| head)
         };
         match result.await {
             // Perhaps only the work of a paused writer, on positions that were trimmed.
@@ -189,7 +190,11 @@ impl Log {
             if floors.last == Some(Floor::Gone) {
                 return Err(super::dropped());
             }
-            let result = self.open_above(floors, need).await;
+            let result = async {
+                let head = self.open_above(floors, need).await?;
+                self.check_no_gap(&head).await.map(|()| head)
+            };
+            let result = result.await;
             if !matches!(result, Err(Error::Corrupt { .. })) {
                 return result;
             }
@@ -237,7 +242,8 @@ impl Log {
         if floors.cover(head.state.position) {
             return Err(self.missing_segment(head.state.position.saturating_add(1)));
         }
-        if ended { Ok(head) } else { self.walk(head, 20, Gaps::Detect).await }
+        let head = if ended { head } else { self.walk(head, 20, Gaps::Detect).await? };
+        self.check_reaches(&head, hint).await.map(|()| head)
     }
 
     /// How many positions to probe after a hint's checkpoint. A few too many save a round.

@@ -1,5 +1,6 @@
 //! Reading logs. Nothing here writes, lists or waits for a writer.
 
+mod end;
 mod floors;
 mod head;
 mod labels;

@@ -1,0 +1,101 @@
+//! A run of lost segments, of any length, does not pass for the end of a log.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use common::{FULL, HOUR, MINUTE, World};
+use ledgerline_bucket::Bucket;
+use ledgerline_bucket::testing::Listing;
+use ledgerline_cleanup::{vacuum_lake, vacuum_table};
+use ledgerline_format::{Error, LogId, Position, TableId, layout};
+use ledgerline_log::Target;
+use tokio::time::sleep;
+
+/// A table with so many commits, and its last position.
+async fn table_of(world: &World, commits: u64) -> (TableId, Position) {
+    let process = world.process();
+    let table = process.create("t", HOUR * 9, MINUTE).await;
+    for _ in 0..commits {
+        process.append(table).await.unwrap();
+    }
+    process.writer.close().await;
+    (table, process.logs.log(table).refresh().await.unwrap().state.position)
+}
+
+/// Without its hint, a log is read from the start.
+async fn lose(world: &World, log: LogId, positions: std::ops::Range<Position>) {
+    let keys = positions.map(|position| layout::segment(log, position));
+    world.bucket.delete(&Vec::from_iter(keys.chain([layout::hint(log)]))).await.unwrap();
+}
+
+fn is_corrupt<T>(outcome: Result<T, Error>) -> bool {
+    matches!(outcome, Err(Error::Corrupt { .. }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_process_neither_reads_up_to_a_gap_nor_writes_into_it() {
+    for first in [1, 3, 8] {
+        for kept in [1, 2, 9, 20] {
+            let world = World::new(1);
+            let (table, last) = table_of(&world, 28).await;
+            lose(&world, table.into(), first..last + 1 - kept).await;
+            let segments = world.keys(table, "log/").await;
+            assert!(is_corrupt(world.process().files(table, Target::Latest).await));
+            assert!(world.process().append(table).await.is_err());
+            assert_eq!(world.keys(table, "log/").await, segments);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_hint_shows_that_the_last_segments_are_lost() {
+    let world = World::new(1);
+    let (table, last) = table_of(&world, 20).await;
+    let head = world.process().logs.log(table).refresh().await.unwrap();
+    let after = head.state.checkpoints.newest().unwrap().position + 1..=last;
+    let keys = Vec::from_iter(after.map(|position| layout::segment(table.into(), position)));
+    world.bucket.delete(&keys).await.unwrap();
+    assert!(is_corrupt(world.process().files(table, Target::Latest).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cleanup_changes_nothing_behind_a_gap_and_verify_names_it() {
+    // Only a listing shows what follows the long gap, and a listing that lags shows nothing.
+    for (lost, listing) in [(150, Listing::default()), (5, Listing::Lagging(HOUR * 9))] {
+        let world = World::new(1);
+        let cleaner = world.process();
+        let (table, last) = table_of(&world, 2).await;
+        // It has read the log before, and so does not look past the end as a newcomer does.
+        cleaner.logs.log(table).refresh().await.unwrap();
+        cleaner.faulty.set(|faults| faults.listing = listing);
+        let writer = world.process();
+        for _ in 0..lost + 2 {
+            writer.append(table).await.unwrap();
+        }
+        writer.writer.close().await;
+        lose(&world, table.into(), last + 1..last + 1 + lost).await;
+        sleep(HOUR).await;
+
+        let before = world.keys(table, "").await;
+        assert!(is_corrupt(vacuum_table(&cleaner.writer, table, FULL).await));
+        assert_eq!(world.keys(table, "").await, before);
+        let first_lost = Error::missing(&layout::segment(table.into(), last + 1));
+        assert_eq!(cleaner.verify(table).await, Err(first_lost));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_behind_a_gap_in_the_lake_log() {
+    let world = World::new(1);
+    let process = world.process();
+    for name in 0..70 {
+        process.create(&format!("t{name}"), HOUR, HOUR).await;
+    }
+    process.writer.close().await;
+    let last = process.logs.lake().refresh().await.unwrap().state.position;
+    lose(&world, LogId::Lake, 2..last).await;
+    sleep(HOUR * 48).await;
+    let before = world.keys_under("lake/log/").await;
+    assert!(is_corrupt(vacuum_lake(&world.process().writer, FULL, |_, _| ()).await));
+    assert_eq!(world.keys_under("lake/log/").await, before);
+}

@@ -1,0 +1,67 @@
+//! Telling the end of a log from a run of segments that the store has lost.
+//!
+//! Both begin with an empty position. What tells them apart is anything that was written later: a
+//! segment further on, or a hint.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use ledgerline_bucket::Hedging;
+use ledgerline_format::{Hint, Position, Result};
+
+use super::Head;
+use super::head::NEAR;
+use crate::Log;
+
+/// In less time than this, no bucket has taken several more segments and then lost them.
+const JUST_NOW: Duration = Duration::from_millis(250);
+
+impl Log {
+    /// The last position that the hint, or a segment near `head`, shows to have been written.
+    pub async fn last_witnessed(&self, head: &Head) -> Result<Position> {
+        let ((hint, summary), later) =
+            futures::try_join!(self.hint_and_summary(), self.last_beyond(head))?;
+        let hinted = hint.map(|hint| hint.checkpoint.position.saturating_add(1));
+        Ok(hinted.max(summary.map(|summary| summary.state.position)).max(later).unwrap_or(0))
+    }
+
+    /// Fails if a later segment is there while the one after `head` is not.
+    pub(super) async fn check_no_gap(&self, head: &Head) -> Result<()> {
+        let (now, written) = (self.objects.now(), head.state.time);
+        let is_new = (now - JUST_NOW..now + JUST_NOW).contains(&written);
+        if is_new && self.objects.bucket().is_remote() || self.last_beyond(head).await?.is_none() {
+            return Ok(());
+        }
+        self.require_next(head).await
+    }
+
+    /// Fails if `head` stops short of the record of a checkpoint that a hint has named.
+    pub(super) async fn check_reaches(&self, head: &Head, hint: Option<Hint>) -> Result<()> {
+        let Some(Hint { checkpoint, .. }) = hint else { return Ok(()) };
+        // A hint is not trusted by itself.
+        if head.state.checkpoints.next_number() > checkpoint.number
+            || self.root(checkpoint).await?.is_none()
+        {
+            return Ok(());
+        }
+        self.require_next(head).await
+    }
+
+    async fn require_next(&self, head: &Head) -> Result<()> {
+        let next = head.state.position.saturating_add(1);
+        let found = self.segment(next, Hedging::Normal).await?;
+        found.map(drop).ok_or_else(|| self.missing_segment(next))
+    }
+
+    /// Looks past the position after `head`, to where a later checkpoint would have moved the hint.
+    async fn last_beyond(&self, head: &Head) -> Result<Option<Position>> {
+        let next = head.state.position.saturating_add(1);
+        let newest = head.state.checkpoints.newest().map_or(0, |newest| newest.position);
+        let is_overdue = next.saturating_sub(newest) >= NEAR;
+        let last = (if is_overdue { next } else { newest }).saturating_add(NEAR);
+        let places = next.saturating_add(1)..=last;
+        let found =
+            try_join_all(places.clone().map(|at| self.segment(at, Hedging::Normal))).await?;
+        Ok(places.zip(found).filter_map(|(at, segment)| segment.map(|_| at)).max())
+    }
+}

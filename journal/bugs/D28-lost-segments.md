@@ -1,0 +1,11 @@
+# Two lost segments passed for the end of the log, and vacuum deleted the later commits' files
+
+**Showed.** With two adjacent segments gone, a reader got an old version as the latest. Vacuum wrote its fence into the gap and took all later files for orphans, so putting the segments back no longer helped.
+
+**Cause.** A reader looked one position past a 404, `verify` seven, and cleanup no further than a reader.
+
+**Fix.** A process that opens a log reads every position up to where the next checkpoint would have moved the hint, and must reach the record of the hint's checkpoint (`crates/log/src/read/end.rs`). Cleanup and `verify` also list the log, so for them a gap of any length shows (`crates/cleanup/src/end.rs`). Cleanup does so before it writes anything.
+
+**Test.** `crates/cleanup/tests/gaps.rs`.
+
+**Cost.** The first read of a log that is not being written just then takes up to 43 more gets, in one more round. Each vacuum of a log takes as many, and from 1 to 17 listings. Readers still never list, so a reader misses a gap that runs more than 44 positions past the last checkpoint if the hint is lost too. A process that already follows a log goes by the hint alone. Nothing can show the loss of the very last segments, if no hint tells of them.
