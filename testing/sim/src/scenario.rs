@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::join_all;
+use ledgerline_bucket::Bucket;
 use ledgerline_commit::Writer;
-use ledgerline_format::{Error, Result};
+use ledgerline_format::{Error, Result, layout};
 use ledgerline_log::Target;
 use ledgerline_relay::{Router, Via};
 use tokio::task::{JoinHandle, spawn_local};
@@ -106,6 +107,11 @@ async fn erase(world: &Arc<World>) {
         insist(&resolver, || resolver.resolve_keys(table)).await;
         resolver.process.stop();
     }
+    let mut hints = Vec::new();
+    for key in cleaner.banks().into_iter().map(|table| layout::hint(table.into())) {
+        let hint = world.store.get(&key, None).await.ok().flatten();
+        hints.extend(hint.map(|hint| (key, hint.bytes)));
+    }
     world.history().last_cleanup = world.now();
     // The lake log is checkpointed by one run, and trimmed by a later one.
     for _ in 0..2 {
@@ -114,6 +120,13 @@ async fn erase(world: &Arc<World>) {
         let vacuum = || ledgerline_cleanup::vacuum_lake(&cleaner.writer, options, |_, _| {});
         insist(&cleaner, || vacuum().map_ok(drop)).await;
     }
+    erased(world, &cleaner.banks()).await;
+    // A paused committer's summary may land after the last checkpoint. A routine run must erase it.
+    for (key, hint) in hints {
+        let _ = world.store.put(&key, hint).await;
+    }
+    let vacuum = || ledgerline_cleanup::vacuum_lake(&cleaner.writer, Default::default(), |_, _| {});
+    insist(&cleaner, || vacuum().map_ok(drop)).await;
     cleaner.process.stop();
     erased(world, &cleaner.banks()).await;
 }
@@ -216,8 +229,9 @@ async fn audit(world: &Arc<World>) -> Result<()> {
     for table in scratch {
         auditor.excuse(auditor.read_table(table, Target::Latest, EVERY_KEY).await);
     }
+    let verifier = Client::new(&Process::start(world, Role::Verifier));
     for table in banks {
-        auditor.verify(table).await?;
+        verifier.verify(table).await?;
         let head = auditor.logs.settled(&auditor.logs.log(table)).await?;
         let (oldest, newest) = (head.state.fence.oldest, head.state.table.mark.version);
         match auditor.list_history(table, oldest + 1..=newest).await {
@@ -230,6 +244,7 @@ async fn audit(world: &Arc<World>) -> Result<()> {
         let reads = reads.map(|target| auditor.read_table(table, target, EVERY_KEY));
         join_all(reads).await.into_iter().collect::<Result<()>>()?;
     }
+    verifier.process.stop();
     auditor.process.stop();
     Ok(())
 }

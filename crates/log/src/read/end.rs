@@ -15,6 +15,8 @@ use crate::Log;
 
 /// In less time than this, no bucket has taken several more segments and then lost them.
 const JUST_NOW: Duration = Duration::from_millis(250);
+/// The same for a log with a summary, which is rewritten every few positions while it is busy.
+const STILL_BUSY: Duration = Duration::from_secs(2);
 
 impl Log {
     /// The last position that the hint, or a segment near `head`, shows to have been written.
@@ -28,7 +30,8 @@ impl Log {
     /// Fails if a later segment is there while the one after `head` is not.
     pub(super) async fn check_no_gap(&self, head: &Head) -> Result<()> {
         let (now, written) = (self.objects.now(), head.state.time);
-        let is_new = (now - JUST_NOW..now + JUST_NOW).contains(&written);
+        let span = if head.is_abridged { STILL_BUSY } else { JUST_NOW };
+        let is_new = (now - span..now + span).contains(&written);
         if is_new && self.objects.bucket().is_remote() || self.last_beyond(head).await?.is_none() {
             return Ok(());
         }

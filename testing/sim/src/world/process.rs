@@ -31,6 +31,8 @@ pub enum Role {
     Writer(Via),
     /// May only get.
     Reader,
+    /// May get and list.
+    Verifier,
     /// May list.
     Cleaner,
     /// Serves at the address with this number.
@@ -255,6 +257,7 @@ impl Process {
     fn check_access(&self, verb: Verb, key: &str) {
         let is_allowed = match self.role {
             Role::Reader => verb == Verb::Get,
+            Role::Verifier => matches!(verb, Verb::Get | Verb::List),
             Role::Cleaner => true,
             Role::Writer(_) | Role::Relay(_) => verb != Verb::List,
         };
