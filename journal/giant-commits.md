@@ -29,6 +29,6 @@ A segment takes one giant, and small commits go beside it. A checkpoint is due a
 
 ## What is still weak
 - The stall is in proportion to the list, and the writers who meet it miss their p99.
-- A table that has been emptied cannot be restored to a version of more files than one commit holds.
+- A restore cannot be made in parts, so [its list may be longer](bugs/B8-restore-of-many-files.md), and its stall too.
 - Each file that another engine wrote is an entry in the table's state until its grace period is over. A giant commit from Spark
   makes every root large for those hours. That was not measured.

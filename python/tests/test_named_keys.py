@@ -1,6 +1,10 @@
 """A delete or an update that names a key is not saved after an upsert of it that it missed."""
 
+import datetime as dt
+import decimal
+
 import ledgerline as ll
+import pyarrow as pa
 import pytest
 
 MANY = ", ".join(map(str, range(100, 3000)))
@@ -77,10 +81,89 @@ def test_a_condition_claims_the_keys_that_it_names_and_no_others(key, condition)
         ("id", f"MERGE INTO t USING s ON t.id = s.id {CDC}"),
         ("id, depot", "DELETE FROM t WHERE depot = 'oslo' AND id IN (SELECT id FROM s)"),
         ("id, depot", f"MERGE INTO t USING s ON t.id = s.id AND t.depot = s.depot {CDC}"),
+        ("id, depot", "MERGE INTO t USING s ON (t.id, t.depot) = (s.id, s.depot) WHEN MATCHED THEN DELETE"),
+        ("id, depot", "DELETE FROM t USING s WHERE (t.id, s.depot) = (s.id, t.depot)"),
+        ("id, depot", "DELETE FROM t USING s, s AS r WHERE t.id = s.id AND t.depot = r.depot"),
+        ("id", "DELETE FROM t USING s WHERE t.id = s.id OR t.id = s.id + 100"),
+        ("id", "DELETE FROM t USING s WHERE t.id IN (s.id, s.id + 100)"),
     ],
 )
 def test_a_join_claims_the_keys_that_it_looks_for_and_no_others(key, sql):
     assert [is_refused(key, lambda tx: tx.sql(sql), id) for id in (7, 8)] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("key", "condition"),
+    [
+        ("id", "id = (SELECT max(id) FROM s)"),
+        ("id", "id = ANY (SELECT id FROM s)"),
+        ("id", "id IN (SELECT id FROM s) OR kg < 0"),
+        ("id", "id = 7 OR id IN (SELECT id + 100 FROM s)"),
+        ("id", "id = 100 OR EXISTS (SELECT 1 FROM s WHERE s.id = t.id)"),
+        ("id", "(id IN (SELECT id FROM s)) IS TRUE"),
+        ("id", "id IN (SELECT id FROM s) AND id NOT IN (SELECT id + 1 FROM s WHERE id > 0)"),
+        ("id, depot", "id IN (SELECT id FROM s) AND depot IN (SELECT depot FROM s)"),
+        ("id, depot", "id = 7 AND depot = 'oslo' OR id IN (SELECT id + 1 FROM s)"),
+        ("id, depot", "depot = 'oslo' AND id IN (SELECT id FROM s) OR kg < 0"),
+        ("id, depot", "id IN (SELECT id FROM s WHERE s.depot = t.depot)"),
+        ("id, depot", "EXISTS (SELECT 1 FROM s WHERE (s.id, s.depot) = (t.id, t.depot))"),
+    ],
+)
+def test_subqueries_claim_the_keys_that_they_give_and_no_others(key, condition):
+    sql = f"DELETE FROM t WHERE {condition}"
+    assert [is_refused(key, lambda tx: tx.sql(sql), id) for id in (7, 8)] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("kind", "value", "text"),
+    [
+        (pa.timestamp("us"), dt.datetime(2027, 1, 1, 12), "'2027-01-01 12:00:00'"),
+        (pa.timestamp("ms", "Asia/Tokyo"), dt.datetime(2027, 1, 1, 12), "'2027-01-01 12:00:00'"),
+        (pa.timestamp("s"), dt.datetime(2027, 1, 1), "'2027-01-01'"),
+        (pa.date32(), dt.date(2027, 1, 1), "'2027-01-01'"),
+        (pa.uint64(), 7, "7"),
+        (pa.int32(), 7, "7.0"),
+        (pa.int8(), 7, "7"),
+        (pa.decimal128(9, 2), decimal.Decimal("7.5"), "7.500"),
+        (pa.binary(2), b"ab", "X'6162'"),
+    ],
+)
+@pytest.mark.parametrize(
+    "form", ["k = {} AND d = 'a'", "(k, d) = ({}, 'a')", "(k, d) IN (({0}, 'a'), ({0}, 'b'))"]
+)
+def test_a_key_is_claimed_whatever_the_type_of_its_constant(kind, value, text, form):
+    lake, row = ll.open("memory://"), pa.table({"k": pa.array([value], kind), "d": ["a"]})
+    table, condition = lake.create_table("t", row.schema, key=["k", "d"]), form.format(text)
+    by_call, by_sql = lake.transaction(), lake.transaction()
+    by_call.table("t").delete(condition)
+    by_sql.sql(f"DELETE FROM t WHERE {condition}")
+    table.upsert(row)
+    assert table.scan(where=condition).count() == 1
+    for late in (by_call, by_sql):
+        with pytest.raises(ll.ConflictError):
+            late.commit()
+
+
+@pytest.mark.parametrize(
+    "numbers",
+    [str(tuple(range(1100))), "(SELECT * FROM generate_series(0, 20000))"],
+    ids=["list", "subquery"],
+)
+def test_keys_that_are_too_many_to_list_are_claimed_as_a_range(lake, folder, numbers):
+    lake.sql("CREATE TABLE t (id BIGINT, day BIGINT, PRIMARY KEY (id, day))")
+    sql = f"DELETE FROM t WHERE id IN {numbers} AND day IN {tuple(range(1000))}"
+    spared = lake.transaction()
+    spared.sql(sql)
+    lake.table("t").upsert({"id": [7], "day": [5000]})
+    lake.table("t").append({"id": [8], "day": [7]})
+    spared.commit()
+    assert not list(folder.glob("tables/*/sets/*/*"))
+
+    refused = lake.transaction()
+    refused.sql(sql)
+    lake.table("t").upsert({"id": [7], "day": [7]})
+    with pytest.raises(ll.ConflictError):
+        refused.commit()
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,8 @@ Exit codes:
   0 success           4 unknown outcome: run `resolve`   7 already exists
   1 other failure     5 corrupt object                   8 unavailable: try again
   2 invalid input     6 not found                        9 expired
-  3 conflict: redo the work                             10 unsupported";
+  3 conflict: redo the work                             10 unsupported
+ 11 saved in part, or perhaps: look at the lake before you run it again";
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
     Action, Answer, Basis, Change, CommitId, Definition, Ending, Error, LogId, Mark, Naming,
-    Operation, Refusal, Request, Result, TableId, Time, Write, check_write,
+    Operation, Refusal, Request, Result, TableId, Time, Write, check_limits, check_write,
 };
 use ledgerline_log::check_name;
 use ledgerline_manifest::{detach_large_sets, holds_large_sets};
@@ -18,7 +18,9 @@ use crate::{Delivery, Writer};
 
 const MOST_TABLES: usize = 100;
 /// A table's other writers wait while a commit's list of files is stored, and this much takes 0.5 s.
-const MOST_LISTED_BYTES: usize = 40 << 20;
+pub const MOST_LISTED_BYTES: usize = 40 << 20;
+/// A restore cannot be made in parts, so it may hold them up for longer.
+const MOST_REVIVED_BYTES: usize = 1 << 30;
 /// A saved change of names waits this long for its *labels*, which speed up finding a table by name.
 const LABEL_WITHIN: Duration = Duration::from_secs(2);
 
@@ -38,6 +40,10 @@ pub struct Edit {
 impl Edit {
     fn blind(table: TableId, name: &str, change: Option<Change>) -> Self {
         Self { table, name: name.to_owned(), change: change.map(Arc::new), basis: None }
+    }
+
+    pub(crate) fn action(&self) -> Action {
+        self.change.clone().map_or(Action::Nothing, Action::Change)
     }
 
     fn has_large_sets(&self) -> bool {
@@ -60,8 +66,15 @@ pub struct Saved {
 impl Writer {
     /// Commits to one table, or to several as a transaction.
     pub async fn commit(&self, edits: Vec<Edit>) -> Result<Saved> {
-        let result = self.commit_naming(edits.clone(), None).await;
-        if edits.len() > 1 && matches!(result, Err(Error::Conflict { .. })) {
+        match self.commit_naming(edits.clone(), None).await {
+            Err(error) => self.unless_repeated(&edits, error).await,
+            saved => saved,
+        }
+    }
+
+    /// Gives back an error that these edits met, unless it only shows that they were saved before.
+    pub async fn unless_repeated(&self, edits: &[Edit], error: Error) -> Result<Saved> {
+        if edits.len() > 1 && matches!(error, Error::Conflict { .. }) {
             // A caller may repeat a transaction that was saved, under a new request id. A table to
             // which it added files recognises that, but any other just sees a conflict with the
             // first copy. The caller must not hear "conflict" then, or it would take it for unsaved.
@@ -71,11 +84,11 @@ impl Writer {
             for (index, (edit, head)) in edits.iter().zip(try_join_all(heads).await?).enumerate() {
                 match check_write(&head.state, edit.change.as_deref(), edit.basis.as_ref()) {
                     Ok(_) | Err(Refusal::Conflict(..)) => {}
-                    Err(refusal) => return self.refused(&edits, index, refusal).await,
+                    Err(refusal) => return self.refused(edits, index, refusal).await,
                 }
             }
         }
-        result
+        Err(error)
     }
 
     /// Creates a table, whose version 0 this is.
@@ -134,6 +147,7 @@ impl Writer {
     ///
     /// After an error the record may still land. So this is only for upkeep, which can be repeated.
     pub async fn record(&self, log: LogId, action: Action) -> Result<Result<Mark, Refusal>> {
+        check_limits(&action, None)?;
         self.objects().prepare_to_write().await?;
         let id = self.0.clients.begin(self.objects());
         let request =
@@ -162,6 +176,7 @@ impl Writer {
         action: Action,
         read: impl Future<Output = Result<T>>,
     ) -> Result<Result<T, Refusal>> {
+        check_limits(&action, None)?;
         self.objects().prepare_to_stamp().await?;
         let id = CommitId::of_record(log, self.0.clients.begin(self.objects()));
         let (write, delivery) = (
@@ -190,6 +205,7 @@ impl Writer {
         }
         self.objects().prepare_to_stamp().await?;
         self.store_large_sets(&mut edits).await?;
+        edits.iter().try_for_each(|edit| check_limits(&edit.action(), edit.basis.as_ref()))?;
         let deadline = Instant::now() + self.options().timeout;
         // Checking a large set of rows or keys for conflicts would hold up the committer. So the
         // writer checks against the commits so far, and leaves it only those that come meanwhile.
@@ -260,14 +276,16 @@ fn check_tables(edits: &[Edit]) -> Result<()> {
 fn check_size(edits: &[Edit]) -> Result<()> {
     let changes = || edits.iter().filter_map(|edit| edit.change.as_ref());
     let bytes: usize = changes().map(|c| c.add.packed_bytes() + c.revive.packed_bytes()).sum();
-    if bytes <= MOST_LISTED_BYTES {
+    let is_restore = changes().any(|change| !change.revive.is_empty());
+    let most = if is_restore { MOST_REVIVED_BYTES } else { MOST_LISTED_BYTES };
+    if bytes <= most {
         return Ok(());
     }
     let files: usize = changes().map(|change| change.listed()).sum();
     Err(Error::InvalidInput(format!(
         "a commit has room for about {} files like these, and this one has {files}: \
          commit them in several parts",
-        (files as u128 * MOST_LISTED_BYTES as u128 / bytes as u128)
+        (files as u128 * most as u128 / bytes as u128)
     )))
 }
 

@@ -34,7 +34,7 @@ mod transaction;
 mod worker;
 mod writer;
 
-pub use commit::{Edit, Saved, explain};
+pub use commit::{Edit, MOST_LISTED_BYTES, Saved, explain};
 pub use committer::{Committer, Orders, Setback, Stance, Tactics, write_time};
 pub use machine::Notice;
 pub use route::{Delivery, Local, Route};

@@ -22,7 +22,7 @@ use ledgerline_log::{Head, Log, Target, trimmed};
 use tokio::time::timeout;
 
 use crate::send::timed_out;
-use crate::{Edit, Saved, Writer};
+use crate::{Edit, Saved, Writer, explain};
 
 impl Writer {
     /// A commit's place, or None if it is not saved. Either way, the answer is then final.
@@ -123,16 +123,24 @@ impl Writer {
     ) -> Result<Saved> {
         let senseless = || Error::Unavailable("the committer's answer makes no sense".to_owned());
         let edit = edits.get(index).ok_or_else(senseless)?;
-        let token = edit.change.as_ref().and_then(|c| c.token.as_ref()).ok_or_else(senseless)?;
+        let change = edit.change.as_ref().ok_or_else(senseless)?;
+        let token = change.token.as_ref().ok_or_else(senseless)?;
         let others = edits.iter().filter(|other| other.table != edit.table);
         try_join_all(others.map(|other| self.check_replayed(other, &edit.name))).await?;
         let search = async {
             let log = self.logs().log(edit.table);
-            let Some((request, mark)) =
-                find_batch(&log, &*self.logs().settled(&log).await?, token).await?
-            else {
-                let (table, version) = (edit.name.clone(), last.version);
-                return Err(Error::Conflict { table, version, reason: Reason::Sequence });
+            let head = self.logs().settled(&log).await?;
+            let state = &head.state.table;
+            let is_shut_out =
+                state.streams.get(&token.name).is_some_and(|it| it.epoch > token.epoch)
+                    && !change.repeats_files_of(state);
+            let refusal = |version, reason| explain(&edit.name, Refusal::Conflict(version, reason));
+            let (request, mark) = match find_batch(&log, &head, token).await? {
+                Some(found) if !is_shut_out => found,
+                // A later instance may have given this number to other rows.
+                Some(found) if epoch_at(&log, &head, found.1).await? <= Some(token.epoch) => found,
+                _ if is_shut_out => return Err(refusal(state.mark.version, Reason::Epoch)),
+                _ => return Err(refusal(last.version, Reason::Sequence)),
             };
             let id = CommitId::new(edit.table, request);
             Ok(Saved { id, marks: self.sibling_marks(edits, id, mark).await?, replayed: true })
@@ -249,6 +257,12 @@ async fn find_batch(
         _ if is_whole => Ok(None),
         _ => Err(trimmed()),
     }
+}
+
+/// The epoch of the named writer that made a commit.
+async fn epoch_at(log: &Arc<Log>, head: &Head, mark: Mark) -> Result<Option<u64>> {
+    let commits = log.commits(head, mark.version..=mark.version).try_concat().await?;
+    Ok(commits.first().and_then(|commit| commit.change.token.as_ref()).map(|token| token.epoch))
 }
 
 async fn first_commit(

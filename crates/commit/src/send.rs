@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use ledgerline_bucket::Objects;
 use ledgerline_format::{
-    Action, ClientId, CommitId, CommitKind, Ending, Error, LogId, Naming, Operation, Refusal,
-    Request, RequestId, Result, Transaction, Write,
+    ClientId, CommitId, CommitKind, Ending, Error, LogId, Naming, Operation, Refusal, Request,
+    RequestId, Result, Transaction, Write,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -36,10 +36,7 @@ impl Writer {
         deadline: Instant,
     ) -> Result<(CommitId, Ending)> {
         let request = self.0.clients.begin(self.objects());
-        let writes = edits.iter().map(|edit| {
-            let action = edit.change.clone().map_or(Action::Nothing, Action::Change);
-            (edit.table, action, edit.basis.clone())
-        });
+        let writes = edits.iter().map(|edit| (edit.table, edit.action(), edit.basis.clone()));
         let after = self.logs().observed().newest();
         let txn = Transaction { id: request, writes: writes.collect(), naming, after };
         let changed = edits.iter().find(|edit| edit.change.is_some()).unwrap_or(&edits[0]);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use ledgerline_format::{Definition, Field, Isolation, Result, Type};
+use ledgerline_format::{DEEPEST_NESTING, Definition, Field, Isolation, Result, Type};
 
 use crate::types::{Numbering, is_nested};
 use crate::{ROW_ID_COLUMN, WriteOptions, invalid, partition};
@@ -60,6 +60,9 @@ pub fn define(schema: &Schema, options: &TableOptions) -> Result<Definition> {
 pub fn check(definition: &Definition) -> Result<()> {
     if definition.fields.iter().any(|field| field.name == ROW_ID_COLUMN) {
         return Err(invalid(format!("the column name {ROW_ID_COLUMN:?} is reserved")));
+    }
+    if definition.nests_too_deep() {
+        return Err(invalid(format!("a column may nest {DEEPEST_NESTING} deep at most")));
     }
     if definition.grace.is_zero() {
         return Err(invalid("the grace period must be longer than the slowest write, not zero"));

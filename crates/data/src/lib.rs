@@ -42,7 +42,7 @@ pub use ids::{gather_ids, row_ids};
 pub use keys::{KeyCollector, Keys, Superseded, key_hashes};
 pub use language::parse;
 pub use local::read_local;
-pub use named::NamedKeys;
+pub use named::{NamedKeys, Sought};
 pub use partition::partition_text;
 pub use portable::{FileForm, file_form, portable_copy};
 pub use prune::{column_of, filter_for};

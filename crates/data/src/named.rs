@@ -4,23 +4,56 @@
 //! it did not see. A key too many costs at worst a needless conflict. A read whose condition names
 //! all its keys looks them up in the key index, so none may be left out.
 
-use arrow::array::{ArrayRef, RecordBatch};
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::expr::InList;
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Operator, lit};
-use itertools::Itertools;
-use ledgerline_format::Value;
+use std::sync::Arc;
 
-use crate::Shape;
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::functions::core::expr_fn::get_field;
+use datafusion::logical_expr::expr::InList;
+use datafusion::logical_expr::{BinaryExpr, Case, Cast, Expr, Operator, TryCast, lit};
+use itertools::Itertools;
+use ledgerline_format::{Field, Value};
+
 use crate::keys::KeyHasher;
 use crate::prune::{DEEPEST, column_of, constant_for};
-use crate::value::for_each;
+use crate::value::{for_each, value_at};
+use crate::{Shape, arrow_type};
 
 /// Lists of values that are joined by `AND` multiply. No product is longer than this.
 const MOST_COMBINATIONS: usize = 1 << 20;
 
-/// A value for each column of the key, or None where the condition leaves that column open.
-type Pattern = Vec<Option<Value>>;
+/// What a condition says of one column of the key. Each kind says more than those before it.
+#[derive(Clone, Debug)]
+enum Given {
+    Open,
+    /// One of more values than were worth listing.
+    Many,
+    /// What a constant of another type comes to. Rows with other values may equal it too.
+    About(Value),
+    /// An expression in which no column of the table occurs, such as another table's column.
+    Computed(Arc<Expr>),
+    Exactly(Value),
+}
+
+impl Given {
+    fn rank(&self) -> u8 {
+        match self {
+            Self::Open => 0,
+            Self::Many => 1,
+            Self::About(_) => 2,
+            Self::Computed(_) => 3,
+            Self::Exactly(_) => 4,
+        }
+    }
+
+    fn value(&self) -> Option<&Value> {
+        if let Self::About(value) | Self::Exactly(value) = self { Some(value) } else { None }
+    }
+}
+
+/// Something for each column of the key.
+type Pattern = Vec<Given>;
 
 /// What some conditions say of the key. Every row that meets them fits one of its patterns.
 #[derive(Debug)]
@@ -37,30 +70,70 @@ impl<'a> NamedKeys<'a> {
         Self { shape, patterns: patterns.fold(finder.anything(), both) }
     }
 
-    /// The hashes of the keys that the conditions give whole.
+    /// The hashes of the keys that the conditions give whole, by constants.
     pub fn hashes(&self) -> Vec<u128> {
-        let whole = self.patterns.iter().filter(|pattern| is_whole(pattern));
         let hash = |pattern: &Pattern| {
             let mut hasher = KeyHasher::default();
-            pattern.iter().flatten().for_each(|value| hasher.add(value.into()));
-            hasher.finish()
+            for given in pattern {
+                hasher.add(given.value()?.into());
+            }
+            Some(hasher.finish())
         };
-        whole.map(hash).collect()
+        self.patterns.iter().filter(|pattern| is_whole(pattern)).filter_map(hash).collect()
     }
 
     /// The same, ascending, if no row with any other key can meet the conditions.
     pub fn only_hashes(&self) -> Option<Vec<u128>> {
-        let is_closed = self.patterns.iter().all(is_whole);
+        let is_closed = self.patterns.iter().all(is_whole)
+            && self.patterns.iter().flatten().all(|given| matches!(given, Given::Exactly(_)));
         is_closed.then(|| self.hashes().into_iter().sorted_unstable().dedup().collect())
     }
 
-    /// The hashes of the keys that become whole with one of `rows`, as in a join. The rows hold
-    /// some of the key's columns, in the table's types, and no null.
+    /// Whether they name more keys than it lists.
+    pub fn are_too_many(&self) -> bool {
+        let mut named = self.patterns.iter().filter(|pattern| !pattern.iter().any(is_open));
+        named.any(|pattern| pattern.iter().any(|given| matches!(given, Given::Many)))
+    }
+
+    /// The keys that the conditions give whole, but not by constants alone.
+    pub fn sought(&self) -> Vec<Sought<'_>> {
+        let computed = |given: &Given| match given {
+            Given::Computed(expr) => Some(expr.clone()),
+            _ => None,
+        };
+        let whole = self.patterns.iter().filter(|pattern| is_whole(pattern));
+        let groups = whole.into_group_map_by(|it| Vec::from_iter(it.iter().map(computed)));
+        let groups = groups.into_iter().filter(|(values, _)| values.iter().any(Option::is_some));
+        groups.map(|(values, patterns)| Sought { shape: self.shape, values, patterns }).collect()
+    }
+}
+
+/// Keys that take the same expressions to tell.
+#[derive(Debug)]
+pub struct Sought<'a> {
+    shape: &'a Shape,
+    values: Vec<Option<Arc<Expr>>>,
+    patterns: Vec<&'a Pattern>,
+}
+
+impl Sought<'_> {
+    /// Each expression, with the name and the type under which [`Self::hashes_with`] takes it.
+    pub fn values(&self) -> impl Iterator<Item = (&Expr, &str, DataType)> {
+        let values = self.values.iter().zip(self.shape.key());
+        values.filter_map(|(value, field)| Some((&**value.as_ref()?, &*field.name, in_utc(field))))
+    }
+
+    /// How many keys each row of values gives.
+    pub fn per_row(&self) -> usize {
+        self.patterns.len()
+    }
+
+    /// The hashes of those keys. The rows hold no null.
     pub fn hashes_with(&self, rows: &RecordBatch) -> Vec<u128> {
-        let complete = |pattern: &Pattern| {
+        let complete = |pattern: &&Pattern| {
             let mut hashers = vec![KeyHasher::default(); rows.num_rows()];
-            for (field, value) in self.shape.key().zip(pattern) {
-                match value {
+            for (field, given) in self.shape.key().zip(*pattern) {
+                match given.value() {
                     Some(value) => hashers.iter_mut().for_each(|hasher| hasher.add(value.into())),
                     None => for_each(rows.column_by_name(&field.name)?, |row, cell| {
                         hashers[row].add(cell);
@@ -69,30 +142,42 @@ impl<'a> NamedKeys<'a> {
             }
             Some(hashers.into_iter().map(KeyHasher::finish))
         };
-        let open = self.patterns.iter().filter(|pattern| !is_whole(pattern));
-        open.filter_map(complete).flatten().collect()
+        self.patterns.iter().filter_map(complete).flatten().collect()
+    }
+}
+
+/// A column's type, to cast to. A time without a zone means UTC, whatever the column's zone.
+fn in_utc(field: &Field) -> DataType {
+    match arrow_type(&field.kind) {
+        DataType::Timestamp(unit, Some(_)) => DataType::Timestamp(unit, Some("+00:00".into())),
+        other => other,
     }
 }
 
 fn is_whole(pattern: &Pattern) -> bool {
-    !pattern.is_empty() && pattern.iter().all(Option::is_some)
+    !pattern.is_empty() && !pattern.iter().any(|given| matches!(given, Given::Open | Given::Many))
 }
 
-fn is_open(pattern: &Pattern) -> bool {
-    pattern.iter().all(Option::is_none)
+fn is_open(given: &Given) -> bool {
+    matches!(given, Given::Open)
 }
 
-/// The patterns of the rows that fit both lists. Either list alone would also do.
-fn both(these: Vec<Pattern>, those: Vec<Pattern>) -> Vec<Pattern> {
+/// The patterns of the rows that fit both lists.
+fn both(mut these: Vec<Pattern>, mut those: Vec<Pattern>) -> Vec<Pattern> {
     if these.len().min(those.len()) > 1
         && these.len().saturating_mul(those.len()) > MOST_COMBINATIONS
     {
-        return if these.iter().any(is_whole) { these } else { those };
+        let dropped = if these.iter().any(is_whole) { &mut those } else { &mut these };
+        let column = |at: usize| match dropped.iter().all(|pattern| is_open(&pattern[at])) {
+            true => Given::Open,
+            false => Given::Many,
+        };
+        *dropped = vec![(0..dropped[0].len()).map(column).collect()];
     }
     let merge = |(this, that): (&Pattern, &Pattern)| {
         let values = this.iter().zip(that).map(|pair| match pair {
-            (Some(a), Some(b)) if a != b => None,
-            (a, b) => Some(a.as_ref().or(b.as_ref()).cloned()),
+            (Given::Exactly(a), Given::Exactly(b)) if a != b => None,
+            (a, b) => Some(if a.rank() < b.rank() { b } else { a }.clone()),
         });
         values.collect()
     };
@@ -101,7 +186,8 @@ fn both(these: Vec<Pattern>, those: Vec<Pattern>) -> Vec<Pattern> {
 
 /// The patterns of the rows that fit any list. One open pattern stands for all such.
 fn either(lists: impl Iterator<Item = Vec<Pattern>>) -> Vec<Pattern> {
-    let (open, mut patterns): (Vec<_>, Vec<_>) = lists.flatten().partition(is_open);
+    let (open, mut patterns): (Vec<_>, Vec<_>) =
+        lists.flatten().partition(|pattern| pattern.iter().all(is_open));
     patterns.extend(open.into_iter().take(1));
     patterns
 }
@@ -114,7 +200,7 @@ struct Finder<'a> {
 
 impl Finder<'_> {
     fn anything(self) -> Vec<Pattern> {
-        vec![vec![None; self.shape.definition().key.len()]]
+        vec![vec![Given::Open; self.shape.definition().key.len()]]
     }
 
     fn patterns(self, expr: &Expr) -> Vec<Pattern> {
@@ -123,16 +209,28 @@ impl Finder<'_> {
         match expr {
             _ if self.depth == DEEPEST => self.anything(),
             Expr::IsTrue(condition) => inner.patterns(condition),
+            Expr::Alias(alias) => inner.patterns(&alias.expr),
+            Expr::Literal(ScalarValue::Boolean(None | Some(false)), _) => Vec::new(),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
                 Operator::And => parts(*op).fold(self.anything(), both),
                 Operator::Or => either(parts(*op)),
+                // How the planner spells a condition that it has taken out of a CASE.
+                Operator::Eq | Operator::IsNotDistinctFrom if **right == lit(true) => {
+                    inner.patterns(left)
+                }
                 Operator::Eq | Operator::IsNotDistinctFrom => {
                     both(self.equal(left, right), self.equal(right, left))
                 }
                 _ => self.anything(),
             },
             Expr::InList(InList { expr, list, negated: false }) => {
-                either(list.iter().map(|item| self.equal(expr, item)))
+                either(list.iter().map(|item| both(self.equal(expr, item), self.equal(item, expr))))
+            }
+            Expr::Case(Case { expr: None, when_then_expr, else_expr }) => {
+                let branches = when_then_expr.iter();
+                let branches =
+                    branches.map(|(when, then)| both(inner.patterns(when), inner.patterns(then)));
+                either(branches.chain(else_expr.iter().map(|rest| inner.patterns(rest))))
             }
             // A boolean column, which is how the planner spells `= true` and `= false`.
             Expr::Column(_) => self.equal(expr, &lit(true)),
@@ -141,39 +239,63 @@ impl Finder<'_> {
         }
     }
 
-    /// For a column and a constant, or a tuple of each.
-    fn equal(self, column: &Expr, constant: &Expr) -> Vec<Pattern> {
+    /// For a column and a value, or a tuple of each.
+    fn equal(self, column: &Expr, value: &Expr) -> Vec<Pattern> {
         let mut patterns = self.anything();
-        for (column, constant) in pairs(column, constant) {
-            let Some(field) = column_of(self.shape, column) else { continue };
+        for (column, value) in pairs(column, value) {
+            let Some(field) = column_of(self.shape, uncast(column)) else { continue };
             let place = self.shape.definition().key.iter().position(|id| *id == field.id);
-            if let Some(place) = place {
-                patterns[0][place] = constant_for(field, &constant);
-            }
+            let Some(place) = place.filter(|_| !value.any_column_refs()) else { continue };
+            let exact = column_of(self.shape, column).and_then(|_| constant_for(field, &value));
+            patterns[0][place] = match (exact, value) {
+                (Some(value), _) => Given::Exactly(value),
+                (None, Expr::Literal(constant, _)) => {
+                    let cast = constant.cast_to(&in_utc(field)).and_then(|it| it.to_array());
+                    cast.ok().and_then(|it| value_at(&it, 0)).map_or(Given::Open, Given::About)
+                }
+                (None, computed) => Given::Computed(computed.into()),
+            };
         }
         patterns
     }
 }
 
-/// Pairs the members of two tuples, or else the expressions themselves.
-fn pairs<'e>(column: &'e Expr, constant: &Expr) -> Vec<(&'e Expr, Expr)> {
-    match (column, constant) {
-        (Expr::Cast(Cast { expr, .. }), Expr::Literal(ScalarValue::Struct(_), _)) => {
-            pairs(expr, constant)
-        }
-        (Expr::ScalarFunction(tuple), Expr::Literal(ScalarValue::Struct(members), _))
-            // A cast matches members by name, so they must have the names of their places.
-            if tuple.name() == "struct"
-                && (0..).zip(members.fields()).all(|(at, it)| *it.name() == format!("c{at}")) =>
-        {
-            let member = |array: &ArrayRef| {
-                ScalarValue::try_from_array(array, 0).unwrap_or(ScalarValue::Null)
-            };
-            tuple.args.iter().zip(members.columns().iter().map(member).map(lit)).collect()
-        }
-        (_, Expr::Literal(..)) => vec![(column, constant.clone())],
-        _ => Vec::new(),
+fn uncast(mut expr: &Expr) -> &Expr {
+    while let Expr::Cast(Cast { expr: inner, .. }) | Expr::TryCast(TryCast { expr: inner, .. }) =
+        expr
+    {
+        expr = inner;
     }
+    expr
+}
+
+/// The members of a tuple that is written out.
+fn members(expr: &Expr) -> Option<&[Expr]> {
+    let Expr::ScalarFunction(tuple) = uncast(expr) else { return None };
+    (tuple.name() == "struct").then_some(&tuple.args)
+}
+
+/// Pairs the members of two tuples, or else the expressions themselves.
+fn pairs<'e>(column: &'e Expr, value: &Expr) -> Vec<(&'e Expr, Expr)> {
+    let Some(columns) = members(column) else { return vec![(column, value.clone())] };
+    // A cast matches members by name, so they must have the names of their places.
+    let name = |at: usize| format!("c{at}");
+    let values = match (value, members(value)) {
+        (_, Some(values)) => values.to_vec(),
+        (Expr::Literal(ScalarValue::Struct(tuple), _), _) => {
+            let member = |array: Option<&ArrayRef>| {
+                let value = array.and_then(|array| ScalarValue::try_from_array(array, 0).ok());
+                lit(value.unwrap_or(ScalarValue::Null))
+            };
+            let is_in_place =
+                tuple.fields().iter().enumerate().all(|(at, it)| *it.name() == name(at));
+            (0..columns.len())
+                .map(|at| member(tuple.columns().get(at).filter(|_| is_in_place)))
+                .collect()
+        }
+        _ => (0..columns.len()).map(|at| get_field(value.clone(), name(at))).collect(),
+    };
+    columns.iter().zip(values).flat_map(|(column, value)| pairs(column, &value)).collect()
 }
 
 /// The operands of a chain of one operator, which may be too long to recurse through.

@@ -5,12 +5,10 @@ use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
 use arrow::datatypes::{self as arrow_types, DataType, Field as ArrowField, Fields};
-use ledgerline_format::{ColumnId, Field, Result, TimeUnit, Type};
+use ledgerline_format::{ColumnId, DEEPEST_NESTING, Field, Result, TimeUnit, Type};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
 use crate::invalid;
-
-const DEEPEST_NESTING: usize = 32;
 
 /// Which Arrow type stands for a field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

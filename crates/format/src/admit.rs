@@ -172,7 +172,7 @@ fn may_repeat(mine: &Change, theirs: &Change) -> bool {
 fn share_a_name(a: &Change, b: &Change) -> bool {
     let (few, many) = if a.add.len() < b.add.len() { (a, b) } else { (b, a) };
     let names = BTreeSet::from_iter(few.new_names());
-    many.new_names().any(|name| names.contains(&name))
+    many.barring_names().any(|name| names.contains(&name))
 }
 
 fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
@@ -188,11 +188,10 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
         return require(state.fence.stamp == Time::default(), Refusal::BehindFence);
     };
     require(!table.dropped, Refusal::NoTable)?;
-    let is_repeat = change.new_names().any(|name| table.has_committed(name));
     if let Some(token) = &change.token {
-        check_token(state, token, is_repeat)?;
+        check_token(state, change, token)?;
     }
-    require(!is_repeat, Refusal::FileCommitted)?;
+    require(!change.repeats_files_of(table), Refusal::FileCommitted)?;
     let is_fresh = change.oldest_stamp().is_none_or(|stamp| stamp >= state.fence.stamp);
     require(is_fresh, Refusal::BehindFence)?;
     if let Operation::Restore(version) = change.operation {
@@ -211,13 +210,15 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     require(fits, Refusal::Conflict(table.defined_at, Reason::Definition))
 }
 
-fn check_token(state: &State, token: &Token, is_repeat: bool) -> Result<(), Refusal> {
+/// A conflict says "not saved", so a batch that may have been saved is never refused for its epoch.
+fn check_token(state: &State, change: &Change, token: &Token) -> Result<(), Refusal> {
     let stream = state.table.streams.get(&token.name).copied().unwrap_or_default();
     let shut_out = Refusal::Conflict(state.table.mark.version, Reason::Epoch);
-    require(token.epoch >= stream.epoch || is_repeat, shut_out)?;
     match stream.saved {
         Some((last, mark)) if last >= token.sequence => Err(Refusal::Replayed(last, mark)),
-        _ => Ok(()),
+        _ => {
+            require(token.epoch >= stream.epoch || change.repeats_files_of(&state.table), shut_out)
+        }
     }
 }
 

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Attached, Bounds, KeySet, LiveFile, Piece, RowId, Version};
+use crate::{
+    Attached, Bounds, Filter, KEYS_PER_OBJECT, KeySet, LiveFile, Piece, RowId, Set, Version,
+};
 
 /// The 128-bit hashes of some keys. Stored ascending and little-endian. Cheap to clone.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +39,22 @@ impl FromIterator<u128> for KeyHashes {
         hashes.sort_unstable();
         hashes.dedup();
         Self { hashes: hashes.into(), claims: OnceLock::new() }
+    }
+}
+
+impl Set for KeyHashes {
+    fn parts(&self) -> usize {
+        self.hashes.len().div_ceil(KEYS_PER_OBJECT)
+    }
+
+    fn part(&self, index: usize) -> Self {
+        self.hashes.chunks(KEYS_PER_OBJECT).nth(index).into_iter().flatten().copied().collect()
+    }
+
+    fn join(parts: Vec<Self>) -> Option<Self> {
+        let mut hashes = Vec::with_capacity(parts.iter().map(|part| part.hashes.len()).sum());
+        parts.into_iter().for_each(|part| hashes.extend_from_slice(&part.hashes));
+        Some(hashes.into_iter().collect())
     }
 }
 
@@ -75,6 +93,17 @@ impl ByKey {
     pub fn new(keys: KeyHashes, revision: u32) -> Self {
         Self { count: keys.as_slice().len() as u64, keys: Attached::Inline(keys), revision }
     }
+}
+
+/// Has a change refused if a commit after its basis changed a key that it claims, by whatever means.
+///
+/// Claims alone tell that only of commits which claim their keys. Appends and overwrites do not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Guard {
+    /// Every row with one of those keys meets this.
+    pub keys: Filter,
+    /// False only while its writer looks at the new rows' keys for itself.
+    pub minds_new_rows: bool,
 }
 
 /// A committed change by key that is not resolved.

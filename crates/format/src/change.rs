@@ -9,8 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{self, Area};
 use crate::{
-    Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, IdSet, KeySet, List, Position,
-    RequestId, RowId, SetEdit, TableId, Time, Version,
+    Attached, Bounds, ByKey, Definition, FileId, FileName, Filter, Guard, IdSet, KeySet, List,
+    Position, RequestId, RowId, SetEdit, Table, TableId, Time, Version,
 };
 
 /// Where a data file lies.
@@ -195,6 +195,13 @@ pub struct Change {
     /// Makes it a change by key, which takes rows away in no other way. It claims these keys.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub by_key: Option<ByKey>,
+    /// Present if its writer gave `since`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub guard: Option<Guard>,
+    /// The keys of all the new rows that it does not claim, if they are few. They claim nothing, and
+    /// only spare a write with a guard the reading of its files.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub appended: Option<KeySet>,
     /// For [`Operation::Resolve`]: `kill` has all that changes by key up to this version superseded.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resolves: Option<Version>,
@@ -213,6 +220,9 @@ pub struct Change {
     /// Remembered as the name of a new file is, so that a repeat is known even if it adds none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<FileName>,
+    /// Uncommitted files that it uses up: it adds their rows in other files, or drops them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub spent: Vec<FileName>,
 }
 
 impl From<Vec<DataFile>> for Change {
@@ -251,10 +261,10 @@ impl Change {
 
     /// The files that hold its large sets.
     pub fn set_files(&self) -> impl Iterator<Item = FileName> {
-        let ids = [&self.kill, &self.retire].into_iter().flatten().filter_map(Attached::file);
-        let keys = self.keys.iter().filter_map(Attached::file);
-        let by_key = self.by_key.iter().filter_map(|by_key| by_key.keys.file());
-        ids.chain(keys).chain(by_key).chain(self.imported.iter().filter_map(Attached::file))
+        let ids = [&self.kill, &self.retire].into_iter().flatten().flat_map(Attached::files);
+        let keys = self.keys.iter().flat_map(Attached::files);
+        let by_key = self.by_key.iter().flat_map(|by_key| by_key.keys.files());
+        ids.chain(keys).chain(by_key).chain(self.imported.iter().flat_map(Attached::files)).copied()
     }
 
     /// The names by which a table remembers its new data files, so that none is committed twice:
@@ -267,7 +277,17 @@ impl Change {
             }
             Location::Imported(_) => None,
         });
-        files.chain(self.idempotency_key)
+        files.chain(self.idempotency_key).chain(self.spent.iter().copied().map(twin))
+    }
+
+    /// The names that make it a repeat, if a table remembers any: its files', added or spent.
+    pub(crate) fn barring_names(&self) -> impl Iterator<Item = FileName> {
+        self.new_names().flat_map(|name| [name, twin(name)])
+    }
+
+    /// Whether a commit of this table has added or spent any of its files.
+    pub fn repeats_files_of(&self, table: &Table) -> bool {
+        self.barring_names().any(|name| table.has_committed(name))
     }
 
     /// A create that adds files, as the two versions that it makes: the empty table, and its rows.
@@ -283,7 +303,7 @@ impl Change {
     /// When the oldest of its new files began.
     pub(crate) fn oldest_stamp(&self) -> Option<Time> {
         let data = self.add.iter().filter_map(|file| file.location.stamp());
-        data.chain(self.set_files().map(|name| name.stamp)).min()
+        data.chain(self.set_files().chain(self.spent.iter().copied()).map(|name| name.stamp)).min()
     }
 
     /// Whether a well-behaved writer could have made it.
@@ -299,7 +319,13 @@ impl Change {
             && self.resolves.is_some() == (self.operation == Operation::Resolve)
             && (self.resolves.is_none() || self.add.is_empty() && self.remove.is_empty())
             && (self.by_key.is_none() || !self.needs_basis() && !self.operation.keeps_rows())
+            && !self.nests_too_deep()
     }
+}
+
+/// What a spent file is remembered by. Under its own name, cleanup would keep it for ever.
+fn twin(name: FileName) -> FileName {
+    FileName { origin: !name.origin, ..name }
 }
 
 /// A commit's place by each of the three ways to look for it. All rise together.

@@ -21,7 +21,7 @@ const HEADER_BYTES: usize = 11;
 const PLAIN: u8 = 0;
 const ZSTD: u8 = 1;
 const PACK_FROM_BYTES: usize = 2048;
-/// Keeps a hostile object from unpacking into all of memory.
+/// Keeps a hostile object from unpacking into all of memory. A longer body is stored unpacked.
 const MAX_BODY_BYTES: u64 = 1 << 30;
 /// A body that says it is no longer than this gets its memory at once.
 const ONE_STEP_BYTES: u64 = 4 << 20;
@@ -62,7 +62,7 @@ pub enum DecodeError {
     Malformed(String),
 }
 
-/// Frames a value.
+/// Frames a value. No length keeps [`decode`] from reading it.
 pub fn encode<T: Framed>(value: &T) -> Bytes {
     encode_padded(value, 0)
 }
@@ -72,11 +72,34 @@ pub fn encode_padded<T: Framed>(value: &T, length: usize) -> Bytes {
     #[allow(clippy::expect_used, reason = "our types always serialise, and a Vec takes any write")]
     let mut plain = rmp_serde::to_vec_named(value).expect("metadata serialises");
     plain.resize(plain.len().max(length.saturating_sub(HEADER_BYTES)), 0);
-    let packed = (plain.len() >= PACK_FROM_BYTES).then(|| zstd::bulk::compress(&plain, 1).ok());
+    let packed = may_pack(plain.len()).then(|| zstd::bulk::compress(&plain, 1).ok());
     let (packing, body) = packed.flatten().map_or((PLAIN, plain), |packed| (ZSTD, packed));
     let header = [VERSION, T::KIND, packing];
     let checksum = crc32c::crc32c_append(crc32c::crc32c(&header), &body);
     [MAGIC.as_slice(), &checksum.to_le_bytes(), &header, &body].concat().into()
+}
+
+fn may_pack(bytes: usize) -> bool {
+    bytes >= PACK_FROM_BYTES && bytes as u64 <= MAX_BODY_BYTES
+}
+
+/// The length of a value's body before packing. Takes no memory.
+pub(crate) fn body_bytes(value: &impl Serialize) -> usize {
+    struct Counter(usize);
+
+    impl std::io::Write for Counter {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            self.0 += bytes.len();
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let mut counter = Counter(0);
+    rmp_serde::encode::write_named(&mut counter, value).map_or(usize::MAX, |()| counter.0)
 }
 
 /// Reads what [`encode`] wrote.
@@ -159,4 +182,15 @@ kinds! {
     b'V' => crate::KeyHashes,
     b'U' => crate::SetEdit,
     b'P' => crate::Pinned,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_packed_that_a_reader_would_not_unpack() {
+        assert!(may_pack(MAX_BODY_BYTES as usize));
+        assert!(!may_pack(MAX_BODY_BYTES as usize + 1));
+    }
 }

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attached, Basis, Bounds, Change, Filter, IdSet, KeyHashes, KeySet, Operation, Table, Version,
+    Attached, Basis, Bounds, Change, DataFile, Filter, Guard, IdSet, KeyHashes, KeySet, Operation,
+    Table, Version,
 };
 
 /// Why two commits cannot both succeed.
@@ -27,6 +28,9 @@ pub enum Reason {
     Epoch,
     #[error("this writer has saved a later batch, and never saved this one")]
     Sequence,
+    /// Only the rows themselves can tell, so a writer reads them and asks again. No user is told this.
+    #[error("rows were added that may have one of its keys")]
+    NewRows,
 }
 
 /// The check needs a set that has not been fetched from its file.
@@ -37,6 +41,7 @@ pub struct Unfetched;
 pub(crate) fn last_suspect(change: Option<&Change>, basis: &Basis, table: &Table) -> Version {
     match change {
         _ if basis.read.is_some() => table.mark.version,
+        Some(change) if new_rows_minded(change).is_some() => table.mark.version,
         // The state alone tells what a resolve conflicts with.
         Some(change) if is_resolve(change) => 0,
         Some(change) if minds_compaction(change) => table.last_rewrite,
@@ -54,9 +59,17 @@ pub fn check(
     if read.is_some_and(|read| touches(theirs, read)) {
         return Ok(Some(Reason::ReadChanged));
     }
-    let Some(mine) = mine.filter(|mine| !mine.is_blind() && !theirs.is_blind()) else {
+    let Some(mine) = mine.filter(|mine| !mine.is_blind()) else { return Ok(None) };
+    match (check_changes(mine, theirs)?, &mine.guard) {
+        (None, Some(guard)) => check_guard(mine, guard, theirs),
+        (reason, _) => Ok(reason),
+    }
+}
+
+fn check_changes(mine: &Change, theirs: &Change) -> Result<Option<Reason>, Unfetched> {
+    if theirs.is_blind() {
         return Ok(None);
-    };
+    }
     let is_replaced = match &mine.replaces {
         // Which old rows a change by key took, its keys tell better than its bounds.
         Some(range) if theirs.by_key.is_some() && !is_restore(mine) => {
@@ -83,8 +96,35 @@ pub fn check(
     })
 }
 
-/// All that [`check`] needs of a change that came first. None if only a read can conflict with it,
-/// and only through [`rows_touched`].
+/// Whether `theirs` may have changed one of the guarded keys without claiming it.
+fn check_guard(mine: &Change, guard: &Guard, theirs: &Change) -> Result<Option<Reason>, Unfetched> {
+    if theirs.operation.keeps_rows() {
+        return Ok(None);
+    }
+    let may_hold_one = |file: &DataFile| {
+        let is_claimed = file.amends && (theirs.by_key.is_some() || theirs.claims_taken);
+        !is_claimed && guard.keys.may_match(&file.bounds)
+    };
+    Ok(if theirs.replaces.as_ref().is_some_and(|range| range.may_overlap(&guard.keys)) {
+        Some(Reason::Replaced)
+    } else if takes_unclaimed(theirs) && guard.keys.may_overlap(&Filter::within(&theirs.taken)) {
+        Some(Reason::SameKey)
+    } else if !guard.minds_new_rows || !theirs.add.iter().any(may_hold_one) {
+        None
+    } else if let Some(appended) = &theirs.appended {
+        overlap(claims(mine), Some(Ok(appended)), KeySet::is_disjoint)?.then_some(Reason::SameKey)
+    } else {
+        Some(Reason::NewRows)
+    })
+}
+
+/// The new rows that can refuse a change, even if a blind one adds them.
+pub(crate) fn new_rows_minded(change: &Change) -> Option<&Filter> {
+    change.guard.as_ref().filter(|guard| guard.minds_new_rows).map(|guard| &guard.keys)
+}
+
+/// All that [`check`] needs of a change that came first. None if only a read or a guard can conflict
+/// with it, and only through [`rows_touched`].
 pub(crate) fn footprint(change: &Change) -> Option<Change> {
     if change.is_blind() && !is_restore(change) {
         return None;
@@ -94,6 +134,8 @@ pub(crate) fn footprint(change: &Change) -> Option<Change> {
         token: None,
         imported: None,
         idempotency_key: None,
+        guard: None,
+        spent: Vec::new(),
         ..change.clone()
     };
     footprint.revive.truncate(1);
@@ -144,11 +186,14 @@ fn replaces(replacer: &Change, other: &Change) -> bool {
 
 /// Whether `taker` may take away a row that `other` names by key, without claiming that key.
 fn may_take_unclaimed(taker: &Change, other: &Change) -> bool {
-    let takes_rows = taker.changes_rows() && (taker.kill.is_some() || !taker.remove.is_empty());
     other.by_key.is_some()
-        && takes_rows
-        && !taker.claims_taken
+        && takes_unclaimed(taker)
         && Filter::within(&taker.taken).may_overlap(&Filter::within(&other.taken))
+}
+
+fn takes_unclaimed(change: &Change) -> bool {
+    let takes_rows = change.changes_rows() && (change.kill.is_some() || !change.remove.is_empty());
+    takes_rows && !change.claims_taken
 }
 
 /// A set that a change may lack, and that may not have been fetched.

@@ -44,7 +44,7 @@ impl From<&Commit> for Digest {
             rows_killed: match &change.kill {
                 None => change.by_key.is_none().then_some(0),
                 Some(Attached::Inline(ids)) => Some(ids.len()),
-                Some(Attached::File { .. }) => None,
+                Some(Attached::File { .. } | Attached::Files { .. }) => None,
             },
             token: change.token.clone(),
             tables: tables.clone(),

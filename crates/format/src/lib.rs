@@ -23,6 +23,7 @@ mod error;
 mod ids;
 mod inbox;
 pub mod layout;
+mod limits;
 mod list;
 mod manifest;
 mod pairs;
@@ -39,7 +40,7 @@ mod write_set;
 
 pub use admit::{Admission, CLOCK_LEAD, ORDER_LEAD, admit, check_write};
 pub use bounds::{Bounds, ColumnBounds, Filter, Value};
-pub use by_key::{ByKey, KeyHashes, Unresolved, UnresolvedPiece, backlog_weight};
+pub use by_key::{ByKey, Guard, KeyHashes, Unresolved, UnresolvedPiece, backlog_weight};
 pub use catalog::{
     Catalog, GENERATION, NamedPin, NamespaceEdit, Naming, Proposal, Ruling, Verdict,
 };
@@ -57,12 +58,13 @@ pub use ids::{
     Version,
 };
 pub use inbox::{Board, PROMISE, Post};
+pub use limits::{DEEPEST_NESTING, check_limits};
 pub use list::List;
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
 pub use record::{Action, Fence, Lane, Part, Pin, Pinned, Record, Refusal, Segment, Swept};
 pub use request::{Answer, Basis, Question, Request, Ticket, Undecided, Write};
 pub use reservation::{LEASE, Reservation, Reservations};
-pub use sets::{Attached, IdSet, KeySet};
+pub use sets::{Attached, IdSet, KEYS_PER_OBJECT, KeySet, Set};
 pub use state::{Entry, OUTCOME_MEMORY, Outcome, State};
 pub use table::{Stream, Table};
 pub use tail::Tail;

@@ -6,7 +6,47 @@ use bytes::Bytes;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::FileName;
+use crate::codec::Framed;
+use crate::{FileName, SetEdit};
+
+/// More keys than this are stored in several objects, so that no put or get grows with a write.
+pub const KEYS_PER_OBJECT: usize = 1 << 20;
+
+/// What may be [`Attached`] to a change.
+pub trait Set: Framed + Clone {
+    /// How many files it takes.
+    fn parts(&self) -> usize {
+        1
+    }
+
+    /// What goes into one of them.
+    fn part(&self, _index: usize) -> Self {
+        self.clone()
+    }
+
+    /// The set that has these parts, unless they do not fit together.
+    fn join(parts: Vec<Self>) -> Option<Self> {
+        <[Self; 1]>::try_from(parts).ok().map(|[whole]| whole)
+    }
+}
+
+impl Set for IdSet {}
+
+impl Set for SetEdit {}
+
+impl Set for KeySet {
+    fn parts(&self) -> usize {
+        self.len().div_ceil(KEYS_PER_OBJECT)
+    }
+
+    fn part(&self, index: usize) -> Self {
+        self.hashes.chunks(KEYS_PER_OBJECT).nth(index).into_iter().flatten().copied().collect()
+    }
+
+    fn join(parts: Vec<Self>) -> Option<Self> {
+        Some(parts.into_iter().flat_map(|part| part.hashes).collect())
+    }
+}
 
 /// A set of row ids or file ids. Stored in the portable 64-bit Roaring format.
 pub type IdSet = roaring::RoaringTreemap;
@@ -71,6 +111,11 @@ impl KeySet {
     /// Whether it holds none.
     pub fn is_empty(&self) -> bool {
         self.hashes.is_empty()
+    }
+
+    /// Its hashes, ascending.
+    pub fn as_slice(&self) -> &[u64] {
+        &self.hashes
     }
 
     /// Whether it holds this hash.
@@ -139,6 +184,14 @@ pub enum Attached<T> {
         #[serde(skip, default = "Arc::default")]
         fetched: Arc<OnceLock<T>>,
     },
+    /// Several such files, each with a [part](Set::part) of the set.
+    Files {
+        /// Their names.
+        names: Vec<FileName>,
+        /// The whole set, once someone has fetched it.
+        #[serde(skip, default = "Arc::default")]
+        fetched: Arc<OnceLock<T>>,
+    },
 }
 
 impl<T> Attached<T> {
@@ -146,15 +199,16 @@ impl<T> Attached<T> {
     pub fn get(&self) -> Option<&T> {
         match self {
             Self::Inline(set) => Some(set),
-            Self::File { fetched, .. } => fetched.get(),
+            Self::File { fetched, .. } | Self::Files { fetched, .. } => fetched.get(),
         }
     }
 
-    /// The file that holds the set, if one does.
-    pub fn file(&self) -> Option<FileName> {
+    /// The files that hold the set, if any do.
+    pub fn files(&self) -> &[FileName] {
         match self {
-            Self::Inline(_) => None,
-            Self::File { name, .. } => Some(*name),
+            Self::Inline(_) => &[],
+            Self::File { name, .. } => std::slice::from_ref(name),
+            Self::Files { names, .. } => names,
         }
     }
 }

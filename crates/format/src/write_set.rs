@@ -84,8 +84,10 @@ impl Stretch {
         mine: Option<&Change>,
         read: Option<&Filter>,
     ) -> Option<Vec<FileName>> {
-        let appended = read.zip(self.appended.as_ref());
-        if *versions.start() <= self.after || appended.is_some_and(|(r, rows)| r.may_match(rows)) {
+        let mut minded = read.into_iter().chain(mine.and_then(conflict::new_rows_minded));
+        let appended =
+            self.appended.as_ref().is_some_and(|rows| minded.any(|it| it.may_match(rows)));
+        if *versions.start() <= self.after || appended {
             return None;
         }
         let suspects = self.write_sets.iter().filter(|write_set| {

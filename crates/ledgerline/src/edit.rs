@@ -2,6 +2,8 @@
 
 use arrow::array::RecordBatch;
 
+use ledgerline_format::Filter;
+
 use crate::Operation;
 
 /// Some rows to take away, and some to write.
@@ -24,8 +26,17 @@ pub struct Editing {
     pub operation: Operation,
     /// Whether it conflicts with other keyed writes of the keys that it writes, as an upsert does.
     pub claims_keys: bool,
-    /// The hashes of the keys that it looked for. It conflicts with keyed writes of those too.
-    pub named_keys: Vec<u128>,
+    /// The keys that it looked for. It conflicts with keyed writes of those too.
+    pub named_keys: Named,
     /// Whether it conflicts with any change of the table's rows, whatever the isolation.
     pub reads_all: bool,
+}
+
+/// The keys that a condition names.
+#[derive(Clone, Debug)]
+pub enum Named {
+    /// Their hashes.
+    Keys(Vec<u128>),
+    /// They are too many to list, so the write claims this whole range, as an overwrite does.
+    Within(Filter),
 }

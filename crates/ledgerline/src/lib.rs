@@ -51,7 +51,7 @@ mod writers;
 
 pub use changes::Changes;
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
-pub use edit::{Edit, Editing};
+pub use edit::{Edit, Editing, Named};
 pub use history::HistoryEntry;
 pub use import::{ImportOptions, ImportReport};
 pub use input::{Expression, Rows};

@@ -4,14 +4,16 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_bucket::Hedging;
-use ledgerline_data::{Folder, Predicate, Shape, WriteOptions, Writer, slices};
+use ledgerline_data::{Folder, Predicate, Shape, WriteOptions, Writer, key_hashes, slices};
 use ledgerline_format::codec::{self, Framed};
-use ledgerline_format::{DataFile, Location};
+use ledgerline_format::{DataFile, KeySet, Location};
 use serde::{Deserialize, Serialize};
 
 use crate::{Result, Rows, Table, TableId, invalid};
 
 const LOOKS_AT_ONCE: usize = 64;
+/// An append lists its keys up to this many, which take as much of a segment as an upsert's may.
+pub(crate) const MOST_LISTED_KEYS: usize = 2048;
 
 /// Files that are ready to be committed to one table, once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +25,9 @@ pub struct Staged {
     /// The handle on a lake that uploaded them, which need not look for them again.
     #[serde(default)]
     pub(crate) by: Option<u64>,
+    /// The keys of their rows, if the table has a key and they are few.
+    #[serde(default)]
+    pub keys: Option<KeySet>,
 }
 
 impl Framed for Staged {
@@ -105,6 +110,7 @@ impl Stager {
         mut inspect: impl FnMut(&Shape, &RecordBatch) -> Result<()> + Send,
     ) -> Result<Staged> {
         let (mut writer, mut files) = (self.writer()?, Vec::new());
+        let mut keys = (!self.shape.definition().key.is_empty()).then(Vec::new);
         while let Some(batch) = batches.try_next().await? {
             for slice in slices(&batch) {
                 let mut shaped = self.shape.conform(&slice);
@@ -115,11 +121,15 @@ impl Stager {
                 }
                 let shaped = shaped?;
                 inspect(&self.shape, &shaped)?;
+                keys.take_if(|keys| keys.len() + shaped.num_rows() > MOST_LISTED_KEYS);
+                if let Some(keys) = &mut keys {
+                    keys.extend(key_hashes(&self.shape, &shaped)?.into_iter().map(KeySet::claim));
+                }
                 writer.write_shaped(&shaped).await?;
             }
         }
         files.extend(writer.finish().await?);
-        Ok(Staged { table: self.table.id, files, by: None })
+        Ok(Staged { table: self.table.id, files, keys: keys.map(KeySet::from_iter), by: None })
     }
 
     /// Stages the rows of an overwrite, which must all lie in its range.

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 
-use crate::draft::{self, Draft, Keyed, SharedCut};
+use crate::draft::{self, Draft, Keyed, SharedCut, together};
 use crate::stage::Stager;
 use crate::{
-    Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Staged, Table,
-    TableId, TableView, Token, Version, invalid,
+    Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Snapshot,
+    Staged, Table, TableId, TableView, Token, Version, invalid,
 };
 
 /// Empty once the transaction has ended.
@@ -39,6 +40,29 @@ impl Lake {
     }
 }
 
+impl Snapshot {
+    /// Begins a transaction that reads these tables at these versions.
+    pub async fn transaction(&self, isolation: Isolation) -> Result<Transaction> {
+        let (transaction, views) = (self.lake.transaction(isolation), self.tables.values());
+        let tables = views.clone().map(|view| transaction.join(view.table()));
+        let tables = tables.collect::<Result<Vec<_>>>()?;
+        let mut held = drafts_of(&tables).await?;
+        let mut drafts = Vec::from_iter(held.iter_mut().map(|draft| &mut **draft));
+        together::start_at(&mut drafts, views.map(|view| view.log_view().clone()).collect());
+        together::unite(&mut drafts);
+        Ok(transaction)
+    }
+}
+
+/// Takes them in the order of their ids, so that two callers cannot wait for each other.
+async fn drafts_of(tables: &[TransactionTable]) -> Result<Vec<MappedMutexGuard<'_, Draft>>> {
+    let mut drafts = Vec::new();
+    for table in BTreeMap::from_iter(tables.iter().map(|it| (it.table.id, it))).into_values() {
+        drafts.push(table.draft().await?);
+    }
+    Ok(drafts)
+}
+
 impl Transaction {
     /// Its lake.
     pub fn lake(&self) -> &Lake {
@@ -62,6 +86,22 @@ impl Transaction {
         let slot = tables.as_mut().ok_or_else(ended)?.entry(table.id);
         let slot = slot.or_insert_with(|| Arc::new(draft().into())).clone();
         Ok(TransactionTable { table, slot, token, since })
+    }
+
+    /// The views of these tables, as one snapshot: no commit is in them without those before it.
+    ///
+    /// That cannot be if it has read two of them apart, and they changed in between. Then it gives
+    /// what it read, or if something is `to_write` from them, a conflict.
+    pub async fn views(&self, names: &[String], to_write: bool) -> Result<Vec<TableView>> {
+        let tables = try_join_all(names.iter().map(|name| self.table(name))).await?;
+        let (cut, mut held) = (self.cut.get(&self.lake).await?, drafts_of(&tables).await?);
+        let mut drafts = Vec::from_iter(held.iter_mut().map(|draft| &mut **draft));
+        let conflict = Box::pin(together::read_together(cut, &mut drafts)).await?;
+        drop(held);
+        match conflict {
+            Some(conflict) if to_write => Err(conflict),
+            _ => try_join_all(tables.iter().map(TransactionTable::view)).await,
+        }
     }
 
     /// Saves every write or none, and ends the transaction either way.

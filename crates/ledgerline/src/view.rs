@@ -227,6 +227,11 @@ impl TableView {
             .transpose()
     }
 
+    /// Whether it belongs to a transaction whose commit depends on what is read from it.
+    pub fn notes_reads(&self) -> bool {
+        self.reads.is_some()
+    }
+
     /// Tells a serializable transaction that its outcome may depend on these rows.
     pub(crate) fn note_read(&self, filter: &Filter) {
         let Some(reads) = &self.reads else { return };

@@ -2,32 +2,40 @@
 
 use std::sync::{Arc, OnceLock};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_bucket::{Hedging, Objects};
-use ledgerline_format::codec::{self, Framed};
+use ledgerline_format::codec;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Attached, ByKey, Change, IdSet, KeyHashes, KeySet, Result, SetEdit, TableId,
+    Attached, ByKey, Change, Error, FileName, IdSet, KeyHashes, KeySet, Result, Set, SetEdit,
+    TableId,
 };
 
 use crate::layers::weight;
 
 /// A larger set would slow the segment that carries it, and so every commit in that segment.
 const INLINE_BYTES: usize = 16 << 10;
+const PARTS_AT_ONCE: usize = 4;
 
 /// The content of a set, read from its file the first time.
-pub async fn fetch<'a, T: Framed>(
+pub async fn fetch<'a, T: Set>(
     objects: &Objects,
     table: TableId,
     set: &'a Attached<T>,
 ) -> Result<&'a T> {
-    let (name, fetched) = match set {
+    let fetched = match set {
         Attached::Inline(set) => return Ok(set),
-        Attached::File { name, fetched } => (*name, fetched),
+        Attached::File { fetched, .. } | Attached::Files { fetched, .. } => fetched,
     };
     if let Some(set) = fetched.get() {
         return Ok(set);
     }
-    let set = objects.read_named(&layout::file(table.into(), Area::Sets, name)).await?;
+    let key = |name: &FileName| layout::file(table.into(), Area::Sets, *name);
+    let keys = Vec::from_iter(set.files().iter().map(key));
+    let reads = Vec::from_iter(keys.iter().map(|key| objects.read_named(key)));
+    let parts = stream::iter(reads).buffered(PARTS_AT_ONCE).try_collect().await?;
+    let misfit = || Error::corrupt(&keys.join(", "), "the parts of a set do not fit together");
+    let set = T::join(parts).ok_or_else(misfit)?;
     Ok(fetched.get_or_init(|| set))
 }
 
@@ -120,7 +128,7 @@ pub async fn detach_large_sets(
     Ok(Change { kill, retire, keys, by_key, ..change })
 }
 
-async fn attach<T: Framed>(
+async fn attach<T: Set>(
     objects: &Objects,
     table: TableId,
     bytes: usize,
@@ -132,15 +140,26 @@ async fn attach<T: Framed>(
     attach_file(objects, table, set).await
 }
 
-/// Writes a set to a file of its own, whatever its size.
-pub async fn attach_file<T: Framed>(
+/// Writes a set to a file of its own however small it is, or to several.
+pub async fn attach_file<T: Set>(objects: &Objects, table: TableId, set: T) -> Result<Attached<T>> {
+    objects.prepare_to_write().await?;
+    let parts = (0..set.parts().max(1)).map(|index| put_part(objects, table, &set, index));
+    let names: Vec<_> =
+        stream::iter(Vec::from_iter(parts)).buffered(PARTS_AT_ONCE).try_collect().await?;
+    let fetched = Arc::new(OnceLock::from(set));
+    Ok(match names[..] {
+        [name] => Attached::File { name, fetched },
+        _ => Attached::Files { names, fetched },
+    })
+}
+
+async fn put_part<T: Set>(
     objects: &Objects,
     table: TableId,
-    set: T,
-) -> Result<Attached<T>> {
-    objects.prepare_to_write().await?;
-    let name = objects.upload_name();
-    let key = layout::file(table.into(), Area::Sets, name);
-    objects.put(&key, codec::encode(&set), Hedging::Normal).await?;
-    Ok(Attached::File { name, fetched: Arc::new(OnceLock::from(set)) })
+    set: &T,
+    index: usize,
+) -> Result<FileName> {
+    let (name, frame) = (objects.upload_name(), codec::encode(&set.part(index)));
+    objects.put(&layout::file(table.into(), Area::Sets, name), frame, Hedging::Normal).await?;
+    Ok(name)
 }

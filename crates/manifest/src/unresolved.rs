@@ -1,13 +1,17 @@
 //! The changes by key that are not resolved yet.
 //!
 //! A checkpoint moves those of its commits into a piece, which takes in the pieces that are not
-//! much heavier. Changes are resolved oldest first, so pieces leave from the front.
+//! much heavier. Changes are resolved oldest first, so pieces leave from the front. A change of
+//! more keys than one piece takes is listed in parts, which follow each other.
 
-use futures::future::try_join_all;
+use std::mem::take;
+
 use futures::{StreamExt, TryStreamExt, stream, try_join};
+use itertools::Itertools;
 use ledgerline_format::codec::Framed;
 use ledgerline_format::{
-    Bounds, ByKey, Commit, Manifest, Result, Unresolved, UnresolvedPiece, Version, backlog_weight,
+    Bounds, ByKey, Commit, KEYS_PER_OBJECT, Manifest, Result, Set, Unresolved, UnresolvedPiece,
+    Version, backlog_weight,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +19,10 @@ use crate::pieces::{PieceBuilder, Pieces};
 use crate::plan::absorbs;
 use crate::sets::fetch;
 use crate::tail::FETCHES;
+
+const PIECES_AT_ONCE: usize = 16;
+/// A piece of this weight takes no more, and is not merged.
+const FULL: u64 = KEYS_PER_OBJECT as u64;
 
 /// The only frame of a piece.
 #[derive(Serialize, Deserialize)]
@@ -52,12 +60,15 @@ impl<'a> Backlog<'a> {
 impl Pieces<'_> {
     /// The changes themselves, oldest first.
     pub async fn unresolved(self, backlog: &Backlog<'_>) -> Result<Vec<Unresolved>> {
-        let listed = try_join_all(backlog.pieces.iter().map(|listed| self.listed(listed)));
+        let listed = Vec::from_iter(backlog.pieces.iter().map(|listed| self.listed(listed)));
+        let listed = stream::iter(listed).buffered(PIECES_AT_ONCE).try_collect::<Vec<_>>();
         let recent = backlog.commits.iter().map(|(commit, by_key)| self.recent(commit, by_key));
         let recent = stream::iter(Vec::from_iter(recent)).buffered(FETCHES).try_collect::<Vec<_>>();
         let (listed, recent) = try_join!(listed, recent)?;
         let listed = listed.into_iter().flatten().filter(|it| it.version > backlog.resolved);
-        Ok(listed.chain(recent).collect())
+        let parts = listed.chunk_by(|part| part.version);
+        let whole = parts.into_iter().filter_map(|(_, parts)| join(parts.collect()));
+        Ok(whole.chain(recent).collect())
     }
 
     async fn listed(self, listed: &UnresolvedPiece) -> Result<Vec<Unresolved>> {
@@ -75,21 +86,42 @@ impl Pieces<'_> {
         })
     }
 
-    /// Pieces that list a backlog and nothing else, with at most one put.
+    /// Pieces that list a backlog and nothing else. Unless it is huge, that takes one put at most.
     pub async fn list_unresolved(self, backlog: Backlog<'_>) -> Result<Vec<UnresolvedPiece>> {
         let is_stale = backlog.pieces.first().is_some_and(|it| it.first <= backlog.resolved);
         let (mut kept, mut merged) = (backlog.pieces.to_vec(), Backlog { pieces: &[], ..backlog });
-        while kept.pop_if(|listed| is_stale || absorbs(merged.weight(), listed.weight)).is_some() {
+        let may_take = |weight, its| is_stale || its < FULL && absorbs(weight, its);
+        while kept.pop_if(|listed| may_take(merged.weight(), listed.weight)).is_some() {
             merged.pieces = &backlog.pieces[kept.len()..];
         }
-        let changes = self.unresolved(&merged).await?;
-        if let Some((first, last)) = changes.first().zip(changes.last()) {
-            let (first, last, mut builder) = (first.version, last.version, PieceBuilder::default());
-            let weights = changes.iter().map(|it| backlog_weight(it.keys.as_slice().len() as u64));
-            let weight = weights.sum();
-            builder.push(&Listed(changes)).await;
-            kept.push(UnresolvedPiece { piece: self.write(builder).await?, first, last, weight });
+        let (mut open, mut weight) = (Vec::new(), 0);
+        for change in self.unresolved(&merged).await? {
+            for index in 0..change.keys.parts().max(1) {
+                let keys = change.keys.part(index);
+                weight += backlog_weight(keys.as_slice().len() as u64);
+                open.push(Unresolved { keys, ..change.clone() });
+                if weight >= FULL {
+                    kept.extend(self.list(take(&mut open), take(&mut weight)).await?);
+                }
+            }
         }
+        kept.extend(self.list(open, weight).await?);
         Ok(kept)
     }
+
+    async fn list(self, changes: Vec<Unresolved>, weight: u64) -> Result<Option<UnresolvedPiece>> {
+        let Some((first, last)) = changes.first().zip(changes.last()) else { return Ok(None) };
+        let (first, last, mut builder) = (first.version, last.version, PieceBuilder::default());
+        builder.push(&Listed(changes)).await;
+        Ok(Some(UnresolvedPiece { piece: self.write(builder).await?, first, last, weight }))
+    }
+}
+
+/// The change that has these parts.
+fn join(mut parts: Vec<Unresolved>) -> Option<Unresolved> {
+    if parts.len() == 1 {
+        return parts.pop();
+    }
+    let keys = Set::join(parts.iter_mut().map(|part| take(&mut part.keys)).collect())?;
+    Some(Unresolved { keys, ..parts.pop()? })
 }

@@ -87,7 +87,7 @@ async fn a_few_more_dead_rows_leave_the_many_alone() {
             (0..count).map(|_| table.freight.random.random_range(0..1 << 28)).collect();
         let kill = attach_ids(&table.objects, TABLE, rows).await.unwrap();
         // As another process would see it.
-        let name = kill.as_ref().and_then(Attached::file).unwrap();
+        let name = kill.as_ref().unwrap().files()[0];
         let kill = Some(Attached::File { name, fetched: Arc::default() });
         table.bucket.bill();
         table.checkpoint(Change { kill, ..Change::default() }).await;

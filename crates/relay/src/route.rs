@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use ledgerline_bucket::Objects;
-use ledgerline_commit::{Delivery, Route, Writer};
-use ledgerline_format::{Answer, Error, LogId, Request, Result, TableId};
+use ledgerline_commit::{Delivery, MOST_LISTED_BYTES, Route, Writer};
+use ledgerline_format::{Action, Answer, Error, LogId, Request, Result, TableId, Write};
 use ledgerline_inbox::{Inbox, Use};
 use ledgerline_log::Description;
 use tokio::time::Instant;
@@ -81,6 +81,9 @@ impl Route for Router {
         let call =
             Call::Submit { log, request: request.clone(), forwarded: from.options().is_server };
         let by_bucket = || self.inbox.submit(from, log, request.clone(), delivery);
+        if is_too_long_for_a_call(&request) {
+            return by_bucket().await;
+        }
         let mut stay = FIRST_STAY;
         loop {
             match self.insist(log, &call, delivery).await? {
@@ -111,6 +114,12 @@ impl Route for Router {
             _ => None,
         }
     }
+}
+
+/// Only a restore may list more files than a relay takes, and it has no other way to be saved.
+fn is_too_long_for_a_call(request: &Request) -> bool {
+    matches!(request, Request::Write(Write { action: Action::Change(change), .. })
+        if change.revive.packed_bytes() > MOST_LISTED_BYTES)
 }
 
 impl Router {

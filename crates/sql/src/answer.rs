@@ -6,10 +6,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::prelude::DataFrame;
+use futures::FutureExt;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Result};
 use ledgerline_data::language::unwound;
 
+use crate::script::after_writes;
 use crate::stack::with_room;
 use crate::{failed, invalid};
 
@@ -21,6 +23,8 @@ pub struct Answer {
     schema: SchemaRef,
     query: Option<Arc<DataFrame>>,
     report: Option<RecordBatch>,
+    /// Whether its script has saved something, which an error of its query must then say.
+    follows_writes: bool,
 }
 
 impl Answer {
@@ -28,16 +32,32 @@ impl Answer {
         // DataFusion's plans do not always agree with their batches on what may be null.
         let fields = frame.schema().fields().iter();
         let fields: Vec<_> = fields.map(|field| (**field).clone().with_nullable(true)).collect();
-        Self { schema: Schema::new(fields).into(), query: Some(frame.into()), report: None }
+        Self { schema: Schema::new(fields).into(), query: Some(frame.into()), ..Self::nothing() }
     }
 
     pub(crate) fn report<const N: usize>(columns: [(&str, ArrayRef); N]) -> Result<Self> {
         let batch = RecordBatch::try_from_iter(columns).map_err(invalid)?;
-        Ok(Self { schema: batch.schema(), query: None, report: Some(batch) })
+        Ok(Self { schema: batch.schema(), report: Some(batch), ..Self::nothing() })
     }
 
     pub(crate) fn nothing() -> Self {
-        Self { schema: Schema::empty().into(), query: None, report: None }
+        Self { schema: Schema::empty().into(), query: None, report: None, follows_writes: false }
+    }
+
+    pub(crate) fn after_writes(self) -> Self {
+        Self { follows_writes: true, ..self }
+    }
+
+    /// Whether it is a report with no rows.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.num_rows() == 0)
+    }
+
+    /// Plans its query as far as the scans of its tables, which thereby note what they will read.
+    pub(crate) async fn plan_scans(&self) -> Result<()> {
+        let Some(frame) = &self.query else { return Ok(()) };
+        let plan = AssertUnwindSafe(frame.create_physical_plan()).catch_unwind().await;
+        plan.map_err(unwound).flatten().map(drop).map_err(failed)
     }
 
     /// Its columns. A statement with nothing to tell has none.
@@ -50,7 +70,8 @@ impl Answer {
         let Some(frame) = with_room(|| self.query.as_deref().cloned()) else {
             return stream::iter(self.report.clone().map(Ok)).boxed();
         };
-        self.guard(stream::once(frame.execute_stream()).try_flatten())
+        let batches = self.guard(stream::once(frame.execute_stream()).try_flatten());
+        if self.follows_writes { batches.map_err(after_writes).boxed() } else { batches }
     }
 
     /// Gives a run of its query its schema, and turns a panic into an error.

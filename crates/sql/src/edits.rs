@@ -17,7 +17,7 @@ use datafusion::logical_expr::{
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast;
 use futures::StreamExt;
-use ledgerline::{Edit, Operation, Result, TableView, TransactionTable};
+use ledgerline::{Edit, Named, Operation, Result, TableView, TransactionTable};
 use ledgerline_data::ROW_ID_COLUMN;
 
 use crate::change::{Action, Branch, Change, IN_SOURCE, Side, TARGET};
@@ -45,8 +45,8 @@ pub async fn apply(change: Change, table: &TransactionTable, engine: &Engine) ->
     }
     let answer = engine.answer(plan.clone())?;
     let named_keys = match !key.is_empty() && change.may_pass_over_a_key() {
-        true => claims::named_keys(&plan, &change.alias, view.shape(), engine).await?,
-        false => Vec::new(),
+        true => claims::named_keys(&plan, view.shape(), engine).await?,
+        false => Named::Keys(Vec::new()),
     };
     let rows = match lookups::narrow(&plan, &view, engine).await? {
         Some(narrowed) => answer.guard(engine.run_optimized(&narrowed).await?),

@@ -20,6 +20,7 @@ mod lookups;
 mod mean;
 mod moving;
 mod named;
+mod script;
 mod session;
 mod set_operations;
 mod settle;
@@ -31,6 +32,7 @@ mod using;
 mod values;
 
 pub use answer::Answer;
+pub use script::Script;
 pub use session::Session;
 pub use stack::STACK_BYTES;
 pub use statement::{Statement, is_complete, parse};

@@ -1,6 +1,6 @@
 //! Runs statements, and remembers the transaction that is open between them.
 
-use std::future::poll_fn;
+use std::future::{poll_fn, ready};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,14 +8,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arrow::array::{ArrayRef, StringArray, UInt64Array};
 use datafusion::logical_expr::dml::InsertOp;
 use futures::TryStreamExt;
-use ledgerline::{Error, Isolation, Lake, Result, Rows, Snapshot, Transaction, TransactionTable};
+use ledgerline::{Error, Lake, Result, Rows, Snapshot, Transaction, TransactionTable};
 
 use crate::engine::Engine;
 use crate::insert::Insert;
 use crate::stack::with_room;
-use crate::statement::{Kind, check_transactions};
+use crate::statement::Kind;
 use crate::tables::{Scope, Wanted};
-use crate::{Answer, Statement, edits, invalid, parse};
+use crate::{Answer, Script, Statement, edits, invalid};
 
 /// One user's statements, in turn. Dropping it rolls back any transaction that it began.
 #[derive(Debug)]
@@ -55,35 +55,22 @@ impl Session {
         self.begun.is_some()
     }
 
-    /// Parses statements that stand by themselves: each `BEGIN` among them must be ended too.
-    pub fn script(text: &str) -> Result<Vec<Statement>> {
-        let statements = parse(text)?;
-        check_transactions(&statements).map(|()| statements)
-    }
-
     /// Runs a script up to its first error, and gives the answer to its last statement.
     pub async fn run_script(mut self, text: &str) -> Result<Answer> {
-        let mut answer = Err(invalid("there is no statement to run"));
-        let mut has_written = false;
-        for statement in Self::script(text)? {
-            answer = Ok(self.run_in_script(statement, &mut has_written).await?);
+        let mut script = Script::parse(text)?;
+        while let Some(answer) = script.run_next(&mut self).await? {
+            if script.is_done() {
+                return Ok(answer);
+            }
+            // Nobody wants its rows, but if it fails, what follows must not run.
+            answer.stream().try_for_each(|_| ready(Ok(()))).await?;
         }
-        answer
+        Err(invalid("there is no statement to run"))
     }
 
-    /// Runs a script's next statement. Once one has written, no error may invite a retry of them all.
-    pub async fn run_in_script(
-        &mut self,
-        next: Statement,
-        has_written: &mut bool,
-    ) -> Result<Answer> {
-        let writes = !matches!(next.kind, Kind::Query(_) | Kind::ShowTables | Kind::Rollback);
-        match self.run(next).await {
-            Err(Error::Unavailable(why)) if *has_written => Err(Error::Indeterminate(format!(
-                "a statement failed after earlier ones had taken effect: {why}"
-            ))),
-            result => result.inspect(|_| *has_written |= writes && !self.has_begun()),
-        }
+    /// Whether its statements are part of a transaction that someone else commits.
+    pub(crate) fn is_within(&self) -> bool {
+        matches!(self.scope, Scope::Transaction(_)) && !self.has_begun()
     }
 
     /// Runs one statement. A write is made, or in a transaction staged, before this returns.
@@ -136,8 +123,13 @@ impl Session {
         let (lake, engine) = (&self.lake, Engine::new()?);
         match (kind, &self.scope) {
             (Kind::Query(query), scope) => {
-                wanted.load(lake, scope, &engine).await?;
-                engine.answer(engine.plan(*query).await?)
+                let notes_reads = wanted.load(lake, scope, &engine, false).await?;
+                let answer = engine.answer(engine.plan(*query).await?)?;
+                if notes_reads {
+                    // Its rows may be fetched after the commit, which must know of them by then.
+                    answer.plan_scans().await?;
+                }
+                Ok(answer)
             }
             (Kind::ShowTables, Scope::Snapshot(snapshot)) => {
                 Answer::report([("table", names(snapshot.tables().keys()))])
@@ -148,7 +140,7 @@ impl Session {
             (_, Scope::Snapshot(_)) => Err(invalid("a snapshot can only be read")),
             (Kind::Alter(alter), _) => alter.run(lake, &engine).await.map(|()| Answer::nothing()),
             (Kind::Create(create), scope) => {
-                wanted.load(lake, scope, &engine).await?;
+                wanted.load(lake, scope, &engine, true).await?;
                 create.run(lake, &engine).await.map(|()| Answer::nothing())
             }
             (Kind::Drop { table, if_exists }, _) => match lake.drop_table(&table).await {
@@ -160,7 +152,7 @@ impl Session {
                 Answer::report([("rows", numbers([rows]))])
             }
             (write, Scope::Latest) => {
-                let transaction = lake.transaction(Isolation::default());
+                let transaction = wanted.transaction(lake).await?;
                 let rows = stage(write, wanted, &transaction, &engine).await?;
                 let versions = transaction.commit().await?.into_values().map(|c| c.version);
                 Answer::report([("rows", numbers([rows])), ("version", numbers(versions))])
@@ -171,7 +163,7 @@ impl Session {
 
 /// Makes a write within a transaction, and counts its rows.
 async fn stage(write: Kind, wanted: Wanted, within: &Transaction, engine: &Engine) -> Result<u64> {
-    wanted.load(within.lake(), &Scope::Transaction(within.clone()), engine).await?;
+    wanted.load(within.lake(), &Scope::Transaction(within.clone()), engine, true).await?;
     match write {
         Kind::Insert(rows) => {
             let table = within.table(&rows.table).await?;

@@ -11,8 +11,9 @@ use datafusion::sql::sqlparser::ast::{
     self, Ident, Query, SelectItem, SetExpr, TableAlias, TableFactor, TableVersion, VisitMut,
     VisitorMut,
 };
-use futures::future::try_join_all;
-use ledgerline::{Error, Lake, Result, Snapshot, TableView, Target, Transaction, Version};
+use ledgerline::{
+    Error, Isolation, Lake, Result, Snapshot, TableView, Target, Transaction, Version,
+};
 
 use crate::engine::Engine;
 use crate::statement::plain_name;
@@ -59,10 +60,29 @@ impl Wanted {
         Ok(wanted)
     }
 
-    /// Gives them all to `engine`. Those of one time, or of none, come from one cut of the lake.
-    pub async fn load(self, lake: &Lake, scope: &Scope, engine: &Engine) -> Result<()> {
+    /// The transaction for a write that stands alone.
+    pub async fn transaction(&self, lake: &Lake) -> Result<Transaction> {
+        if self.current.len() < 2 {
+            return Ok(lake.transaction(Isolation::default()));
+        }
+        let names = Vec::from_iter(self.current.iter().cloned());
+        lake.snapshot(Some(&names), None).await?.transaction(Isolation::default()).await
+    }
+
+    /// Gives them all to `engine`. Those of one time, or of none, are one snapshot.
+    ///
+    /// Says whether a transaction must be told what is read from them.
+    pub async fn load(
+        self,
+        lake: &Lake,
+        scope: &Scope,
+        engine: &Engine,
+        to_write: bool,
+    ) -> Result<bool> {
         let names = Vec::from_iter(self.current);
-        for (name, view) in names.iter().zip(scope.views(lake, &names).await?) {
+        let views = scope.views(lake, &names, to_write).await?;
+        let notes_reads = views.iter().any(TableView::notes_reads);
+        for (name, view) in names.iter().zip(views) {
             engine.add(name, view)?;
         }
         for (name, version) in self.versions {
@@ -75,7 +95,7 @@ impl Wanted {
                 engine.add(&at_time(name, &time), view.clone())?;
             }
         }
-        Ok(())
+        Ok(notes_reads)
     }
 
     fn note(&mut self, factor: &mut TableFactor) -> Result<()> {
@@ -130,22 +150,15 @@ fn name_repeats(body: &mut SetExpr) {
 }
 
 impl Scope {
-    async fn views(&self, lake: &Lake, names: &[String]) -> Result<Vec<TableView>> {
+    async fn views(&self, lake: &Lake, names: &[String], to_write: bool) -> Result<Vec<TableView>> {
         let snapshot = match self {
             _ if names.is_empty() => return Ok(Vec::new()),
             Self::Latest => &lake.snapshot(Some(names), None).await?,
             Self::Snapshot(snapshot) => snapshot,
-            Self::Transaction(transaction) => {
-                let views = names.iter().map(|name| view_within(transaction, name));
-                return try_join_all(views).await;
-            }
+            Self::Transaction(transaction) => return transaction.views(names, to_write).await,
         };
         names.iter().map(|name| snapshot.table(name).cloned()).collect()
     }
-}
-
-async fn view_within(transaction: &Transaction, name: &str) -> Result<TableView> {
-    transaction.table(name).await?.view().await
 }
 
 fn at_version(table: &str, version: Version) -> String {

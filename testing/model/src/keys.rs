@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_format::{
     Action, Answer, Attached, Basis, Bounds, ByKey, Change, Commit, DataFile, FileId, Filter,
-    IdSet, LiveFile, Location, Operation, Refusal, Request, RowId, Time, Version, Write,
+    Guard, IdSet, LiveFile, Location, Operation, Refusal, Request, RowId, Time, Version, Write,
 };
 
 use crate::ledger::Ledger;
@@ -31,6 +31,7 @@ pub struct Keys {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Job {
+    Append,
     Upsert,
     DeleteKey,
     UpsertSince(Version),
@@ -137,11 +138,19 @@ impl Keys {
         let at = |version: Version| &versions[version as usize];
         let of_key = |saw| at(saw).live().filter(|(_, (key, _))| *key == KEY);
         match job {
+            Job::Append => {
+                let mut draft = Draft::new(Operation::Append, None).inserting(&[KEY]);
+                draft.change.taken.clear();
+                draft
+            }
             Job::Upsert => Draft::new(Operation::Upsert, None).by_key().inserting(&[KEY]),
             Job::DeleteKey => Draft::new(Operation::Delete, None).by_key(),
             Job::UpsertSince(saw) => {
                 let taken = of_key(saw).map(|(_, row)| row).collect();
-                Draft { basis: Some(saw), taken, ..self.draft(versions, Job::Upsert) }
+                let mut draft = self.draft(versions, Job::Upsert);
+                let minds_new_rows = self.rules.has(Rule::SinceMindsNewRows);
+                draft.change.guard = Some(Guard { keys: Filter::ALL, minds_new_rows });
+                Draft { basis: Some(saw), taken, ..draft }
             }
             Job::Update(saw) => {
                 let mut draft = Draft::new(Operation::Update, Some(saw)).killing(of_key(saw));
@@ -236,7 +245,9 @@ impl Keys {
         if let Operation::Restore(to) = change.operation {
             let then = &versions[to as usize];
             next.files.extend(change.revive.iter().map(|it| (it.id, then.files[&it.id].clone())));
-            next.meant.clone_from(&then.meant);
+            // An append that it missed survives it.
+            next.meant.retain(|(_, written)| Some(*written) > draft.basis);
+            next.meant.extend(&then.meant);
         }
         next
     }
@@ -274,7 +285,7 @@ impl Protocol for Keys {
         if now > self.commits {
             return Vec::new();
         }
-        let mut jobs = vec![Job::Upsert, Job::DeleteKey];
+        let mut jobs = vec![Job::Append, Job::Upsert, Job::DeleteKey];
         for (saw, seen) in (0..).zip(&world.versions).skip(1) {
             let reading = [Job::UpsertSince, Job::Update, Job::DeleteUnclaimed, Job::Overwrite];
             jobs.extend(reading.map(|job| job(saw)));

@@ -179,6 +179,8 @@ rules! {
         ClaimTakenKeys,
         /// If it does not, it conflicts with any change by key that its bounds allow.
         BoundsStandInForKeys,
+        /// A write with `since` is refused by new rows that may have its keys, appended ones too.
+        SinceMindsNewRows,
         /// A resolve is refused if another, or a restore, has come since the version that it resolves.
         OneResolveAtATime,
         /// A compaction keeps the superseded rows that are not marked dead.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
 use ledgerline_commit::Edit;
-use ledgerline_format::{Change, DataFile, Error, Location, TableId};
+use ledgerline_format::{Basis, Change, DataFile, Error, Filter, Location, Operation, TableId};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
 use ledgerline_scenarios::{Process, World, edit};
@@ -64,4 +64,34 @@ async fn a_list_too_long_to_store_quickly_is_refused_unsent() {
     let refused = me.writer.commit(vec![edit(table, Change { add, ..Change::default() })]).await;
     assert!(matches!(refused, Err(Error::InvalidInput(why)) if why.contains("several parts")));
     assert_eq!(me.bucket.take_counts().creates, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_may_list_more_since_it_cannot_be_made_in_parts() {
+    let world = World::new(Profile::None, 4);
+    world.start_relay("relay").await;
+    let (me, env) = (world.process(Via::Relay), world.env());
+    let table = me.create("t").await;
+    let like = me.staged(table).await.add[0].clone();
+    let noise = String::from_iter((0..1 << 18).map(|_| format!("{:x}", env.random())));
+    let file = |n: usize| {
+        let location = Location::Imported(format!("{n}/{}", &noise[n % 100 * 40_000..][..40_000]));
+        DataFile { location, ..like.clone() }
+    };
+    for half in [0..1250, 1250..2500] {
+        let change = Change { add: half.map(file).collect(), ..Change::default() };
+        me.writer.commit(vec![edit(table, change)]).await.unwrap();
+    }
+    let files =
+        me.logs.view(table, Target::Latest).await.unwrap().files(&Filter::ALL).await.unwrap();
+    let remove = files.iter().map(|live| live.id).collect();
+    let empty = Change { operation: Operation::Overwrite, remove, ..Change::default() };
+    let restore =
+        Change { operation: Operation::Restore(2), revive: files.into(), ..Change::default() };
+    for (version, change) in [(2, empty), (3, restore)] {
+        let basis = Some(Basis { version, read: None });
+        me.writer.commit(vec![Edit { basis, ..edit(table, change) }]).await.unwrap();
+    }
+    let view = world.process(Via::Direct).logs.view(table, Target::Latest).await.unwrap();
+    assert_eq!(view.totals().await.unwrap().files, 2500);
 }

@@ -68,8 +68,18 @@ async fn a_batch_that_is_repeated_after_a_takeover_gets_its_first_answer() {
     me.writer.commit_record(table.into(), claim(1)).await.unwrap().unwrap();
     assert_eq!(me.writer.commit(vec![batch]).await.unwrap().marks, first.marks);
 
-    let other_rows = edit(table, Change { token, ..me.staged(table).await });
-    assert!(matches!(me.writer.commit(vec![other_rows]).await, Err(Error::Conflict { .. })));
+    let uploaded_again = edit(table, Change { token: token.clone(), ..me.staged(table).await });
+    let again = me.writer.commit(vec![uploaded_again]).await.unwrap();
+    assert_eq!((again.replayed, again.marks), (true, first.marks));
+
+    // Its next batch is refused, even once the new instance has saved one of that number.
+    let next = async |epoch| {
+        let token = token.clone().map(|token| Token { epoch, sequence: 1, ..token });
+        me.writer.commit(vec![edit(table, Change { token, ..me.staged(table).await })]).await
+    };
+    assert!(matches!(next(0).await, Err(Error::Conflict { .. })));
+    next(1).await.unwrap();
+    assert!(matches!(next(0).await, Err(Error::Conflict { .. })));
 }
 
 #[tokio::test(start_paused = true)]

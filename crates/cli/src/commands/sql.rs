@@ -2,8 +2,8 @@
 
 use std::io::{self, IsTerminal};
 
-use ledgerline::Sent;
-use ledgerline_sql::{Session, Statement, is_complete, parse};
+use ledgerline::{Error, Sent};
+use ledgerline_sql::{Script, Session, is_complete, parse};
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
 use tokio::task::block_in_place;
@@ -40,28 +40,31 @@ impl Sql {
             None if self.prompts() => return self.prompt(context, session).await,
             None => &io::read_to_string(io::stdin())?,
         };
-        self.each(context, &mut session, Session::script(script)?).await
+        self.each(context, &mut session, Script::parse(script)?).await
     }
 
     async fn each(
         &self,
         context: &Context,
         session: &mut Session,
-        statements: Vec<Statement>,
+        mut script: Script,
     ) -> Result<()> {
-        let (mut statements, mut has_written) = (statements.into_iter(), false);
-        while let Some(statement) = statements.next() {
-            let answer = session.run_in_script(statement, &mut has_written).await?;
+        while let Some(answer) = script.run_next(session).await? {
             if answer.schema().fields().is_empty() {
                 continue;
             }
-            match context.print_rows(answer.schema(), answer.stream(), self.format).await {
-                // A closed pipe counts as success, which it is not with statements left to run.
-                Err(Failure::Io(error)) if statements.len() > 0 => {
-                    return Err(io::Error::other(error).into());
-                }
-                printed => printed?,
-            }
+            let failure =
+                match context.print_rows(answer.schema(), answer.stream(), self.format).await {
+                    Ok(()) => continue,
+                    Err(failure @ Failure::Lake(Error::Indeterminate(_))) => return Err(failure),
+                    // A closed pipe counts as success, which it is not with statements left to run.
+                    Err(Failure::Io(error)) if !script.is_done() => io::Error::other(error).into(),
+                    Err(Failure::Io(error)) if error.kind() == io::ErrorKind::BrokenPipe => {
+                        return Err(error.into());
+                    }
+                    Err(failure) => failure,
+                };
+            return Err(script.after_writes(&failure).map_or(failure, Failure::from));
         }
         Ok(())
     }
@@ -70,7 +73,7 @@ impl Sql {
         let mut editor = DefaultEditor::new().map_err(io::Error::other)?;
         eprintln!("End each statement with a semicolon. Ctrl-D leaves.");
         while let Some(text) = block_in_place(|| read(&mut editor, session.has_begun()))? {
-            let work = async { self.each(context, &mut session, parse(&text)?).await };
+            let work = async { self.each(context, &mut session, parse(&text)?.into()).await };
             let sent = Sent::default();
             let result = tokio::select! {
                 result = sent.watch(work) => result,

@@ -1,8 +1,9 @@
 //! Fences, pins and checkpoints (R2).
 
 use ledgerline_format::{
-    Action, Admission, Attached, Change, Checkpoint, Definition, Fence, FileName, Location, Mark,
-    Operation, Pin, Refusal, Request, Step, Swept, Time, Version, Write,
+    Action, Admission, Answer, Attached, Change, Checkpoint, Definition, Fence, FileName, Filter,
+    Location, Mark, Operation, Pin, Refusal, Request, Step, Swept, Time, Version, Write,
+    check_limits,
 };
 
 use crate::log::*;
@@ -152,4 +153,13 @@ fn the_index_stays_small_and_leads_to_every_checkpoint_in_a_few_hops() {
         let Step::Found(found) = step else { unreachable!() };
         assert_eq!(found.map_or(0, |found| found.number), wanted);
     }
+}
+
+#[test]
+fn a_change_that_nests_too_deep_is_stopped_by_its_writer_and_by_any_committer() {
+    let deep = (0..500).fold(Filter::ALL, |inner, _| Filter::Or(vec![inner]));
+    let change = Change { replaces: Some(deep), ..append() };
+    assert!(check_limits(&Action::Change(change.clone().into()), None).is_err());
+    let answer = Log::table().submit(&write(id(1, 0), change));
+    assert_eq!(answer, Some(Answer::Refused(Refusal::Malformed)));
 }

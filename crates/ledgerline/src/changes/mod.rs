@@ -13,8 +13,7 @@ use arrow::array::{
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{Batches, Keys, Reader, Shape, evolve, key_hashes};
-use ledgerline_format::codec::Framed;
-use ledgerline_format::{Attached, ByKey, Change, Commit, Filter, IdSet, Mark};
+use ledgerline_format::{Attached, ByKey, Change, Commit, Filter, IdSet, Mark, Set};
 use ledgerline_manifest::fetch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -324,7 +323,7 @@ async fn ids(view: &TableView, set: &Option<Attached<IdSet>>) -> Result<IdSet> {
     attached(view, set).await.cloned()
 }
 
-async fn attached<'a, T: Framed>(view: &TableView, set: &'a Attached<T>) -> Result<&'a T> {
+async fn attached<'a, T: Set>(view: &TableView, set: &'a Attached<T>) -> Result<&'a T> {
     match fetch(view.table().lake.logs().objects(), view.table().id, set).await {
         Ok(set) => Ok(set),
         Err(error) => Err(view.log_view().explain(error).await),

@@ -5,16 +5,21 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
-use ledgerline_commit::Edit;
+use ledgerline_commit::{Edit, Saved, Writer};
 use ledgerline_data::Reader;
-use ledgerline_format::{Attached, Basis, Bounds, ByKey, Change, DataFile, Filter, IdSet, KeySet};
+use ledgerline_format::{
+    Attached, Basis, Bounds, ByKey, Change, DataFile, Filter, IdSet, KeySet, Location,
+};
+use tokio::time::Instant;
 
 use super::Draft;
 use super::rows::MOST_BOUNDS;
 use crate::alter::is_out_of_date;
 use crate::stage::Stager;
 use crate::view::Overlay;
-use crate::{Commit, CommitId, Error, LiveFile, Plan, Reason, Result, Table, invalid, writers};
+use crate::{
+    Commit, CommitId, Error, LiveFile, Operation, Plan, Reason, Result, Table, invalid, writers,
+};
 
 /// Commits a write that stands alone.
 pub async fn commit_one(draft: Draft) -> Result<Commit> {
@@ -35,9 +40,17 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
     };
     let writer = written.table.lake.writer().clone();
     try_join_all(drafts.iter_mut().map(Draft::drop_own_dead_rows)).await?;
+    let mut first_doubt = None;
     let saved = loop {
-        let edits = drafts.iter().map(Draft::edit).try_collect()?;
-        match writer.commit(edits).await {
+        match try_once(&writer, &mut drafts, first_doubt.is_some()).await {
+            Err(Error::Conflict { reason: Reason::NewRows, table, .. }) => {
+                if first_doubt.get_or_insert_with(Instant::now).elapsed() > writer.options().timeout
+                {
+                    return Err(Error::Unavailable(format!(
+                        "rows are added to {table:?} faster than `since` can be checked; try again"
+                    )));
+                }
+            }
             Err(Error::Conflict { reason: Reason::SameFile, .. })
                 if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
             {
@@ -74,6 +87,16 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
     Ok(join_all(Vec::from_iter(commits)).await)
 }
 
+async fn try_once(writer: &Writer, drafts: &mut [Draft], is_in_doubt: bool) -> Result<Saved> {
+    let looks = drafts.iter_mut().filter(|_| is_in_doubt).map(Draft::look_at_new_rows);
+    let looked = Box::pin(try_join_all(Vec::from_iter(looks))).await;
+    let edits: Vec<_> = drafts.iter().map(Draft::edit).try_collect()?;
+    match looked {
+        Ok(_) => writer.commit(edits).await,
+        Err(error) => writer.unless_repeated(&edits, error).await,
+    }
+}
+
 impl Draft {
     /// The draft's own rows have no ids yet to be killed by, so their files are written again.
     async fn drop_own_dead_rows(&mut self) -> Result<()> {
@@ -85,6 +108,14 @@ impl Draft {
         let (mut added, files): (Vec<_>, _) =
             self.overlay.added.iter().cloned().partition(is_intact);
         let amends = files.iter().all(|live| live.file.amends);
+        self.spent.extend(files.iter().filter_map(|live| match live.file.location {
+            Location::Own(name) => Some(name),
+            _ => None,
+        }));
+        if !amends && files.iter().any(|live| live.file.amends) {
+            // Claimed rows are about to lie among the appended ones.
+            self.appended = None;
+        }
         let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
         let mut batches = view.read(reader, Plan { files, dead });
         let mut writer = Stager::new(&self.table, Some(view.shape().clone())).await?.writer()?;
@@ -105,12 +136,14 @@ impl Draft {
         overlay.removed.clear();
         overlay.killed |= std::mem::take(&mut self.removed_live);
         self.removed_dead.clear();
+        self.checked = None;
     }
 
-    fn edit(&self) -> Result<Edit> {
+    pub(super) fn edit(&self) -> Result<Edit> {
         let read =
             Some(self.reads.lock().clone()).filter(|reads| !reads.is_empty()).map(Filter::Or);
         let seen = self.base.iter().map(|base| base.mark.version).chain(self.since).min();
+        let seen = seen.max(self.checked);
         Ok(Edit {
             table: self.table.id,
             name: self.table.name().to_owned(),
@@ -122,11 +155,17 @@ impl Draft {
     fn change(&self) -> Result<Option<Change>> {
         let Some(operation) = self.operation else { return Ok(None) };
         self.token.iter().try_for_each(|token| writers::check_name(&token.name))?;
-        if !self.overlay.added.iter().map(|live| &live.file.location).all_unique() {
+        let spent = Vec::from_iter(self.spent.iter().copied().map(Location::Own));
+        if !self.overlay.added.iter().map(|live| &live.file.location).chain(&spent).all_unique() {
             return Err(invalid("the same staged rows are given twice"));
         }
         let keys = KeySet::from_iter(self.keys.iter().copied());
         let (by_key, taken) = self.by_key().unzip();
+        let claims_taken = self.claims_taken && !self.taken.is_empty();
+        // Of a write that does anything but append, the rows must all be claimed or listed.
+        let is_listed = operation == Operation::Append
+            || self.replaces.is_empty() && (by_key.is_some() || claims_taken);
+        let appended = self.appended.clone().filter(|keys| is_listed && !keys.is_empty());
         Ok(Some(Change {
             operation,
             add: self.overlay.added.iter().map(|live| live.file.clone()).collect(),
@@ -134,8 +173,11 @@ impl Draft {
             kill: packed(&self.overlay.killed),
             retire: packed(&self.removed_dead),
             keys: (!keys.is_empty()).then_some(Attached::Inline(keys)),
-            claims_taken: self.claims_taken && !self.taken.is_empty(),
+            claims_taken,
             by_key,
+            guard: self.guard(),
+            appended: appended.map(KeySet::from_iter),
+            spent: self.spent.clone(),
             taken: taken.unwrap_or_else(|| self.taken.clone()),
             replaces: (!self.replaces.is_empty()).then(|| Filter::Or(self.replaces.clone())),
             token: self.token.clone(),

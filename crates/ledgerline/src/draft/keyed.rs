@@ -113,6 +113,7 @@ impl Draft {
     /// Takes away the rows that have these keys so far, and adds the new ones.
     async fn replace(&mut self, written: Written, operation: Operation) -> Result<()> {
         let Written { keys, files, revision } = written;
+        let noted = keys.clone();
         if self.base.is_some() {
             let view = self.view().await?;
             // The draft may have come to read its table while these keys were gathered.
@@ -126,6 +127,7 @@ impl Draft {
             Arc::make_mut(&mut self.overlay).killed |= own;
             self.unread.push((keys, revision));
         }
+        self.by_key.push(noted);
         self.record(operation, files);
         Ok(())
     }

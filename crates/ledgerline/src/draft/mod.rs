@@ -6,22 +6,25 @@
 mod commit;
 mod keyed;
 mod rows;
+mod since;
+pub mod together;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use ledgerline_data::Keys;
-use ledgerline_format::{Bounds, DataFile, Filter, IdSet};
+use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet};
 use ledgerline_log::{Cut, View};
 use tokio::sync::OnceCell;
 
 pub use commit::{commit, commit_one};
 pub use keyed::Keyed;
 
-use crate::stage::Stager;
+use crate::stage::{MOST_LISTED_KEYS, Stager};
 use crate::view::{Overlay, Reads};
 use crate::{
-    Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Staged, Table, TableView, Target,
+    Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Staged, Table, TableId, TableView, Target,
     Token, Version, invalid,
 };
 
@@ -42,6 +45,10 @@ pub struct Draft {
     cut: Option<SharedCut>,
     isolation: Isolation,
     base: Option<View>,
+    /// What will be its base, if that was chosen with other tables'.
+    start: Option<View>,
+    /// The tables with whose versions its own is known to be one snapshot.
+    together: BTreeSet<TableId>,
     reads: Reads,
     /// None until something is written.
     operation: Option<Operation>,
@@ -57,6 +64,14 @@ pub struct Draft {
     unread: Vec<(Arc<Keys>, u32)>,
     /// The oldest version since which its keys must not have changed.
     since: Option<Version>,
+    /// The keys of all its writes by key.
+    by_key: Vec<Arc<Keys>>,
+    /// It has found for itself that they have not changed up to this version.
+    checked: Option<Version>,
+    /// The keys of the rows that it appends. None if they are many, or not all known.
+    appended: Option<Vec<u64>>,
+    /// Its own files that it has written again without their dead rows.
+    spent: Vec<FileName>,
     taken: Vec<Bounds>,
     replaces: Vec<Filter>,
 }
@@ -68,6 +83,8 @@ impl Draft {
             cut,
             isolation,
             base: None,
+            start: None,
+            together: BTreeSet::new(),
             reads: Reads::default(),
             operation: None,
             token: None,
@@ -78,6 +95,10 @@ impl Draft {
             claims_taken: true,
             unread: Vec::new(),
             since: None,
+            by_key: Vec::new(),
+            checked: None,
+            appended: Some(Vec::new()),
+            spent: Vec::new(),
             taken: Vec::new(),
             replaces: Vec::new(),
         }
@@ -119,7 +140,7 @@ impl Draft {
     /// A view that binds the draft to nothing, and so is good only for reading its own files.
     async fn peek(&self) -> Result<TableView> {
         let Table { lake, id, .. } = &self.table;
-        let base = match (&self.base, &self.cut) {
+        let base = match (self.base.as_ref().or(self.start.as_ref()), &self.cut) {
             (Some(base), _) => base.clone(),
             (None, Some(cut)) => cut.get(lake).await?.view(*id, Target::Latest).await?,
             (None, None) => lake.logs().view(*id, Target::Latest).await?,
@@ -163,6 +184,12 @@ impl Draft {
         };
         if !staged.iter().all(is_ours) {
             return Err(invalid(format!("these rows were not staged for {:?}", self.table.name)));
+        }
+        for Staged { keys, .. } in &staged {
+            self.appended = self.appended.take().zip(keys.as_ref()).and_then(|(mut all, more)| {
+                all.extend(more.as_slice());
+                (all.len() <= MOST_LISTED_KEYS).then_some(all)
+            });
         }
         self.record(Operation::Append, staged.into_iter().flat_map(|s| s.files).collect());
         Ok(())

@@ -16,7 +16,7 @@ use ledgerline_format::{Bounds, FileId, Filter, IdSet, KeySet};
 use super::Draft;
 use crate::view::{Overlay, filter_of};
 use crate::{
-    Edit, Editing, Expression, LiveFile, Operation, Plan, Result, Rows, Staged, TableView, invalid,
+    Edit, Editing, Expression, LiveFile, Named, Operation, Plan, Result, Rows, Staged, TableView, invalid,
 };
 
 /// A commit describes the rows that it takes away by at most this many bounds.
@@ -123,9 +123,13 @@ pub async fn with_keys(
 }
 
 /// The keys that a delete or an update claims because its condition names them.
-fn named_keys(view: &TableView, predicate: Option<&Predicate>) -> Vec<u64> {
+fn named_keys(view: &TableView, predicate: Option<&Predicate>) -> Named {
     let named = NamedKeys::new(view.shape(), predicate.map(Predicate::expr));
-    named.hashes().into_iter().map(KeySet::claim).collect()
+    if named.are_too_many() {
+        Named::Within(filter_of(predicate))
+    } else {
+        Named::Keys(named.hashes())
+    }
 }
 
 impl Draft {
@@ -138,7 +142,7 @@ impl Draft {
         let whole = removals.add_matching(predicate.as_ref(), plan).await?;
         removals.ids |= view.row_ids(&whole).await? - &*dead;
         self.kill(removals);
-        self.keys.extend(named_keys(&view, predicate.as_ref()));
+        self.claim(named_keys(&view, predicate.as_ref()));
         self.record(Operation::Delete, Vec::new());
         Ok(())
     }
@@ -159,7 +163,7 @@ impl Draft {
         let (plan, stager) = futures::try_join!(search(&view, predicate.as_ref()), self.stager())?;
 
         let mut removals = Removals::among(&view, &plan);
-        let mut keys = named_keys(&view, predicate.as_ref());
+        let mut keys = Vec::new();
         let (mut batches, mut writer) = (view.read_by_file(reader, plan), stager.writer()?);
         while let Some((file, batch)) = batches.try_next().await? {
             removals.add(file, &batch);
@@ -172,6 +176,7 @@ impl Draft {
         let files = writer.finish().await?;
         self.kill(removals);
         self.keys.extend(keys);
+        self.claim(named_keys(&view, predicate.as_ref()));
         self.record(Operation::Update, files);
         Ok(())
     }
@@ -222,7 +227,7 @@ impl Draft {
         let view = self.view().await?;
         let (shape, mut writer) = (view.shape(), self.stager().await?.writer()?);
         let mut removals = Removals::among(&view, &Plan::default());
-        let mut keys = Vec::from_iter(how.named_keys.iter().copied().map(KeySet::claim));
+        let mut keys = Vec::new();
         let (mut named, mut inserted) = (0, 0);
         while let Some(edit) = edits.try_next().await? {
             if edit.removed.num_rows() > 0 {
@@ -250,9 +255,17 @@ impl Draft {
         let (files, affected) = (writer.finish().await?, removals.ids.len() + inserted);
         self.kill(removals);
         self.keys.extend(keys);
+        self.claim(how.named_keys);
         self.reads.lock().extend(how.reads_all.then_some(Filter::ALL));
         self.record(how.operation, files);
         Ok(affected)
+    }
+
+    fn claim(&mut self, named: Named) {
+        match named {
+            Named::Keys(hashes) => self.keys.extend(hashes.into_iter().map(KeySet::claim)),
+            Named::Within(range) => self.replaces.push(range),
+        }
     }
 
     /// Reads the keys of the rows that it takes away, if it has not claimed them all.
@@ -267,7 +280,7 @@ impl Draft {
         while let Some(batch) = batches.try_next().await? {
             self.keys.extend(claims(shape, &batch)?);
         }
-        self.claims_taken = true;
+        (self.claims_taken, self.checked) = (true, None);
         Ok(())
     }
 

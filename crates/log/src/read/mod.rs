@@ -10,6 +10,7 @@ mod observed;
 mod pinned;
 mod replay;
 mod snapshot;
+mod together;
 mod verdicts;
 mod view;
 

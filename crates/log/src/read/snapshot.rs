@@ -54,6 +54,17 @@ impl Logs {
         snapshot.views(cut).await
     }
 
+    /// Heads of these tables that hold every commit up to one time, and that time.
+    pub(super) async fn heads_at_one_time(
+        &self,
+        tables: Vec<TableId>,
+    ) -> Result<(BTreeMap<TableId, Arc<Head>>, Time)> {
+        let tables = tables.into_iter().map(|table| (table.to_string(), table)).collect();
+        let mut snapshot = Snapshot::new(self, tables, Naming::ByGuess);
+        let cut = snapshot.collect(None, Time::MAX).await?;
+        Ok((snapshot.heads.into_iter().map(|(table, (head, _))| (table, head)).collect(), cut))
+    }
+
     /// Needs no list of names, which in a busy lake is costly. None if a guess was wrong.
     async fn snapshot_by_guess(
         &self,

@@ -148,7 +148,9 @@ impl View {
 /// Each is read only when it is asked for, so unlike [`Logs::snapshot`] they need not be in order.
 #[derive(Clone, Debug)]
 pub struct Cut {
-    logs: Logs,
+    pub(super) logs: Logs,
+    /// The time of the newest commit that this process knew of when it began.
+    pub(super) known: Time,
     /// The lake log, which was read first (R7). Its catalog has the tables' names.
     pub lake: Arc<Head>,
 }
@@ -171,6 +173,8 @@ impl Cut {
 impl Logs {
     /// Begins a consistent read of several tables.
     pub async fn cut(&self) -> Result<Cut> {
-        Ok(Cut { logs: self.clone(), lake: self.lake().refresh_in_turn().await? })
+        let lake = self.lake().refresh_in_turn().await?;
+        let known = self.observed().newest().max(lake.state.newest_time());
+        Ok(Cut { logs: self.clone(), known, lake })
     }
 }

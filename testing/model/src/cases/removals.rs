@@ -69,7 +69,9 @@ impl Rule {
             | Self::LogWhenWriteSetIsGone
             | Self::LogWhenAppendsMatter
             | Self::CheckCompactions => ("merges/write-sets", Conflicts),
-            Self::ClaimTakenKeys | Self::BoundsStandInForKeys => ("keys/resolvers", Conflicts),
+            Self::ClaimTakenKeys | Self::BoundsStandInForKeys | Self::SinceMindsNewRows => {
+                ("keys/resolvers", Conflicts)
+            }
             Self::SupersedeOnlyOlder
             | Self::OneResolveAtATime
             | Self::CompactionKeepsSuperseded

@@ -1,6 +1,6 @@
 //! Changes by key that read nothing, and the resolvers that follow them.
 
-use ledgerline_format::{ByKey, KeyHashes, Operation, Result, TableId};
+use ledgerline_format::{ByKey, Filter, Guard, KeyHashes, Operation, Result, TableId};
 use ledgerline_log::Target;
 use tokio::time::sleep;
 
@@ -22,6 +22,8 @@ impl Client {
         let attached = self.attach(table, keys.clone()).await?;
         draft.change.by_key = Some(ByKey { keys: attached, ..ByKey::new(keys, revision) });
         draft.change.taken.push(rows::bounds(named.iter()));
+        let near = Filter::within(&draft.change.taken);
+        draft.change.guard = draft.intent.basis.map(|_| Guard { keys: near, minds_new_rows: true });
         draft.intent.keys = named.iter().map(|row| row.key).collect();
         draft.intent.is_by_key = true;
         self.insert(&mut draft, named.into_iter().filter(|_| dice.chance(0.7)).collect()).await?;

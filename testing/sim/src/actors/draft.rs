@@ -5,11 +5,10 @@ use std::sync::Arc;
 
 use ledgerline_bucket::Hedging;
 use ledgerline_commit::Edit;
-use ledgerline_format::codec::Framed;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Attached, Basis, Change, DataFile, Error, IdSet, Location, Operation, Result, RowId, TableId,
-    Time,
+    Attached, Basis, Change, DataFile, Error, IdSet, Location, Operation, Result, RowId, Set,
+    TableId, Time,
 };
 use ledgerline_log::View;
 use ledgerline_manifest::attach_file;
@@ -158,7 +157,7 @@ impl Client {
     }
 
     /// Treats a set as large by chance, since sets that really are would make a run slow.
-    pub(super) async fn attach<T: Framed>(&self, table: TableId, set: T) -> Result<Attached<T>> {
+    pub(super) async fn attach<T: Set>(&self, table: TableId, set: T) -> Result<Attached<T>> {
         if !self.world.dice.chance(self.world.plan.large_sets) {
             return Ok(Attached::Inline(set));
         }

@@ -53,6 +53,7 @@ fn conflict(mine: &Intent, theirs: &Intent) -> Option<&'static str> {
         (share(&mine.removed, &theirs.removed), "both took the same row"),
         (share(&mine.keys, &theirs.keys), "both wrote or named the same key"),
         (mine.is_by_key && takes_key(theirs, &mine.keys), "one of its keys was deleted"),
+        (mine.is_by_key && adds_key(theirs, &mine.keys), "one of its keys was added"),
         (share(&mine.removed_files, &theirs.removed_files), "both removed the same file"),
         (is_replaced, "one replaced what the other changed"),
         (mine.read.as_ref().is_some_and(|keys| touches(theirs, keys)), "it changed what was read"),
@@ -67,6 +68,18 @@ fn share<T: PartialEq>(these: &[T], those: &[T]) -> bool {
 
 fn takes_key(intent: &Intent, keys: &[i64]) -> bool {
     intent.removed.iter().any(|row| keys.contains(&row.key))
+}
+
+fn adds_key(intent: &Intent, keys: &[i64]) -> bool {
+    intent.inserted.iter().any(|row| keys.contains(&row.key))
+}
+
+/// Whether the keys that one adds, from lowest to highest, reach those of a write with `since`.
+fn may_add_key(theirs: &Intent, mine: &Intent) -> bool {
+    let added = || theirs.inserted.iter().map(|row| &row.key);
+    let is_near =
+        added().min() <= mine.keys.iter().max() && added().max() >= mine.keys.iter().min();
+    mine.is_by_key && (is_near || !theirs.padding.is_empty())
 }
 
 /// A write that takes rows or files without claiming keys meets a change by key by their bounds.
@@ -115,6 +128,7 @@ pub fn refusals(evidence: &Evidence) -> Finding {
             Reason::SameFile => {
                 unseen.is_some_and(|it| share(&mine.removed_files, &it.removed_files))
             }
+            Reason::NewRows => unseen.is_some_and(|it| may_add_key(it, mine)),
             Reason::Replaced | Reason::ReadChanged => unseen.is_some(),
             Reason::Definition => theirs.is_some_and(|it| it.operation == Some(Operation::Alter)),
             Reason::Epoch => mine.token.as_ref().is_some_and(|token| {

@@ -22,7 +22,7 @@ pub fn count(world: &World, evidence: &Evidence, past: &Past) {
         world.add("chunks: files revived", u64::from(commit.change.revive.is_long()));
         if let Some(by_key) = &commit.change.by_key {
             world.count("by key: saved");
-            world.add("by key: keys in a file", u64::from(by_key.keys.file().is_some()));
+            world.add("by key: keys in a file", u64::from(!by_key.keys.files().is_empty()));
         }
     }
     let segments = truth.tables.values().flat_map(|table| &table.segments).chain(&truth.lake);

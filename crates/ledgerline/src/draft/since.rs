@@ -1,0 +1,113 @@
+//! `since`: refusing a write if any of its keys has changed after some version.
+//!
+//! A committer compares claims, and the keys that small appends list. Of other new rows it knows only
+//! the bounds. If those leave room for one of the keys, it refuses with [`Reason::NewRows`]. The draft
+//! then looks among the new rows itself, and asks again from the version that it has looked at.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use ledgerline_commit::Edit;
+use ledgerline_data::{ROW_ID_COLUMN, Reader, key_hashes, row_ids};
+use ledgerline_format::{Bounds, Change, Filter, Guard, KeySet, RowId};
+
+use super::Draft;
+use super::rows::MOST_BOUNDS;
+use crate::{Error, Plan, Reason, Result, TableView, Target, Version};
+
+impl Draft {
+    pub(super) fn guard(&self) -> Option<Guard> {
+        self.since?;
+        let writes = Vec::from_iter(self.by_key.iter().filter(|keys| !keys.hashes().is_empty()));
+        let mut bounds = self.taken.clone();
+        let mut filters = Vec::new();
+        if writes.len() <= MOST_BOUNDS {
+            filters.extend(writes.iter().map(|keys| keys.filter().clone()));
+        } else {
+            bounds.extend(writes.iter().map(|keys| keys.bounds().clone()));
+        }
+        if !bounds.is_empty() {
+            filters.push(Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds)));
+        }
+        (!filters.is_empty()).then_some(Guard { keys: Filter::Or(filters), minds_new_rows: true })
+    }
+
+    /// Checks the draft against every commit so far, with the keys of their new rows.
+    pub(super) async fn look_at_new_rows(&mut self) -> Result<()> {
+        let Edit { change: Some(change), basis: Some(basis), table, name } = self.edit()? else {
+            return Ok(());
+        };
+        let Some(Guard { keys: near, .. }) = change.guard.clone() else { return Ok(()) };
+        let (lake, from) = (&self.table.lake, basis.version);
+        let view =
+            TableView::new(self.table.clone(), lake.logs().view(table, Target::Latest).await?);
+
+        let guard = Some(Guard { keys: near.clone(), minds_new_rows: false });
+        let change = Some(Arc::new(Change { guard, ..Arc::unwrap_or_clone(change) }));
+        let mut rest = Edit { table, name: name.clone(), change, basis: Some(basis) };
+        lake.writer().catch_up(&mut rest).await?;
+        if rest.basis.is_none_or(|basis| basis.version < view.version()) {
+            // The table's state refuses it, perhaps as a repeat, and the committer will say so.
+            return Ok(());
+        }
+        if let Some(row) = self.new_row_with_key(&view, from, &near).await? {
+            let version = commit_of(&view, from, row).await?;
+            return Err(Error::Conflict { table: name, version, reason: Reason::SameKey });
+        }
+        self.checked = Some(view.version());
+        Ok(())
+    }
+
+    /// A row that was added after `from` and has one of its keys.
+    ///
+    /// Ids only rise and compaction keeps them, so they tell the new rows wherever those lie now. If
+    /// such a row has been taken away again, the commit that took it conflicts.
+    async fn new_row_with_key(
+        &self,
+        view: &TableView,
+        from: Version,
+        near: &Filter,
+    ) -> Result<Option<RowId>> {
+        let Some(first) = first_row_after(view, from).await? else { return Ok(None) };
+        let mut files = view.files(near).await?;
+        files.retain(|live| *live.row_range().end() >= first);
+
+        let unread = self.unread.iter().flat_map(|(keys, _)| keys.hashes());
+        let claims = KeySet::from_iter(unread.copied().map(KeySet::claim).chain(self.keys.clone()));
+        let shape = view.shape();
+        let columns = [shape.key_names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
+        let reader = Reader::new(shape, &columns, None)?;
+        let mut batches = view.read(reader, Plan { files, ..Plan::default() });
+        while let Some(batch) = batches.try_next().await? {
+            let mut rows = key_hashes(shape, &batch)?.into_iter().zip(row_ids(&batch));
+            let is_one = |(hash, id): &_| *id >= first && claims.contains(KeySet::claim(*hash));
+            if let Some((_, id)) = rows.find(is_one) {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The id that the next row got after `from`. None if no commit has followed.
+async fn first_row_after(view: &TableView, from: Version) -> Result<Option<RowId>> {
+    let mut batches = pin!(view.log_view().commits_after(from).await?);
+    while let Some(commits) = batches.try_next().await? {
+        if let Some(first) = commits.first() {
+            return Ok(Some(first.first_row));
+        }
+    }
+    Ok(None)
+}
+
+/// The commit after `from` that added a row.
+async fn commit_of(view: &TableView, from: Version, row: RowId) -> Result<Version> {
+    let mut batches = pin!(view.log_view().commits_after(from).await?);
+    while let Some(commits) = batches.try_next().await? {
+        if let Some(later) = commits.iter().find(|commit| commit.first_row > row) {
+            return Ok(later.mark.version.saturating_sub(1));
+        }
+    }
+    Ok(view.version())
+}

@@ -1,0 +1,57 @@
+//! Several of a transaction's tables as one snapshot, for a statement that reads them all.
+
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use ledgerline_format::{Mark, Result, TableId, Time};
+
+use crate::{Cut, Target, View};
+
+/// What [`Cut::views_together`] finds.
+#[derive(Debug)]
+pub struct Together {
+    /// Of the tables that were wanted.
+    pub views: Vec<View>,
+    /// For each table that was read before, the first commit that it lacks.
+    pub missed: Vec<Option<Mark>>,
+}
+
+impl Cut {
+    /// Views that hold no commit without those that came before it, in each other or in the tables
+    /// that were `read` before at these marks.
+    ///
+    /// A table cannot move once it is read, nor pass a transaction that was decided after this cut.
+    /// So the others stop before the first commit that any of them has to leave out.
+    pub async fn views_together(
+        &self,
+        read: &[(TableId, Mark)],
+        wanted: &[TableId],
+    ) -> Result<Together> {
+        let logs = &self.logs;
+        let all = read.iter().map(|(table, _)| *table).chain(wanted.iter().copied());
+        let (heads, newest) = logs.heads_at_one_time(all.collect()).await?;
+        let view_at = async |table: TableId, time: Time| {
+            let (log, head) = (logs.log(table), heads[&table].clone());
+            logs.view_in(&log, head, Target::AsOf(time), self.lake.state.position).await
+        };
+        let next_after = async |table: TableId, mark: Mark| -> Result<Option<Mark>> {
+            let next = mark.version.saturating_add(1);
+            let commits = logs.log(table).commits(&heads[&table], next..=next).try_concat().await?;
+            Ok(commits.first().map(|commit| commit.mark))
+        };
+
+        let mut views = try_join_all(wanted.iter().map(|table| view_at(*table, newest))).await?;
+        let marks = read.iter().copied().chain(views.iter().map(|view| (view.table, view.mark)));
+        let marks = Vec::from_iter(marks);
+        let mut missed = try_join_all(marks.iter().map(|it| next_after(it.0, it.1))).await?;
+        if let Some(first) = missed.iter().flatten().map(|mark| mark.time).min() {
+            // Whatever the clocks say, nothing is left out that the transaction knew to be saved.
+            let known = read.iter().map(|(_, mark)| mark.time).fold(self.known, Time::max);
+            let time = known.max(Time(first.0.saturating_sub(1)));
+            for view in views.iter_mut().filter(|view| view.mark.time > time) {
+                *view = view_at(view.table, time).await?;
+            }
+        }
+        missed.truncate(read.len());
+        Ok(Together { views, missed })
+    }
+}

@@ -1,0 +1,80 @@
+//! Statements that are run in turn, and what their errors may say.
+//!
+//! Nearly every error means "nothing was saved", and invites its caller to make the call again. Once
+//! one statement of a script is saved, that is false of the script, whatever then goes wrong.
+
+use std::collections::VecDeque;
+
+use ledgerline::{Error, Result};
+
+use crate::statement::{Kind, check_transactions};
+use crate::{Answer, Session, Statement, parse};
+
+/// The statements that are still to run, and what those before them have done.
+#[derive(Debug)]
+pub struct Script {
+    statements: VecDeque<Statement>,
+    has_written: bool,
+}
+
+impl From<Vec<Statement>> for Script {
+    fn from(statements: Vec<Statement>) -> Self {
+        Self { statements: statements.into(), has_written: false }
+    }
+}
+
+impl Script {
+    /// Parses statements that stand by themselves: each `BEGIN` among them must be ended too.
+    pub fn parse(text: &str) -> Result<Self> {
+        let statements = parse(text)?;
+        check_transactions(&statements).map(|()| statements.into())
+    }
+
+    /// Whether no statement is left.
+    pub fn is_done(&self) -> bool {
+        self.statements.is_empty()
+    }
+
+    /// The error to give in place of any other, if a statement has taken effect.
+    pub fn after_writes(&self, problem: impl std::fmt::Display) -> Option<Error> {
+        self.has_written.then(|| after_writes(problem))
+    }
+
+    /// Runs the next statement, if there is one.
+    pub async fn run_next(&mut self, session: &mut Session) -> Result<Option<Answer>> {
+        let Some(next) = self.statements.pop_front() else { return Ok(None) };
+        let (writes, is_commit) = (may_write(&next), matches!(next.kind, Kind::Commit));
+        let answer = session.run(next).await.map_err(|error| self.explain(error, session))?;
+        self.has_written |= writes && !session.has_begun() && !(is_commit && answer.is_empty());
+        Ok(Some(if self.has_written && !session.is_within() {
+            answer.after_writes()
+        } else {
+            answer
+        }))
+    }
+
+    fn explain(&self, error: Error, session: &Session) -> Error {
+        match error {
+            // Its owner has yet to commit, so nothing is saved. Only a retry of the call does harm.
+            Error::Unavailable(_) if self.has_written => after_writes(error),
+            _ if session.is_within() => error,
+            _ if self.has_written => after_writes(error),
+            // To resolve it as saved would pass for word of the whole script.
+            Error::CommitUnknown(id) if self.statements.iter().any(may_write) => {
+                Error::Indeterminate(format!(
+                    "the script stopped at a statement that may have been saved, as commit {id}. \
+                     Those after it did not run"
+                ))
+            }
+            _ => error,
+        }
+    }
+}
+
+fn may_write(statement: &Statement) -> bool {
+    !matches!(statement.kind, Kind::Query(_) | Kind::ShowTables | Kind::Begin(_) | Kind::Rollback)
+}
+
+pub(crate) fn after_writes(problem: impl std::fmt::Display) -> Error {
+    Error::Indeterminate(format!("it failed after earlier statements had taken effect: {problem}"))
+}

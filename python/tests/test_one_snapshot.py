@@ -1,0 +1,109 @@
+"""A statement reads all its tables as one snapshot. Each order here is saved before its line."""
+
+import os
+import re
+import threading
+
+import ledgerline as ll
+import pytest
+from conftest import SCHEMA, ids, rows
+from gateway import gateway
+
+ORPHANS = "FROM lines WHERE id NOT IN (SELECT id FROM orders)"
+
+
+def create(lake):
+    for name in ("orders", "lines", "orphans"):
+        lake.create_table(name, SCHEMA)
+    order(lake, 1)
+
+
+def order(lake, id):
+    lake.table("orders").append(rows(id))
+    lake.table("lines").append(rows(id))
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"DELETE {ORPHANS}",
+        f"INSERT INTO orphans SELECT * {ORPHANS}",
+        f"BEGIN; DELETE {ORPHANS}; COMMIT",
+    ],
+)
+def test_a_write_never_sees_a_line_without_its_order(shared_cluster, tmp_path, script):
+    uri = f"s3://corvid/{tmp_path.name}"
+    lake = ll.open(uri)
+    create(lake)
+    orders, lines = (
+        re.search(r"/tables/\w+/", lake.table(name).scan().files()[0]).group()
+        for name in ("orders", "lines")
+    )
+    read, once, ordered = threading.Event(), threading.Lock(), []
+
+    def order_between_the_reads(method, path, forward):
+        if lines in path and "/log/" in path:
+            read.wait(30)
+            with once:
+                if not ordered:
+                    ordered.append(order(lake, 2))
+        reply = forward()
+        if orders in path and "/log/" in path and path.endswith("3") and reply[0] == 404:
+            read.set()
+        return reply
+
+    with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], order_between_the_reads) as url:
+        ll.open(uri, storage_options={"aws_endpoint": url}).sql(script)
+    assert ordered
+    assert (ids(lake.table("lines").scan()), ids(lake.table("orphans").scan())) == ([1, 2], [])
+
+
+def test_a_table_that_is_read_later_joins_one_that_was_read_before(lake):
+    create(lake)
+    with lake.transaction() as transaction:
+        transaction.table("orders").scan().count()
+        lake.table("lines").append(rows(0))
+        order(lake, 2)
+        transaction.sql(f"DELETE {ORPHANS}")
+    assert ids(lake.table("lines").scan()) == [1, 2]
+
+
+def test_no_table_goes_past_a_transaction_that_another_has_to_leave_out(lake):
+    create(lake)
+    with lake.transaction() as transaction:
+        transaction.table("orphans")
+        with lake.transaction() as other:
+            other.table("orders").append(rows(2))
+            other.table("orphans").append(rows())
+        lake.table("lines").append(rows(2))
+        transaction.sql(f"DELETE {ORPHANS}")
+    assert ids(lake.table("lines").scan()) == [1, 2]
+
+
+def test_a_write_from_tables_that_were_read_apart_is_refused_if_they_are_no_snapshot(lake):
+    create(lake)
+    sound, skewed = lake.transaction(), lake.transaction()
+    sound.table("lines").scan().count()
+    skewed.table("orders").scan().count()
+    order(lake, 2)
+    sound.table("orders").scan().count()
+    skewed.table("lines").scan().count()
+    with pytest.raises(ll.ConflictError):
+        skewed.sql(f"DELETE {ORPHANS}")
+    sound.sql(f"DELETE {ORPHANS}")
+    sound.commit()
+    assert ids(lake.table("lines").scan()) == [1, 2]
+
+
+@pytest.mark.parametrize(("id", "is_refused"), [(2, True), (3, False)])
+def test_a_serializable_query_counts_as_read_before_its_rows_are_fetched(lake, id, is_refused):
+    create(lake)
+    transaction = lake.transaction("serializable")
+    transaction.sql(f"SELECT * FROM orders WHERE id = {id}")
+    transaction.table("orphans").append(rows(9))
+    order(lake, 2)
+    if is_refused:
+        with pytest.raises(ll.ConflictError):
+            transaction.commit()
+    else:
+        transaction.commit()
