@@ -24,8 +24,8 @@ pub use keyed::Keyed;
 use crate::stage::{MOST_LISTED_KEYS, Stager};
 use crate::view::{Overlay, Reads};
 use crate::{
-    Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Staged, Table, TableId, TableView, Target,
-    Token, Version, invalid,
+    Error, Isolation, Lake, LiveFile, Operation, Reason, Result, Staged, Table, TableId, TableView,
+    Target, Token, Version, invalid,
 };
 
 /// The instant at which a transaction sees the lake, fixed by the first to ask.

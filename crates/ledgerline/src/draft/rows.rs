@@ -16,7 +16,8 @@ use ledgerline_format::{Bounds, FileId, Filter, IdSet, KeySet};
 use super::Draft;
 use crate::view::{Overlay, filter_of};
 use crate::{
-    Edit, Editing, Expression, LiveFile, Named, Operation, Plan, Result, Rows, Staged, TableView, invalid,
+    Edit, Editing, Expression, LiveFile, Named, Operation, Plan, Result, Rows, Staged, TableView,
+    invalid,
 };
 
 /// A commit describes the rows that it takes away by at most this many bounds.
