@@ -81,7 +81,10 @@ def test_a_condition_claims_the_keys_that_it_names_and_no_others(key, condition)
         ("id", f"MERGE INTO t USING s ON t.id = s.id {CDC}"),
         ("id, depot", "DELETE FROM t WHERE depot = 'oslo' AND id IN (SELECT id FROM s)"),
         ("id, depot", f"MERGE INTO t USING s ON t.id = s.id AND t.depot = s.depot {CDC}"),
-        ("id, depot", "MERGE INTO t USING s ON (t.id, t.depot) = (s.id, s.depot) WHEN MATCHED THEN DELETE"),
+        (
+            "id, depot",
+            "MERGE INTO t USING s ON (t.id, t.depot) = (s.id, s.depot) WHEN MATCHED THEN DELETE",
+        ),
         ("id, depot", "DELETE FROM t USING s WHERE (t.id, s.depot) = (s.id, t.depot)"),
         ("id, depot", "DELETE FROM t USING s, s AS r WHERE t.id = s.id AND t.depot = r.depot"),
         ("id", "DELETE FROM t USING s WHERE t.id = s.id OR t.id = s.id + 100"),
