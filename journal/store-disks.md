@@ -44,7 +44,7 @@ test flips each byte of the list (c16272a). Sixty rounds of random damage, as be
 Repairing one object from a peer was the first idea. But a bad block also breaks the compaction of its
 neighbours, so the unit of repair is the shard. A replica that fails a checksum hands over its
 leadership and asks for a copy, and keeps its old data until the new is whole. If the folder cannot be
-opened at all, it is set aside, but only while all the other holders say that they are healthy.
+opened at all, it is set aside, but only while all the other holders [show their data](bugs/H1-one-damaged-disk.md).
 Otherwise one fault that hit three nodes would empty all three.
 
 We killed a node and flipped, smeared, cut or removed one random file, 60 times. That found a crash

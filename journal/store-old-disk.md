@@ -34,8 +34,9 @@ A replica that starts is silent until the other voters have told it their term a
   the best that it hears of, it does not stand, and votes only for a log that good.
 
 After a power cut all three ask each other, and the one with the best log can win. A new cluster is the
-same case with empty logs, so there is no bootstrap flag for an operator to leave on. A log whose tail
-was torn or garbled is one more old disk.
+same case with empty logs, so there is no bootstrap flag for an operator to leave on, though empty logs
+[ask more nodes](bugs/D23-a-second-empty-store.md). A log whose tail was torn is one more old disk, and one that
+[lost what it had synced](bugs/D27-damaged-log-cut-in-silence.md) is damaged.
 
 Three details took longer than the rule:
 

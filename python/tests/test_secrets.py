@@ -2,6 +2,7 @@
 
 import base64
 import os
+import re
 import subprocess
 import sys
 import traceback
@@ -139,3 +140,5 @@ def test_in_the_logs_and_answers_of_a_working_lake(tmp_path, monkeypatch):
         assert any('"TRACE"' in line for line in server.log)
         said += "".join(server.log)
     assert_hidden(said, *(value for name, value in keys.items() if not name.endswith("_id")))
+    # A signature is as good as a key for one request. A ticket or token follows "Bearer".
+    assert not re.findall(r"(?i)(?:signature\W{1,9}|bearer )[\w+/=-]{16}.{0,40}", said)

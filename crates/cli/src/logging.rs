@@ -2,7 +2,8 @@
 
 use std::io::{self, IsTerminal};
 
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::{EnvFilter, filter_fn};
+use tracing_subscriber::prelude::*;
 
 const VARIABLE: &str = "LEDGERLINE_LOG";
 
@@ -19,9 +20,10 @@ pub(crate) fn start(default_filter: &str, as_json: bool) {
         .with_env_filter(filter)
         .log_internal_errors(false)
         .with_writer(io::stderr);
+    let no_secrets = filter_fn(ledgerline_store::may_be_logged);
     // This fails only if logging has started already.
     let _ = match as_json {
-        true => logs.json().flatten_event(true).try_init(),
-        false => logs.with_ansi(io::stderr().is_terminal()).try_init(),
+        true => logs.json().flatten_event(true).finish().with(no_secrets).try_init(),
+        false => logs.with_ansi(io::stderr().is_terminal()).finish().with(no_secrets).try_init(),
     };
 }

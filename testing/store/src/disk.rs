@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use lsm_tree::{Cache, DescriptorTable};
 use parking_lot::Mutex;
-use raft_engine::{Engine, ReadableSize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::keyspace::Keyspace;
+use crate::logs::Logs;
 use crate::map::{Map, ShardId};
 use crate::{Error, Result};
 
@@ -24,7 +25,7 @@ pub type Generation = u64;
 
 pub struct Disk {
     pub folder: PathBuf,
-    pub log: Engine,
+    pub log: Logs,
     keyspaces: Mutex<HashMap<(ShardId, Generation), Arc<Keyspace>>>,
     cache: Arc<Cache>,
     files: Arc<DescriptorTable>,
@@ -38,14 +39,7 @@ impl Disk {
             ));
         }
         fs::create_dir_all(folder.join(KEYSPACES))?;
-        let log = Engine::open(raft_engine::Config {
-            dir: folder.join("data/log").to_string_lossy().into_owned(),
-            batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize::mb(16),
-            purge_threshold: ReadableSize::mb(32),
-            enable_log_recycle: false,
-            ..Default::default()
-        })?;
+        let log = Logs::open(&folder.join("data"))?;
         folder.join(KEYSPACES).canonicalize()?.ancestors().take(5).try_for_each(sync_folder)?;
         Ok(Self {
             folder: folder.to_owned(),
@@ -80,9 +74,22 @@ impl Disk {
         self.keyspaces.lock().clone().into_iter().collect()
     }
 
+    pub fn close_keyspace(&self, shard: ShardId, generation: Generation) -> Option<Arc<Keyspace>> {
+        self.keyspaces.lock().remove(&(shard, generation))
+    }
+
     pub fn drop_keyspace(&self, shard: ShardId, generation: Generation) {
-        let keyspace = self.keyspaces.lock().remove(&(shard, generation));
-        keyspace.inspect(|keyspace| keyspace.doom());
+        self.close_keyspace(shard, generation).inspect(|keyspace| keyspace.doom());
+    }
+
+    /// The copies of a shard that the folder holds, whether or not the log knows of them.
+    pub fn generations(&self, shard: ShardId) -> Result<Vec<Generation>> {
+        let entries = fs::read_dir(self.folder.join(KEYSPACES))?.collect::<Result<Vec<_>, _>>()?;
+        let parse = |entry: fs::DirEntry| {
+            let name = entry.file_name().into_string().ok()?;
+            Generation::from_str_radix(name.strip_prefix(&format!("{shard}-"))?, 16).ok()
+        };
+        Ok(entries.into_iter().filter_map(parse).collect())
     }
 
     /// Drops what a crash left of half-received or replaced copies.
@@ -101,7 +108,9 @@ impl Disk {
     }
 
     pub fn save_map(&self, map: &Map) -> Result<()> {
-        replace_file(&self.folder.join("map.json"), &serde_json::to_vec(map)?)
+        let json = serde_json::to_vec(map)?;
+        let fields = json.strip_prefix(b"{").unwrap_or_default();
+        replace_file(&self.folder.join("map.json"), &[head_of(fields).as_bytes(), fields].concat())
     }
 
     fn path_of(&self, shard: ShardId, generation: Generation) -> PathBuf {
@@ -115,10 +124,19 @@ pub fn space(folder: &Path) -> Result<(u64, u64)> {
     Ok((stat.f_bavail * stat.f_frsize, stat.f_blocks * stat.f_frsize))
 }
 
+/// What comes before a map's other fields. One wrong digit in those would spread by gossip.
+fn head_of(fields: &[u8]) -> String {
+    format!(r#"{{"checksum":"{:016x}","#, xxh3_64(fields))
+}
+
 /// A map that is missing or garbled is learned again from the other nodes.
 pub fn load_map(folder: &Path) -> Result<Option<Map>> {
     match fs::read(folder.join("map.json")) {
-        Ok(bytes) => Ok(serde_json::from_slice(&bytes).ok()),
+        Ok(bytes) => {
+            let parts = bytes.split_at_checked(head_of(&[]).len());
+            let is_whole = parts.is_some_and(|(head, fields)| head == head_of(fields).as_bytes());
+            Ok(serde_json::from_slice(&bytes).ok().filter(|_| is_whole))
+        }
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error.into()),
     }
@@ -145,4 +163,27 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
 
 fn sync_folder(folder: &Path) -> Result<()> {
     Ok(File::open(folder)?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::{Founding, Members};
+
+    #[test]
+    fn no_flipped_bit_in_the_map_is_believed() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut map = Map::new(Founding { nodes: 3, shards: 9 }, Default::default());
+        map.learn(4, &Members { index: 70, voters: vec![2, 4, 6], learners: Vec::new() });
+        Disk::open(folder.path()).unwrap().save_map(&map).unwrap();
+        assert_eq!(load_map(folder.path()).unwrap(), Some(map));
+        let path = folder.path().join("map.json");
+        let mut bytes = fs::read(&path).unwrap();
+        for at in 0..bytes.len() {
+            bytes[at] ^= 1;
+            fs::write(&path, &bytes).unwrap();
+            assert_eq!(load_map(folder.path()).unwrap(), None, "byte {at}");
+            bytes[at] ^= 1;
+        }
+    }
 }

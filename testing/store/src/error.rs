@@ -28,6 +28,14 @@ pub enum Error {
     /// Stored data is missing or fails its checksum.
     #[error("a replica is corrupt")]
     Corrupt,
+    /// The Raft logs end before a batch that was synced.
+    #[error("the log is damaged: {found} of its {synced} batches can be read")]
+    ShortLog {
+        /// How many batches were ever written, up to the last that can be read.
+        found: u64,
+        /// How many were synced.
+        synced: u64,
+    },
     /// A JSON file or argument does not parse.
     #[error("invalid JSON: {0}")]
     Json(#[from] serde_json::Error),
@@ -46,6 +54,14 @@ pub enum Error {
     /// The folder was not made by `cluster up`.
     #[error("no cluster in {0}")]
     NoCluster(PathBuf),
+    /// The folder is a copy of a cluster's, or was moved.
+    #[error("{to} holds a cluster that was made in {from}, and runs only there")]
+    Moved {
+        /// Where `cluster up` made it.
+        from: PathBuf,
+        /// Where it was found.
+        to: PathBuf,
+    },
     /// The cluster has no node with this number.
     #[error("the cluster has no node {0}")]
     NoNode(u64),
@@ -78,7 +94,8 @@ impl Error {
             Self::Objects(lsm_tree::Error::Io(error))
             | Self::Log(raft_engine::Error::Io(error)) => garbled(error),
             Self::Log(raft_engine::Error::TryAgain(_) | raft_engine::Error::Full) => false,
-            Self::Log(_) | Self::Objects(_) | Self::Decode(_) | Self::Corrupt => true,
+            Self::Log(_) | Self::Objects(_) | Self::Decode(_) => true,
+            Self::Corrupt | Self::ShortLog { .. } => true,
             _ => false,
         }
     }

@@ -3,7 +3,7 @@
 //! Batches reach the disk whole and in order. After a crash the tree is as it was at its last
 //! flush, and the log is kept from there on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::io::{ErrorKind, Read};
 use std::ops::RangeBounds;
@@ -21,11 +21,15 @@ use lsm_tree::{
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
+use crate::reclaim::{self, Moves, NextMoves};
 use crate::{Error, Result};
 
 /// Drawn anew each time, so that evenly loaded shards do not all flush at once.
 const FLUSH_AFTER_MS: std::ops::Range<u64> = 2000..8000;
 const TABLE_BYTES: u64 = 64 << 20;
+/// Freeing part of a value file takes room for the rest of it.
+const VALUE_FILE_BYTES: u64 = 16 << 20;
+const SPARE_BYTES: u64 = 1 << 20;
 
 /// Keys and their new values. No value means a removal.
 pub type Batch = Vec<(Slice, Option<Slice>)>;
@@ -40,6 +44,9 @@ pub struct Keyspace {
     /// How many are open at each sequence number.
     snapshots: Mutex<BTreeMap<SeqNo, usize>>,
     chores: AtomicUsize,
+    /// Held for a whole merge, so that the moves go to the one that they are meant for.
+    merging: Mutex<()>,
+    moves: Arc<NextMoves>,
     wants_compaction: AtomicBool,
     is_doomed: AtomicBool,
 }
@@ -57,7 +64,11 @@ impl Keyspace {
     pub fn open(folder: &Path, cache: Arc<Cache>, files: Arc<DescriptorTable>) -> Result<Self> {
         check_list_of_files(folder)?;
         let seqno = SequenceNumberCounter::default();
-        let values = KvSeparationOptions::default().separation_threshold(512).age_cutoff(1.0);
+        let values = KvSeparationOptions::default()
+            .separation_threshold(512)
+            .file_target_size(VALUE_FILE_BYTES)
+            .age_cutoff(0.0);
+        let moves = Arc::<NextMoves>::default();
         // Most reads are of keys that do not exist, and so pass every filter.
         let filter = FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(14.0));
         let tree = Config::new(folder, seqno.clone(), SequenceNumberCounter::default())
@@ -68,6 +79,7 @@ impl Keyspace {
             .filter_block_pinning_policy(PinningPolicy::all(true))
             .index_block_pinning_policy(PinningPolicy::all(true))
             .with_kv_separation(Some(values))
+            .with_compaction_filter_factory(Some(moves.clone()))
             .open()?;
         seqno.set(tree.get_highest_seqno().unwrap_or(0) + 1);
         Ok(Self {
@@ -78,6 +90,8 @@ impl Keyspace {
             flushed_index: 0.into(),
             snapshots: Mutex::default(),
             chores: 0.into(),
+            merging: Mutex::default(),
+            moves,
             wants_compaction: true.into(),
             is_doomed: false.into(),
         })
@@ -127,6 +141,7 @@ impl Keyspace {
     /// Does one step of what flushes have left to do.
     pub fn compact(&self) -> Result<()> {
         if self.wants_compaction.swap(false, SeqCst) {
+            let _alone = self.merging.lock();
             let (_chore, before) = (self.chore(), self.tree.current_version().id());
             self.tree.compact(Arc::new(Leveled::default()), self.oldest_needed())?;
             self.wants_compaction.fetch_or(self.tree.current_version().id() != before, SeqCst);
@@ -134,11 +149,65 @@ impl Keyspace {
         Ok(())
     }
 
-    /// One pass finds the dead values, and another rewrites the files that hold them.
-    pub fn rewrite(&self) -> Result<()> {
+    /// Frees the value files in which at least this share is dead. `free` tells what the disk has
+    /// left. Returns false if that was too little to finish.
+    pub fn reclaim(&self, least_share: f64, free: impl Fn() -> Result<u64>) -> Result<bool> {
+        if free()? < self.unflushed_bytes() + SPARE_BYTES {
+            return Ok(false);
+        }
         self.flush()?;
-        let _chore = self.chore();
-        (0..2).try_for_each(|_| Ok(self.tree.major_compact(TABLE_BYTES, self.oldest_needed())?))
+        let (mut files, mut newest) = (HashSet::new(), None);
+        loop {
+            // One merge finds which values are dead or have moved, and the next drops their files.
+            if !(self.merge(&files, &free)? && self.merge(&HashSet::new(), &free)?) {
+                return Ok(false);
+            }
+            // Later files wait for a later call, so that this one ends.
+            let mut stale = reclaim::stale_files(&self.tree, least_share)?;
+            let newest = *newest.get_or_insert(stale.iter().map(|file| file.id).max());
+            stale.retain(|file| Some(file.id) <= newest && !files.contains(&file.id));
+            if stale.is_empty() {
+                return Ok(true);
+            }
+            self.await_release()?;
+            let room = free()?.saturating_sub(reclaim::merged_bytes(&self.tree)) / 4 * 3;
+            let mut room = room.min(reclaim::LARGEST_STEP_BYTES);
+            stale
+                .retain(|file| room.checked_sub(file.live_bytes).map(|left| room = left).is_some());
+            files = stale.iter().map(|file| file.id).collect();
+            if files.is_empty() {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Merges all tables if there is room, and moves the live values out of `files`.
+    fn merge(&self, files: &HashSet<u64>, free: impl Fn() -> Result<u64>) -> Result<bool> {
+        let needed = reclaim::merged_bytes(&self.tree) + SPARE_BYTES;
+        if free()? < needed {
+            self.await_release()?;
+        }
+        if free()? < needed {
+            return Ok(false);
+        }
+        let (_alone, _chore) = (self.merging.lock(), self.chore());
+        if !files.is_empty() {
+            *self.moves.0.lock() = Moves::out_of(&self.tree, files)?;
+        }
+        self.tree.major_compact(TABLE_BYTES, self.oldest_needed())?;
+        Ok(true)
+    }
+
+    /// Files that were merged away stay on the disk until the shard's view is renewed.
+    fn await_release(&self) -> Result<()> {
+        for _ in 0..40 {
+            self.release()?;
+            if self.tree.version_free_list_len() == 0 {
+                break;
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(())
     }
 
     /// Frees the memtables and files that no snapshot can see any more.

@@ -6,6 +6,11 @@ fn write(keyspace: &Keyspace, index: u64) {
     keyspace.write((0..20).map(set).collect(), index);
 }
 
+fn reclaim_all(keyspace: &Keyspace) {
+    assert!(keyspace.reclaim(0.25, || Ok(u64::MAX)).unwrap());
+    keyspace.release().unwrap();
+}
+
 /// The one batch that a snapshot shows.
 fn index_in(snapshot: &Snapshot) -> u64 {
     let values: Vec<_> = snapshot.range(..).map(|pair| pair.unwrap().1).collect();
@@ -58,7 +63,7 @@ fn a_snapshot_outlasts_the_files_that_replace_its_own() {
     for index in 0..4 {
         write(&keyspace, index);
         snapshots.push(keyspace.snapshot());
-        keyspace.rewrite().and_then(|()| keyspace.release()).unwrap();
+        reclaim_all(&keyspace);
     }
     assert_eq!(snapshots.iter().map(index_in).collect::<Vec<_>>(), [0, 1, 2, 3]);
 }
@@ -72,7 +77,7 @@ fn rot_is_found_in_files_whose_values_are_all_cached() {
     keyspace.check_files(|| ()).unwrap();
     // Half of the values die, so that the others are moved to a new file.
     keyspace.write((0..10).map(|key| ([key].into(), None)).collect(), 2);
-    keyspace.rewrite().and_then(|()| keyspace.release()).unwrap();
+    reclaim_all(&keyspace);
     keyspace.check_files(|| ()).unwrap();
     drop(keyspace);
 
@@ -91,4 +96,44 @@ fn rot_is_found_in_files_whose_values_are_all_cached() {
         bytes[100] ^= 1;
         fs::write(&path, &bytes).unwrap();
     }
+}
+
+fn bytes_in(folder: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| match entry.metadata().unwrap() {
+        it if it.is_dir() => bytes_in(&entry.path()),
+        it => it.len(),
+    };
+    fs::read_dir(folder).unwrap().map(|entry| size(entry.unwrap())).sum()
+}
+
+/// 24 MiB in twelve files, on a disk with 4 MiB to spare.
+fn frees_with_little_room(is_deleted: impl Fn(u8) -> bool) {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
+    let (keyspace, value) = (open(), |key: u8| Slice::from(vec![key; 100 << 10]));
+    for file in 0..12 {
+        let keys = 20 * file..20 * (file + 1);
+        keyspace.write(keys.map(|key| ([key].into(), Some(value(key)))).collect(), 1);
+        keyspace.flush().unwrap();
+    }
+    let (deleted, kept): (Vec<u8>, Vec<u8>) = (0..240).partition(|key| is_deleted(*key));
+    keyspace.write(deleted.iter().map(|key| ([*key].into(), None)).collect(), 2);
+    let disk_bytes = bytes_in(folder.path()) + (4 << 20);
+    let free = || Ok(disk_bytes.checked_sub(bytes_in(folder.path())).expect("the disk overflowed"));
+    assert!(keyspace.reclaim(0.01, free).unwrap());
+    keyspace.release().unwrap();
+    assert!(bytes_in(folder.path()) < (kept.len() as u64 + 3) * (100 << 10));
+    drop(keyspace);
+
+    let keyspace = open();
+    keyspace.check_files(|| ()).unwrap();
+    let found: Vec<_> = keyspace.snapshot().range(..).map(Result::unwrap).collect();
+    assert!(found == kept.iter().map(|key| ([*key].into(), value(*key))).collect::<Vec<_>>());
+}
+
+#[test]
+fn deleted_values_are_freed_with_no_room_for_the_live_ones() {
+    frees_with_little_room(|key| key < 100);
+    frees_with_little_room(|key| key % 2 == 0);
+    frees_with_little_room(|key| key % 10 == 0);
 }

@@ -19,9 +19,11 @@ mod error;
 mod gossip;
 mod keys;
 mod keyspace;
+mod logs;
 mod map;
 mod node;
 mod peer;
+mod reclaim;
 mod replica;
 mod router;
 mod s3;
@@ -30,13 +32,20 @@ mod server;
 mod shard;
 mod tls;
 
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::{EnvFilter, filter_fn};
+use tracing_subscriber::prelude::*;
 
 pub use self::cluster::ClusterCommand;
 pub use self::error::{Error, Result};
 
-/// What a node logs by default. s3s would log every 404 as an error.
-pub const LOG_FILTER: &str = "warn,ledgerline_store=info,s3s=off";
+/// What a node logs by default.
+pub const LOG_FILTER: &str = "warn,ledgerline_store=info";
+
+/// False for what no filter may let through. s3s logs each request's signature, and of one that it
+/// refuses, the signature that it should have had.
+pub fn may_be_logged(event: &tracing::Metadata<'_>) -> bool {
+    !event.target().starts_with("s3s")
+}
 
 /// The subcommands of `store`.
 #[derive(clap::Subcommand)]
@@ -55,7 +64,8 @@ impl StoreCommand {
             Self::Serve(serve) => {
                 let filter = std::env::var("LEDGERLINE_LOG").unwrap_or(LOG_FILTER.into());
                 let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));
-                logger.with_ansi(false).with_writer(std::io::stderr).try_init().ok();
+                let logger = logger.with_ansi(false).with_writer(std::io::stderr).finish();
+                logger.with(filter_fn(may_be_logged)).try_init().ok();
                 tokio::task::spawn_blocking(move || serve.run())
                     .await
                     .map_err(|_| Error::ThreadDied)?

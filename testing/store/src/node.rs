@@ -115,8 +115,6 @@ impl Node {
                 let map = (map.digest() != digest).then(|| Box::new(map.clone()));
                 Response::Hello { has_room: !self.is_disk_full(), map }
             }
-            Request::Health if self.is_healthy().await => Response::Done,
-            Request::Health => Response::Failed,
             Request::Merge(map) => {
                 self.change_map(|own| own.merge(*map));
                 Response::Done

@@ -1,6 +1,7 @@
 //! What `cluster up` made in a folder, kept there as `cluster.json`.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -36,7 +37,13 @@ impl Layout {
     pub fn load(dir: &Path) -> Result<Self> {
         let bytes = std::fs::read(dir.join("cluster.json"))
             .map_err(|_| Error::NoCluster(dir.to_owned()))?;
-        Ok(serde_json::from_slice(&bytes)?)
+        let layout: Self = serde_json::from_slice(&bytes)?;
+        // A copy names the original's folders, ports and secret, and would act on the original.
+        let identity = |dir: &Path| dir.metadata().ok().map(|it| (it.dev(), it.ino()));
+        if identity(dir) != identity(&layout.dir) {
+            return Err(Error::Moved { from: layout.dir, to: dir.to_owned() });
+        }
+        Ok(layout)
     }
 
     pub fn save(&self) -> Result<()> {
@@ -90,7 +97,15 @@ impl Layout {
         Ok(layout)
     }
 
-    pub fn add_node(&mut self, port: u16) -> Result<()> {
+    /// Every node's command names it from now on, so that even an empty folder knows whom to ask.
+    pub fn grow(&mut self, port: u16) -> Result<()> {
+        let flag = ["--added".to_owned(), format!("{}=127.0.0.1:{port}", self.nodes.len() + 1)];
+        self.nodes.iter_mut().for_each(|node| node.command.extend(flag.clone()));
+        self.node_flags.extend(flag);
+        self.add_node(port)
+    }
+
+    fn add_node(&mut self, port: u16) -> Result<()> {
         let id = self.nodes.len() as u64 + 1;
         let scheme = if self.tls_ca.is_some() { "https" } else { "http" };
         let mut node = self.process("node", id, format!("{scheme}://127.0.0.1:{port}"))?;

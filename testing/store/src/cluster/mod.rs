@@ -129,7 +129,7 @@ impl ClusterCommand {
                     .ports
                     .choose(nodes.into())
                     .into_iter()
-                    .try_for_each(|port| layout.add_node(port))?;
+                    .try_for_each(|port| layout.grow(port))?;
                 layout.save()?;
                 Client::new(&layout)?.start(&layout.nodes[known..], true).await?;
                 layout

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -43,7 +44,7 @@ impl Process {
         let path = self.dir.join("pid");
         let lock = (!is_node).then(|| File::create(&path)).transpose()?;
         lock.as_ref().map(File::lock).transpose()?;
-        let log = File::options().create(true).append(true).open(&self.log)?;
+        let log = File::options().create(true).append(true).mode(0o600).open(&self.log)?;
         let (program, arguments) =
             self.command.split_first().ok_or(Error::Flags("a server has no command"))?;
         let child = Command::new(program)

@@ -114,9 +114,8 @@ impl Shared {
     }
 }
 
-/// The called end. Returns when the connection ends.
-pub async fn serve(node: Arc<Node>, mut stream: impl Stream) -> io::Result<()> {
-    node.peers.dialer.accept(&mut stream, node.id).await?;
+/// The called end, once the caller has proved itself. Returns when the connection ends.
+pub async fn serve(node: Arc<Node>, stream: impl Stream) -> io::Result<()> {
     let (input, output) = tokio::io::split(stream);
     let (replies, mut queue) = mpsc::unbounded_channel();
     let requests = read_frames(input, |frame| match frame {

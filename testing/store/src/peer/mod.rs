@@ -65,8 +65,6 @@ pub enum Request {
     Hello {
         digest: u64,
     },
-    /// Done if every replica on the node is serving.
-    Health,
     Merge(Box<Map>),
     Demand {
         from: NodeId,

@@ -55,28 +55,39 @@ impl Driver {
     fn recover(&mut self) -> Result<()> {
         let (node, mut batch) = (self.node.clone(), LogBatch::default());
         let founding = node.map().founding;
-        let mut records = Vec::new();
+        let mut used = Vec::new();
         for shard in 0..founding.shards {
-            match Record::load(&node.disk, shard)? {
-                Some(record) => records.push((shard, record)),
-                None if founding.members(shard).contains(node.id) => {
-                    records.push((shard, self.found(shard, founding.members(shard))?));
-                }
-                None => {}
-            }
-        }
-        let used: Vec<_> = records
-            .iter()
-            .filter_map(|(shard, record)| Some((*shard, record.generation?)))
-            .collect();
-        node.disk.keep_only(&used)?;
-        for (shard, record) in records {
+            let record = match Record::load(&node.disk, shard)? {
+                Some(record) => record,
+                None => self.first_record(shard, founding.members(shard))?,
+            };
+            used.extend(record.generation.map(|generation| (shard, generation)));
             // Also syncs entries that a killed process wrote but never synced.
             record.save(shard, &mut batch)?;
             self.reopen(shard, record, &mut batch)?;
         }
-        node.disk.log.write(&mut batch, true)?;
-        Ok(())
+        // Only now that the log has proved to fit them is it believed about the rest.
+        node.disk.keep_only(&used)?;
+        node.disk.log.write(&mut batch, true)
+    }
+
+    /// A log's first batch has a record for every shard, so one that is missing later was lost.
+    fn first_record(&self, shard: ShardId, members: Members) -> Result<Record> {
+        let disk = &self.node.disk;
+        // A crash before that batch leaves keyspaces too, but none with a past.
+        let has_past = |generation| {
+            let machine = disk.keyspace(shard, generation).and_then(Machine::open);
+            disk.close_keyspace(shard, generation);
+            machine.is_ok_and(|machine| Mark::of(machine.applied()).has_past())
+        };
+        if !disk.log.is_new() || disk.generations(shard)?.into_iter().any(has_past) {
+            return Err(Error::Corrupt);
+        }
+        if members.contains(self.node.id) {
+            self.found(shard, members)
+        } else {
+            Ok(Record::default())
+        }
     }
 
     /// A new cluster and a wiped disk start alike. Asking the others tells them apart.

@@ -19,7 +19,7 @@ const MEMTABLE_BYTES: u64 = 40 << 20;
 const TRIM_EVERY: Duration = Duration::from_secs(4);
 const LONGEST_SCRUB_PAUSE: Duration = Duration::from_secs(2);
 const LARGE_LOG_BYTES: usize = 64 << 20;
-/// Freeing space rewrites the shard, so it waits until there is this much, and a quarter, to gain.
+/// Unless the disk is full, freeing space waits until there is this much, and a quarter, to gain.
 const WORTH_FREEING_BYTES: u64 = 1 << 20;
 
 pub fn start(node: &Arc<Node>, scrub_every: Duration) -> Result<()> {
@@ -104,29 +104,28 @@ fn tend(
 }
 
 fn reclaim_space(node: &Arc<Node>) -> Result<()> {
-    let mut freed: HashMap<Generation, u64> = HashMap::new();
+    // How much had been deleted at the last pass. One on a full disk frees what others leave.
+    let mut freed: HashMap<(Generation, bool), u64> = HashMap::new();
     loop {
         sleep(TRIM_EVERY);
-        let (mut free, _) = disk::space(&node.disk.folder)?;
-        let mut due = Vec::new();
-        for (shard, current) in node.replicas.views() {
-            let Applied { stored_bytes, deleted_bytes, .. } = current.applied;
-            let (live, freed) = (
-                stored_bytes.saturating_sub(deleted_bytes),
-                freed.entry(current.generation).or_default(),
-            );
-            let garbage = deleted_bytes - *freed;
-            let worth = WORTH_FREEING_BYTES.max(if node.is_disk_full() { 0 } else { live / 3 });
-            // Files that are a quarter garbage are rewritten, which needs room for the rest.
-            let needed = live.min(3 * garbage) + current.keyspace().unflushed_bytes();
-            if let Some(left) = free.checked_sub(needed).filter(|_| garbage >= worth) {
-                free = left;
-                *freed = deleted_bytes;
-                due.push(((shard, current.generation), current.keyspace().clone()));
+        // A view that is kept holds on to the very files that are to go.
+        let shards = node.replicas.views().map(|(shard, current)| {
+            ((shard, current.generation), current.applied.clone(), current.keyspace().clone())
+        });
+        for (name, applied, keyspace) in shards.collect::<Vec<_>>() {
+            let Applied { stored_bytes, deleted_bytes, .. } = applied;
+            let (live, is_full) = (stored_bytes.saturating_sub(deleted_bytes), node.is_disk_full());
+            let (worth, least_share) =
+                if is_full { (1, 0.01) } else { (WORTH_FREEING_BYTES.max(live / 3), 0.25) };
+            let freed = freed.entry((name.1, is_full)).or_default();
+            if deleted_bytes - *freed >= worth {
+                tend(node, name, || {
+                    if keyspace.reclaim(least_share, || Ok(disk::space(&node.disk.folder)?.0))? {
+                        *freed = deleted_bytes;
+                    }
+                    Ok(())
+                })?;
             }
-        }
-        for (name, keyspace) in due {
-            tend(node, name, || keyspace.rewrite())?;
         }
     }
 }

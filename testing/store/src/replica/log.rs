@@ -28,6 +28,11 @@ impl Mark {
     pub fn of(applied: &Applied) -> Self {
         Self { term: applied.term, index: applied.index }
     }
+
+    /// Whether it is beyond the entry that every founding replica pretends to have.
+    pub fn has_past(&self) -> bool {
+        self.index > 1
+    }
 }
 
 /// What a replica keeps beside its entries. It is rewritten with every batch.

@@ -117,7 +117,10 @@ impl Member {
             self.led_term = raft.term;
         }
         // Votes must be synced. If elections keep failing, the disks may need longer ones.
-        if ticks.is_multiple_of(raft.term.saturating_sub(self.led_term).clamp(1, 6)) {
+        let is_due = ticks.is_multiple_of(raft.term.saturating_sub(self.led_term).clamp(1, 6));
+        if !self.may_stand() {
+            self.only_follow();
+        } else if is_due {
             self.raft.tick();
         }
         if ticks.is_multiple_of(10) {
@@ -125,9 +128,26 @@ impl Member {
         }
     }
 
+    /// Not while it may lack what it acknowledged, nor among voters that the shard has long left.
+    fn may_stand(&self) -> bool {
+        let newest = self.node.map().members(self.shard);
+        let left = self.raft.store().members.voters.iter().filter(|node| !newest.contains(**node));
+        !self.is_behind() && left.count() < 2
+    }
+
+    /// A tick that starts no election. Holding back the requests for votes would not do: a late
+    /// grant counts like any other, and a lone voter asks nobody.
+    fn only_follow(&mut self) {
+        let raft = &mut self.raft.raft;
+        raft.election_elapsed += 1;
+        if raft.state != StateRole::Follower || raft.election_elapsed >= ELECTION_TICKS.start {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+    }
+
     fn ask_for_floor(&mut self, contact: Option<NodeId>) {
         let (found, floor) = oneshot::channel();
-        let finding = find_floor(self.node.clone(), self.shard, contact);
+        let finding = find_floor(self.node.clone(), self.shard, self.last(), contact);
         let task = self.node.spawn(async move {
             found.send(finding.await).ok();
         });
@@ -230,7 +250,7 @@ impl Member {
             {
                 return;
             }
-            MessageType::MsgTimeoutNow if self.is_behind() => return,
+            MessageType::MsgTimeoutNow if !self.may_stand() => return,
             // The leader may believe that we hold entries which we have lost.
             MessageType::MsgHeartbeat if self.is_behind() || message.commit > self.last().index => {
                 message.commit = 0;
@@ -300,8 +320,14 @@ impl Member {
             changing |= entries.iter().any(|entry| entry.entry_type != EntryType::EntryNormal);
             next += entries.len().max(1) as u64;
         }
-        let members = self.node.map().members(self.shard);
-        Ok(Standing { term: self.raft.raft.term, last: self.last(), members, changing })
+        Ok(Standing {
+            term: self.raft.raft.term,
+            last: self.last(),
+            members: self.node.map().members(self.shard),
+            changing,
+            committed: log.committed.max(self.floor.unwrap_or_default().committed),
+            damaged: self.damaged,
+        })
     }
 
     pub fn report(&self) -> Report {

@@ -61,7 +61,6 @@ impl Member {
             match message.msg_type {
                 // It promises nothing about the disk, so reads need not wait for a sync.
                 MessageType::MsgHeartbeatResponse => self.send(message),
-                MessageType::MsgRequestPreVote if self.is_behind() => {}
                 _ => receipt.messages.push(message),
             }
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Bytes, BytesMut};
 use futures::{SinkExt, StreamExt, stream};
-use hyper::header::{CONTENT_LENGTH, HeaderMap};
+use hyper::header::{CONTENT_ENCODING, CONTENT_LENGTH, HeaderMap, HeaderValue};
 use md5::{Digest, Md5};
 use s3s::checksum::ChecksumHasher;
 use s3s::dto::StreamingBlob;
@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::call::{Call, check, unknown, wait_until};
+use super::offered::CHECKSUMS;
 use crate::map::ShardId;
 use crate::node::Node;
 use crate::shard::{Answer, Blob, Body, CHUNK_BYTES, Chunk, Command, Id, Object, Query};
@@ -37,8 +38,7 @@ impl Digests {
     pub fn of<T>(request: &mut S3Request<T>) -> Self {
         let headers = std::mem::take(&mut request.headers);
         let sent = |name: &str| {
-            headers.contains_key(name)
-                || headers.get("x-amz-trailer").is_some_and(|trailer| trailer == name)
+            headers.contains_key(name) || promised(&headers).iter().any(|trailer| trailer == name)
         };
         let others = ChecksumHasher {
             crc32: sent("x-amz-checksum-crc32").then(Default::default),
@@ -55,9 +55,41 @@ impl Digests {
         length.and_then(|length| length.parse().ok()).unwrap_or(0)
     }
 
+    /// s3s takes a streamed body for whole wherever it stops between two chunks. Returns the
+    /// checksums that came after it.
+    fn check_end(&mut self, size: u64) -> S3Result<HeaderMap> {
+        let is_streamed = self.trailers.is_some();
+        let trailers = self.trailers.take().and_then(|it| it.take()).unwrap_or_default();
+        if !is_streamed && self.headers.get(CONTENT_ENCODING).is_some_and(|it| it == "aws-chunked")
+        {
+            return Err(s3_error!(
+                InvalidRequest,
+                "The body is in chunks, but not signed as such."
+            ));
+        }
+        let differs = |length: &HeaderValue| {
+            length.to_str().ok().and_then(|it| it.parse().ok()) != Some(size)
+        };
+        if self.headers.get_all("x-amz-decoded-content-length").iter().any(differs) {
+            return Err(s3_error!(
+                IncompleteBody,
+                "The body has {size} bytes, not those announced."
+            ));
+        }
+        let promised = promised(&self.headers);
+        if let Some(name) = promised.iter().find(|name| !CHECKSUMS.contains(&name.as_str())) {
+            return Err(s3_error!(NotImplemented, "This store does not implement {name}."));
+        }
+        if trailers.len() != promised.len() || !promised.iter().all(|it| trailers.contains_key(it))
+        {
+            return Err(s3_error!(IncompleteBody, "The body's trailers are not those announced."));
+        }
+        Ok(trailers)
+    }
+
     /// Returns the body's ETag.
-    fn verify(mut self) -> S3Result<String> {
-        self.headers.extend(self.trailers.and_then(|trailers| trailers.take()).unwrap_or_default());
+    fn verify(mut self, size: u64) -> S3Result<String> {
+        let trailers = self.check_end(size)?;
         let (md5, others) = (self.md5.finalize(), self.others.finalize());
         let computed = [
             ("content-md5", Some(BASE64_STANDARD.encode(md5))),
@@ -68,17 +100,20 @@ impl Digests {
             ("x-amz-checksum-sha256", others.checksum_sha256),
         ];
         for (name, computed) in computed {
-            if self
-                .headers
-                .get(name)
-                .zip(computed)
-                .is_some_and(|(sent, computed)| *sent != computed)
-            {
+            let mut sent = self.headers.get_all(name).iter().chain(trailers.get(name));
+            if computed.is_some_and(|computed| sent.any(|sent| *sent != computed)) {
                 return Err(s3_error!(BadDigest, "The body does not match its {name}."));
             }
         }
         Ok(hex::encode(md5))
     }
+}
+
+/// The names of the trailers that must follow a body.
+fn promised(headers: &HeaderMap) -> Vec<String> {
+    let lists = headers.get_all("x-amz-trailer").iter();
+    let names = lists.flat_map(|list| list.as_bytes().split(|byte| *byte == b','));
+    names.map(|name| String::from_utf8_lossy(name).trim().to_ascii_lowercase()).collect()
 }
 
 /// Chunks sent ahead of the end of their body. They are discarded unless it is whole.
@@ -152,7 +187,7 @@ pub async fn store(
             staging.push(buffer.split_to(CHUNK_BYTES as usize).freeze()).await?;
         }
     }
-    let etag = digests.verify()?;
+    let etag = digests.verify(size)?;
     staging.settle(0).await?;
     drop(receiving);
     call.carried(size);

@@ -1,9 +1,10 @@
-//! The S3 protocol. s3s parses and authenticates; operations left out here answer 501.
+//! The S3 protocol. s3s parses and authenticates; whatever `offered` leaves out gets 501.
 
 mod body;
 mod call;
 mod list;
 mod objects;
+mod offered;
 mod shed;
 mod uploads;
 
@@ -20,10 +21,11 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use self::call::Call;
 pub use self::call::HANG_UP;
-pub use self::shed::shed;
+pub use self::shed::turn_away;
 use crate::cloud::Verb;
 use crate::keys::Keys;
 use crate::node::Node;
+use crate::server::Caller;
 use crate::shard::Millis;
 
 type Reply<T> = S3Result<S3Response<T>>;
@@ -57,12 +59,15 @@ impl S3Access for Access {
         {
             return Err(s3_error!(AccessDenied, "This key may only read."));
         }
-        match request.s3_path().get_bucket_name() {
-            Some(bucket) if !self.buckets.iter().any(|known| known == bucket) => {
-                Err(s3_error!(NoSuchBucket, "This store's buckets are fixed when it starts."))
-            }
-            _ => Ok(()),
+        if let Some(caller) = request.extensions_mut().get::<Arc<Caller>>() {
+            caller.recognise();
         }
+        let is_known = |bucket| self.buckets.iter().any(|known| known == bucket);
+        if !request.s3_path().get_bucket_name().is_none_or(is_known) {
+            return Err(s3_error!(NoSuchBucket, "This store's buckets are fixed when it starts."));
+        }
+        let query = request.uri().query().unwrap_or_default();
+        offered::check(request.s3_op().name(), query, request.headers())
     }
 }
 
@@ -102,7 +107,7 @@ impl S3 for Front {
         request: S3Request<DeleteObjectInput>,
     ) -> Reply<DeleteObjectOutput> {
         let call = self.call(Verb::Delete, &request.input.bucket, &request.input.key);
-        let result = objects::delete(&call, request.input).await;
+        let result = objects::delete(&call).await;
         call.finish(result).await
     }
 

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use s3s::dto::{
-    self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, ETag,
-    ETagCondition, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput,
-    PutObjectInput, PutObjectOutput,
+    self, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, ETag, ETagCondition,
+    GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, PutObjectInput,
+    PutObjectOutput,
 };
 use s3s::{S3Request, S3Result, s3_error};
 
@@ -22,26 +22,11 @@ pub async fn put(
     mut request: S3Request<PutObjectInput>,
 ) -> S3Result<PutObjectOutput> {
     let (digests, input) = (Digests::of(&mut request), request.input);
-    if input.write_offset_bytes.is_some() {
-        return Err(s3_error!(NotImplemented, "Objects cannot be appended to."));
-    }
-    let if_absent = if_absent(input.if_match, input.if_none_match)?;
+    let if_absent = input.if_none_match.is_some();
     let (key, attributes) = (call.key.clone(), attributes(input.content_type, input.metadata)?);
     let publish = |body| Command::Put { key, if_absent, attributes, body };
     let etag = body::store(call, input.body, digests, if_absent, publish).await?;
     Ok(PutObjectOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() })
-}
-
-/// A condition that the store cannot honour is refused, never ignored.
-pub fn if_absent(
-    if_match: Option<ETagCondition>,
-    if_none_match: Option<ETagCondition>,
-) -> S3Result<bool> {
-    match (if_match, if_none_match) {
-        (None, None) => Ok(false),
-        (None, Some(ETagCondition::Any)) => Ok(true),
-        _ => Err(s3_error!(NotImplemented, "The only condition on a write is If-None-Match: *.")),
-    }
 }
 
 pub fn attributes(
@@ -60,9 +45,6 @@ pub fn attributes(
 }
 
 pub async fn get(call: &mut Call, input: GetObjectInput) -> S3Result<GetObjectOutput> {
-    if input.part_number.is_some() {
-        return Err(s3_error!(NotImplemented, "Ask for a range, not a part."));
-    }
     let span = match input.range {
         None => Span::ALL,
         Some(dto::Range::Suffix { length }) => Span::Suffix(length),
@@ -147,8 +129,7 @@ impl Conditions {
     }
 }
 
-pub async fn delete(call: &Call, input: DeleteObjectInput) -> S3Result<DeleteObjectOutput> {
-    if_absent(input.if_match, None)?;
+pub async fn delete(call: &Call) -> S3Result<DeleteObjectOutput> {
     let linger_ms = call.node.map().cloud.linger_ms();
     call.write(Command::Delete { key: call.key.clone(), linger_ms }, false).await?;
     Ok(DeleteObjectOutput::default())
@@ -164,9 +145,12 @@ pub async fn delete_many(call: &Call, input: DeleteObjectsInput) -> S3Result<Del
             "Name 1 to {LARGEST_DELETE} keys, of at most 1024 bytes each."
         ));
     }
-    objects.iter().try_for_each(|object| {
-        if_absent(object.e_tag.clone().map(ETagCondition::ETag), None).map(drop)
-    })?;
+    let is_plain = |object: &dto::ObjectIdentifier| {
+        *object == dto::ObjectIdentifier { key: object.key.clone(), ..Default::default() }
+    };
+    if !objects.iter().all(is_plain) {
+        return Err(s3_error!(NotImplemented, "A delete takes neither versions nor conditions."));
+    }
     call.arrive().await?;
     let linger_ms = call.node.map().cloud.linger_ms();
     let delete = |object: dto::ObjectIdentifier| {

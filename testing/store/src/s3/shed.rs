@@ -1,20 +1,20 @@
-//! Turning requests away under overload, before their signatures and bodies have cost anything.
+//! Turning requests away before their signatures and bodies have cost anything.
 
 use bytes::Bytes;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response, StatusCode};
 use percent_encoding::percent_decode_str;
 
+use super::offered::is_form;
 use crate::cloud::{Count, Kind, Verb};
 use crate::node::Node;
 
-const SLOW_DOWN: &str = concat!(
-    r#"<?xml version="1.0" encoding="UTF-8"?>"#,
-    "<Error><Code>SlowDown</Code><Message>This node has too much to do.</Message></Error>"
-);
-
-/// The reply, if the node has no room for the request.
-pub fn shed(node: &Node, request: &Request<s3s::Body>) -> Option<Response<s3s::Body>> {
+/// The reply, if s3s must not see the request, or the node has no room for it.
+pub fn turn_away(node: &Node, request: &Request<s3s::Body>) -> Option<Response<s3s::Body>> {
+    if is_form(request) {
+        let why = "This store takes no uploads from forms.";
+        return Some(refusal(StatusCode::NOT_IMPLEMENTED, "NotImplemented", why));
+    }
     let path = percent_decode_str(request.uri().path().trim_start_matches('/')).decode_utf8_lossy();
     let names_key = path.split_once('/').is_some_and(|(_, key)| !key.is_empty());
     let (verb, backlog) = match *request.method() {
@@ -28,8 +28,14 @@ pub fn shed(node: &Node, request: &Request<s3s::Body>) -> Option<Response<s3s::B
         return None;
     }
     node.counters.add(Count { verb, kind: Kind::of(&path), status: 503, requests: 1, bytes: 0 });
-    let mut response = Response::new(Bytes::from_static(SLOW_DOWN.as_bytes()).into());
-    *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+    Some(refusal(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", "This node has too much to do."))
+}
+
+fn refusal(status: StatusCode, code: &str, message: &str) -> Response<s3s::Body> {
+    let head = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
+    let body = format!("{head}<Error><Code>{code}</Code><Message>{message}</Message></Error>");
+    let mut response = Response::new(Bytes::from(body).into());
+    *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
-    Some(response)
+    response
 }

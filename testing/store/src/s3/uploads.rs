@@ -10,7 +10,7 @@ use s3s::{S3Request, S3Result, s3_error};
 
 use super::body::{self, Digests};
 use super::call::Call;
-use super::objects::{attributes, if_absent};
+use super::objects::attributes;
 use crate::shard::{Command, Id};
 
 pub async fn begin(
@@ -43,8 +43,7 @@ pub async fn complete(
     call: &Call,
     input: CompleteMultipartUploadInput,
 ) -> S3Result<CompleteMultipartUploadOutput> {
-    let (upload, if_absent) =
-        (upload_id(&input.upload_id)?, if_absent(input.if_match, input.if_none_match)?);
+    let (upload, if_absent) = (upload_id(&input.upload_id)?, input.if_none_match.is_some());
     let (mut parts, mut md5) = (Vec::new(), Md5::new());
     for part in input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default() {
         let etag = part.e_tag.map(ETag::into_value).unwrap_or_default();

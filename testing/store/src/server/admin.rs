@@ -7,11 +7,11 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::{Json, Router};
-use hyper_util::rt::TokioIo;
+use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 
+use super::Caller;
 use crate::cloud::{Cloud, CloudChange, Count, Counts};
 use crate::node::Node;
 use crate::{gossip, peer, shard};
@@ -23,6 +23,9 @@ pub fn routes(node: Arc<Node>, admin_key: String) -> Router {
         let sent =
             request.headers().get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
         let allowed = bool::from(sent.ct_eq(format!("Bearer {admin_key}").as_bytes()));
+        if let Some(caller) = request.extensions().get::<Arc<Caller>>().filter(|_| allowed) {
+            caller.recognise();
+        }
         async move { if allowed { Ok(next.run(request).await) } else { Err(StatusCode::UNAUTHORIZED) } }
     };
     Router::new()
@@ -44,11 +47,8 @@ async fn health(State(node): Shared) -> (StatusCode, &'static str) {
     }
 }
 
-async fn upgrade(State(node): Shared, request: Request) -> impl IntoResponse {
-    tokio::spawn(async move {
-        let stream = hyper::upgrade::on(request).await.ok()?;
-        peer::serve(node, TokioIo::new(stream)).await.ok()
-    });
+async fn upgrade(Extension(caller): Extension<Arc<Caller>>, request: Request) -> impl IntoResponse {
+    *caller.upgrade.lock() = Some(hyper::upgrade::on(request));
     (
         StatusCode::SWITCHING_PROTOCOLS,
         [(header::CONNECTION, "upgrade"), (header::UPGRADE, "ledgerline-store")],

@@ -19,20 +19,23 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
-use super::admin;
 use super::unread::SharedBody;
+use super::{Caller, admin};
 use crate::keys::Keys;
 use crate::node::Node;
-use crate::peer::Stream;
+use crate::peer::{self, Stream};
 use crate::s3;
 
 /// A connection with no request for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Together these bound what strangers can make a node hold. A request's head must fit the buffer.
+const BUFFER_BYTES: usize = 32 << 10;
+const MOST_CONNECTIONS: u64 = 20_000;
 
 /// Clients may not have every descriptor: a node that cannot open a file must stop.
 fn most_connections() -> usize {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    usize::try_from(files - (files / 2).min(2048)).unwrap_or(usize::MAX)
+    (files - (files / 2).min(2048)).min(MOST_CONNECTIONS) as usize
 }
 
 /// Linux doubles a process's table of descriptors as it fills, and each time stalls every thread
@@ -66,7 +69,7 @@ pub async fn serve(listener: TcpListener, node: Arc<Node>, buckets: Vec<String>,
     while let Some(accepted) = site.node.stopping.run_until_cancelled(listener.accept()).await {
         match accepted {
             Ok((stream, _)) => {
-                drop(connections.spawn(site.clone().connect(stream, closing.child_token())))
+                drop(connections.spawn(site.clone().attend(stream, closing.child_token())))
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -87,34 +90,55 @@ pub async fn serve(listener: TcpListener, node: Arc<Node>, buckets: Vec<String>,
 }
 
 impl Site {
+    async fn attend(self: Arc<Self>, stream: TcpStream, closing: CancellationToken) {
+        let caller = Arc::<Caller>::default();
+        tokio::select! {
+            _ = self.connect(stream, &caller, &closing) => {}
+            () = caller.outstays(&closing) => {}
+        }
+    }
+
     async fn connect(
-        self: Arc<Self>,
+        self: &Arc<Self>,
         stream: TcpStream,
-        closing: CancellationToken,
+        caller: &Arc<Caller>,
+        closing: &CancellationToken,
     ) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60));
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-        match &self.node.peers.dialer.tls {
+        let dialer = &self.node.peers.dialer;
+        match &dialer.tls {
             Some(tls) => {
                 let stream =
                     timeout(Duration::from_secs(10), tls.acceptor.accept(stream)).await??;
-                self.converse(stream, closing).await
+                self.converse(stream, caller, closing).await?
             }
-            None => self.converse(stream, closing).await,
+            None => self.converse(stream, caller, closing).await?,
         }
+        // Another node's connection counts like any other until it has proved itself.
+        let Some(upgrade) = caller.upgrade.lock().take() else { return Ok(()) };
+        let mut stream = TokioIo::new(upgrade.await.map_err(io::Error::other)?);
+        dialer.accept(&mut stream, self.node.id).await?;
+        tokio::spawn(peer::serve(self.node.clone(), stream));
+        Ok(())
     }
 
     async fn converse(
         self: &Arc<Self>,
         stream: impl Stream + 'static,
-        closing: CancellationToken,
+        caller: &Arc<Caller>,
+        closing: &CancellationToken,
     ) -> io::Result<()> {
-        let service = hyper::service::service_fn(|request| Box::pin(self.clone().answer(request)));
+        let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(caller.clone());
+            Box::pin(self.clone().answer(request))
+        });
         let mut connection = pin!(
             http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(IDLE_TIMEOUT)
+                .max_buf_size(BUFFER_BYTES)
                 .serve_connection(TokioIo::new(stream), service)
                 .with_upgrades()
         );
@@ -148,7 +172,7 @@ impl Site {
             let Ok(response) = self.admin.clone().oneshot(request).await;
             return Ok(response.map(s3s::Body::http_body_unsync));
         }
-        if let Some(refusal) = s3::shed(&self.node, &request) {
+        if let Some(refusal) = s3::turn_away(&self.node, &request) {
             return Ok(refusal);
         }
         match self.s3.call(request).await {

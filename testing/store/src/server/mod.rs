@@ -1,6 +1,7 @@
 //! Running one node: `store serve`.
 
 mod admin;
+mod caller;
 mod http;
 mod recovery;
 mod space;
@@ -17,6 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+pub use self::caller::Caller;
 use crate::cloud::{Cloud, CloudChange, Throttle};
 use crate::disk::{self, Disk};
 use crate::keys::KeyFlags;
@@ -42,6 +44,9 @@ pub struct Serve {
     /// This node's place in --peers, from 1; a node added later takes an unused higher number
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     id: NodeId,
+    /// The nodes added since; without them, founders that all lost their disks would start afresh
+    #[arg(long, value_delimiter = ',', value_name = "ID=HOST:PORT,...", value_parser = added_node)]
+    added: Vec<(NodeId, String)>,
     /// Where the others reach a node added later; by default, --listen
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
@@ -164,10 +169,19 @@ impl Serve {
         if self.peers.is_empty() && self.id != 1 {
             return Err(Error::Flags("--id needs --peers"));
         }
+        if self.added.iter().any(|(node, _)| *node <= nodes) {
+            return Err(Error::Flags("--added takes numbers above those of --peers"));
+        }
+        if nodes == 1 && self.id != 1 && self.added.iter().all(|(node, _)| *node != self.id) {
+            return Err(Error::Flags(
+                "a cluster with one founder grows only if every node's command, the founder's \
+                 above all, names the new nodes in --added",
+            ));
+        }
         let mut cloud = Cloud::default();
         cloud.change(&self.cloud);
         let mut map = Map::new(founding, cloud);
-        map.addresses.extend((1..).zip(self.peers.iter().cloned()));
+        map.addresses.extend((1..).zip(self.peers.iter().cloned()).chain(self.added.clone()));
         map.addresses
             .entry(self.id)
             .or_insert(self.advertise.as_ref().unwrap_or(&self.listen).clone());
@@ -182,6 +196,11 @@ impl Serve {
         }
         Ok(map)
     }
+}
+
+fn added_node(text: &str) -> Result<(NodeId, String), &'static str> {
+    let parse = |(node, address): (&str, &str)| Some((node.parse().ok()?, address.to_owned()));
+    text.split_once('=').and_then(parse).ok_or("expected ID=HOST:PORT")
 }
 
 fn stop_signal() -> Result<impl Future<Output = ()>> {

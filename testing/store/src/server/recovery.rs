@@ -1,7 +1,6 @@
 //! What a node does when its storage fails as a whole. It starts its process afresh, since
 //! neither engine can be trusted after a failed write.
 
-use std::collections::BTreeSet;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::time::Duration;
@@ -10,7 +9,7 @@ use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::map::{Map, NodeId};
+use crate::map::{Map, NodeId, ShardId};
 use crate::peer::{Dialer, Peers, Request, Response};
 use crate::{Error, Result, disk};
 
@@ -43,8 +42,8 @@ pub async fn restart(folder: &Path, error: Error) -> Result<()> {
         .into())
 }
 
-/// Gives up a damaged folder's data, but only while every other copy is whole. Otherwise the
-/// data gets another try.
+/// Gives up a damaged folder's data, but only while the other nodes can do without it. Otherwise
+/// the data gets another try.
 pub async fn set_aside_if_damaged(
     folder: &Path,
     own: NodeId,
@@ -52,24 +51,66 @@ pub async fn set_aside_if_damaged(
     dialer: &Dialer,
 ) -> Result<()> {
     let Ok(why) = std::fs::read_to_string(folder.join(MARKER)) else { return Ok(()) };
-    let holders = |shard| map.members(shard).voters.into_iter().filter(|node| *node != own);
-    let others: BTreeSet<_> = map.shards_on(own).into_iter().flat_map(holders).collect();
-    let peers = Peers::new(watch::channel(map.clone()).1, dialer.clone());
-    let all_healthy = async {
+    let map = watch::Sender::new(map.clone());
+    let inquiry = Inquiry { own, peers: Peers::new(map.subscribe(), dialer.clone()), map };
+    let spared = async {
         loop {
             sleep(Duration::from_secs(1)).await;
-            let answers =
-                join_all(others.iter().map(|node| peers.call(*node, Request::Health))).await;
-            if others.len() >= 2
-                && answers.iter().all(|answer| matches!(answer, Some(Response::Done)))
-            {
+            if inquiry.can_be_spared().await {
                 return;
             }
         }
     };
-    if timeout(Duration::from_secs(10), all_healthy).await.is_ok() {
+    if timeout(Duration::from_secs(10), spared).await.is_ok() {
         tracing::warn!(why, "setting the data aside, to copy it afresh from the other nodes");
         disk::set_aside(folder)?;
     }
     Ok(std::fs::remove_file(folder.join(MARKER))?)
+}
+
+/// Asks what the others hold, and not whether they serve: if they have just started, they wait for us.
+struct Inquiry {
+    own: NodeId,
+    peers: Peers,
+    map: watch::Sender<Map>,
+}
+
+impl Inquiry {
+    async fn can_be_spared(&self) -> bool {
+        // Our own map may be as damaged as the rest.
+        let others: Vec<_> = self.map.borrow().addresses.keys().copied().collect();
+        let others = others.into_iter().filter(|node| *node != self.own);
+        let mut is_informed = false;
+        for hello in
+            join_all(others.map(|node| self.call(node, Request::Hello { digest: 0 }))).await
+        {
+            if let Some(Response::Hello { map: Some(theirs), .. }) = hello {
+                self.map.send_modify(|map| map.merge(*theirs));
+                is_informed = true;
+            }
+        }
+        let shards = self.map.borrow().shards_on(self.own);
+        let held = join_all(shards.into_iter().map(|shard| self.is_held_by_others(shard)));
+        is_informed && held.await.into_iter().all(|is_held| is_held)
+    }
+
+    /// Whatever a majority acknowledged is then on one of them.
+    async fn is_held_by_others(&self, shard: ShardId) -> bool {
+        let voters = self.map.borrow().members(shard).voters;
+        let ask = async |node| match self
+            .call(node, Request::Standing { shard, asker: self.own })
+            .await
+        {
+            Some(Response::Standing(it)) if it.last.has_past() && !it.damaged => Some(it),
+            _ => None,
+        };
+        let answers = join_all(voters.into_iter().filter(|node| *node != self.own).map(ask)).await;
+        let Some(answers) = answers.into_iter().collect::<Option<Vec<_>>>() else { return false };
+        let best = answers.iter().map(|answer| answer.last).max();
+        best.is_some_and(|best| answers.iter().all(|answer| answer.committed <= best.index))
+    }
+
+    async fn call(&self, node: NodeId, request: Request) -> Option<Response> {
+        timeout(Duration::from_secs(2), self.peers.call(node, request)).await.ok().flatten()
+    }
 }

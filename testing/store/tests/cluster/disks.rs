@@ -126,13 +126,92 @@ async fn a_folder_that_cannot_be_opened_is_copied_afresh() {
     let objects = Objects(0..40, 1000);
     objects.write(&cluster.client(1)).await;
     cluster.kill(&[1]).await;
-    for file in files_under(&cluster.folder(1).join("data/objects/keyspaces")) {
-        fs::write(file, noise(0, 100)).unwrap();
-    }
+    garble_objects(&cluster.folder(1));
     cluster.run("up").await;
     assert!(cluster.folder(1).join("damaged").exists());
     cluster.kill(&[2]).await;
     objects.verify(&cluster.client(1)).await;
+}
+
+fn garble_objects(folder: &Path) {
+    for file in files_under(&folder.join("data/objects/keyspaces")) {
+        fs::write(file, noise(0, 100)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn one_damaged_disk_does_not_stop_a_cluster_that_lost_power() {
+    let cluster = Cluster::up("--shards 2").await;
+    let objects = Objects(0..40, 1000);
+    objects.write(&cluster.client(1)).await;
+    cluster.kill(&[1, 2, 3]).await;
+    garble_objects(&cluster.folder(3));
+    cluster.run("up").await;
+    cluster.kill(&[1]).await;
+    objects.verify(&cluster.client(3)).await;
+}
+
+#[tokio::test]
+async fn a_later_node_that_has_lost_its_map_too_is_copied_afresh() {
+    let mut cluster = Cluster::up("--nodes 2 --shards 1").await;
+    let objects = Objects(0..40, 1000);
+    objects.write(&cluster.client(1)).await;
+    cluster.info = cluster.run("add").await;
+    eventually("three replicas", async || cluster.has_voters(&[1, 2, 3]).await).await;
+    cluster.kill(&[3]).await;
+    garble_objects(&cluster.folder(3));
+    fs::remove_file(cluster.folder(3).join("map.json")).unwrap();
+    cluster.run("up").await;
+    objects.verify(&cluster.client(3)).await;
+}
+
+#[tokio::test]
+async fn a_damaged_folder_is_kept_while_another_is_empty() {
+    let mut cluster = Cluster::up("--shards 1").await;
+    cluster.kill(&[3]).await;
+    create(&cluster.client(1), "key", "saved").await.unwrap();
+    cluster.kill(&[1, 2]).await;
+    garble_objects(&cluster.folder(1));
+    fs::remove_dir_all(cluster.folder(2)).unwrap();
+    cluster.start(2, |_| {}).await;
+    cluster.start(3, |_| {}).await;
+    cluster.spawn(1, |_| {});
+    eventually("a second try", async || cluster.log(1).matches("is damaged").count() > 1).await;
+    assert!(!cluster.folder(1).join("damaged").exists());
+}
+
+/// With no other copy to go by, a node must not pass off what is left of its log as the whole.
+async fn damage_only_log(damage: impl Fn(&Path)) {
+    let mut cluster = Cluster::up("--nodes 1 --shards 1").await;
+    Objects(0..20, 1000).write(&cluster.client(1)).await;
+    let data = cluster.folder(1).join("data");
+    let is_trimmed = async || cluster.replicas(1).await[0]["first_index"].as_u64() > Some(2);
+    eventually("a flush", is_trimmed).await;
+    cluster.kill(&[1]).await;
+    damage(&data);
+    let values = value_files(&cluster.folder(1));
+    cluster.spawn(1, |_| {});
+    let starts = |log: &str| log.matches("serving").count();
+    eventually("a verdict", async || {
+        starts(&cluster.log(1)) > 1 || cluster.log(1).contains("is damaged")
+    })
+    .await;
+    assert_eq!(starts(&cluster.log(1)), 1);
+    assert!(!values.is_empty() && values.iter().all(|file| file.exists()));
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_only_log_erases_nothing() {
+    damage_only_log(|data| flip_a_bit(&data.join("log/0000000000000001.raftlog"), 0.0)).await;
+}
+
+#[tokio::test]
+async fn objects_whose_log_is_gone_are_not_erased() {
+    damage_only_log(|data| {
+        fs::remove_dir_all(data.join("log")).unwrap();
+        fs::remove_file(data.join("synced")).ok();
+    })
+    .await;
 }
 
 #[tokio::test]

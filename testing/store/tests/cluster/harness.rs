@@ -1,14 +1,18 @@
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use hmac::{Hmac, KeyInit, Mac};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use rand::{RngCore, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline-store");
@@ -90,9 +94,60 @@ impl Cluster {
         response.json::<Value>().await.unwrap()["replicas"].as_array().unwrap().clone()
     }
 
+    /// Whether one of these nodes leads a shard with just these voters.
+    pub async fn has_voters(&self, voters: &[usize]) -> bool {
+        for node in voters {
+            let is_it =
+                |it: &Value| it["leader"] == *node && it["members"]["voters"] == json!(voters);
+            if self.replicas(*node).await.iter().any(is_it) {
+                return true;
+            }
+        }
+        false
+    }
+
+    pub async fn connect(&self, node: usize) -> TcpStream {
+        TcpStream::connect(self.endpoint(node).trim_start_matches("http://")).await.unwrap()
+    }
+
+    /// Signs any request and sends it to node 1. `target` follows the bucket, with its query sorted.
+    pub async fn ask(&self, method: &str, target: &str, headers: &[&str], body: &str) -> u16 {
+        let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+        let now = now.replace(['-', ':'], "");
+        let own_payload = headers.iter().find_map(|it| it.strip_prefix("x-amz-content-sha256: "));
+        let payload = own_payload.unwrap_or("UNSIGNED-PAYLOAD");
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let scope = format!("{}/us-east-1/s3/aws4_request", &now[..8]);
+        let canonical = format!("{method}\n/corvid/{path}\n{query}\nhost:store\n\nhost\n{payload}");
+        let digest = hex::encode(Sha256::digest(canonical));
+        let last = format!("AWS4-HMAC-SHA256\n{now}\n{scope}\n{digest}");
+        let secret = format!("AWS4{}", self.text("secret_access_key")).into_bytes();
+        let signature = scope.split('/').chain([&last[..]]).fold(secret, |key, text| {
+            let mac = Hmac::<Sha256>::new_from_slice(&key).unwrap();
+            mac.chain_update(text).finalize().into_bytes().to_vec()
+        });
+        let (id, signature) = (self.text("access_key_id"), hex::encode(signature));
+        let mut lines = vec![
+            format!("{method} /corvid/{target} HTTP/1.1\r\nhost: store\r\nconnection: close"),
+            format!("x-amz-date: {now}\r\ncontent-length: {}", body.len()),
+            format!(
+                "authorization: AWS4-HMAC-SHA256 Credential={id}/{scope}, SignedHeaders=host, Signature={signature}"
+            ),
+        ];
+        lines.extend(own_payload.is_none().then(|| format!("x-amz-content-sha256: {payload}")));
+        lines.extend(headers.iter().map(|header| header.to_string()));
+        let (mut stream, mut reply) = (self.connect(1).await, Vec::new());
+        stream.write_all((lines.join("\r\n") + "\r\n\r\n" + body).as_bytes()).await.unwrap();
+        stream.read_to_end(&mut reply).await.unwrap();
+        String::from_utf8_lossy(&reply[9..12]).parse().unwrap()
+    }
+
+    pub fn pid(&self, node: usize) -> i32 {
+        std::fs::read_to_string(self.folder(node).join("pid")).unwrap().trim().parse().unwrap()
+    }
+
     pub fn signal(&self, node: usize, signal: Signal) {
-        let pid = std::fs::read_to_string(self.folder(node).join("pid")).unwrap();
-        kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), signal).unwrap();
+        kill_process(Pid::from_raw(self.pid(node)).unwrap(), signal).unwrap();
     }
 
     pub async fn kill(&self, nodes: &[usize]) {
@@ -105,6 +160,13 @@ impl Cluster {
 
     /// Starts a node without waiting for it to be healthy, after `edit` has changed its flags.
     pub async fn start(&mut self, node: usize, edit: impl FnOnce(&mut Vec<String>)) {
+        self.spawn(node, edit);
+        let health = format!("{}/health", self.endpoint(node));
+        eventually("the node to listen", async || reqwest::get(&health).await.is_ok()).await;
+    }
+
+    /// Does not even wait for it to listen.
+    pub fn spawn(&mut self, node: usize, edit: impl FnOnce(&mut Vec<String>)) {
         let command = self.info["nodes"][node - 1]["command"].clone();
         let mut words: Vec<String> = serde_json::from_value(command).unwrap();
         edit(&mut words);
@@ -113,8 +175,6 @@ impl Cluster {
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).stdout(Stdio::null()).stderr(log.unwrap());
         self.children.push(command.spawn().unwrap());
-        let health = format!("{}/health", self.endpoint(node));
-        eventually("the node to listen", async || reqwest::get(&health).await.is_ok()).await;
     }
 }
 
@@ -157,6 +217,17 @@ pub async fn get(client: &AmazonS3, key: &str) -> object_store::Result<Option<By
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         found => found?.bytes().await.map(Some),
     }
+}
+
+/// A node that may have forgotten a key can refuse or stay silent, but must not call it absent.
+pub async fn assert_not_forgotten(client: &AmazonS3, key: &str) {
+    let answer = tokio::time::timeout(Duration::from_secs(3), get(client, key)).await;
+    assert!(!matches!(answer, Ok(Ok(None))), "{key} was saved, and is called absent");
+}
+
+pub fn copy_folder(from: &Path, to: &Path) {
+    std::fs::create_dir_all(to).unwrap();
+    fs_extra::dir::copy(from, to, &fs_extra::dir::CopyOptions::new().content_only(true)).unwrap();
 }
 
 pub async fn list(client: &AmazonS3, prefix: &str) -> Vec<String> {

@@ -4,5 +4,9 @@
 mod cloud;
 mod disks;
 mod faults;
+mod founders;
 mod harness;
+mod late;
 mod protocol;
+mod refusals;
+mod strangers;

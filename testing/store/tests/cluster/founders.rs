@@ -1,0 +1,105 @@
+//! Nothing starts a second store beside the one that has the data.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::harness::{BINARY, Cluster, assert_not_forgotten, copy_folder, create, eventually, get};
+
+async fn lone_founder_returns(with_old_disk: bool) {
+    let mut cluster = Cluster::up("--nodes 1 --shards 1").await;
+    create(&cluster.client(1), "early", "saved").await.unwrap();
+    let backup = cluster.dir.path().join("backup");
+    fs::create_dir(&backup).unwrap();
+    if with_old_disk {
+        cluster.kill(&[1]).await;
+        copy_folder(&cluster.folder(1), &backup);
+        cluster.run("up").await;
+    }
+    cluster.info = cluster.run("add --nodes 2").await;
+    eventually("three replicas", async || cluster.has_voters(&[1, 2, 3]).await).await;
+    create(&cluster.client(1), "late", "saved").await.unwrap();
+
+    cluster.kill(&[1]).await;
+    fs::remove_dir_all(cluster.folder(1)).unwrap();
+    fs::rename(backup, cluster.folder(1)).unwrap();
+    [2, 3].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    cluster.start(1, |_| {}).await;
+    assert_not_forgotten(&cluster.client(1), "late").await;
+    [2, 3].into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    cluster.run("up").await;
+    assert_eq!(get(&cluster.client(1), "late").await.unwrap().unwrap(), "saved");
+}
+
+#[tokio::test]
+async fn the_founder_of_a_grown_cluster_may_lose_its_disk() {
+    lone_founder_returns(false).await;
+}
+
+#[tokio::test]
+async fn the_founder_of_a_grown_cluster_may_return_to_when_it_was_alone() {
+    lone_founder_returns(true).await;
+}
+
+/// Nodes 1 to 3 are lost one by one, and their only shard ends up on nodes 4 to 6.
+async fn first_holders_are_replaced(mut cluster: Cluster) {
+    create(&cluster.client(1), "key", "saved").await.unwrap();
+    for lost in 1..=3 {
+        cluster.kill(&[lost]).await;
+        fs::remove_dir_all(cluster.folder(lost)).unwrap();
+        eventually("the copy", async || {
+            let held = futures::future::join_all((lost + 1..=6).map(|node| cluster.replicas(node)));
+            held.await.concat().iter().any(|replica| {
+                let voters = replica["members"]["voters"].as_array().unwrap();
+                voters.len() == 3 && voters[0].as_u64() > Some(lost as u64)
+            })
+        })
+        .await;
+    }
+    (4..=6).for_each(|node| cluster.signal(node, Signal::STOP));
+    for node in 1..=3 {
+        cluster.start(node, |_| {}).await;
+    }
+    assert_not_forgotten(&cluster.client(1), "key").await;
+    (4..=6).for_each(|node| cluster.signal(node, Signal::CONT));
+    cluster.run("up").await;
+    for node in 1..=6 {
+        assert_eq!(get(&cluster.client(node), "key").await.unwrap().unwrap(), "saved");
+    }
+}
+
+#[tokio::test]
+async fn the_replacements_of_all_founders_found_nothing() {
+    let mut cluster = Cluster::up("--nodes 3 --shards 1 --dead-after 2s").await;
+    cluster.info = cluster.run("add --nodes 3").await;
+    first_holders_are_replaced(cluster).await;
+}
+
+#[tokio::test]
+async fn nor_do_those_of_a_shards_first_holders() {
+    first_holders_are_replaced(Cluster::up("--nodes 6 --shards 1 --dead-after 2s").await).await;
+}
+
+#[tokio::test]
+async fn a_lone_founder_gets_no_company_that_its_command_does_not_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = "store serve --secret s --peers 127.0.0.1:1 --id 2 --listen nowhere --dir";
+    let output = Command::new(BINARY).args(flags.split(' ')).arg(folder.path()).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--added"), "{output:?}");
+}
+
+#[tokio::test]
+async fn a_copy_of_a_clusters_folder_leaves_the_original_alone() {
+    let (cluster, copy) = (Cluster::up("--nodes 1").await, tempfile::tempdir().unwrap());
+    fs::copy(cluster.dir.path().join("cluster.json"), copy.path().join("cluster.json")).unwrap();
+    let run = |verb, dir| Command::new(BINARY).args(["cluster", verb, "--dir"]).arg(dir).output();
+    for verb in ["down", "up", "add"] {
+        let output = run(verb, copy.path()).unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("runs only there"), "{output:?}");
+    }
+    create(&cluster.client(1), "key", "saved").await.unwrap();
+    let link = copy.path().join("link");
+    std::os::unix::fs::symlink(cluster.dir.path(), &link).unwrap();
+    assert!(run("status", &link).unwrap().status.success());
+}
