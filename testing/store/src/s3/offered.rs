@@ -87,7 +87,8 @@ const LISTING: Names = &[
 fn offer(operation: &str) -> Option<(Names, &'static [Names])> {
     Some(match operation {
         "PutObject" => (&[], &[IF_ABSENT, METADATA, CHECKSUMS, STREAMED]),
-        "GetObject" => (&["response-"], &[CONDITIONS, UNCACHED, &["range"]]),
+        // The Java SDK sends a checksum of the body that a get does not have.
+        "GetObject" => (&["response-"], &[CONDITIONS, UNCACHED, CHECKSUMS, &["range"]]),
         "HeadObject" => (&[], &[CONDITIONS, UNCACHED]),
         "DeleteObject" => (&[], &[]),
         "DeleteObjects" => (&["delete"], &[CHECKSUMS]),

@@ -15,6 +15,8 @@ const STRANGERS_GRACE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Caller {
     is_known: AtomicBool,
+    /// Cancelled at its first request. Before that the connection is new, and not idle.
+    pub silence: CancellationToken,
     /// Set if it says that it is another node. It has yet to prove that.
     pub upgrade: Mutex<Option<OnUpgrade>>,
 }

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use hyper::body::Body as _;
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, EXPECT, HeaderValue};
@@ -131,6 +132,7 @@ impl Site {
         closing: &CancellationToken,
     ) -> io::Result<()> {
         let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
+            caller.silence.cancel();
             request.extensions_mut().insert(caller.clone());
             Box::pin(self.clone().answer(request))
         });
@@ -142,8 +144,9 @@ impl Site {
                 .serve_connection(TokioIo::new(stream), service)
                 .with_upgrades()
         );
-        if let Some(ended) = closing.run_until_cancelled(connection.as_mut()).await {
-            return ended.map_err(io::Error::other);
+        tokio::select! {
+            ended = connection.as_mut() => return ended.map_err(io::Error::other),
+            _ = join(closing.cancelled(), caller.silence.cancelled()) => {}
         }
         connection.as_mut().graceful_shutdown();
         connection.await.map_err(io::Error::other)
