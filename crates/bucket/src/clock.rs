@@ -12,13 +12,13 @@ use ledgerline_format::Time;
 use tokio::time::Instant;
 
 /// Stores round their times down to a second.
-const ROUNDING: Duration = Duration::from_secs(1);
+pub const ROUNDING: Duration = Duration::from_secs(1);
 /// A reading that took longer than this says little about the time.
 const QUICK: Duration = Duration::from_secs(1);
 /// How far a quick reading may be wrong, either way.
-const ERROR: Duration = ROUNDING.saturating_add(QUICK);
+pub const ERROR: Duration = ROUNDING.saturating_add(QUICK);
 /// The store is believed against the wall clock up to this far. S3 refuses requests beyond it.
-const MOST_SKEW: Duration = Duration::from_mins(15);
+pub const MOST_SKEW: Duration = Duration::from_mins(15);
 /// A wall clock that strays this far from the steady one was set, or the machine slept.
 const JUMP: Duration = Duration::from_millis(500);
 const SHORTEST_LIFETIME: Duration = Duration::from_secs(5);
@@ -89,6 +89,8 @@ impl Reading {
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     reading: Reading,
+    /// The last reading, believed or not.
+    last: Reading,
     /// How far apart the witnesses are, if that is too far to believe either.
     rift: Option<Duration>,
     /// Since when no quick reading has agreed with the wall clock.
@@ -105,6 +107,7 @@ impl Clock {
         let unsure_since = earlier.and_then(|it| it.unsure_since).unwrap_or(new.at);
         let mut clock = Self {
             reading: new,
+            last: new,
             rift: Some(new.skew()).filter(|skew| *skew > MOST_SKEW),
             unsure_since: (!is_sure).then_some(unsure_since),
             is_disputed: false,
@@ -134,6 +137,16 @@ impl Clock {
     /// The time now, erring towards the future.
     pub fn now_or_later(&self) -> Time {
         self.now() + self.reading.doubt
+    }
+
+    /// The latest that the time can be, if either witness is right. The wall clock says `wall`.
+    pub fn latest(&self, wall: Time) -> Time {
+        let now = self.now_or_later();
+        match self.rift {
+            Some(_) => now.max(wall).max(self.last.now()),
+            // A wall clock that is further ahead has been outvoted by the steady one.
+            None => wall.clamp(now, now + MOST_SKEW),
+        }
     }
 
     /// Whether it may be more than four seconds slow. A commit so dated would expire early.

@@ -19,11 +19,11 @@ use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ledgerline_format::Time;
+use ledgerline_format::{Time, layout};
 use parking_lot::Mutex;
 
 use self::directory::Directory;
-use crate::{Bucket, Creation, Env, Failure, Listed, Object, is_plain_key};
+use crate::{Bucket, Creation, Env, Failure, Listed, Object, Uptime, is_plain_key};
 
 const DRAFTS: &str = ".drafts";
 /// A draft this old has lost its writer. If not, that writer fails and tries again.
@@ -91,6 +91,10 @@ impl Bucket for Folder {
 
     fn is_remote(&self) -> bool {
         false
+    }
+
+    fn uptime(&self) -> Option<Uptime> {
+        Uptime::of_this_machine()
     }
 }
 
@@ -165,7 +169,7 @@ impl Disk {
         let range = range.unwrap_or(0..u64::MAX);
         let mut bytes = vec![0; range.end.min(metadata.len()).saturating_sub(range.start) as usize];
         file.read_exact_at(&mut bytes, range.start)?;
-        Ok(Some(Object { bytes: bytes.into(), modified: time(metadata.modified()?) }))
+        Ok(Some(Object { bytes: bytes.into(), modified: written(key, &metadata)? }))
     }
 
     fn create(&self, key: &str, bytes: &[u8]) -> io::Result<Creation> {
@@ -321,6 +325,14 @@ fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Retention runs from when a segment landed. That is when it was linked, and its writer may have
+/// paused since it wrote the draft. Other files keep their dates when their links or modes change.
+fn written(key: &str, metadata: &std::fs::Metadata) -> io::Result<Time> {
+    let drafted = time(metadata.modified()?);
+    let linked = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+    Ok(if layout::is_segment(key) { drafted.max(Time(0) + linked) } else { drafted })
 }
 
 fn time(time: SystemTime) -> Time {

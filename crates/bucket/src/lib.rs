@@ -10,6 +10,7 @@ mod cloud;
 mod env;
 mod folder;
 mod latency;
+mod leaps;
 mod limiter;
 mod memory;
 mod objects;
@@ -28,6 +29,7 @@ use ledgerline_format::Time;
 pub use env::Env;
 pub use folder::Folder;
 pub use latency::Latency;
+pub use leaps::Uptime;
 pub use limiter::ReadLimiter;
 pub use memory::Memory;
 pub use objects::{Claim, Hedging, Objects, Policy};
@@ -59,6 +61,16 @@ pub trait Bucket: Debug + Send + Sync + 'static {
     /// Whether requests cross a network, so that a second copy of one may finish sooner.
     fn is_remote(&self) -> bool {
         true
+    }
+
+    /// The date on the store's last reply, rounded down to a second. Makes no request.
+    fn date(&self) -> Option<Time> {
+        None
+    }
+
+    /// Present if this machine's own clock dates the objects, which are then no second witness.
+    fn uptime(&self) -> Option<Uptime> {
+        None
     }
 }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ledgerline_bucket::{Hedging, Listed};
 use ledgerline_format::{
-    Action, CLOCK_LEAD, Error, Fence, Floor, IdSet, LogId, Pin, Result, State, TableId, codec,
-    layout,
+    Action, CLOCK_LEAD, Error, Fence, Floor, IdSet, LogId, Pin, Result, State, TableId, Time,
+    codec, layout,
 };
 use ledgerline_log::{Floors, Head};
 
@@ -30,12 +30,12 @@ impl Sweep<'_> {
         let dropped = &head.state.table;
         let retention = dropped.definition.as_ref().map_or(Duration::MAX, |it| it.retention);
         let is_held = |head: &Head| head.state.table.pins.values().any(|pin| !lapsed.contains(pin));
-        if self.now() < dropped.mark.time + retention || is_held(head) {
-            return Ok(());
-        }
-        // Pins are refused only once the log itself has noted the drop.
+        // Pins are refused only once the log itself has noted the drop. The note also dates it for good.
         let noted = self.note_verdicts(&self.log, |_| !self.options.dry_run).await?;
-        if is_held(&noted) {
+        if is_held(head)
+            || is_held(&noted)
+            || self.oldest_due(table, head, retention).await? < dropped.mark.version
+        {
             return Ok(());
         }
         self.erase(Some(&noted.state)).await?;
@@ -60,9 +60,12 @@ impl Sweep<'_> {
         };
         let state = &head.state;
         let grace = if state.has_only_saved() { FILLING_GRACE } else { CREATION_GRACE };
-        let stamp = self.now() - grace;
+        let stamp = self.now() - grace.max(state.table.first_grace);
         let is_young = state.time + CLOCK_LEAD >= stamp;
         if state.position == 0 || is_young || state.table.definition.is_some() {
+            return Ok(());
+        }
+        if self.has_files_since(self.now() - state.table.first_grace).await? {
             return Ok(());
         }
         check_end(self.logs, &self.log, &head).await?;
@@ -75,6 +78,21 @@ impl Sweep<'_> {
             self.erase(Some(state)).await?;
         }
         Ok(())
+    }
+
+    /// A query may run long before it writes, and each file has its grace from when it was written.
+    async fn has_files_since(&self, time: Time) -> Result<bool> {
+        // A date in the future came from a wrong node.
+        let recent = time - CLOCK_LEAD..self.objects.now_or_later() + CREATION_GRACE;
+        for folder in ["data/", "foreign/"] {
+            let mut listing = Listing::all(self.log.id(), folder);
+            while let Some(page) = listing.next(self.objects).await? {
+                if page.iter().any(|found| recent.contains(&found.modified)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     pub async fn is_gone(&self) -> Result<bool> {

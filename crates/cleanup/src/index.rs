@@ -39,9 +39,13 @@ impl Sweep<'_> {
             index.scrub(&live).await?;
             listed = index.part_names().await?;
         }
-        let is_garbage = |key: &str, _| {
+        // A part that was named under a clock far ahead has only the store's date, if that.
+        let young = before..self.objects.now_or_later() + LONGEST_BUILD;
+        let is_garbage = |key: &str, modified| {
             let name = layout::file_name(table.into(), Area::Index, key);
-            name.is_some_and(|name| name.stamp < before && !listed.contains(&name))
+            name.filter(|name| !listed.contains(name)).is_some_and(|name| {
+                name.stamp < before || name.stamp >= young.end && !young.contains(&modified)
+            })
         };
         self.delete_listed(Kind::Metadata, listing, is_garbage).await
     }

@@ -58,6 +58,9 @@ pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report
         return Ok(Report::default());
     }
     let mut sweep = Sweep::begin(writer, LogId::Lake, options).await?;
+    if sweep.must_wait() {
+        return Ok(sweep.report);
+    }
     check_end(sweep.logs, &sweep.log, &head).await?;
     let catalog = &head.state.catalog;
     for (name, pin) in &catalog.pins {
@@ -77,6 +80,7 @@ pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report
     }
     if is_full {
         sweep.finish_strays(&head).await?;
+        sweep.forget_names(&head).await?;
     }
     let full = sweep.full_time(&head.state, is_full);
     if full != head.state.swept.full {
@@ -167,6 +171,26 @@ impl Sweep<'_> {
             let _ = self.writer.record(log.id(), Action::Nothing).await?;
         }
         Err(Error::Unavailable("a table has yet to note its verdicts; try again".to_owned()))
+    }
+
+    /// Has the lake forget the names that no table's retention reaches back to.
+    async fn forget_names(&self, head: &Head) -> Result<()> {
+        let (catalog, now) = (&head.state.catalog, self.now());
+        if !catalog.has_old_names() {
+            return Ok(());
+        }
+        let retention = async |table: TableId| match self.logs.settled(&self.logs.log(table)).await
+        {
+            Ok(head) => Ok(head.state.table.definition.as_ref().map(|it| it.retention)),
+            Err(Error::NotFound(_)) => Ok(None),
+            Err(error) => Err(error),
+        };
+        let tables = catalog.names.values().chain(catalog.dropped.keys());
+        let reads = stream::iter(Vec::from_iter(tables.copied().map(retention)));
+        let retentions: Vec<_> = reads.buffered(TABLES_AT_ONCE).try_collect().await?;
+        let longest = retentions.into_iter().flatten().max().unwrap_or_default();
+        // A rename may have landed after its date.
+        self.record(Action::ForgetNames(now - longest - Duration::from_hours(24))).await
     }
 
     /// Looks for the folders of tables that the lake does not know.

@@ -17,9 +17,12 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Logs, Target, View};
 
+use crate::table::SKEW;
+
 const TABLES_AT_ONCE: usize = 32;
 /// Each try after the first needs cleanup to have retired yet another checkpoint.
 const TRIES: usize = 5;
+const RENEWALS: usize = 3;
 
 /// Keeps these versions of these named tables readable for `lifetime`, under a name.
 pub async fn pin(
@@ -34,15 +37,53 @@ pub async fn pin(
     }
     views.values().try_for_each(|view| view.definition.check_writable())?;
     let objects = writer.objects();
+    // In this order, for the replies tell a machine that was suspended to read the clock again.
+    let lake = writer.logs().lake().refresh().await?;
     objects.prepare_to_write().await?;
-    match writer.logs().lake().refresh().await?.state.catalog.pins.get(name) {
+    match lake.state.catalog.pins.get(name) {
         Some(old) if old.expires > objects.now_or_earlier() => return Err(name_taken(name)),
         Some(old) => forget(writer, name, old).await?,
         None => {}
     }
-    let (id, expires) = (objects.env().random(), objects.now_or_later() + lifetime);
+    let mut named = pin_until(writer, name, views, objects.now_or_later() + lifetime, None).await?;
+    // A lifetime runs from when the pin has landed. So one whose making was held up is made again.
+    let mut margin = Duration::ZERO;
+    for _ in 0..RENEWALS {
+        let _ = objects.prepare_to_stamp().await;
+        let due = objects.now_or_later() + lifetime;
+        let lost = due.since(named.expires);
+        if lost <= SKEW.max(lifetime / 1000) {
+            break;
+        }
+        match pin_until(writer, name, views, due + margin, Some(named.id)).await {
+            Ok(renewed) => {
+                // If this fails, the old pins lapse before the new.
+                let _ = release(writer, &std::mem::replace(&mut named, renewed)).await;
+            }
+            Err(error) if named.expires > objects.now_or_later() => {
+                tracing::warn!(%error, "a pin ends early by as long as it took to make");
+                break;
+            }
+            Err(error) => {
+                let what = format!("the pin {name:?} lapsed while it was being made ({error})");
+                return Err(Error::Indeterminate(what));
+            }
+        }
+        margin += lost.min(lifetime);
+    }
+    Ok(named)
+}
+
+async fn pin_until(
+    writer: &Writer,
+    name: &str,
+    views: &BTreeMap<String, View>,
+    expires: Time,
+    renews: Option<u64>,
+) -> Result<NamedPin> {
+    let id = writer.objects().env().random();
     let tables = views.iter().map(|(name, view)| (name.clone(), (view.table, view.mark.version)));
-    let named = NamedPin { id, expires, tables: tables.collect() };
+    let named = NamedPin { id, expires, tables: tables.collect(), renews };
 
     let pins =
         Vec::from_iter(views.iter().map(|(name, view)| pin_one(writer, name, view, id, expires)));
@@ -87,13 +128,16 @@ pub async fn unpin(writer: &Writer, name: &str) -> Result<()> {
 /// The pins whose lifetime is not over, by name.
 pub async fn pins(logs: &Logs) -> Result<BTreeMap<String, NamedPin>> {
     let mut pins = BTreeMap::from_iter(logs.lake().refresh().await?.state.catalog.pins.clone());
+    logs.objects().prepare_to_judge().await?;
     pins.retain(|_, pin| pin.expires > logs.objects().now_or_earlier());
     Ok(pins)
 }
 
 /// One pin. Its tables can be read by the versions that it gives.
 pub async fn pin_named(logs: &Logs, name: &str) -> Result<NamedPin> {
-    match logs.lake().refresh().await?.state.catalog.pins.get(name) {
+    let lake = logs.lake().refresh().await?;
+    logs.objects().prepare_to_judge().await?;
+    match lake.state.catalog.pins.get(name) {
         Some(pin) if pin.expires > logs.objects().now_or_earlier() => Ok(pin.clone()),
         Some(_) => Err(Error::Expired(format!("the lifetime of the pin {name:?} is over"))),
         None => Err(no_such_pin(name)),

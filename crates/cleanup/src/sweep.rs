@@ -48,8 +48,9 @@ pub struct Sweep<'a> {
 impl<'a> Sweep<'a> {
     pub async fn begin(writer: &'a Writer, log: LogId, options: Options) -> Result<Self> {
         let (logs, objects) = (writer.logs(), writer.objects());
-        if !options.dry_run {
-            objects.prepare_to_write().await?;
+        match options.dry_run {
+            true => objects.prepare_to_judge().await?,
+            false => objects.prepare_to_write().await?,
         }
         Ok(Self { writer, logs, objects, log: logs.log(log), options, report: Report::default() })
     }
@@ -57,6 +58,15 @@ impl<'a> Sweep<'a> {
     /// The only time that cleanup goes by. One wrong clock can make it late, but never early.
     pub fn now(&self) -> Time {
         self.objects.now_or_earlier()
+    }
+
+    /// Whether to leave all to a later run, in the hope that the clock is set right by then.
+    pub fn must_wait(&self) -> bool {
+        let must_wait = self.objects.has_just_leapt();
+        if must_wait {
+            tracing::warn!("this machine's clock has just leapt ahead, so cleanup waits an hour");
+        }
+        must_wait
     }
 
     pub fn is_full(&self, state: &State) -> bool {

@@ -8,7 +8,7 @@ use ledgerline_commit::Writer;
 use ledgerline_format::{
     Action, Checkpoint, Definition, Error, Fence, Mark, Pin, Result, Run, Swept, TableId, Version,
 };
-use ledgerline_log::{Head, Target, View};
+use ledgerline_log::{Head, View};
 
 use crate::end::{check_end, check_end_of_lake};
 use crate::sweep::{Sweep, outrun};
@@ -29,6 +29,9 @@ pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> 
         return Err(Error::NotFound(format!("there is no table with the id {table}")));
     };
     definition.check_writable()?;
+    if sweep.must_wait() {
+        return Ok(sweep.report);
+    }
     check_end(sweep.logs, &sweep.log, &head).await?;
     if head.state.undecided().next().is_some() {
         // A fence has such a part aborted, so its verdict must not lie past a gap.
@@ -41,7 +44,10 @@ pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> 
         return Ok(sweep.report);
     }
     let copies = sweep.delete_old_cache(table).await?;
-    let due = sweep.oldest_due(table, &definition).await?;
+    let due = sweep.oldest_due(table, &head, definition.retention).await?;
+    if sweep.is_full(&head.state) {
+        sweep.redate(&head.state).await?;
+    }
     if let Err(error) = sweep.scrub_if_due(&head, due, &definition).await {
         sweep.excuse(error, &head).await?;
     }
@@ -88,16 +94,6 @@ impl Sweep<'_> {
     fn fence_by(&self, definition: &Definition) -> Fence {
         let stamp = self.now() - definition.grace - SKEW;
         Fence { stamp, revision: Some(definition.revision), ..Fence::default() }
-    }
-
-    /// The version that was the latest one retention ago. Those before it may go.
-    async fn oldest_due(&self, table: TableId, definition: &Definition) -> Result<Version> {
-        let then = Target::AsOf(self.now() - definition.retention);
-        match self.logs.view(table, then).await {
-            Ok(view) => Ok(view.mark.version),
-            Err(Error::Expired(_) | Error::NotFound(_)) => Ok(0),
-            Err(error) => Err(error),
-        }
     }
 
     /// A log is trimmed only up to a checkpoint, and a table that is slow or idle gets few or none.
@@ -212,6 +208,7 @@ impl Sweep<'_> {
     async fn delete_files(&mut self, round: &Round, is_full: bool) -> Result<Swept> {
         let oldest = self.delete_expired(round).await?;
         let orphans = self.delete_orphans(round).await?;
+        self.delete_redated(round).await?;
         if let Some(retained) = &round.retained {
             self.delete_taken_slots(&round.head, retained).await?;
         }

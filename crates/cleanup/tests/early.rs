@@ -51,7 +51,7 @@ async fn a_frozen_cleaner_obeys_the_grace_of_a_table_that_was_created_meanwhile(
         let world = World::new(step);
         let (cleaner, writer) = (world.process(), world.process());
         writer.create("other", HOUR, HOUR).await;
-        let table = writer.writer.reserve_table().await.unwrap();
+        let table = writer.writer.reserve_table(HOUR).await.unwrap();
         let staged = writer.upload(table).await.unwrap();
         sleep(HOUR * 25).await;
 

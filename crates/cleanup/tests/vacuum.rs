@@ -261,7 +261,7 @@ async fn a_table_has_a_day_to_write_its_first_rows() {
         let world = World::new(1);
         let (process, cleaner) = (world.process(), world.process());
         process.create("other", HOUR, HOUR).await;
-        let table = process.writer.reserve_table().await.unwrap();
+        let table = process.writer.reserve_table(HOUR).await.unwrap();
         let files = vec![process.upload(table).await.unwrap()];
         sleep(HOUR * hours).await;
         vacuum_lake_log(&cleaner.writer, FULL).await.unwrap();
@@ -281,7 +281,7 @@ async fn a_table_that_never_got_its_name_is_cleaned_away_and_one_that_did_is_not
     let process = world.process();
     let writer = &process.writer;
     let (named, unnamed) =
-        (writer.reserve_table().await.unwrap(), writer.reserve_table().await.unwrap());
+        (writer.reserve_table(HOUR).await.unwrap(), writer.reserve_table(HOUR).await.unwrap());
     let files = vec![process.upload(named).await.unwrap()];
     writer.create_table_at(named, "t", definition(HOUR, HOUR), files).await.unwrap();
 
@@ -299,7 +299,7 @@ async fn a_table_that_never_got_its_name_is_cleaned_away_and_one_that_did_is_not
 async fn first_rows_that_lose_their_name_are_cleaned_away() {
     let world = World::new(1);
     let process = world.process();
-    let table = process.writer.reserve_table().await.unwrap();
+    let table = process.writer.reserve_table(HOUR).await.unwrap();
     let files = vec![process.upload(table).await.unwrap()];
     let winner = process.create("t", HOUR, HOUR).await;
     let lost = process.writer.create_table_at(table, "t", definition(HOUR, HOUR), files).await;

@@ -99,10 +99,11 @@ impl Writer {
 
     /// An id under which to write the files of a table that is yet to be created.
     ///
-    /// Its log is begun, so that cleanup will take the folder if the table never comes.
-    pub async fn reserve_table(&self) -> Result<TableId> {
+    /// Its log is begun, so that cleanup will take the folder if the table never comes. It
+    /// waits for a day, or for `grace` if that is longer.
+    pub async fn reserve_table(&self, grace: Duration) -> Result<TableId> {
         let table = TableId(self.objects().env().random());
-        let outcome = self.record(table.into(), Action::Nothing).await?;
+        let outcome = self.record(table.into(), Action::Fill(grace)).await?;
         outcome.map(|_| table).map_err(|refusal| explain("a new table", refusal))
     }
 

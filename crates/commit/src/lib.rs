@@ -26,6 +26,7 @@ mod committer;
 mod describe;
 mod load;
 pub mod machine;
+mod past;
 mod resolve;
 mod route;
 mod send;

@@ -145,6 +145,8 @@ pub struct Plan {
     pub id: u64,
     /// The time now.
     pub time: Time,
+    /// See [`Segment::latest`].
+    pub latest: Option<Time>,
     /// The requests to consider, in order.
     pub requests: Vec<Number>,
     /// Whether to hold the next position.
@@ -521,6 +523,8 @@ impl NextSegment {
             id: plan.id,
             parent: tip.state.segment,
             time: plan.time.max(tip.state.time),
+            latest: plan.latest,
+            stored: Time::default(),
             by: process,
             holds: plan.holds,
             checkpoint: tip.state.checkpoints.newest(),

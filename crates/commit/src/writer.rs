@@ -10,6 +10,7 @@ use ledgerline_format::{Answer, FileName, LogId, Request, Result, TableId};
 use ledgerline_log::Logs;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -65,6 +66,8 @@ pub(crate) struct Shared {
     pub clients: Clients,
     pub turns: Turns,
     pub workers: Workers,
+    /// When the bucket last refused it a write that it made only in order to read.
+    pub denied: Mutex<Option<Instant>>,
     process: u64,
     logs: Logs,
     route: Arc<dyn Route>,
@@ -83,6 +86,7 @@ impl Writer {
             clients: Clients::default(),
             turns: Turns::default(),
             workers: Workers::default(),
+            denied: Mutex::default(),
             process: logs.objects().env().random(),
             logs,
             route,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use ledgerline_bucket::{Hedging, Objects};
+use ledgerline_bucket::Objects;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{ColumnBounds, DataFile, Definition, FileName, Location, Result, TableId};
 use parquet::basic::{Compression, ZstdLevel};
@@ -226,13 +226,14 @@ impl Writer {
         }
         let Folder { objects, table, names } = self.folder.clone();
         let (name, encoder, bytes) = (names(), self.encoder.clone(), groups.bytes);
+        let named = tokio::time::Instant::now();
         let upload = Task::spawn(async move {
             let assemble =
                 move || encoder.assemble(groups.items, groups.partition, Location::Own(name));
             let (content, file) = compute(bytes, assemble).await?;
-            let key = layout::file(table.into(), Area::Data, name);
-            objects.put(&key, content, Hedging::Normal).await?;
-            Ok(file)
+            let key = |name| layout::file(table.into(), Area::Data, name);
+            let name = objects.upload((name, named), &*names, key, content).await?;
+            Ok(DataFile { location: Location::Own(name), ..file })
         });
         self.uploading.push_back((bytes, upload));
         Ok(())

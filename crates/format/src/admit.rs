@@ -194,6 +194,10 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     require(!change.repeats_files_of(table), Refusal::FileCommitted)?;
     let is_fresh = change.oldest_stamp().is_none_or(|stamp| stamp >= state.fence.stamp);
     require(is_fresh, Refusal::BehindFence)?;
+    if !table.redated.is_empty() {
+        let mut names = change.new_names().chain(change.set_files());
+        require(!names.any(|it| table.began_before(it, state.fence.stamp)), Refusal::BehindFence)?;
+    }
     if let Operation::Restore(version) = change.operation {
         require(is_readable(state, version), Refusal::NotRetained(version))?;
     }
@@ -300,9 +304,10 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             require(is_valid_name(&edit.name), Refusal::Malformed)?;
             require(state.catalog.namespaces.get(&edit.name) == edit.from.as_ref(), Refusal::Outrun)
         }
-        Action::NamePin(name, _) => {
+        Action::NamePin(name, pin) => {
             require(is_valid_name(name), Refusal::Malformed)?;
-            require(!state.catalog.pins.contains_key(name), Refusal::NameTaken(name.clone()))
+            let is_free = state.catalog.pins.get(name).is_none_or(|it| Some(it.id) == pin.renews);
+            require(is_free, Refusal::NameTaken(name.clone()))
         }
         _ => Ok(()),
     }?)

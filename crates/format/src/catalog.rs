@@ -114,6 +114,9 @@ pub struct NamedPin {
     pub expires: Time,
     /// Its tables, by the names that they had.
     pub tables: BTreeMap<String, (TableId, Version)>,
+    /// The id of the pin whose name it takes over, which took too long to make.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub renews: Option<u64>,
 }
 
 /// A change to the properties of a namespace, which is a prefix of tables' names.
@@ -300,7 +303,6 @@ impl Catalog {
         let horizon = old.fold(self.horizon, Position::max);
         pairs::retain(&mut self.verdicts, |verdict| verdict.position >= first);
         pairs::retain(&mut self.waiting, |proposal| proposal.subject.since >= horizon);
-        self.tenures.forget_old(&self.dropped);
         self.horizon = horizon;
         self.generation = (position, now);
     }

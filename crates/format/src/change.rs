@@ -269,7 +269,7 @@ impl Change {
 
     /// The names by which a table remembers its new data files, so that none is committed twice:
     /// removing one copy would then delete both. A foreign file's name is made from its path.
-    pub(crate) fn new_names(&self) -> impl Iterator<Item = FileName> {
+    pub fn new_names(&self) -> impl Iterator<Item = FileName> {
         let files = self.add.iter().filter_map(|file| match file.location {
             Location::Own(name) => Some(name),
             Location::Foreign { ref path, modified } => {

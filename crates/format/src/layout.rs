@@ -10,6 +10,10 @@ pub const SHARDS: u64 = 16;
 /// The list of running relays. Overwritten at will, and never trusted.
 pub const ROSTER: &str = "lake/relays";
 
+/// In a folder: when the machine started, by its wall clock. Overwritten at will, and read only to
+/// make cleanup late.
+pub const STARTS: &str = "lake/probes/starts";
+
 /// The folders of uniquely named files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Area {
@@ -45,6 +49,13 @@ pub fn home(log: LogId) -> String {
 /// The segment at a position.
 pub fn segment(log: LogId, position: Position) -> String {
     format!("{}/log/{:x}/{position:020}", home(log), position % SHARDS)
+}
+
+/// Whether a key is that of a segment.
+pub fn is_segment(key: &str) -> bool {
+    let mut parts = key.rsplit('/');
+    parts.next().is_some_and(|name| name.len() == 20 && name.parse::<Position>().is_ok())
+        && parts.nth(1) == Some("log")
 }
 
 /// A floor. They count from 0.

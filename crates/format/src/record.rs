@@ -1,6 +1,7 @@
 //! What a log holds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,12 @@ pub struct Segment {
     pub parent: u64,
     /// Never before its parent's time.
     pub time: Time,
+    /// Present if a witness that its committer did not believe gave a later time (R13).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest: Option<Time>,
+    /// The store's date of the object that it was read from. It is no part of that object.
+    #[serde(skip)]
+    pub stored: Time,
     /// The random id of the process that wrote it.
     pub by: u64,
     /// Whether that process asks that the next position never be emptied, should another take it.
@@ -37,6 +44,14 @@ pub struct Segment {
     pub cursors: Vec<(Lane, u64)>,
     /// Its records, in order.
     pub records: Vec<Record>,
+}
+
+impl Segment {
+    /// It had landed by this time, and so had all before it, though its committer paused or one
+    /// clock was wrong (R13).
+    pub fn landed_by(&self) -> Time {
+        self.time.max(self.latest.unwrap_or_default()).max(self.stored)
+    }
 }
 
 /// A decision that a committer took.
@@ -96,6 +111,10 @@ pub enum Action {
     Fence(Fence),
     /// Notes how far cleanup has got.
     Swept(Swept),
+    /// Says that these files, whose names lie far ahead, had begun by these times (R2).
+    Redate(Vec<(FileName, Time)>),
+    /// In a log with no table yet: the first rows are being written, and have this grace.
+    Fill(Duration),
     /// Keeps a version past its retention.
     Pin(Pin),
     /// Releases the pin with this id.
@@ -115,6 +134,8 @@ pub enum Action {
     ForgetPin(String, u64),
     /// In the lake log: declares, changes or forgets a namespace.
     Namespace(NamespaceEdit),
+    /// In the lake log: forgets the names that were given up before this time.
+    ForgetNames(Time),
     /// In the lake log: forgets a dropped table, whose files are gone.
     Purged(TableId),
 }

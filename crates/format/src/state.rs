@@ -7,9 +7,9 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, Lane, Mark, Part, Position,
-    Question, Record, Refusal, Request, RequestId, Result, Ruling, Segment, Swept, Table, Ticket,
-    Time, TxnId, Undecided, Verdict, pairs,
+    Action, Answer, Catalog, Checkpoints, ClientId, Commit, Fence, FileName, Lane, Mark, Part,
+    Position, Question, Record, Refusal, Request, RequestId, Result, Ruling, Segment, Swept, Table,
+    Ticket, Time, TxnId, Undecided, Verdict, pairs,
 };
 
 /// How long past the fence a log remembers an [`Outcome::Recorded`], which no history shows.
@@ -185,6 +185,15 @@ impl State {
         self.table.mark.time.max(self.table.named_at).max(self.catalog.time)
     }
 
+    /// Every commit and change of names that this log gains from here on is dated after this (R14).
+    pub fn complete_to(&self) -> Time {
+        if self.table.dropped {
+            return Time::MAX;
+        }
+        let next = self.queue.iter().map(|entry| entry.time).fold(self.time, Time::min);
+        self.table.mark.time.max(self.catalog.time).max(next - Duration::from_micros(1))
+    }
+
     /// The parts with no verdict, in order.
     pub fn undecided(&self) -> impl Iterator<Item = Undecided> {
         self.queue.iter().filter_map(Entry::undecided)
@@ -345,6 +354,8 @@ impl State {
                 self.swept.full = self.swept.full.max(swept.full);
                 self.table.forget(swept);
             }
+            Action::Redate(files) => self.table.redate(files),
+            Action::Fill(grace) => self.table.first_grace = *grace,
             Action::Pin(pin) => drop(self.table.pins.insert(pin.id, pin.clone())),
             Action::Unpin(pin) => self.table.release(*pin),
             Action::Claim { name, epoch } => {
@@ -354,6 +365,7 @@ impl State {
             Action::NamePin(name, pin) => drop(self.catalog.pins.insert(name.clone(), pin.clone())),
             Action::ForgetPin(name, id) => self.catalog.forget_pin(name, *id),
             Action::Namespace(edit) => self.catalog.edit_namespace(edit),
+            Action::ForgetNames(before) => self.catalog.forget_names(*before),
             Action::Purged(table) => drop(self.catalog.dropped.remove(table)),
         }
     }
@@ -366,6 +378,8 @@ impl State {
             revision: None,
         };
         self.fence = fence;
+        let ahead = FileName { stamp: fence.stamp, origin: 0, number: 0 }..;
+        self.table.redated = self.table.redated.range(ahead).map(|(k, v)| (*k, *v)).collect();
         pairs::retain(&mut self.clients, |(id, outcome)| match outcome {
             Outcome::Queued(_) => true,
             Outcome::Recorded(_) => id.stamp >= fence.stamp - OUTCOME_MEMORY,

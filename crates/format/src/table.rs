@@ -1,6 +1,7 @@
 //! The part of a state that describes a table. It lists no files.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use roaring::RoaringBitmap;
@@ -67,6 +68,12 @@ pub struct Table {
     /// The files that compactors are working on.
     #[serde(default, skip_serializing_if = "Reservations::is_empty")]
     pub reserved: Reservations,
+    /// The files whose names lie ahead of when they began, each with a time by which it had.
+    #[serde(default, with = "pairs", skip_serializing_if = "OrdMap::is_empty")]
+    pub redated: OrdMap<FileName, Time>,
+    /// The grace of the files that are written before the table is created.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub first_grace: Duration,
     /// The id of the next file added.
     pub next_file: FileId,
     /// The id of the next row added.
@@ -94,6 +101,19 @@ impl Table {
     /// Whether a commit added this data file. Known only for names from [`Swept::orphans`] on.
     pub fn has_committed(&self, name: FileName) -> bool {
         self.origins.get(&name.origin).is_some_and(|origin| origin.numbers.contains(name.number))
+    }
+
+    /// Whether a file had begun before `stamp`, whatever its name says.
+    pub fn began_before(&self, name: FileName, stamp: Time) -> bool {
+        name.stamp < stamp || self.redated.get(&name).is_some_and(|began| *began < stamp)
+    }
+
+    /// A time may only fall, since cleanup may have acted on the first.
+    pub(crate) fn redate(&mut self, files: &[(FileName, Time)]) {
+        for &(name, time) in files {
+            let began = self.redated.entry(name).or_insert(time);
+            *began = time.min(*began);
+        }
     }
 
     /// Leaves out what grows with the number of writers. Replay only adds to those maps.

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Error, Naming, Result, TableId, Time, pairs};
 
-/// So many ended tenures are always remembered. Older ones stay while their tables await a purge.
+/// So many ended tenures are always remembered. Older ones stay until cleanup says that no
+/// retention reaches back to them, and while their tables await a purge.
 const REMEMBERED: usize = 1024;
 
 /// A name that a table had from `since` until just before `until`.
@@ -41,13 +42,11 @@ impl Tenures {
         self.since.extend(to.as_ref().map(|_| (*table, time)));
     }
 
-    pub fn forget_old(&mut self, awaiting_purge: &OrdMap<TableId, Time>) {
+    fn forget_old(&mut self, before: Time, awaiting_purge: &OrdMap<TableId, Time>) {
         let mut old = self.ended.len().saturating_sub(REMEMBERED);
-        if old == 0 {
-            return;
-        }
         let is_kept = |tenure: &&Tenure| {
-            let is_kept = old == 0 || awaiting_purge.contains_key(&tenure.table);
+            let is_kept =
+                old == 0 || tenure.until >= before || awaiting_purge.contains_key(&tenure.table);
             old = old.saturating_sub(1);
             if !is_kept {
                 self.forgotten = tenure.until.max(self.forgotten);
@@ -95,17 +94,17 @@ impl Catalog {
         })
     }
 
-    /// The table that had this name at a time, if `table` has taken the name over since.
-    pub fn predecessor(&self, table: TableId, name: &str, time: Time) -> Result<Option<TableId>> {
-        let is_later = |it: &Tenure| it.table == table && it.name == name && it.since > time;
-        let has_it = self.names.get(name) == Some(&table) && self.tenures.since(table) > time;
-        if has_it || self.tenures.ended_after(time).any(is_later) {
-            return self.holder(name, time);
-        }
-        Ok(None)
+    /// Whether it remembers more names than it always must.
+    pub fn has_old_names(&self) -> bool {
+        self.tenures.ended.len() > REMEMBERED
     }
 
-    fn holder(&self, name: &str, time: Time) -> Result<Option<TableId>> {
+    pub(crate) fn forget_names(&mut self, before: Time) {
+        self.tenures.forget_old(before, &self.dropped);
+    }
+
+    /// The table that had this name at a time, if any did.
+    pub fn holder(&self, name: &str, time: Time) -> Result<Option<TableId>> {
         let tenures = &self.tenures;
         let current = self.names.get(name).copied().filter(|table| tenures.since(*table) <= time);
         let former = || tenures.ended_after(time).find(|it| it.name == name && it.since <= time);

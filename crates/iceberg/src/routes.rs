@@ -187,7 +187,7 @@ async fn load_table(
     let (TableName { name, when }, lake) = (TableName::parse(&path.0, &path.1)?, &catalog.lake);
     let view = match &when {
         When::At(target) => {
-            let view = lake.logs().view_named(&name, *target).await;
+            let view = lake.writer().view_named(&name, *target).await;
             let view = view.map_err(|error| Failure::from(error).about(&name))?;
             TableView::new(lake.table_by_id(view.table, &name), view)
         }

@@ -188,7 +188,7 @@ impl Lake {
     ) -> Result<Commit> {
         let definition = define(schema, options)?;
         self.require_free(name).await?;
-        let table = self.table_by_id(self.writer().reserve_table().await?, name);
+        let table = self.table_by_id(self.writer().reserve_table(definition.grace).await?, name);
         let stager = Stager::new(&table, Some(Shape::new(Arc::new(definition.clone())))).await?;
         let staged = stager.stage(rows.into(), |_, _| Ok(())).await?;
         let rows_added = staged.files.iter().map(|file| file.rows).sum();

@@ -28,7 +28,7 @@ impl Lake {
             let view = TableView::new(self.table_by_id(view.table, &name), view);
             (name, view)
         };
-        let tables = self.logs().snapshot(names, as_of).await?.into_iter().map(named).collect();
+        let tables = self.writer().snapshot(names, as_of).await?.into_iter().map(named).collect();
         Ok(Snapshot { lake: self.clone(), tables })
     }
 

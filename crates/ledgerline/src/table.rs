@@ -83,7 +83,7 @@ impl Table {
     ///
     /// At a time when another table had the name that this one was opened by, it is that table.
     pub async fn view(&self, target: Target) -> Result<TableView> {
-        let view = self.lake.logs().view_opened_as(self.id, &self.name, target).await?;
+        let view = self.lake.writer().view_opened_as(self.id, &self.name, target).await?;
         Ok(TableView::new(Self { id: view.table, ..self.clone() }, view))
     }
 

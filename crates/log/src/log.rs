@@ -8,7 +8,7 @@ use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Checkpoint, Checkpoints, Definition, Error, LogId, Manifest, Pin, Position, Result, Root,
-    Segment, Stretch, Tail,
+    Segment, Stretch, Tail, codec,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -164,7 +164,7 @@ impl Log {
         // Boxed because nearly every future holds this one, some several times over.
         let head = Box::pin(self.read_confirmed(from, need)).await?;
         if head.is_abridged {
-            self.observed.note(head.state.newest_time());
+            self.hear_of(&head);
             let tail = Tail::new(head.state.table.mark.version);
             let kept = Head { state: head.state.clone(), tail, ..head };
             *self.skimmed.lock() = Some(Arc::new(kept));
@@ -208,7 +208,7 @@ impl Log {
 
     /// Shares a confirmed head, and returns the newest one known.
     pub fn publish(&self, head: Arc<Head>) -> Arc<Head> {
-        self.observed.note(head.state.newest_time());
+        self.hear_of(&head);
         let mut known = self.known.lock();
         let newest = match known.take() {
             Some((other, _)) if other.state.position > head.state.position => other,
@@ -218,9 +218,18 @@ impl Log {
         newest
     }
 
+    fn hear_of(&self, head: &Head) {
+        self.observed.note(head.state.newest_time());
+        self.objects.hear_of_fence(head.state.fence.stamp);
+    }
+
     /// The segment at a position. It counts for nothing until a floor read confirms it.
     pub async fn segment(&self, position: Position, hedging: Hedging) -> Result<Option<Segment>> {
-        self.objects.read(&layout::segment(self.id, position), hedging).await
+        let key = layout::segment(self.id, position);
+        let Some(object) = self.objects.get(&key, None, hedging).await? else { return Ok(None) };
+        let segment: Segment =
+            codec::decode(&object.bytes).map_err(|error| Error::undecodable(&key, &error))?;
+        Ok(Some(Segment { stored: object.modified, ..segment }))
     }
 
     /// The key of a checkpoint's root.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Log;
-use crate::read::Observed;
+use crate::read::{Head, Observed};
 
 /// A log that nothing has used for this long is forgotten.
 const IDLE: Duration = Duration::from_secs(600);
@@ -80,6 +80,12 @@ impl Logs {
         let (log, used) = open.logs.entry(id).or_insert_with(new);
         *used = now;
         log.clone()
+    }
+
+    /// The newest head that this process has seen of each log. Makes no request.
+    pub(crate) fn last_seen(&self) -> BTreeMap<LogId, Arc<Head>> {
+        let open = self.0.open.lock();
+        open.logs.iter().filter_map(|(id, (log, _))| Some((*id, log.last_seen()?))).collect()
     }
 
     /// The lake log.

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_bucket::{Hedging, Objects};
+use ledgerline_bucket::Objects;
 use ledgerline_format::codec;
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
@@ -159,7 +159,7 @@ async fn put_part<T: Set>(
     set: &T,
     index: usize,
 ) -> Result<FileName> {
-    let (name, frame) = (objects.upload_name(), codec::encode(&set.part(index)));
-    objects.put(&layout::file(table.into(), Area::Sets, name), frame, Hedging::Normal).await?;
-    Ok(name)
+    let first = (objects.upload_name(), tokio::time::Instant::now());
+    let key = |name| layout::file(table.into(), Area::Sets, name);
+    objects.upload(first, || objects.upload_name(), key, codec::encode(&set.part(index))).await
 }

@@ -11,6 +11,7 @@ use object_store::{ClientConfigKey, RetryConfig};
 use url::Url;
 
 use super::Client;
+use super::dates::{Dated, LastDate};
 use super::triage::Connector;
 use crate::open::{not_a_lake, refuse_credentials};
 
@@ -21,22 +22,26 @@ const TIMEOUT: &str = "120s";
 const IDLE_TIMEOUT: &str = "15s";
 
 /// One client for each endpoint, and at least one.
-pub fn build(url: &Url, options: &[(String, String)]) -> Result<Vec<Arc<dyn Client>>> {
+pub fn build(
+    url: &Url,
+    options: &[(String, String)],
+    date: &LastDate,
+) -> Result<Vec<Arc<dyn Client>>> {
     match url.scheme() {
         _ if !url.has_host() => Err(not_a_lake(url.as_str(), "it names no bucket")),
-        "s3" | "s3a" => s3(url, options),
-        "gs" => Ok(vec![google(url, options)?]),
-        "az" | "abfs" | "abfss" => Ok(vec![azure(url, options)?]),
+        "s3" | "s3a" => s3(url, options, date),
+        "gs" => Ok(vec![google(url, options, date)?]),
+        "az" | "abfs" | "abfss" => Ok(vec![azure(url, options, date)?]),
         _ => Err(not_a_lake(url.as_str(), "use s3://, gs://, az://, memory:// or a folder")),
     }
 }
 
 /// The three builders have the same methods, but no common trait.
 macro_rules! configured {
-    ($builder:ident, $key:ident, $url:expr, $options:expr) => {{
+    ($builder:ident, $key:ident, $url:expr, $options:expr, $date:expr) => {{
         let builder = $builder::from_env()
             .with_url($url.as_str())
-            .with_http_connector(Connector)
+            .with_http_connector(Dated(Connector, $date.clone()))
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_config($key::Client(ClientConfigKey::Timeout), TIMEOUT)
             .with_config($key::Client(ClientConfigKey::PoolIdleTimeout), IDLE_TIMEOUT);
@@ -46,8 +51,8 @@ macro_rules! configured {
     }};
 }
 
-fn s3(url: &Url, options: &[(String, String)]) -> Result<Vec<Arc<dyn Client>>> {
-    let mut builder = configured!(AmazonS3Builder, S3Key, url, options);
+fn s3(url: &Url, options: &[(String, String)], date: &LastDate) -> Result<Vec<Arc<dyn Client>>> {
+    let mut builder = configured!(AmazonS3Builder, S3Key, url, options, date);
     let given = parse::<S3Key>(options)?.into_iter().find_map(|(key, value)| {
         matches!(key, S3Key::Endpoint | S3Key::S3Endpoint).then(|| value.to_owned())
     });
@@ -83,13 +88,13 @@ fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Build
     }
 }
 
-fn google(url: &Url, options: &[(String, String)]) -> Result<Arc<dyn Client>> {
-    let builder = configured!(GoogleCloudStorageBuilder, GoogleConfigKey, url, options);
+fn google(url: &Url, options: &[(String, String)], date: &LastDate) -> Result<Arc<dyn Client>> {
+    let builder = configured!(GoogleCloudStorageBuilder, GoogleConfigKey, url, options, date);
     Ok(Arc::new(builder.build().map_err(invalid)?))
 }
 
-fn azure(url: &Url, options: &[(String, String)]) -> Result<Arc<dyn Client>> {
-    let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, options);
+fn azure(url: &Url, options: &[(String, String)], date: &LastDate) -> Result<Arc<dyn Client>> {
+    let builder = configured!(MicrosoftAzureBuilder, AzureConfigKey, url, options, date);
     Ok(Arc::new(builder.build().map_err(invalid)?))
 }
 

@@ -1,6 +1,7 @@
 //! S3, Google Cloud Storage and Azure, through `object_store` with its own retries turned off.
 
 mod clients;
+mod dates;
 mod endpoints;
 mod raw_keys;
 mod triage;
@@ -21,6 +22,7 @@ use url::Url;
 
 use crate::open::not_a_lake;
 use crate::{Bucket, Creation, Env, Failure, Listed, Object, is_plain_key};
+use dates::LastDate;
 use endpoints::Endpoints;
 use triage::{failure, is_past_the_end};
 
@@ -32,8 +34,9 @@ const PARTS_AT_ONCE: usize = 16;
 pub fn open(url: &Url, options: &[(String, String)]) -> ledgerline_format::Result<Arc<dyn Bucket>> {
     let root = Path::from_url_path(url.path()).map_err(|error| not_a_lake(url.as_str(), error))?;
     let root = if root.is_root() { String::new() } else { format!("{root}/") };
-    let endpoints = Endpoints::new(clients::build(url, options)?, Env::system().random());
-    Ok(Arc::new(Cloud { root, endpoints }))
+    let date = LastDate::default();
+    let endpoints = Endpoints::new(clients::build(url, options, &date)?, Env::system().random());
+    Ok(Arc::new(Cloud { root, endpoints, date }))
 }
 
 /// A provider's client.
@@ -45,6 +48,7 @@ struct Cloud {
     /// Empty, or ends in a slash.
     root: String,
     endpoints: Endpoints<Arc<dyn Client>>,
+    date: LastDate,
 }
 
 impl Cloud {
@@ -59,6 +63,10 @@ impl Cloud {
 
 #[async_trait]
 impl Bucket for Cloud {
+    fn date(&self) -> Option<Time> {
+        self.date.get()
+    }
+
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
         let (path, store) = (self.path(key)?, self.endpoints.choose(key));
         let found = match read(&**store, &path, range).await {

@@ -1,6 +1,7 @@
 //! A bucket as the rest of the code uses it: patient, hedged, and with the store's clock.
 
 mod prepare;
+mod witnesses;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
+use self::witnesses::Witnesses;
 use crate::clock::Clock;
 use crate::race::{Budget, Plan, race};
 use crate::{Bucket, Creation, Env, Failure, Latency, Listed, Object, ReadLimiter};
@@ -83,6 +85,7 @@ pub struct Objects {
     setting_clock: Arc<tokio::sync::Mutex<()>>,
     honours_conditions: Arc<OnceCell<()>>,
     last_stamp: Arc<Mutex<Time>>,
+    witnesses: Arc<Mutex<Witnesses>>,
 }
 
 impl Objects {
@@ -103,6 +106,7 @@ impl Objects {
             setting_clock: Arc::default(),
             honours_conditions: Arc::default(),
             last_stamp: Arc::default(),
+            witnesses: Arc::default(),
         }
     }
 
@@ -281,6 +285,7 @@ impl Objects {
     {
         let answer = race(&self.env, plan, attempt).await?;
         *self.last_answer.lock() = Some(Instant::now());
+        self.hear_reply();
         Ok(answer)
     }
 

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::{Hedging, Objects};
 use crate::Creation;
-use crate::clock::{Clock, Reading};
+use crate::clock::{Clock, ERROR, MOST_SKEW, Reading};
 
 /// Of the 16 probes, so that a few slow ones hold nobody up.
 const PROBES_AWAITED: usize = 12;
@@ -52,6 +52,7 @@ impl Objects {
         let _alone = self.setting_clock.lock().await;
         if is_due() {
             let reading = self.read_clock().await?;
+            self.look_for_leap(true).await?;
             let mut clock = self.clock.lock();
             *clock = Some(Clock::new(reading, *clock));
         }
@@ -109,25 +110,39 @@ impl Objects {
 
     /// The time, to within two seconds once [`Self::prepare_to_date`] has passed. It may step back.
     pub fn now(&self) -> Time {
+        let fence = self.witnesses.lock().fence;
+        self.now_by_clock().max(fence)
+    }
+
+    fn now_by_clock(&self) -> Time {
         self.clock.lock().map_or_else(|| self.env.now(), |clock| clock.now())
     }
 
     /// A time that has passed, even if the store's clock or this machine's is wrong.
     /// Nothing may be expired or deleted by any other.
     pub fn now_or_earlier(&self) -> Time {
-        self.now().min(self.env.now())
+        let has_reading = self.clock.lock().is_some();
+        let others = self.witnesses.lock().earliest(has_reading);
+        self.now_by_clock().min(self.env.now()).min(others)
     }
 
     /// A time that is not in the past, even if one of those clocks is wrong. A lifetime starts from it.
     pub fn now_or_later(&self) -> Time {
-        let wall = self.env.now();
-        self.clock.lock().map_or(wall, |clock| clock.now_or_later().max(wall))
+        let (wall, fence) = (self.env.now(), self.witnesses.lock().fence);
+        self.clock.lock().map_or(wall, |clock| clock.latest(wall)).max(fence)
+    }
+
+    /// The time for a segment, and a later one that it may really be, if the witnesses disagree.
+    pub fn now_and_latest(&self) -> (Time, Option<Time>) {
+        let now = self.now();
+        let latest = self.now_or_later().min(now + MOST_SKEW);
+        (now, Some(latest).filter(|latest| *latest > now + ERROR))
     }
 
     /// The stamp for a request. If neither clock can be believed, it is the later: a log refuses a
     /// request from the future, but would take one from the past for one that it has forgotten.
     pub fn request_stamp(&self) -> Time {
-        if self.has_rift() { self.now_or_later() } else { self.now() }
+        if self.has_rift() { self.now().max(self.env.now()) } else { self.now() }
     }
 
     fn has_rift(&self) -> bool {

@@ -300,6 +300,14 @@ impl Bucket for Faulty {
     fn is_remote(&self) -> bool {
         self.faults.lock().profile != Profile::None || self.inner.is_remote()
     }
+
+    fn date(&self) -> Option<Time> {
+        self.inner.date()
+    }
+
+    fn uptime(&self) -> Option<crate::Uptime> {
+        self.inner.uptime()
+    }
 }
 
 impl std::fmt::Debug for Faulty {

@@ -174,9 +174,11 @@ impl Committer {
         let Some(tip) = self.machine.tip() else { return };
         let (objects, notice) = (self.writer.objects(), notice(&tip.state));
         let ready = self.waiters.iter().filter(|(number, _)| !self.fetching.contains(number));
+        let (time, latest) = objects.now_and_latest();
         self.tell(Event::Claim(Plan {
             id: objects.env().random(),
-            time: objects.now(),
+            time,
+            latest,
             requests: self.tactics.order(ready.map(|(number, waiter)| (*number, waiter.part()))),
             holds: self.tactics.wants_to_hold(&tip.state),
             even_if_empty: !notice.cursors.is_empty() || self.tactics.must_write(&self.machine),

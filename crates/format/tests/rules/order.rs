@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_format::{
-    Answer, Error, Naming, ORDER_LEAD, Record, Request, Ruling, TableId, Time, Verdict,
+    Action, Answer, Error, Naming, ORDER_LEAD, Record, Request, Ruling, TableId, Time, Verdict,
 };
 
 use crate::log::*;
@@ -65,8 +65,8 @@ fn a_name_stands_for_the_table_that_had_it_at_the_time() {
     assert_eq!([0, 1, 2, 3, 4].map(names), ["", "rates 1", "next 2, rates 1", "next 2", "rates 2"]);
     let rates = |second| catalog.table_at("rates", at(second)).ok().map(|table| table.0);
     assert_eq!([0, 1, 2, 3, 4].map(rates), [None, Some(1), Some(1), None, Some(2)]);
-    assert_eq!(catalog.predecessor(TableId(2), "rates", at(2)), Ok(Some(TableId(1))));
-    assert_eq!(catalog.predecessor(TableId(1), "rates", at(4)), Ok(None));
+    assert_eq!(catalog.holder("rates", at(2)), Ok(Some(TableId(1))));
+    assert_eq!(catalog.holder("rates", at(3)), Ok(None));
 }
 
 #[test]
@@ -79,6 +79,10 @@ fn old_names_are_forgotten_unless_their_tables_await_a_purge_and_are_then_never_
         let (from, to) = (format!("n{}", second - 1), format!("n{second}"));
         name_at(&mut lake, second, 2, Some(&from), Some(&to));
     }
+    lake.record(Action::ForgetNames(at(100))).unwrap();
+    assert_eq!(lake.state.catalog.table_at("n100", at(100)), Ok(TableId(2)));
+    assert!(lake.state.catalog.names_at(at(100)).is_ok());
+    lake.record(Action::ForgetNames(at(1500))).unwrap();
     let catalog = &lake.state.catalog;
     assert_eq!(catalog.table_at("dropped", at(2)), Ok(TableId(1)));
     assert_eq!(catalog.table_at("n500", at(500)), Ok(TableId(2)));

@@ -40,7 +40,10 @@ impl Catalog {
         let (spec, order) = (request.partition_spec.as_ref(), request.write_order.as_ref());
         let definition = define::create(&request.schema, spec, order, &request.properties)?;
         let table = match request.stage_create {
-            true => lake.require_free(name).and_then(|()| lake.writer().reserve_table()).await?,
+            true => {
+                let reserve = |()| lake.writer().reserve_table(definition.grace);
+                lake.require_free(name).and_then(reserve).await?
+            }
             false => TableId(objects.env().random()),
         };
         let time = objects.now();

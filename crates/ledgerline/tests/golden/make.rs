@@ -139,7 +139,7 @@ async fn create_filled(lake: &Lake, like: &Table) -> Result<()> {
     let edit = NamespaceEdit { name: "sales".to_owned(), from: None, to };
     writer.record(LogId::Lake, Action::Namespace(edit)).await?.unwrap();
 
-    let id = writer.reserve_table().await?;
+    let id = writer.reserve_table(std::time::Duration::ZERO).await?;
     let file = like.view(Target::Latest).await?.files(&Filter::ALL).await?.remove(0).file;
     let file = copy_as_foreign(lake, like, file, id).await?;
     let definition = like.definition().await?.as_ref().clone();

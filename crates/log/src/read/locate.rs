@@ -8,7 +8,7 @@ use ledgerline_format::{
 
 use super::names::may_be_redescribed;
 use super::pinned::only_pin;
-use super::{Head, Replay, Target, View, dropped};
+use super::{Head, Reach, Replay, Target, View, dropped};
 use crate::{Log, Logs};
 
 /// Commits do not come evenly, and a second round costs more than a few requests.
@@ -74,7 +74,7 @@ impl Logs {
         }
         let state = &head.state;
         match early.filter(|view| view.mark.version >= state.fence.oldest) {
-            Some(view) => Ok((Ok(view), head)),
+            Some(view) => Ok((Ok(View { reach: Reach::of(&head), ..view }), head)),
             None => Ok((self.view_in(log, head.clone(), target, limit.lake).await, head)),
         }
     }
@@ -146,7 +146,8 @@ impl Logs {
             return Err(Error::NotFound("the table did not exist at that time".to_owned()));
         };
         definition.check_readable()?;
-        Ok(View { logs: self.clone(), table, mark, definition, base, tail: tail.into() })
+        let (tail, reach) = (tail.into(), Reach::of(head));
+        Ok(View { logs: self.clone(), table, mark, definition, base, tail, reach })
     }
 }
 

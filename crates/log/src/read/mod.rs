@@ -23,7 +23,7 @@ pub(crate) use head::Need;
 pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};
-pub use view::{Cut, Target, View};
+pub use view::{Cut, Reach, Target, View};
 
 /// How many tables a read of several asks for at once.
 const TABLES_AT_ONCE: usize = 64;

@@ -37,34 +37,41 @@ impl Logs {
         {
             return view;
         }
-        let table =
-            self.lake().refresh_in_turn().await?.state.catalog.table_at(name, target.time())?;
-        self.view_of_holder(table, target).await
+        let lake = self.lake().refresh_in_turn().await?;
+        let table = lake.state.catalog.table_at(name, target.time())?;
+        self.view_of_holder(&lake, table, name, target).await
     }
 
     /// A table that was opened by `name`. At a time when another table had that name, it is the
     /// other: to open a name and read it at a time gives the same rows after a swap (P8).
     pub async fn view_opened_as(&self, table: TableId, name: &str, target: Target) -> Result<View> {
         let (view, head) = self.view_and_head(&self.log(table), target).await?;
-        if head.state.table.named_at <= target.time() {
+        if target.time() == Time::MAX || head.state.table.was_named(name, target.time()) {
             return view;
         }
-        match self.lake().refresh_in_turn().await?.state.catalog.predecessor(
-            table,
-            name,
-            target.time(),
-        )? {
-            Some(earlier) => self.view_of_holder(earlier, target).await,
-            None => view,
+        let lake = self.lake().refresh_in_turn().await?;
+        match lake.state.catalog.holder(name, target.time())? {
+            Some(other) if other != table => self.view_of_holder(&lake, other, name, target).await,
+            _ => view.map(|view| View { reach: view.reach.by_name_in(&lake), ..view }),
         }
     }
 
     /// A table that had its name at the target's time. If its log is gone, that time has expired.
-    async fn view_of_holder(&self, table: TableId, target: Target) -> Result<View> {
-        match self.view_and_head(&self.log(table), target).await {
-            Err(error) if target.time() < Time::MAX => Err(purged(error)),
-            found => found?.0,
+    async fn view_of_holder(
+        &self,
+        lake: &Head,
+        table: TableId,
+        name: &str,
+        target: Target,
+    ) -> Result<View> {
+        let (view, head) = match self.view_and_head(&self.log(table), target).await {
+            Err(error) if target.time() < Time::MAX => return Err(purged(error)),
+            found => found?,
+        };
+        if head.state.table.was_named(name, target.time()) {
+            return view;
         }
+        view.map(|view| View { reach: view.reach.by_name_in(lake), ..view })
     }
 
     /// The pin that had this name a while ago, which is good only as a guess.

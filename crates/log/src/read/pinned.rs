@@ -53,6 +53,7 @@ impl Logs {
             pin: Some(pin.clone()),
             ..Base::default()
         });
-        Ok(View { logs: self.clone(), table, mark, definition, base, tail: Arc::default() })
+        let (tail, reach) = Default::default();
+        Ok(View { logs: self.clone(), table, mark, definition, base, tail, reach })
     }
 }

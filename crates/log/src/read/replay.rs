@@ -23,6 +23,8 @@ pub struct Run {
     pub segments: Vec<Segment>,
     /// The commits.
     pub commits: Vec<Commit>,
+    /// The table's version after each segment.
+    pub versions: Vec<Version>,
 }
 
 /// A walk through a log, from a checkpoint up to a position that is known to be written.
@@ -83,12 +85,13 @@ impl Replay {
         if let Some(root) = root {
             (self.from, self.state) = (None, root.state);
         }
-        let mut commits = Vec::new();
+        let (mut commits, mut versions) = (Vec::new(), Vec::new());
         for segment in &probed.segments {
             log.check_follows(&self.state, segment)?;
             self.state.apply(segment, &mut commits);
+            versions.push(self.state.table.mark.version);
         }
-        Ok(Run { segments: probed.segments, commits })
+        Ok(Run { segments: probed.segments, commits, versions })
     }
 }
 

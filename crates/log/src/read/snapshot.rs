@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::check_name;
 use super::{Need, TABLES_AT_ONCE, on_own_task, short_cut};
-use crate::{Head, Log, Logs, Target, View};
+use crate::{Head, Log, Logs, Reach, Target, View};
 
 /// For more names than this, one read of the lake log is cheaper than a guess at each.
 const MOST_GUESSED: usize = 100;
@@ -26,6 +26,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(16);
 const MOST_ROUNDS: u32 = PROMPT_ROUNDS + 10;
 
 type Names = BTreeMap<String, TableId>;
+type Known = BTreeMap<LogId, Arc<Head>>;
 
 impl Logs {
     /// The tables with these names, or all, as they are now or as they were at a time.
@@ -47,10 +48,14 @@ impl Logs {
         {
             return Ok(views);
         }
+        // Taken before any read begins: what another caller learns meanwhile is news to this one.
+        let known = self.last_seen();
         let lake = self.lake().refresh_in_turn().await?;
         let tables = select(&lake, names, as_of)?;
-        let mut snapshot = Snapshot::new(self, tables, Naming::ByLake(names));
-        let cut = snapshot.collect(Some(Reading::of_lake(&lake.state, false)), as_of).await?;
+        let reading = Reading::of_lake(&lake.state, false);
+        let mut snapshot = Snapshot::new(self, tables, Naming::ByLake(names), known);
+        snapshot.lake = Some(lake);
+        let cut = snapshot.collect(Some(reading), as_of).await?;
         snapshot.views(cut).await
     }
 
@@ -76,8 +81,10 @@ impl Logs {
         }
         let guesses = try_join_all(names.iter().map(|name| self.last_table_named(name))).await?;
         let tables = names.iter().zip(guesses).map(|(name, table)| Some((name.clone(), table?)));
-        let Some(tables) = tables.collect() else { return Ok(None) };
-        let mut snapshot = Snapshot::new(self, tables, Naming::ByGuess);
+        let Some(tables): Option<Names> = tables.collect() else { return Ok(None) };
+        let known = tables.values().filter_map(|&it| Some((it.into(), self.log(it).last_seen()?)));
+        let known = known.collect();
+        let mut snapshot = Snapshot::new(self, tables, Naming::ByGuess, known);
         let cut = snapshot.collect(None, as_of).await?;
         let is_right = |(name, table): (&String, &TableId)| {
             snapshot.heads.get(table).is_some_and(|(head, _)| head.state.table.was_named(name, cut))
@@ -114,13 +121,17 @@ struct Snapshot<'a> {
     logs: &'a Logs,
     naming: Naming<'a>,
     tables: Names,
+    /// The head of the lake log that gave them, if any did.
+    lake: Option<Arc<Head>>,
+    /// What the process had seen before the snapshot read anything.
+    known: Known,
     /// Each table's head with its verdicts applied, and when it was read.
     heads: BTreeMap<TableId, (Arc<Head>, Instant)>,
 }
 
 impl<'a> Snapshot<'a> {
-    fn new(logs: &'a Logs, tables: Names, naming: Naming<'a>) -> Self {
-        Self { logs, naming, tables, heads: BTreeMap::new() }
+    fn new(logs: &'a Logs, tables: Names, naming: Naming<'a>, known: Known) -> Self {
+        Self { logs, naming, tables, lake: None, known, heads: BTreeMap::new() }
     }
 
     /// Reads in rounds until the heads hold all that came before the cut, and gives the cut.
@@ -144,13 +155,13 @@ impl<'a> Snapshot<'a> {
                 }
                 let lake = self.logs.lake().refresh_in_turn().await?;
                 let tables = select(&lake, names, collect.cut())?;
-                Ok(Some((Reading::of_lake(&lake.state, tables != self.tables), tables)))
+                Ok(Some((Reading::of_lake(&lake.state, tables != self.tables), tables, lake)))
             };
             let ((heads, mut readings), names) = futures::try_join!(self.read_tables(due), names)?;
             self.heads.extend(heads);
-            if let Some((reading, tables)) = names {
+            if let Some((reading, tables, lake)) = names {
                 readings.push(reading);
-                self.tables = tables;
+                (self.tables, self.lake) = (tables, Some(lake));
             }
             collect.add_round(&readings);
         }
@@ -161,19 +172,15 @@ impl<'a> Snapshot<'a> {
         &self,
         tables: Vec<TableId>,
     ) -> Result<(Vec<(TableId, (Arc<Head>, Instant))>, Vec<Reading>)> {
-        // Taken before any read begins: what another caller learns meanwhile is news to this one.
-        let known = tables.into_iter().map(|table| {
-            let (log, last) = (self.logs.log(table), self.heads.get(&table));
-            (table, last.map(|(head, _)| head.clone()).or_else(|| log.last_seen()))
-        });
-        let reads = stream::iter(Vec::from_iter(known)).map(|(table, known)| async move {
+        let reads = stream::iter(tables).map(|table| async move {
             let (log, last) = (self.logs.log(table), self.heads.get(&table));
             let head = self.read_table(&log, last).await.map_err(|error| match self.naming {
                 // A table that is gone only shows that the guess was out of date.
                 Naming::ByGuess => error,
                 Naming::ByLake(_) => purged(error),
             })?;
-            let known = known.as_ref().map(|known| &known.state);
+            let known = last.map(|(head, _)| head).or(self.known.get(&log.id));
+            let known = known.map(|known| &known.state);
             let reading = Reading::of_table(log.id, known, &head.state, &head.tail);
             Ok(((table, (head, Instant::now())), reading))
         });
@@ -216,10 +223,26 @@ impl<'a> Snapshot<'a> {
             Some((name.clone(), self.logs.log(*table), self.heads.get(table)?.0.clone()))
         });
         let views = stream::iter(Vec::from_iter(tables)).map(|(name, log, head)| async move {
-            let view = self.logs.view_in(&log, head, Target::AsOf(cut), Position::MAX).await;
-            Ok((name, view.map_err(purged)?))
+            let view = self.logs.view_in(&log, head.clone(), Target::AsOf(cut), Position::MAX);
+            let view = view.await.map_err(purged)?;
+            let reach = self.reach(view.reach, &name, &head, cut);
+            Ok((name, View { reach, ..view }))
         });
         views.buffer_unordered(TABLES_AT_ONCE).try_collect().await
+    }
+
+    /// A later round may have found something past the cut, and the snapshot then reaches no further.
+    fn reach(&self, mut reach: Reach, name: &str, head: &Head, cut: Time) -> Reach {
+        let limit = |head: &Head| if head.state.newest_time() > cut { cut } else { Time::MAX };
+        reach.commits = reach.commits.min(limit(head));
+        let is_of_all = matches!(self.naming, Naming::ByLake(None));
+        let needs_lake = is_of_all || !head.state.table.was_named(name, cut);
+        if let Some(lake) = self.lake.as_deref().filter(|_| needs_lake) {
+            reach = reach.by_name_in(lake);
+            reach.names = reach.names.min(limit(lake));
+            reach.newest = reach.newest.max(lake.state.newest_time());
+        }
+        reach
     }
 }
 

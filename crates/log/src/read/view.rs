@@ -46,6 +46,31 @@ pub struct View {
     pub base: Arc<Base>,
     /// The commits after it.
     pub tail: Arc<[Commit]>,
+    /// For a view at a time: whether another read could give another.
+    pub reach: Reach,
+}
+
+/// How far the heads that a view was read from reached (R14).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reach {
+    /// The table gains no commit that is dated up to this.
+    pub commits: Time,
+    /// The name that it was found by changes hands at no time up to this, unless the table gives it up.
+    pub names: Time,
+    /// The time of the table's newest commit or change of name.
+    pub newest: Time,
+}
+
+impl Reach {
+    pub(super) fn of(head: &Head) -> Self {
+        let (commits, newest) = (head.state.complete_to(), head.state.newest_time());
+        Self { commits, names: Time::MAX, newest }
+    }
+
+    /// The same, for a table that was found by a name in `lake`.
+    pub(super) fn by_name_in(self, lake: &Head) -> Self {
+        Self { names: lake.state.complete_to(), ..self }
+    }
 }
 
 /// Asks the manifests, and asks again from a newer checkpoint if cleanup retired this one.

@@ -52,7 +52,7 @@ impl Client {
     }
 
     async fn create_filled(&self, name: &str) -> Result<()> {
-        let table = self.writer.reserve_table().await?;
+        let table = self.writer.reserve_table(self.world.plan.settings.grace).await?;
         let mut draft = Planned::blind(table, Operation::Append);
         draft.intent.inserted = self.new_rows(GOODS);
         let rows = Vec::from_iter(draft.intent.inserted.iter().map(|row| (0, *row)));

@@ -1,0 +1,84 @@
+//! When a retention begins: once the next commit has landed, by the latest witness (R13).
+//!
+//! A commit is dated before it is sent, by a clock that may be behind, and it may land any time later.
+//! So its date only says which versions may be due. The segments say which are.
+
+use std::time::Duration;
+
+use ledgerline_bucket::Hedging;
+use ledgerline_format::{Checkpoint, Error, Mark, Record, Result, Ruling, TableId, Time, Verdict, Version};
+use ledgerline_log::{Head, Target};
+
+use crate::sweep::Sweep;
+
+impl Sweep<'_> {
+    /// The version that was the latest one retention ago. Those before it may go.
+    pub async fn oldest_due(
+        &self,
+        table: TableId,
+        head: &Head,
+        retention: Duration,
+    ) -> Result<Version> {
+        let (then, fenced) = (self.now() - retention, head.state.fence.oldest);
+        let due = async {
+            let last = head.state.table.mark;
+            let dated = match last.time <= then {
+                true => last.version,
+                false => self.logs.view(table, Target::AsOf(then)).await?.mark.version,
+            };
+            if dated <= fenced || dated == last.version && self.was_decided_by(last, then).await? {
+                return Ok(dated);
+            }
+            self.landed_by(head, dated, then).await
+        };
+        match due.await {
+            Err(Error::Expired(_) | Error::NotFound(_)) => Ok(0),
+            due => due,
+        }
+    }
+
+    /// Whether a commit is part of a transaction whose verdict had landed by `then`. A table whose
+    /// writer died notes that only when somebody next writes to it.
+    async fn was_decided_by(&self, mark: Mark, then: Time) -> Result<bool> {
+        if mark.lake == 0 {
+            return Ok(false);
+        }
+        let segment = self.logs.lake().segment(mark.lake, Hedging::Idle).await?;
+        let decides = |record: &Record| {
+            matches!(record, Record::Verdict(Verdict { ruling: Ruling::Commit { time, .. }, .. }, tables)
+                if *time == mark.time && tables.iter().any(|it| self.log.id() == (*it).into()))
+        };
+        Ok(segment.is_some_and(|it| it.landed_by() <= then && it.records.iter().any(decides)))
+    }
+
+    /// The newest version up to `most` that had landed by `then`, or else the oldest retained.
+    ///
+    /// Any segment vouches for all before it, so one that is dated too late holds nothing up.
+    async fn landed_by(&self, head: &Head, most: Version, then: Time) -> Result<Version> {
+        let (fenced, floor) = (head.state.fence.oldest, head.floors.checkpoint());
+        let lowest = floor.map_or(0, |floor| floor.number);
+        let is_before = |it: &Checkpoint| it.mark.version < most || it.number <= lowest;
+        let mut from = self.log.checkpoint_where(head, is_before).await?;
+        let (mut until, mut stride) = (head.state.position, 1);
+        loop {
+            let (mut replay, mut found) = (self.log.replay(head, from), None);
+            'replay: while let Some(run) = replay.next().await? {
+                for (segment, &version) in run.segments.iter().zip(&run.versions) {
+                    if segment.landed_by() <= then {
+                        found = Some(version.min(most));
+                    }
+                    if found == Some(most) || segment.time > then || segment.position >= until {
+                        break 'replay;
+                    }
+                }
+            }
+            let earlier = from.filter(|it| it.number > lowest && it.mark.version > fenced);
+            let (None, Some(start)) = (found, earlier) else {
+                return Ok(found.unwrap_or(0).max(fenced));
+            };
+            let number = start.number.saturating_sub(stride).max(lowest);
+            from = self.log.checkpoint_where(head, |it| it.number <= number).await?;
+            (until, stride) = (start.position, stride.saturating_mul(2));
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! A lifetime runs from when the thing landed, by the latest witness, and no wrong clock makes it endless.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use common::{FULL, HOUR, MINUTE, Process, World, adding, definition, described};
+use ledgerline_bucket::testing::{Fault, Verb};
+use ledgerline_bucket::Bucket;
+use ledgerline_cleanup::{Options, pin_named, vacuum_lake, vacuum_lake_log, vacuum_table};
+use ledgerline_format::layout::{self, Area};
+use ledgerline_format::{Action, Error, Fence, FileName, Location};
+use ledgerline_log::Target;
+use tokio::time::{Instant, sleep};
+
+const DAY: Duration = Duration::from_hours(24);
+
+/// Holds up its segments for the logs under `home`, from the first of them and for so long.
+fn stall_segments(process: &Process, home: &'static str, span: Duration) {
+    let mut thaw = None;
+    process.faulty.script(move |verb, key| {
+        let is_held = verb == Verb::Create && key.starts_with(home) && key.contains("/log/");
+        let thaw = is_held.then(|| *thaw.get_or_insert(Instant::now() + span))?;
+        thaw.checked_duration_since(Instant::now()).map(Fault::Stall)
+    });
+}
+
+async fn vacuum_all(process: &Process) -> ledgerline_cleanup::Report {
+    vacuum_lake(&process.writer, FULL, |_, _| {}).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_runs_from_when_a_stalled_commit_landed() {
+    let world = World::new(1);
+    let (writer, cleaner) = (world.process(), world.process());
+    let table = writer.create("t", MINUTE * 5, DAY).await;
+    let first = writer.append(table).await.unwrap();
+    stall_segments(&writer, "tables/", MINUTE * 6);
+    writer.compact(table).await.unwrap();
+
+    sleep(MINUTE * 4).await;
+    assert_eq!(cleaner.vacuum(table).await.data_files, 0);
+    cleaner.files(table, Target::Version(first)).await.unwrap();
+    sleep(MINUTE * 2).await;
+    assert_eq!(cleaner.vacuum(table).await.data_files, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_table_has_its_retention_though_its_verdict_was_stalled() {
+    let world = World::new(1);
+    let (writer, cleaner) = (world.process(), world.process());
+    let table = writer.create("t", MINUTE * 5, DAY).await;
+    writer.append(table).await.unwrap();
+    stall_segments(&writer, "lake/", MINUTE * 6);
+    writer.writer.drop_table("t").await.unwrap();
+
+    sleep(MINUTE * 4).await;
+    assert_eq!(vacuum_all(&cleaner).await.tables_purged, 0);
+    sleep(MINUTE * 2).await;
+    assert_eq!(vacuum_all(&cleaner).await.tables_purged, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_was_behind_shortens_no_retention() {
+    let world = World::new(1);
+    // Its clock is the right one, and the cleaner sees the store as it will be once that is set.
+    let (writer, cleaner) = (world.process_ahead_by(600), world.process_ahead_by(600));
+    cleaner.faulty.script(|_, key| key.contains("/probes/").then_some(Fault::Misdated(600)));
+    let table = writer.create("t", MINUTE * 5, DAY).await;
+    for _ in 0..40 {
+        writer.compact(table).await.unwrap();
+    }
+    sleep(MINUTE * 4).await;
+    assert_eq!(cleaner.vacuum(table).await.versions_expired, 0);
+    sleep(MINUTE * 2).await;
+    assert_eq!(cleaner.vacuum(table).await.versions_expired, 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_the_store_dates_next_year_holds_up_no_expiry() {
+    let world = World::new(1);
+    let (writer, cleaner) = (world.process(), world.process());
+    let table = writer.create("t", HOUR, DAY).await;
+    writer.append(table).await.unwrap();
+    writer.compact(table).await.unwrap();
+    let last = writer.logs.log(table).refresh().await.unwrap().state.position;
+    let misdated = layout::segment(table.into(), last);
+    cleaner.faulty.script(move |_, key| (key == misdated).then_some(Fault::Misdated(31_000_000)));
+    let mut deleted = 0;
+    for _ in 0..2 {
+        sleep(HOUR * 2).await;
+        deleted += cleaner.vacuum(table).await.data_files;
+    }
+    assert_eq!(deleted, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_lasts_its_lifetime_wherever_its_maker_was_frozen() {
+    for step in 0.. {
+        let world = World::new(step);
+        let (maker, other) = (world.process(), world.process());
+        let table = other.create("t", DAY, DAY).await;
+        let requests = maker.freeze_at(step, MINUTE / 3);
+        maker.pin("p", table, 0, MINUTE / 4).await.unwrap();
+        let is_last = requests.load(std::sync::atomic::Ordering::SeqCst) <= step;
+
+        let pin = pin_named(&other.logs, "p").await;
+        let pin = pin.unwrap_or_else(|error| panic!("step {step}: {error}"));
+        sleep(MINUTE / 6).await;
+        vacuum_all(&other).await;
+        let head = other.logs.log(table).refresh().await.unwrap();
+        assert!(head.state.table.pins.keys().eq([&pin.id]), "step {step}");
+        if is_last {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_rows_have_a_long_grace_from_when_they_were_written() {
+    for (days, is_in_time) in [(6, true), (8, false)] {
+        let world = World::new(1);
+        let (process, cleaner) = (world.process(), world.process());
+        process.create("other", HOUR, HOUR).await;
+        let table = process.writer.reserve_table(DAY * 7).await.unwrap();
+        sleep(DAY * 3).await;
+        vacuum_all(&cleaner).await;
+        let files = vec![process.upload(table).await.unwrap()];
+        sleep(DAY * days).await;
+        vacuum_all(&cleaner).await;
+        let created = process.writer.create_table_at(table, "t", definition(HOUR, DAY * 7), files);
+        assert_eq!(created.await.is_ok(), is_in_time);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_are_named_next_year_have_their_grace_and_then_go() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", HOUR, HOUR * 3).await;
+    let stamp = process.logs.objects().now() + DAY * 365;
+    let name = |origin| FileName { stamp, origin, number: 0 };
+    for (area, origin) in [(Area::Data, 1), (Area::Data, 2), (Area::Sets, 3)] {
+        let key = layout::file(table.into(), area, name(origin));
+        world.bucket.put(&key, Bytes::from_static(b"rows")).await.unwrap();
+    }
+    let commit = |origin| process.commit(table, adding(described(Location::Own(name(origin)))), None);
+    sleep(HOUR * 2).await;
+    vacuum_all(&process).await;
+    assert_eq!(world.keys(table, "sets/").await.len(), 1);
+    commit(1).await.unwrap();
+    sleep(HOUR * 2).await;
+    vacuum_all(&process).await;
+    assert!(world.keys(table, "sets/").await.is_empty());
+    world.assert_no_garbage(table).await;
+
+    // Its commit is refused for good, even when the date in its name has come.
+    for wait in [Duration::ZERO, DAY * 365] {
+        sleep(wait).await;
+        assert!(matches!(commit(2).await, Err(Error::Expired(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_that_was_chosen_while_every_clock_was_ahead_shuts_no_table() {
+    let world = World::new(1);
+    let process = world.process();
+    let tables = [process.create("a", HOUR, HOUR).await, process.create("b", HOUR, HOUR).await];
+    let (log, stamp) = (process.logs.log(tables[0]), process.logs.objects().now() + DAY * 30);
+    let fence = Action::Fence(Fence { stamp, revision: Some(0), ..Fence::default() });
+    process.writer.record(log.id(), fence).await.unwrap().unwrap();
+
+    let writer = world.process();
+    writer.logs.view(tables[0], Target::Latest).await.unwrap();
+    for table in tables {
+        writer.append(table).await.unwrap();
+        let staged = writer.upload(table).await.unwrap();
+        vacuum_table(&writer.writer, table, Options::default()).await.unwrap();
+        writer.commit(table, adding(staged), None).await.unwrap();
+        writer.verify(table).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn names_are_remembered_for_the_longest_retention_however_many_there_are() {
+    let world = World::new(1);
+    let process = world.process();
+    process.create("n0", HOUR, HOUR).await;
+    let kept = process.create("kept", DAY * 30, HOUR).await;
+    let then = process.logs.view(kept, Target::Latest).await.unwrap().mark.time;
+    for n in 0..1030 {
+        process.writer.rename_table(&format!("n{n}"), &format!("n{}", n + 1)).await.unwrap();
+    }
+    for (days, is_remembered) in [(29, true), (3, false)] {
+        sleep(DAY * days).await;
+        vacuum_lake_log(&process.writer, FULL).await.unwrap();
+        let snapshot = world.process().logs.snapshot(None, Some(then)).await;
+        assert_eq!(snapshot.is_ok(), is_remembered, "{:?}", snapshot.err());
+    }
+}

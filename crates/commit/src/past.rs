@@ -1,0 +1,149 @@
+//! Reading at a time, so that it gives the same rows ever after (R14).
+//!
+//! A commit is dated before it is sent, and may land any time later. On a quiet table nothing shows
+//! that one is on its way. So a reader that finds no segment dated after its time writes one, which
+//! *closes* that time: the stalled commit loses its position, and is dated again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_format::{Action, Error, LogId, Result, TableId, Time};
+use ledgerline_log::{Target, View};
+use tokio::time::{Instant, sleep};
+
+use crate::Writer;
+
+/// How far apart the clocks of a reader and a committer may be, and both be right.
+const SKEW: Duration = Duration::from_secs(4);
+/// A caller who asks for a time this recent by its own clock means the present.
+const PRESENT: Duration = Duration::from_secs(60);
+/// A process that may not write finds out again after this long.
+const DENIED_FOR: Duration = Duration::from_secs(300);
+/// Each read after the second needs a change of names to have landed meanwhile.
+const MOST_READS: usize = 6;
+const MOST_RECORDS: usize = 16;
+const LOGS_AT_ONCE: usize = 64;
+
+impl Writer {
+    /// [`ledgerline_log::Logs::view_named`], for good.
+    pub async fn view_named(&self, name: &str, target: Target) -> Result<View> {
+        let read = || self.logs().view_named(name, target);
+        self.read_for_good(target.time(), read, |view| vec![view]).await
+    }
+
+    /// [`ledgerline_log::Logs::view_opened_as`], for good.
+    pub async fn view_opened_as(&self, table: TableId, name: &str, target: Target) -> Result<View> {
+        let read = || self.logs().view_opened_as(table, name, target);
+        self.read_for_good(target.time(), read, |view| vec![view]).await
+    }
+
+    /// [`ledgerline_log::Logs::snapshot`], for good.
+    pub async fn snapshot(
+        &self,
+        names: Option<&[String]>,
+        as_of: Option<Time>,
+    ) -> Result<BTreeMap<String, View>> {
+        let read = || self.logs().snapshot(names, as_of);
+        self.read_for_good(as_of.unwrap_or(Time::MAX), read, |all| all.values().collect()).await
+    }
+
+    async fn read_for_good<T, F: Future<Output = Result<T>>>(
+        &self,
+        time: Time,
+        read: impl Fn() -> F,
+        views: fn(&T) -> Vec<&View>,
+    ) -> Result<T> {
+        if time == Time::MAX {
+            return read().await;
+        }
+        let asked = self.objects().env().now();
+        for _ in 0..MOST_READS {
+            let lake = self.logs().lake().cached();
+            let found = match read().await {
+                Err(error) if !matches!(error, Error::NotFound(_)) => return Err(error),
+                found => found,
+            };
+            let views = found.as_ref().map(views).unwrap_or_default();
+            let mut open = BTreeSet::new();
+            for View { table, reach, .. } in &views {
+                open.extend((reach.commits < time).then_some(LogId::from(*table)));
+                open.extend((reach.names < time).then_some(LogId::Lake));
+            }
+            // That there was no such table is the lake's word.
+            if views.is_empty() && lake.is_none_or(|lake| lake.state.complete_to() < time) {
+                open.insert(LogId::Lake);
+            }
+            if !views.iter().any(|view| view.mark.time == time) {
+                let newest = views.iter().map(|view| view.reach.newest).max();
+                let newest = newest.unwrap_or(self.logs().observed().newest());
+                check_present(time, asked, newest.since(self.objects().env().now()))?;
+            }
+            if open.is_empty() || !Box::pin(self.close_all(open, time)).await? {
+                return found;
+            }
+        }
+        Err(still_open())
+    }
+
+    /// False if that cannot be done: the time has yet to come, or this process may only read.
+    async fn close_all(&self, logs: BTreeSet<LogId>, time: Time) -> Result<bool> {
+        if self.0.denied.lock().is_some_and(|at| at.elapsed() < DENIED_FOR) {
+            return Ok(false);
+        }
+        let closes = Vec::from_iter(logs.into_iter().map(|log| self.close_log(log, time)));
+        let closes = stream::iter(closes).buffer_unordered(LOGS_AT_ONCE);
+        match closes.try_collect::<Vec<bool>>().await {
+            Ok(closed) => Ok(!closed.contains(&false)),
+            Err(Error::Denied(_)) => {
+                *self.0.denied.lock() = Some(Instant::now());
+                Ok(false)
+            }
+            Err(Error::Unsupported(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn close_log(&self, id: LogId, time: Time) -> Result<bool> {
+        let (objects, log) = (self.objects(), self.logs().log(id));
+        let is_to_come = |now: Time| time > now + SKEW / 2;
+        for records in 0..MOST_RECORDS {
+            if records == 0 && is_to_come(objects.now_or_later()) {
+                return Ok(false);
+            }
+            let head = self.logs().settled(&log).await?;
+            // A reader does not found a lake.
+            if head.state.complete_to() >= time || head.state.position == 0 {
+                return Ok(head.state.position > 0);
+            }
+            objects.prepare_to_stamp().await?;
+            if is_to_come(objects.now()) {
+                return Ok(false);
+            }
+            // Its committer may be another process, whose clock is a little behind.
+            let seen = if records == 0 { objects.now() } else { head.state.time };
+            sleep(time.next().since(seen).min(SKEW)).await;
+            // The answer comes once all that is ahead of it has a verdict (R6).
+            let _ = self.record(id, Action::Nothing).await?;
+        }
+        Err(still_open())
+    }
+}
+
+/// If the log is dated ahead of the caller's clock, then commits that it has seen saved are dated
+/// after what it takes for the present. Nothing tells which of the two clocks is wrong.
+fn check_present(time: Time, asked: Time, lead: Duration) -> Result<()> {
+    if lead <= SKEW || !(asked - PRESENT..asked + SKEW).contains(&time) {
+        return Ok(());
+    }
+    Err(Error::Unavailable(format!(
+        "saved commits are dated {} s ahead of this machine's clock, so a read at its present time \
+         would miss them: set the clock that is wrong, or read the latest version, or at a commit's \
+         own timestamp",
+        lead.as_secs()
+    )))
+}
+
+fn still_open() -> Error {
+    Error::Unavailable("commits may yet land that are dated before that time; try again".to_owned())
+}

@@ -1,0 +1,148 @@
+"""Wrong clocks and suspended machines, and what the past reads as."""
+
+import email.utils
+import json
+import os
+import shutil
+import subprocess
+import sys
+from datetime import timedelta
+
+import ledgerline as ll
+import pytest
+from conftest import SCHEMA, command, ids, rows
+from gateway import gateway
+
+MINUTE, DAY = 60, 86400
+
+SHIM = r"""
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec += atol(getenv("SECONDS_AHEAD"));
+    return result;
+}
+/* Files are dated by the same clock. */
+int fsync(int file) {
+    struct timespec times[2];
+    clock_gettime(CLOCK_REALTIME, &times[0]);
+    times[1] = times[0];
+    futimens(file, times);
+    return syscall(SYS_fsync, file);
+}
+"""
+
+
+@pytest.fixture(scope="module")
+def run_ahead(tmp_path_factory):
+    """Runs the command on a machine whose wall clock is so many seconds ahead."""
+    if sys.platform != "linux" or not shutil.which("cc"):
+        pytest.skip("it needs Linux and a C compiler")
+    library = tmp_path_factory.mktemp("shim") / "clock.so"
+    build = ["cc", "-shared", "-fPIC", "-x", "c", "-o", str(library), "-"]
+    subprocess.run(build, input=SHIM.encode(), check=True)
+
+    def run(seconds, lake, *arguments):
+        env = os.environ | {"LD_PRELOAD": str(library), "SECONDS_AHEAD": str(seconds)}
+        line = [command(), "--json", "--lake", str(lake), *arguments]
+        done = subprocess.run(line, env=env, capture_output=True, timeout=120)
+        assert done.returncode == 0, done.stderr.decode()
+        return json.loads(done.stdout)
+
+    return run
+
+
+@pytest.fixture
+def uri(shared_cluster, tmp_path):
+    return f"s3://corvid/{tmp_path.name}"
+
+
+@pytest.mark.parametrize("ahead", [10 * MINUTE, 30 * DAY])
+def test_vacuums_of_a_folder_under_a_fast_clock_end_nothing(folder, run_ahead, ahead):
+    with ll.open(folder) as lake:
+        table = lake.create_table("t", SCHEMA, retention=5 * MINUTE, grace=5 * MINUTE)
+        table.append(rows(1))
+        lake.snapshot().pin("audit", ttl=5 * MINUTE)
+        table.overwrite(rows(2))
+        table.overwrite(rows(3))
+        lake.create_table("dropped", SCHEMA, retention=5 * MINUTE)
+        lake.drop_table("dropped")
+    for _ in range(2):
+        assert not any(run_ahead(ahead, folder, "vacuum", "--full").values())
+    assert run_ahead(ahead, folder, "pins")
+
+    lake = ll.open(folder)
+    assert ids(lake.snapshot(pin="audit").table("t").scan()) == [1]
+    assert ids(lake.table("t").scan(version=2)) == [2]
+    lake.table("t").append(rows(4))
+
+
+def test_a_folder_takes_writes_after_a_fast_clock_that_nothing_could_tell(folder, run_ahead):
+    with ll.open(folder) as lake:
+        for name in "ab":
+            lake.create_table(name, SCHEMA).append(rows(1))
+    # As after a restart of the machine.
+    (folder / "lake/probes/starts").unlink(missing_ok=True)
+    assert run_ahead(90 * DAY, folder, "vacuum")["versions_expired"] == 2
+
+    lake = ll.open(folder)
+    lake.table("a").append(rows(2))
+    with lake.transaction() as tx:
+        for name in "ab":
+            tx.table(name).append(rows(3))
+    lake.snapshot().pin("audit", ttl=DAY)
+    lake.vacuum()
+    assert ids(lake.table("a").scan()) == [1, 2, 3]
+
+
+def test_a_reader_whose_clock_is_fast_finds_a_pin_in_force(uri, run_ahead):
+    lake = ll.open(uri)
+    lake.create_table("t", SCHEMA)
+    lake.snapshot().pin("audit", ttl=5 * MINUTE)
+    assert run_ahead(10 * MINUTE, uri, "pins")
+
+
+@pytest.mark.parametrize("what", ["upload", "pin"])
+def test_a_machine_that_was_suspended_learns_the_time_from_any_reply(uri, what):
+    """To a machine whose clocks stood still, all new dates seem to have leapt."""
+    leap, uploads = [0], []
+
+    def leaping(method, path, forward):
+        status, headers, body = forward()
+        if method == "PUT" and "/data/" in path:
+            uploads.append(int(path.rsplit("/", 1)[1].split("-")[0], 16) / 1e6)
+        moved = {"date", "last-modified"} if "/probes/" in path else {"date"}
+
+        def later(text):
+            date = email.utils.parsedate_to_datetime(text) + timedelta(seconds=leap[0])
+            return email.utils.format_datetime(date, usegmt=True)
+
+        return status, [(k, later(v) if k.lower() in moved else v) for k, v in headers], body
+
+    with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], leaping) as url:
+        lake = ll.open(uri, storage_options={"endpoint": url})
+        table = lake.create_table("t", SCHEMA)
+        before = table.append(rows(1)).timestamp
+        leap[0] = 10 * MINUTE
+        if what == "upload":
+            table.stage(rows(2))
+            began = max(uploads)
+        else:
+            began = lake.snapshot().pin("audit", ttl=DAY).expires.timestamp() - DAY
+    assert began - before.timestamp() > 9 * MINUTE
+
+
+def test_a_handle_reads_a_past_time_the_same_whatever_is_renamed_later(lake):
+    rates = lake.create_table("rates", SCHEMA)
+    lake.create_table("next", SCHEMA)
+    lake.rename_table("rates", "old")
+    nameless = rates.append(rows(1)).timestamp
+    lake.rename_table("next", "rates")
+    then = lake.table("rates").append(rows(9)).timestamp
+    for old, new in [("rates", "next"), ("old", "rates"), ("rates", "other")]:
+        assert [ids(rates.scan(as_of=time)) for time in (nameless, then)] == [[1], [9]]
+        lake.rename_table(old, new)
