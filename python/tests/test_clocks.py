@@ -1,17 +1,20 @@
 """Wrong clocks and suspended machines, and what the past reads as."""
 
+import contextlib
 import email.utils
 import json
 import os
 import shutil
 import subprocess
 import sys
-from datetime import timedelta
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 
 import ledgerline as ll
 import pytest
 from conftest import SCHEMA, command, ids, rows
-from gateway import gateway
+from gateway import gateway, s3_error
 
 MINUTE, DAY = 60, 86400
 
@@ -59,6 +62,12 @@ def run_ahead(tmp_path_factory):
 @pytest.fixture
 def uri(shared_cluster, tmp_path):
     return f"s3://corvid/{tmp_path.name}"
+
+
+@contextlib.contextmanager
+def opened_through(uri, hook):
+    with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], hook) as url:
+        yield ll.open(uri, storage_options={"endpoint": url})
 
 
 @pytest.mark.parametrize("ahead", [10 * MINUTE, 30 * DAY])
@@ -123,8 +132,7 @@ def test_a_machine_that_was_suspended_learns_the_time_from_any_reply(uri, what):
 
         return status, [(k, later(v) if k.lower() in moved else v) for k, v in headers], body
 
-    with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], leaping) as url:
-        lake = ll.open(uri, storage_options={"endpoint": url})
+    with opened_through(uri, leaping) as lake:
         table = lake.create_table("t", SCHEMA)
         before = table.append(rows(1)).timestamp
         leap[0] = 10 * MINUTE
@@ -146,3 +154,50 @@ def test_a_handle_reads_a_past_time_the_same_whatever_is_renamed_later(lake):
     for old, new in [("rates", "next"), ("old", "rates"), ("rates", "other")]:
         assert [ids(rates.scan(as_of=time)) for time in (nameless, then)] == [[1], [9]]
         lake.rename_table(old, new)
+
+
+def read_beside_a_stalled_commit(uri, reader):
+    """What `reader` finds at a time when a commit is on its way, and what is found there later."""
+    reached, go = threading.Event(), threading.Event()
+
+    def stall(method, path, forward):
+        if method == "PUT" and "/log/" in path:
+            reached.set()
+            go.wait(60)
+        return forward()
+
+    with ll.open(uri) as lake:
+        lake.create_table("t", SCHEMA).append(rows(1))
+    with opened_through(uri, stall) as writer, ThreadPoolExecutor() as pool:
+        commit = pool.submit(writer.table("t").append, rows(2))
+        try:
+            assert reached.wait(60)
+            then = datetime.now(UTC)
+            first = ids(reader.table("t").scan(as_of=then))
+        finally:
+            go.set()
+        commit.result()
+    return first, ids(ll.open(uri).table("t").scan(as_of=then))
+
+
+def read_only(method, _, forward):
+    return forward() if method in ("GET", "HEAD") else s3_error(403, "AccessDenied")
+
+
+def test_a_stalled_commit_does_not_change_a_time_that_has_been_read(uri):
+    assert read_beside_a_stalled_commit(uri, ll.open(uri)) == ([1], [1])
+
+
+def test_a_reader_that_may_not_write_reads_a_quiet_table_by_time(uri):
+    with ll.open(uri) as lake:
+        then = lake.create_table("t", SCHEMA).append(rows(1)).timestamp + timedelta(milliseconds=1)
+    with opened_through(uri, read_only) as reader:
+        assert ids(reader.table("t").scan(as_of=then)) == [1]
+        assert ids(reader.snapshot(as_of=then).table("t").scan()) == [1]
+
+
+@pytest.mark.xfail(reason="only a write can close a time: journal/bugs/A6-past-time-changes.md")
+def test_a_reader_that_may_not_write_reads_a_past_time_the_same(uri):
+    with opened_through(uri, read_only) as reader:
+        first, later = read_beside_a_stalled_commit(uri, reader)
+    assert first == later

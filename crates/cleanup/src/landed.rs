@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{Checkpoint, Error, Mark, Record, Result, Ruling, TableId, Time, Verdict, Version};
+use ledgerline_format::{
+    Checkpoint, Error, Mark, Record, Result, Ruling, TableId, Time, Verdict, Version,
+};
 use ledgerline_log::{Head, Target};
 
 use crate::sweep::Sweep;

@@ -15,7 +15,7 @@ use crate::sweep::{Kind, Sweep};
 use crate::table::{Round, SKEW};
 
 /// A name that is less far ahead is soon enough behind.
-const FAR: Duration = Duration::from_hours(1);
+const FAR: Duration = Duration::from_mins(5);
 const MOST_AT_ONCE: usize = 10_000;
 
 impl Sweep<'_> {

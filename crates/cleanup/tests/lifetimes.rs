@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use common::{FULL, HOUR, MINUTE, Process, World, adding, definition, described};
-use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_bucket::Bucket;
+use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_cleanup::{Options, pin_named, vacuum_lake, vacuum_lake_log, vacuum_table};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Action, Error, Fence, FileName, Location};
@@ -146,7 +146,8 @@ async fn files_that_are_named_next_year_have_their_grace_and_then_go() {
         let key = layout::file(table.into(), area, name(origin));
         world.bucket.put(&key, Bytes::from_static(b"rows")).await.unwrap();
     }
-    let commit = |origin| process.commit(table, adding(described(Location::Own(name(origin)))), None);
+    let commit =
+        |origin| process.commit(table, adding(described(Location::Own(name(origin)))), None);
     sleep(HOUR * 2).await;
     vacuum_all(&process).await;
     assert_eq!(world.keys(table, "sets/").await.len(), 1);

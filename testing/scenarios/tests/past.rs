@@ -23,7 +23,12 @@ fn stall(process: &Process, verb: Verb, folder: &'static str) {
 }
 
 /// What each way of reading gives at a time.
-async fn read(process: &Process, a: TableId, time: Time, way: u8) -> BTreeMap<String, (TableId, Version)> {
+async fn read(
+    process: &Process,
+    a: TableId,
+    time: Time,
+    way: u8,
+) -> BTreeMap<String, (TableId, Version)> {
     let (writer, target) = (&process.writer, Target::AsOf(time));
     let views = match way {
         0 => writer.snapshot(None, Some(time)).await,

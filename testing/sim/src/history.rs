@@ -27,6 +27,8 @@ pub struct History {
     pub declarings: Vec<Declaring>,
     pub reads: Vec<Read>,
     pub named_reads: Vec<NamedRead>,
+    /// The version that a table had at a time, by a read that said no other could come.
+    pub closed: Vec<(TableId, Time, Version)>,
     pub observations: Vec<Observation>,
     pub lookups: Vec<Lookup>,
     pub pins: Vec<Pin>,

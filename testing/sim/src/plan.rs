@@ -148,6 +148,21 @@ pub enum WrongClock {
     Machine,
 }
 
+impl Hazards {
+    /// Whether the store may tell anyone a date that is too early.
+    pub fn may_store_be_behind(&self) -> bool {
+        self.wrong_clock.is_some_and(|(clock, error)| clock != WrongClock::Machine && error < 0)
+    }
+
+    /// How far the whole store may seem to be behind, if that is little enough to be believed.
+    pub fn believed_lag(&self) -> Duration {
+        match self.wrong_clock {
+            Some((WrongClock::Replies, error @ -900..0)) => seconds(error.unsigned_abs()),
+            _ => Duration::ZERO,
+        }
+    }
+}
+
 impl Plan {
     pub fn new(dice: &Dice, seed: u64) -> Self {
         let is_keyed = seed >= FIRST_KEYED_SEED;
@@ -221,15 +236,15 @@ impl Plan {
         plan
     }
 
-    /// Stays within the faults that `docs/clocks.md` says are survived.
+    /// The whole store is never a few minutes ahead, which misdates every log that it touches.
     fn add_wrong_clock(&mut self, dice: &Dice) {
         use WrongClock::{Machine, Node, Replies, Reply};
         const YEAR: i64 = 365 * 86_400;
         let clock = dice.one_of([Node, Reply, Replies, Machine]);
-        let error = match clock {
-            Node | Reply => dice.one_of([20, 600, 7200, YEAR]),
-            Replies | Machine => dice.one_of([7200, YEAR]),
-        } * dice.one_of([1, -1]);
+        let error = match (clock, dice.one_of([20, 600, 7200, YEAR]) * dice.one_of([1, -1])) {
+            (Replies, error @ 0..900) => -error,
+            (_, error) => error,
+        };
         self.hazards.wrong_clock = Some((clock, error));
         if clock != Machine {
             self.hazards.skew = self.hazards.skew.min(millis(300));

@@ -64,9 +64,25 @@ impl Client {
         self.world.history().named_reads.push(named);
         read.way = Way::Snapshot;
         for view in views?.into_values() {
+            self.note_if_closed(&view, target.time());
             read.tables.push((view.table, self.see(Ok(view), &read.keys).await));
         }
         self.end_read(read)
+    }
+
+    fn note_if_closed(&self, view: &ledgerline_log::View, time: Time) {
+        if time < Time::MAX && view.reach.commits >= time {
+            self.world.count("read: at a time that is closed");
+            self.world.history().closed.push((view.table, time, view.mark.version));
+        }
+    }
+
+    /// Reads the recent past as a process that may write does, which closes that time.
+    pub(super) async fn close_a_time(&self) -> Result<()> {
+        let time = self.world.now() - self.world.dice.span(seconds(3));
+        let views = self.writer.snapshot(None, Some(time)).await?;
+        views.values().for_each(|view| self.note_if_closed(view, time));
+        Ok(())
     }
 
     /// Two transactions that read the same tables at the same time, in opposite orders.

@@ -25,7 +25,10 @@ impl Client {
                 0..4 => cleanup::vacuum_table(&self.writer, table, options).await.map(drop),
                 4..7 => self.clean_lake(options).await,
                 7..9 => self.clean_lake_log(options).await,
-                _ => self.verify(table).await,
+                _ => {
+                    self.excuse(self.close_a_time().await);
+                    self.verify(table).await
+                }
             };
             self.excuse(result);
         }
@@ -96,7 +99,8 @@ impl Client {
         let versions = Vec::from_iter(views.values().map(|view| (view.table, view.mark.version)));
         self.process.trace(format_args!("pins {versions:x?} as {name} for {lifetime:?}"));
         let result = cleanup::pin(&self.writer, &name, &views, lifetime).await;
-        if self.is_told_no(&result) {
+        // A pin that lapsed while it was being made did have its name, as that error allows (P1).
+        if !matches!(result, Err(Error::Indeterminate(_))) && self.is_told_no(&result) {
             self.world.history().failed_records.push(name.clone());
         }
         result?;

@@ -84,7 +84,14 @@ fn may_add_key(theirs: &Intent, mine: &Intent) -> bool {
 
 /// A write that takes rows or files without claiming keys meets a change by key by their bounds.
 fn goes_by_bounds(taker: &Intent, other: &Intent) -> bool {
+    let span = |keys: &mut dyn Iterator<Item = i64>| {
+        keys.fold((i64::MAX, i64::MIN), |(low, high), key| (low.min(key), high.max(key)))
+    };
+    let (taken, named) =
+        (span(&mut taker.removed.iter().map(|row| row.key)), span(&mut other.keys.iter().copied()));
     other.is_by_key
+        && taken.0 <= named.1
+        && named.0 <= taken.1
         && taker.keys.is_empty()
         && taker.operation != Some(Operation::Compact)
         && !(taker.removed.is_empty() && taker.removed_files.is_empty())

@@ -18,10 +18,9 @@ pub async fn erased(world: &World, tables: &[TableId]) {
     let homes = Vec::from_iter(homes.chain(["lake".to_owned()]));
     let mut keys = Vec::from_iter(world.store.past().lives.keys().cloned());
     keys.retain(|key| homes.iter().any(|home| key.starts_with(home)));
-    let are_names_timely = world.plan.hazards.wrong_clock.is_none();
     for key in keys {
         if let Ok(Some(object)) = world.store.get(&key, None).await
-            && let Some(what) = remains(&object.bytes, are_names_timely)
+            && let Some(what) = remains(&object.bytes)
         {
             return world.violate(Checker::Erased, format!("{key} still holds {what}"));
         }
@@ -54,7 +53,7 @@ impl<const KIND: u8> Summary<KIND> {
     }
 }
 
-fn remains(bytes: &[u8], are_names_timely: bool) -> Option<&'static str> {
+fn remains(bytes: &[u8]) -> Option<&'static str> {
     let is_change =
         |record: &Record| matches!(record, Record::Accepted { action: Action::Change(_), .. });
     let whole = first([
@@ -64,8 +63,7 @@ fn remains(bytes: &[u8], are_names_timely: bool) -> Option<&'static str> {
         ),
         (codec::decode(bytes).is_ok_and(|it: Post| !it.requests.is_empty()), "a request"),
         (codec::decode::<WriteSet>(bytes).is_ok(), "a write set"),
-        // Like a data file, a set that was never committed stays until the date in its name.
-        (are_names_timely && codec::decode::<KeyHashes>(bytes).is_ok(), "a list of keys"),
+        (codec::decode::<KeyHashes>(bytes).is_ok(), "a list of keys"),
     ]);
     let roots = || Summary::<b'R'>::remains(bytes).or_else(|| Summary::<b'P'>::remains(bytes));
     whole.or_else(roots).or_else(|| Summary::<b'J'>::remains(bytes.get(Hint::BYTES..)?))

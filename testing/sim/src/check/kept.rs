@@ -37,10 +37,26 @@ impl Evidence<'_> {
         definitions
     }
 
+    /// When the retention of the version before a commit begins: by the true time, once the commit
+    /// has landed. If the store may date that too early, only the time of the call is sure.
+    fn landed(&self, table: TableId, commit: &Commit) -> Time {
+        let sent = commit.write.map(|write| self.history.writes[write].sent - CLOCK_ERROR);
+        let dated = commit.mark.time.max(sent.unwrap_or_default());
+        if self.plan.hazards.may_store_be_behind() {
+            return dated;
+        }
+        let verdict = Some(commit.mark.lake).filter(|position| *position > 0);
+        let verdict = verdict.map(|position| written(self.past, LogId::Lake, position));
+        dated
+            .max(written(self.past, table.into(), commit.position))
+            .max(verdict.unwrap_or_default())
+    }
+
     /// Whether a version could expire by `time`, under a retention that had been set by then.
     fn is_due(&self, table: TableId, version: Version, time: Time) -> bool {
-        let next = self.truth.commit(table, version + 1).map(|next| next.mark.time);
-        let Some(since) = next.or(self.truth.dropped(table)) else { return false };
+        let drop = self.truth.dropped(table).and(self.truth.commits_of(table).last());
+        let Some(next) = self.truth.commit(table, version + 1).or(drop) else { return false };
+        let since = self.landed(table, next);
         let definitions = self.in_force(table, version + 1, time);
         definitions.iter().any(|it| since + it.retention - CLOCK_ERROR <= time)
     }
@@ -83,14 +99,15 @@ pub fn log_times(Evidence { truth, .. }: &Evidence, past: &Past) -> Finding {
 }
 
 /// By the true time, a fence obeys the definition ahead of it in the log. So it shuts no writer out.
-pub fn fences(Evidence { truth, .. }: &Evidence, past: &Past) -> Finding {
+pub fn fences(evidence @ Evidence { truth, .. }: &Evidence, past: &Past) -> Finding {
     for (&id, table) in &truth.tables {
         let (mut stamp, mut oldest) = (Time::default(), 0);
         for &(fence, position, ahead) in &table.fences {
             let Some(version) = (ahead as Version).checked_sub(1) else { continue };
             let Definition { retention, grace, .. } = truth.definitions(id, version)[0];
             let at = written(past, id.into(), position);
-            let is_over = |commit: &Commit| commit.mark.time + *retention <= at + CLOCK_ERROR;
+            let is_over =
+                |commit: &Commit| evidence.landed(id, commit) + *retention <= at + CLOCK_ERROR;
             require!(
                 (fence.stamp <= stamp || fence.stamp + *grace <= at)
                     && (fence.oldest <= oldest
@@ -103,13 +120,13 @@ pub fn fences(Evidence { truth, .. }: &Evidence, past: &Past) -> Finding {
     Ok(())
 }
 
-/// Retention runs from a commit's date, so an early date would cut it short unseen.
-pub fn dates(Evidence { truth, history, .. }: &Evidence) -> Finding {
+/// A commit is dated about when it was made, unless the whole store is behind and is believed.
+pub fn dates(Evidence { truth, history, plan, .. }: &Evidence) -> Finding {
     for (table, commit) in truth.commits() {
         let Some(write) = commit.write else { continue };
         let early = history.writes[write].sent.since(commit.mark.time);
         require!(
-            early <= CLOCK_ERROR * 2,
+            early <= CLOCK_ERROR * 2 + plan.hazards.believed_lag(),
             "{table} dates write {write} {early:?} before it was sent"
         );
     }
@@ -117,7 +134,7 @@ pub fn dates(Evidence { truth, history, .. }: &Evidence) -> Finding {
 }
 
 pub fn files(evidence: &Evidence, past: &Past) -> Finding {
-    let Evidence { truth, history, plan } = evidence;
+    let Evidence { truth, history, plan, .. } = evidence;
     let (mut committed, mut sets) = (BTreeSet::new(), BTreeSet::new());
     for &table in truth.tables.keys() {
         let (fences, is_dropped) = (evidence.fences(table, past), truth.dropped(table).is_some());

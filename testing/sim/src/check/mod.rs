@@ -19,7 +19,7 @@ pub use self::erased::erased;
 use self::truth::Truth;
 use crate::history::History;
 use crate::plan::Plan;
-use crate::world::World;
+use crate::world::{Past, World};
 
 /// What a run is checked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,6 +97,7 @@ pub struct Violation {
 struct Evidence<'a> {
     plan: &'a Plan,
     history: &'a History,
+    past: &'a Past,
     truth: Truth,
 }
 
@@ -117,7 +118,7 @@ pub fn all(world: &World) -> Vec<Violation> {
     let past = world.store.past();
     let truth = Truth::new(&past, &history);
     truth.trace(world);
-    let evidence = Evidence { plan: &world.plan, history: &history, truth };
+    let evidence = Evidence { plan: &world.plan, history: &history, past: &past, truth };
     coverage::count(world, &evidence, &past);
     let findings = [
         (Checker::Saved, writes::saved(&evidence)),
@@ -140,6 +141,7 @@ pub fn all(world: &World) -> Vec<Violation> {
         (Checker::Ordered, order::serializable_readers(&evidence)),
         (Checker::Repeatable, past::names(&evidence, &past)),
         (Checker::Repeatable, past::dropped_tables(&evidence)),
+        (Checker::Repeatable, past::closed_times(&evidence)),
         (Checker::Once, writes::once(&evidence)),
         (Checker::NotSaved, writes::not_saved(&evidence)),
         (Checker::NotSaved, writes::records(&evidence)),

@@ -92,3 +92,15 @@ pub fn dropped_tables(evidence: &Evidence) -> Finding {
     }
     Ok(())
 }
+
+/// No commit that lands later is dated up to a time that a reader found closed (R14).
+pub fn closed_times(Evidence { truth, history, .. }: &Evidence) -> Finding {
+    for &(table, time, version) in &history.closed {
+        let last = truth.as_of(table, time);
+        require!(
+            last == Some(version),
+            "{table} was at {version} at {time:?}, and later at {last:?}"
+        );
+    }
+    Ok(())
+}

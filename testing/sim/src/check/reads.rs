@@ -117,7 +117,7 @@ pub fn fresh_names(Evidence { truth, history, .. }: &Evidence) -> Finding {
     Ok(())
 }
 
-pub fn all_or_none(Evidence { truth, history, plan }: &Evidence) -> Finding {
+pub fn all_or_none(Evidence { truth, history, plan, .. }: &Evidence) -> Finding {
     for read @ Read { began, .. } in &history.reads {
         let mut included = BTreeMap::new();
         for (table, seen) in read.seen() {

@@ -19,6 +19,8 @@ use crate::world::{Past, World};
 #[derive(Debug)]
 pub struct Commit {
     pub mark: Mark,
+    /// The position of the segment that holds it.
+    pub position: Position,
     pub request: RequestId,
     pub change: Arc<Change>,
     /// None for a create or a drop.
@@ -178,6 +180,7 @@ impl Table {
                 Action::Claim { name, epoch } => table.claims.push((name.clone(), *epoch, ahead)),
                 _ => {}
             }
+            table.commits[ahead..].iter_mut().for_each(|commit| commit.position = position);
         }
         Self { segments, ..table }
     }
@@ -221,6 +224,15 @@ impl Table {
         }
         self.next_file += change.add.len() as u64;
         let change = change.clone();
-        self.commits.push(Commit { mark, request, change, write, intent, rows, files });
+        self.commits.push(Commit {
+            mark,
+            position: 0,
+            request,
+            change,
+            write,
+            intent,
+            rows,
+            files,
+        });
     }
 }

@@ -1,0 +1,13 @@
+# Retention, grace and pins ended early after a pause or under a slow store
+
+**Showed.** A writer was paused with its segment in hand, and the version that it replaced expired as the commit landed. A paused drop could be purged at once. A store ten minutes behind, or a machine suspended that long, ended five minutes of retention, grace or a pin at once.
+
+**Cause.** Each lifetime ran from one date, taken before the thing was sent. A suspended machine heard of the time only from new objects, and a quiet table has none.
+
+**Fix.** R13: retention runs from the latest of a segment's date, its committer's disbelieved clock and the store's date of the object. Any later segment vouches for an earlier one, so a date a year ahead holds nothing up. In a folder a segment is dated by its link and not its draft. Every reply's `Date` can now dispute the clock; an upload whose name proves stale is written again, and a pin that was held up is made again.
+
+**Test.** `crates/cleanup/tests/lifetimes.rs` and `python/tests/test_clocks.py`. The simulation now judges retention by the true time of landing, and has a whole store that is minutes behind. The mutants are `r13-*`.
+
+**Cost.** A vacuum that expires versions reads about 40 more segments. Segments and named pins gain an optional field. A copy of a lake has new dates, so its history stays for one more retention. A pause *and* a slow date on the very same segment still cost the shorter of the two.
+
+**Tried.** Letting the cleaner's own first sight start the retention needs no other witness, but then no first vacuum would delete anything. It was not built.
