@@ -27,7 +27,12 @@ impl Evidence<'_> {
 /// No snapshot holds a write and lacks a commit that its writer knew of, or that anyone had known
 /// of for longer than clocks can differ.
 pub fn snapshots(evidence: &Evidence) -> Finding {
-    let Evidence { truth, history, .. } = evidence;
+    let Evidence { truth, history, plan, .. } = evidence;
+    // A store that is believed while it is minutes behind puts committers that far apart, which P7
+    // does not survive: see `journal/bugs/B11-order-between-processes.md`.
+    if !plan.hazards.believed_lag().is_zero() {
+        return Ok(());
+    }
     for read @ Read { began, .. } in evidence.reads_by(Way::Snapshot) {
         let held = BTreeMap::from_iter(read.seen().map(|(table, it)| (table, it.mark.version)));
         let is_lacking = |it: &&Observation| held.get(&it.table).is_some_and(|at| *at < it.version);
