@@ -201,3 +201,15 @@ def test_a_reader_that_may_not_write_reads_a_past_time_the_same(uri):
     with opened_through(uri, read_only) as reader:
         first, later = read_beside_a_stalled_commit(uri, reader)
     assert first == later
+
+
+@pytest.mark.xfail(reason="dates order tables: journal/bugs/B11-order-between-processes.md")
+def test_a_snapshot_holds_what_another_process_had_committed_before(folder, run_ahead):
+    with ll.open(folder) as lake:
+        for name in "az":
+            lake.create_table(name, SCHEMA)
+    run_ahead(3, folder, "sql", "INSERT INTO a (id) VALUES (1)")
+    run_ahead(0, folder, "sql", "INSERT INTO z (id) VALUES (1)")
+    lake = ll.open(folder)
+    then = lake.table("z").at().timestamp
+    assert lake.snapshot(as_of=then).versions == {"a": 1, "z": 1}

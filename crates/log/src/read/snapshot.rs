@@ -65,7 +65,7 @@ impl Logs {
         tables: Vec<TableId>,
     ) -> Result<(BTreeMap<TableId, Arc<Head>>, Time)> {
         let tables = tables.into_iter().map(|table| (table.to_string(), table)).collect();
-        let mut snapshot = Snapshot::new(self, tables, Naming::ByGuess);
+        let mut snapshot = Snapshot::of_tables(self, tables);
         let cut = snapshot.collect(None, Time::MAX).await?;
         Ok((snapshot.heads.into_iter().map(|(table, (head, _))| (table, head)).collect(), cut))
     }
@@ -81,10 +81,8 @@ impl Logs {
         }
         let guesses = try_join_all(names.iter().map(|name| self.last_table_named(name))).await?;
         let tables = names.iter().zip(guesses).map(|(name, table)| Some((name.clone(), table?)));
-        let Some(tables): Option<Names> = tables.collect() else { return Ok(None) };
-        let known = tables.values().filter_map(|&it| Some((it.into(), self.log(it).last_seen()?)));
-        let known = known.collect();
-        let mut snapshot = Snapshot::new(self, tables, Naming::ByGuess, known);
+        let Some(tables) = tables.collect() else { return Ok(None) };
+        let mut snapshot = Snapshot::of_tables(self, tables);
         let cut = snapshot.collect(None, as_of).await?;
         let is_right = |(name, table): (&String, &TableId)| {
             snapshot.heads.get(table).is_some_and(|(head, _)| head.state.table.was_named(name, cut))
@@ -132,6 +130,13 @@ struct Snapshot<'a> {
 impl<'a> Snapshot<'a> {
     fn new(logs: &'a Logs, tables: Names, naming: Naming<'a>, known: Known) -> Self {
         Self { logs, naming, tables, lake: None, known, heads: BTreeMap::new() }
+    }
+
+    /// One that does without the lake's names.
+    fn of_tables(logs: &'a Logs, tables: Names) -> Self {
+        let known = tables.values().filter_map(|&it| Some((it.into(), logs.log(it).last_seen()?)));
+        let known = known.collect();
+        Self::new(logs, tables, Naming::ByGuess, known)
     }
 
     /// Reads in rounds until the heads hold all that came before the cut, and gives the cut.
