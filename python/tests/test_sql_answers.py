@@ -304,6 +304,8 @@ def test_numbers_and_times_convert_over_their_whole_range(lake):
         "SELECT * FROM generate_series(7, 8) WITH ORDINALITY",
         "SELECT * FROM loads POSITIONAL JOIN bids",
         "SELECT * FROM (VALUES (1.5)) v (n INT)",
+        "SELECT * REPLACE (1 AS KG) FROM loads",
+        "SELECT CAST(1 AS FLOAT(10, 2))",
         "SELECT 1 UNION SELECT 2 INTO other",
         "SELECT abs(kg) FILTER (WHERE id = 1) FROM loads",
         "SELECT abs(DISTINCT kg) OVER () FROM loads",
@@ -324,5 +326,15 @@ def test_no_clause_is_passed_over(lake, statement):
         lake.sql(statement).to_arrow()
 
 
-def test_a_subquery_keeps_its_order(lake):
-    check(lake, "SELECT id FROM (SELECT id FROM loads ORDER BY id DESC) LIMIT 2")
+@pytest.mark.parametrize(
+    "script",
+    [
+        "SELECT id FROM (SELECT id FROM loads ORDER BY id DESC) LIMIT 2",
+        "SELECT DISTINCT ON (1) depot, id FROM loads ORDER BY depot, id",
+        "SELECT id, lag(abs(kg) IGNORE NULLS) OVER (ORDER BY id) FROM loads",
+        "SELECT * REPLACE (kg + 1 AS kg), 1.123456789::FLOAT(53) FROM loads",
+        "SELECT var_pop(DISTINCT depot), 1::FLOAT(53) + 1e-12 > 1, 0.1::FLOAT(30) FROM loads",
+    ],
+)
+def test_a_clause_that_is_accepted_is_honoured(lake, script):
+    check(lake, script)

@@ -19,6 +19,7 @@ use ledgerline::{Result, Time};
 use ledgerline_data::language::{Ledgerline, session, unwound};
 
 use crate::ambiguity::BareNames;
+use crate::replaced::Replaced;
 use crate::settle::settle;
 use crate::sum::ExactSum;
 use crate::tables::quoted;
@@ -49,9 +50,10 @@ impl Engine {
         grouping::prepare(&mut statement);
         using::prepare(&mut statement);
         let (state, bare) = (self.0.state(), BareNames::of(&statement));
+        let replaced = Replaced::of(&statement);
         let plan = AssertUnwindSafe(state.statement_to_plan(Parsed::Statement(statement.into())));
         let plan = plan.catch_unwind().await.map_err(unwound).flatten();
-        plan.and_then(|plan| bare.check(&plan).and_then(|()| uncast_values(plan))).map_err(failed)
+        plan.and_then(|plan| bare.check(&plan).and(replaced.check(&plan)).and_then(|()| uncast_values(plan))).map_err(failed)
     }
 
     /// Its rows are computed when they are read. It refuses a plan with any effect of its own.

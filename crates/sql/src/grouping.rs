@@ -33,11 +33,14 @@ impl VisitorMut for Prepare {
                 }
             }
         }
+        if let Some(ast::Distinct::On(keys)) = &mut select.distinct {
+            keys.iter_mut().for_each(|key| resolve(key, &select.projection));
+        }
         ControlFlow::Continue(())
     }
 }
 
-/// Within a set, the planner would take a column's number for a constant.
+/// Within a set or `DISTINCT ON`, the planner would take a column's number for a constant.
 fn resolve(key: &mut Expr, items: &[SelectItem]) {
     let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) = key else {
         return;

@@ -21,6 +21,7 @@ mod mean;
 mod moving;
 mod named;
 mod script;
+mod replaced;
 mod session;
 mod set_operations;
 mod settle;

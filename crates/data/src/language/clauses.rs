@@ -256,9 +256,9 @@ fn is_plain(TableAlias { explicit: _, name: _, columns, at }: &TableAlias) -> bo
     at.is_none() && columns.iter().all(|column| column.data_type.is_none())
 }
 
-/// The aggregates that count a value once under `DISTINCT`, or to which that makes no difference.
+/// The aggregates that heed `DISTINCT`, or to which it makes no difference.
 const DISTINCT: &str = "approx_distinct array_agg avg bit_and bit_or bit_xor bool_and bool_or \
-    count max median min percentile_cont string_agg sum";
+    count max median min percentile_cont stddev stddev_pop string_agg sum var var_pop";
 const SKIPS_NULLS: &str = "first_value lag last_value lead nth_value";
 
 fn function(it: &Function) -> ControlFlow<Error> {
@@ -291,8 +291,13 @@ fn function(it: &Function) -> ControlFlow<Error> {
                 let (FunctionArg::Named { arg, .. }
                 | FunctionArg::ExprNamed { arg, .. }
                 | FunctionArg::Unnamed(arg)) = argument;
-                let counts_rows = *arg == FunctionArgExpr::Wildcard && !is_distinct;
-                require(counts_rows || matches!(arg, FunctionArgExpr::Expr(_)), it)?;
+                match arg {
+                    FunctionArgExpr::Expr(_) => {}
+                    FunctionArgExpr::Wildcard | FunctionArgExpr::QualifiedWildcard(_) => {
+                        require(!is_distinct, it)?;
+                    }
+                    FunctionArgExpr::WildcardWithOptions(_) => require(false, it)?,
+                }
             }
         }
     }

@@ -111,6 +111,7 @@ impl VisitorMut for Tidy {
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
         quantified::reparse(expr);
+        reattach_null_treatment(expr);
         if let ast::Expr::Value(literal) = expr
             && let ast::Value::Number(text, _) = &mut literal.value
         {
@@ -128,6 +129,18 @@ impl VisitorMut for Tidy {
         }
         self.depth -= 1;
         ControlFlow::Continue(())
+    }
+}
+
+/// In `lag(abs(kg) IGNORE NULLS) OVER ()`, the parser gives the clause to `abs`.
+fn reattach_null_treatment(expr: &mut ast::Expr) {
+    use ast::{FunctionArg::Unnamed, FunctionArgExpr, FunctionArguments};
+    if let ast::Expr::Function(outer @ ast::Function { null_treatment: None, .. }) = expr
+        && let FunctionArguments::List(list) = &mut outer.args
+        && let Some(Unnamed(FunctionArgExpr::Expr(ast::Expr::Function(inner)))) = list.args.last_mut()
+        && session().scalar_functions().contains_key(&inner.name.to_string().to_lowercase())
+    {
+        outer.null_treatment = inner.null_treatment.take();
     }
 }
 

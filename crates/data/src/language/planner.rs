@@ -4,7 +4,7 @@ use std::any::Any;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
-use datafusion::common::{DFSchema, DataFusionError, Result};
+use datafusion::common::{DFSchema, DataFusionError, Result, plan_err};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr, TypePlanner,
@@ -14,7 +14,7 @@ use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 
 use super::arithmetic;
 use super::casts::timestamp;
@@ -86,6 +86,14 @@ impl TypePlanner for Hooks {
             ast::DataType::Timestamp(digits, zone) => (digits, zone),
             ast::DataType::Time(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
                 return planned(DataType::Time64(TimeUnit::Microsecond));
+            }
+            // DataFusion's has 24 bits, however many are asked for.
+            ast::DataType::Float(bits) => {
+                return match bits {
+                    ExactNumberInfo::None | ExactNumberInfo::Precision(1..=24) => Ok(None),
+                    ExactNumberInfo::Precision(25..=53) => planned(DataType::Float64),
+                    _ => plan_err!("{kind} is not supported: a float has up to 53 bits"),
+                };
             }
             _ => return Ok(None),
         };
