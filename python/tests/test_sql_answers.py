@@ -70,7 +70,7 @@ def test_there_is_one_nan_and_it_is_greatest(lake, script):
     "query",
     [
         "SELECT id, nullif(kg, 0), CASE kg WHEN 0 THEN 1 END, array_has([0e0], kg) FROM parcels",
-        "SELECT count(DISTINCT kg), min(id) FROM parcels",
+        "SELECT count(DISTINCT kg), count(DISTINCT id) FROM parcels",
         "SELECT kg FROM parcels EXCEPT ALL SELECT 0e0",
         "SELECT id FROM parcels WHERE kg = 0 ORDER BY kg, id LIMIT 1",
     ],
@@ -118,9 +118,11 @@ def test_a_delete_takes_the_rows_that_its_condition_names(lake, condition):
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT id FROM loads ORDER BY (depot, kg) LIMIT 1",
-        "SELECT id, rank() OVER (ORDER BY [depot, kg] DESC) FROM loads",
-        "SELECT min([depot, kg]), max([kg, depot]) FROM loads",
+        "SELECT id FROM loads ORDER BY (depot, kg) NULLS FIRST LIMIT 1",
+        "SELECT id, rank() OVER (ORDER BY [depot, kg] DESC NULLS LAST) FROM loads",
+        "SELECT min((kg, depot)) = (10, 1), max((depot, id)) = (2, 4) FROM loads",
+        "SELECT id, (max({'a': depot, 'b': kg}) OVER (ORDER BY id))['b'] FROM loads",
+        "SELECT id, min([depot, kg]) OVER (ORDER BY id ROWS 1 PRECEDING) FROM loads",
         "SELECT id FROM loads WHERE (depot, kg) < ANY (SELECT (depot, kg) FROM bids WHERE kg = 10)",
     ],
 )
@@ -242,9 +244,9 @@ def test_a_moving_aggregate_forgets_what_has_left_its_frame(lake, frame):
     "window",
     [
         "seen::DATE RANGE 6 PRECEDING",
-        "seen::DATE RANGE BETWEEN CURRENT ROW AND 19 FOLLOWING",
-        "seen::DATE RANGE BETWEEN CURRENT ROW AND INTERVAL '455 hours' FOLLOWING",
-        "seen::DATE RANGE INTERVAL '455 hours' PRECEDING",
+        "seen::DATE RANGE BETWEEN CURRENT ROW AND 18 FOLLOWING",
+        "seen::DATE RANGE 19 PRECEDING",
+        "seen::DATE RANGE BETWEEN INTERVAL '1 hour' FOLLOWING AND INTERVAL '455 hours' FOLLOWING",
     ],
 )
 def test_a_frame_reaches_as_far_as_it_says(lake, window):
@@ -259,12 +261,12 @@ def test_grouping_sets_have_only_the_keys_that_they_name(lake, keys):
 
 @pytest.mark.parametrize("operation", ["EXCEPT ALL", "INTERSECT ALL"])
 def test_a_set_operation_counts_what_distinct_on_leaves(lake, operation):
-    check(lake, f"SELECT DISTINCT ON (id) depot FROM loads {operation} SELECT 1")
+    check(lake, f"SELECT DISTINCT ON (id) depot FROM loads {operation} SELECT 1::INT")
 
 
 @pytest.mark.parametrize("alias", ['"#b"', '" b"', '"(b"', '"(z)"', ""])
 def test_a_shared_column_does_not_depend_on_a_tables_name(lake, alias):
-    sides = f"(SELECT kg FROM bids) {alias} FULL JOIN (SELECT kg FROM loads) l"
+    sides = f"(SELECT kg + 0 AS kg FROM bids) {alias} FULL JOIN (SELECT kg FROM loads) l"
     check(lake, f"SELECT * FROM {sides} USING (kg)")
 
 
@@ -282,7 +284,7 @@ def test_a_named_subquery_has_the_same_rows_at_each_use(lake, query):
     assert rows(lake.sql(f"WITH sample AS ({sample}) {query}").to_arrow()) == [(10,)]
 
 
-@pytest.mark.parametrize("condition", ["random() BETWEEN 0.5 AND 0.5", "random() IN (0.5, 0.6)"])
+@pytest.mark.parametrize("condition", ["random() BETWEEN 0.6 AND 0.4", "random() NOT BETWEEN 0 AND 1"])
 def test_a_value_is_drawn_once(lake, condition):
     assert lake.sql(f"SELECT * FROM generate_series(1, 1000) WHERE {condition}").count() == 0
 

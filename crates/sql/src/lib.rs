@@ -14,6 +14,7 @@ mod correlated;
 mod create;
 mod edits;
 mod engine;
+mod extreme;
 mod grouping;
 mod insert;
 mod lookups;

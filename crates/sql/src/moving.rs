@@ -16,17 +16,9 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_plan::PhysicalExpr;
 
-/// An aggregate that gives a float.
+/// An aggregate whose state is small, and can be read any number of times.
 #[derive(Debug, PartialEq, Eq, Hash)]
-pub struct Moving(Arc<AggregateUDF>);
-
-impl Moving {
-    /// None for an aggregate that keeps no running total.
-    pub fn of(function: &Arc<AggregateUDF>) -> Option<Self> {
-        let families = ["sum", "avg", "var", "stddev", "covar", "corr", "regr_"];
-        families.iter().any(|it| function.name().starts_with(it)).then(|| Self(function.clone()))
-    }
-}
+pub struct Moving(pub Arc<AggregateUDF>);
 
 impl AggregateUDFImpl for Moving {
     fn name(&self) -> &str {

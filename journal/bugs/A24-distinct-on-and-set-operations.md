@@ -1,0 +1,12 @@
+# A set operation miscounted after `DISTINCT ON`
+
+**Showed.** `SELECT DISTINCT ON (id) depot ... EXCEPT ALL ...` removed every copy of a row.
+
+**Cause.** Any `DISTINCT` on the left was taken for rows without duplicates.
+
+**Fix.** Only a `DISTINCT` of whole rows is.
+
+**Test.** `python/tests/test_sql_answers.py`, with `-k` of `distinct_on_leaves`. The fuzzer's `Corner` ways cover the class
+against DuckDB.
+
+**Cost.** None.
