@@ -284,7 +284,9 @@ def test_a_named_subquery_has_the_same_rows_at_each_use(lake, query):
     assert rows(lake.sql(f"WITH sample AS ({sample}) {query}").to_arrow()) == [(10,)]
 
 
-@pytest.mark.parametrize("condition", ["random() BETWEEN 0.6 AND 0.4", "random() NOT BETWEEN 0 AND 1"])
+@pytest.mark.parametrize(
+    "condition", ["random() BETWEEN 0.6 AND 0.4", "random() NOT BETWEEN 0 AND 1"]
+)
 def test_a_value_is_drawn_once(lake, condition):
     assert lake.sql(f"SELECT * FROM generate_series(1, 1000) WHERE {condition}").count() == 0
 

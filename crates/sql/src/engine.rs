@@ -53,7 +53,10 @@ impl Engine {
         let replaced = Replaced::of(&statement);
         let plan = AssertUnwindSafe(state.statement_to_plan(Parsed::Statement(statement.into())));
         let plan = plan.catch_unwind().await.map_err(unwound).flatten();
-        plan.and_then(|plan| bare.check(&plan).and(replaced.check(&plan)).and_then(|()| uncast_values(plan))).map_err(failed)
+        plan.and_then(|plan| {
+            bare.check(&plan).and(replaced.check(&plan)).and_then(|()| uncast_values(plan))
+        })
+        .map_err(failed)
     }
 
     /// Its rows are computed when they are read. It refuses a plan with any effect of its own.

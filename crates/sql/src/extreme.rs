@@ -52,12 +52,14 @@ struct Best {
 impl Accumulator for Best {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         let nulls_last = SortOptions { descending: false, nulls_first: false };
-        let (given, kept) = (normalize_floats(&values[0]), normalize_floats(&self.so_far.to_array()?));
+        let (given, kept) =
+            (normalize_floats(&values[0]), normalize_floats(&self.so_far.to_array()?));
         let among = make_comparator(&given, &given, nulls_last)?;
         let rows = (0..given.len()).filter(|row| given.is_valid(*row));
         let best = rows.reduce(|best, row| if among(row, best) == self.order { row } else { best });
         if let Some(best) = best
-            && (kept.is_null(0) || make_comparator(&given, &kept, nulls_last)?(best, 0) == self.order)
+            && (kept.is_null(0)
+                || make_comparator(&given, &kept, nulls_last)?(best, 0) == self.order)
         {
             self.so_far = ScalarValue::try_from_array(&values[0], best)?.compacted();
         }

@@ -22,8 +22,10 @@ impl Replaced {
     /// Refuses the statement's plan unless each of them is one that some step both reads and gives.
     pub fn check(mut self, plan: &LogicalPlan) -> Result<()> {
         plan.apply_with_subqueries(|step| {
-            let has = |it: &LogicalPlan, name: &str| it.schema().has_column_with_unqualified_name(name);
-            self.0.retain(|name| !(has(step, name) && step.inputs().iter().any(|it| has(it, name))));
+            let has =
+                |it: &LogicalPlan, name: &str| it.schema().has_column_with_unqualified_name(name);
+            self.0
+                .retain(|name| !(has(step, name) && step.inputs().iter().any(|it| has(it, name))));
             Ok(TreeNodeRecursion::Continue)
         })?;
         self.0.first().map_or(Ok(()), |name| plan_err!("there is no column {name:?} to replace"))
@@ -35,7 +37,8 @@ impl Visitor for Replaced {
 
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
         for item in &select.projection {
-            if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = item {
+            if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = item
+            {
                 let items = options.opt_replace.iter().flat_map(|replace| &replace.items);
                 self.0.extend(items.map(|item| item.column_name.value.clone()));
             }

@@ -137,7 +137,8 @@ fn reattach_null_treatment(expr: &mut ast::Expr) {
     use ast::{FunctionArg::Unnamed, FunctionArgExpr, FunctionArguments};
     if let ast::Expr::Function(outer @ ast::Function { null_treatment: None, .. }) = expr
         && let FunctionArguments::List(list) = &mut outer.args
-        && let Some(Unnamed(FunctionArgExpr::Expr(ast::Expr::Function(inner)))) = list.args.last_mut()
+        && let Some(Unnamed(FunctionArgExpr::Expr(ast::Expr::Function(inner)))) =
+            list.args.last_mut()
         && session().scalar_functions().contains_key(&inner.name.to_string().to_lowercase())
     {
         outer.null_treatment = inner.null_treatment.take();
