@@ -261,6 +261,11 @@ def span(name: str, length: timedelta | float) -> timedelta:
     raise InvalidInputError(f"{name} must be a timedelta or seconds, from 0 up, not {length!r}")
 
 
+def length(seconds: float) -> timedelta:
+    """The longest spans are rounded up on their way, to more than a timedelta holds."""
+    return timedelta(seconds=seconds) if seconds < timedelta.max.total_seconds() else timedelta.max
+
+
 def micros(time: datetime | None) -> int | None:
     """A naive time is local, as it is everywhere else in Python."""
     if time is None:

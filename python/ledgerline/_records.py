@@ -106,8 +106,8 @@ class Settings:
 
     @classmethod
     def _of(cls, fields: dict[str, Any]) -> Settings:
-        retention = timedelta(seconds=fields.pop("retention_seconds"))
-        grace = timedelta(seconds=fields.pop("grace_seconds"))
+        retention = _convert.length(fields.pop("retention_seconds"))
+        grace = _convert.length(fields.pop("grace_seconds"))
         return cls(retention=retention, grace=grace, **fields)
 
 

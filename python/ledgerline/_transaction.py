@@ -41,7 +41,7 @@ class Transaction:
         """A table within the transaction. Passing an open `Table` saves looking up its name."""
         if not isinstance(table, Table):
             table = Table(self._lake, self._handle.table_id(table), table)
-        elif table._lake.uri != self._lake.uri:
+        elif table._lake._handle.address() != self._lake._handle.address():
             raise InvalidInputError("a transaction cannot span two lakes")
         return TransactionTable(self._handle, Table(self._lake, table._id, table.name))
 

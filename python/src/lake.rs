@@ -52,6 +52,10 @@ impl Lake {
         Ok(self.lake.get()?.uri())
     }
 
+    fn address(&self) -> PyResult<&str> {
+        Ok(self.lake.get()?.address())
+    }
+
     #[allow(clippy::too_many_arguments, reason = "they are Python's keywords")]
     fn create_table(
         &self,

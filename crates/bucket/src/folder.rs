@@ -5,8 +5,12 @@
 //! cut could take it away. So the draft is removed only after that sync, and a reader who finds
 //! an object with two links does the sync itself. Nobody waits for a frozen or dead writer.
 //!
+//! A sync that fails may have thrown the names away, and the next would then succeed with nothing
+//! left to write. So after one such failure a handle syncs nothing more, and so writes nothing more.
+//!
 //! Below the root no symbolic link is followed, so none can lead a write or a delete out of the lake.
 
+mod anchor;
 mod directory;
 
 use std::collections::{BTreeSet, HashMap};
@@ -14,7 +18,7 @@ use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
@@ -22,6 +26,7 @@ use bytes::Bytes;
 use ledgerline_format::{Time, layout};
 use parking_lot::Mutex;
 
+use self::anchor::{ANCHOR, Anchor, Away, HOME, LASTING};
 use self::directory::Directory;
 use crate::{Bucket, Creation, Env, Failure, Listed, Object, Uptime, is_plain_key};
 
@@ -42,7 +47,8 @@ impl Folder {
     /// The folder is made by the first write.
     pub fn new(root: impl Into<PathBuf>) -> Self {
         let (root, env) = (root.into(), Env::system());
-        Self(Arc::new(Disk { root, env, rooted: Mutex::default(), swept: Once::new() }))
+        let (anchor, rooted, swept) = (Anchor::default(), Mutex::default(), Once::new());
+        Self(Arc::new(Disk { root, env, anchor, rooted, swept, failed_sync: OnceLock::new() }))
     }
 
     async fn run<T: Send + 'static>(
@@ -51,7 +57,12 @@ impl Folder {
         work: impl FnOnce(&Disk, &str) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
         let (disk, key) = (self.0.clone(), key.to_owned());
-        let task = move || work(&disk, &key).map_err(|error| failure(&disk.root.join(key), &error));
+        let task = move || {
+            // The lake may have gone while the work looked, and then what it found means nothing.
+            let done = work(&disk, &key);
+            let done = if_present(disk.anchor.open(&disk.root)).and(done);
+            done.map_err(|error| failure(&disk.root.join(key), &error))
+        };
         let finished = tokio::task::spawn_blocking(task).await;
         finished.map_err(|stopped| Failure::Transient(stopped.to_string()))?
     }
@@ -102,9 +113,12 @@ impl Bucket for Folder {
 struct Disk {
     root: PathBuf,
     env: Env,
+    anchor: Anchor,
     /// Folders whose ancestors are known to be synced, each with its birth time.
     rooted: Mutex<HashMap<String, SystemTime>>,
     swept: Once,
+    /// Why a folder could not be synced, if one could not.
+    failed_sync: OnceLock<String>,
 }
 
 /// A folder, with those above it from the root down.
@@ -124,7 +138,7 @@ impl Disk {
         folder: &str,
         step: impl Fn(&Directory, &str) -> io::Result<Directory>,
     ) -> io::Result<Chain> {
-        let (mut above, mut last) = (Vec::new(), Directory::root(&self.root)?);
+        let (mut above, mut last) = (Vec::new(), self.anchor.open(&self.root)?);
         for name in folder.split_terminator('/') {
             let next = step(&last, name)?;
             above.push(std::mem::replace(&mut last, next));
@@ -150,7 +164,9 @@ impl Disk {
             if let Some(made) = if_present(attempt())? {
                 return Ok(made);
             }
-            std::fs::create_dir_all(&self.root)?;
+            if if_present(self.anchor.open(&self.root))?.is_none() {
+                std::fs::create_dir_all(&self.root)?;
+            }
         }
         attempt()
     }
@@ -175,14 +191,19 @@ impl Disk {
     fn create(&self, key: &str, bytes: &[u8]) -> io::Result<Creation> {
         let (folder, name) = split(key)?;
         if self.open(folder).and_then(|chain| chain.last.kind(name)).is_ok() {
-            return Ok(Creation::Contested);
+            return self.contested(key);
         }
         let draft = self.draft(bytes)?;
         match self.in_folder(folder, |to| draft.folder.hard_link(&draft.name, to, name)) {
             Ok((chain, ())) => self.finish(folder, &chain, draft).map(|()| Creation::Created),
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(Creation::Contested),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => self.contested(key),
             Err(error) => Err(error),
         }
+    }
+
+    /// To call a key taken is to show its object, which must be synced first.
+    fn contested(&self, key: &str) -> io::Result<Creation> {
+        Ok(self.read(key, Some(0..0))?.map_or(Creation::Overlapped, |_| Creation::Contested))
     }
 
     fn replace(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
@@ -195,6 +216,8 @@ impl Disk {
     }
 
     fn draft(&self, bytes: &[u8]) -> io::Result<TempFile> {
+        self.check_syncs()?;
+        self.drop_anchor()?;
         self.swept.call_once(|| drop(self.sweep()));
         let name = format!("{:x}-{:016x}", std::process::id(), self.env.random());
         let (chain, mut file) = self.in_folder(DRAFTS, |drafts| drafts.create_new(&name))?;
@@ -204,6 +227,38 @@ impl Disk {
         Ok(draft)
     }
 
+    /// Makes the file by which the lake is known, unless it has one.
+    fn drop_anchor(&self) -> io::Result<()> {
+        if self.anchor.holds() {
+            return Ok(());
+        }
+        let home = format!("{HOME}/");
+        match self.in_folder(&home, |home| home.create_new(ANCHOR)) {
+            Ok((chain, file)) => file.sync_all().and_then(|()| self.settle(&home, &chain)),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Makes a folder's entries outlast a power cut, unless it is gone.
+    fn sync(&self, folder: &Directory) -> io::Result<()> {
+        if let Some(Err(error)) = if_present(folder.sync())? {
+            // Some file systems cannot sync a folder at all, which loses nothing.
+            if error.kind() == ErrorKind::InvalidInput {
+                return Err(error);
+            }
+            let _ = self.failed_sync.set(error.to_string());
+        }
+        self.check_syncs()
+    }
+
+    fn check_syncs(&self) -> io::Result<()> {
+        self.failed_sync.get().map_or(Ok(()), |why| {
+            let advice = "check the disk, mount it anew, and open the lake again";
+            Err(Away::error(format!("a folder could not be synced ({why}): {advice}")))
+        })
+    }
+
     /// If the sync fails, the object is out and so its mark must stay.
     fn finish(&self, folder: &str, chain: &Chain, mut draft: TempFile) -> io::Result<()> {
         self.settle(folder, chain).inspect_err(|_| draft.is_kept = true)
@@ -211,19 +266,20 @@ impl Disk {
 
     /// Makes the names in a folder outlast a power cut.
     fn settle(&self, folder: &str, chain: &Chain) -> io::Result<()> {
-        if_present(chain.last.sync())?;
+        self.sync(&chain.last)?;
         // Whoever made the folder may have died before syncing the way to it.
         let born = chain.last.metadata()?.created().ok();
         if born.is_some() && self.rooted.lock().get(folder) == born.as_ref() {
             return Ok(());
         }
         for ancestor in &chain.above {
-            if_present(ancestor.sync())?;
+            self.sync(ancestor)?;
         }
         for ancestor in self.root.ancestors().skip(1) {
             // Above the root lie folders that we may have no right to open.
-            let _ = Directory::root(ancestor).and_then(|ancestor| ancestor.sync());
+            let _ = Directory::root(ancestor).and_then(|ancestor| self.sync(&ancestor));
         }
+        self.check_syncs()?;
         if let Some(born) = born.filter(|born| self.env.now().since(time(*born)) > DISTINCT) {
             let mut rooted = self.rooted.lock();
             if rooted.len() >= MOST_REMEMBERED {
@@ -244,8 +300,10 @@ impl Disk {
                     if_present(last.remove_file(name))?;
                 }
             }
-            if_present(last.sync())?;
-            let mut upwards = above.iter().rev().zip(folder.rsplit_terminator('/'));
+            self.sync(&last)?;
+            let lasts = LASTING.iter().any(|name| folder.split('/').next() == Some(name));
+            let parents = above.iter().skip(usize::from(lasts));
+            let mut upwards = parents.rev().zip(folder.rsplit_terminator('/'));
             let _ = upwards.try_for_each(|(parent, name)| parent.remove_child(name));
         }
         let _ = self.sweep();
@@ -266,9 +324,14 @@ impl Disk {
     }
 }
 
+/// Whether a name is one that no key has.
+fn is_ours(name: &str) -> bool {
+    name == DRAFTS || name == ANCHOR
+}
+
 /// A key's folder, with its last slash, and its name.
 fn split(key: &str) -> io::Result<(&str, &str)> {
-    if !is_plain_key(key) || key.split('/').any(|part| part == DRAFTS) {
+    if !is_plain_key(key) || key.split('/').any(is_ours) {
         return Err(io::Error::new(ErrorKind::InvalidInput, "not a valid key"));
     }
     Ok(key.split_at(key.rfind('/').map_or(0, |slash| slash + 1)))
@@ -280,7 +343,7 @@ fn walk(folder: &Directory, prefix: &str, after: &str, page: &mut Vec<Listed>) -
     for (name, is_folder) in if_present(folder.entries())?.unwrap_or_default() {
         // With its slash, a folder sorts where its keys do.
         let key = format!("{prefix}{name}{}", if is_folder { "/" } else { "" });
-        if name != DRAFTS && (key.as_str() > after || is_folder && after.starts_with(&key)) {
+        if !is_ours(&name) && (key.as_str() > after || is_folder && after.starts_with(&key)) {
             keys.push((key, name));
         }
     }
@@ -342,6 +405,7 @@ fn time(time: SystemTime) -> Time {
 fn failure(path: &Path, error: &io::Error) -> Failure {
     let why = format!("{}: {error}", path.display());
     match error.kind() {
+        _ if Away::is(error) => Failure::Away(why),
         ErrorKind::PermissionDenied
         | ErrorKind::ReadOnlyFilesystem
         | ErrorKind::NotADirectory

@@ -4,6 +4,7 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod address;
 mod clock;
 #[cfg(feature = "cloud")]
 mod cloud;
@@ -15,6 +16,7 @@ mod limiter;
 mod memory;
 mod objects;
 mod open;
+mod progress;
 mod race;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -26,6 +28,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_format::Time;
 
+pub use address::address;
 pub use env::Env;
 pub use folder::Folder;
 pub use latency::Latency;
@@ -37,7 +40,8 @@ pub use open::{open, refuse_credentials};
 
 /// An object store with no rename and no compare-and-swap. Keys are relative to the lake's root.
 ///
-/// Each call makes one attempt: whether to retry or to hedge is the caller's decision.
+/// Each call makes one attempt: whether to retry or to hedge is the caller's decision. Every answer
+/// is the store's own word. Whatever else stands in its place, or the lack of one, is a [`Failure`].
 #[async_trait]
 pub trait Bucket: Debug + Send + Sync + 'static {
     /// Reads an object, or a range of it. Never stale, and that goes for `None` too.
@@ -57,6 +61,17 @@ pub trait Bucket: Debug + Send + Sync + 'static {
     /// `after`, in order. An empty page is the end. May lag for any length of time.
     /// Other programs' objects may have keys that are not [plain](is_plain_key).
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure>;
+
+    /// One step of [`Self::list`], for a store that may send many pages with nothing in them.
+    /// `token` is what the step before gave.
+    async fn list_step(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        _token: Option<String>,
+    ) -> Result<ListStep, Failure> {
+        self.list(prefix, after).await.map(ListStep::Page)
+    }
 
     /// Whether requests cross a network, so that a second copy of one may finish sooner.
     fn is_remote(&self) -> bool {
@@ -100,14 +115,25 @@ pub struct Listed {
     pub modified: Time,
 }
 
+/// What one request for a listing gives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ListStep {
+    /// The page that was asked for.
+    Page(Vec<Listed>),
+    /// Nothing yet: ask again with this token.
+    Further(String),
+}
+
 /// The reply to a put-if-absent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Creation {
     /// This very request wrote the object.
     Created,
-    /// It did not. The key may hold another's object, an earlier copy of ours, or after a 409
-    /// nothing at all: only a get tells.
+    /// It did not, as the key was in use: by another's object, or by an earlier copy of ours.
     Contested,
+    /// It was turned away with no word on the key, as by S3's 409 when two writes overlap. The key
+    /// may hold nothing at all: only a get tells.
+    Overlapped,
 }
 
 /// Why a request failed. The text never holds a secret.
@@ -120,4 +146,8 @@ pub enum Failure {
     /// does it prove that a write had no effect: a proxy may have sent it twice.
     #[error("the bucket refused the request: {0}")]
     Rejected(String),
+    /// The storage is not there, or cannot be trusted, until somebody sees to it. Trying again at
+    /// once is of no use. A write may have had its effect.
+    #[error("the lake is out of reach: {0}")]
+    Away(String),
 }

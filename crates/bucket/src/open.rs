@@ -1,12 +1,11 @@
 //! From an address to a bucket.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use ledgerline_format::{Error, Result};
-use url::Url;
 
-use crate::{Bucket, Env, Folder, Memory};
+use crate::address::Place;
+use crate::{Bucket, Env, Folder, Memory, is_plain_key};
 
 /// The bucket at `uri`: `s3://`, `gs://`, `az://`, `file://`, `memory://`, or a folder's path.
 ///
@@ -22,16 +21,20 @@ pub fn open<K: AsRef<str>, V: AsRef<str>>(
         .into_iter()
         .map(|(key, value)| (key.as_ref().to_ascii_lowercase(), value.as_ref().to_owned()))
         .collect();
-    let Some((scheme, _)) = uri.split_once("://") else { return folder(uri, Path::new(uri)) };
-    let url = || Url::parse(uri).map_err(|error| not_a_lake(uri, error));
-    match scheme {
-        "memory" => Ok(Arc::new(Memory::new(Env::system()))),
-        "file" => {
-            let path = url()?.to_file_path();
-            folder(uri, &path.map_err(|()| not_a_lake(uri, "write file:///absolute/path"))?)
-        }
+    match Place::of(uri)? {
+        Place::Memory => Ok(Arc::new(Memory::new(Env::system()))),
+        Place::Folder(root) => Ok(Arc::new(Folder::new(root))),
         _ if uri.contains('?') => Err(misplaced_credentials()),
-        _ => cloud(&url()?, &options),
+        // Engines are given the address as a URL, and would go to what comes before it.
+        _ if uri.contains('#') => Err(not_a_lake(uri, "other programs take a # for its end")),
+        Place::Cloud { bucket, path } => {
+            let folder = path.strip_suffix('/').unwrap_or(&path);
+            if !path.is_empty() && !is_plain_key(folder) {
+                return Err(not_a_lake(uri, "its path has an empty name, or a control character"));
+            }
+            let root = if path.is_empty() { String::new() } else { format!("{folder}/") };
+            cloud(&bucket, root, &options)
+        }
     }
 }
 
@@ -48,20 +51,16 @@ fn misplaced_credentials() -> Error {
     Error::InvalidInput(format!("an address may hold no password or query: {advice}"))
 }
 
-fn folder(uri: &str, path: &Path) -> Result<Arc<dyn Bucket>> {
-    // Absolute, so that the lake stays where it is when the process changes its directory.
-    let root = std::path::absolute(path).map_err(|error| not_a_lake(uri, error))?;
-    Ok(Arc::new(Folder::new(root)))
-}
-
 #[cfg(feature = "cloud")]
 use crate::cloud::open as cloud;
 
 #[cfg(not(feature = "cloud"))]
-fn cloud(url: &Url, _: &[(String, String)]) -> Result<Arc<dyn Bucket>> {
+fn cloud(url: &url::Url, _: String, _: &[(String, String)]) -> Result<Arc<dyn Bucket>> {
     Err(Error::Unsupported(format!("build with the `cloud` feature to open {}://", url.scheme())))
 }
 
 pub(crate) fn not_a_lake(uri: &str, why: impl std::fmt::Display) -> Error {
+    // What follows may be a signature.
+    let uri = uri.split_inclusive('?').next().unwrap_or_default();
     Error::InvalidInput(format!("{uri:?} is not the address of a lake: {why}"))
 }

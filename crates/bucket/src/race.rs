@@ -1,7 +1,7 @@
 //! Sends copies of one request until one of them gives an answer.
 
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::progress::{Progress, Transfers};
 use crate::{Env, Failure, Latency};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
@@ -55,26 +56,30 @@ pub struct Plan {
     pub places: Arc<Semaphore>,
     /// How long until one more goes whatever the budget says, in case a server froze.
     pub stuck: Duration,
-    /// When to stop sending and waiting.
+    /// When to stop sending and waiting, unless bytes are moving.
     pub deadline: Instant,
+    /// How long to wait after the last of those.
+    pub patience: Duration,
     /// How long refusals must go on to be believed.
     pub lasting_refusal: Duration,
     /// Where to note how long they took, if their size makes them typical.
     pub latency: Option<Arc<Latency>>,
 }
 
-/// The first answer to `attempt`. Copies that lose run on, because dropping one costs its connection.
+/// The first answer to `attempt`. Copies that lose run on, because dropping one costs its
+/// connection. Only a long transfer breaks off.
 pub async fn race<T, F>(env: &Env, plan: Plan, attempt: impl Fn() -> F) -> Result<T, Failure>
 where
     T: Send + 'static,
     F: Future<Output = Result<T, Failure>> + Send + 'static,
 {
-    let wanted = Arc::new(());
-    let send = || {
-        let request = timed(attempt(), plan.latency.clone());
-        tokio::spawn(in_turn(request, plan.places.clone(), plan.stuck, Arc::downgrade(&wanted)))
+    let mut transfers = Transfers::new(plan.deadline, plan.patience);
+    let send = |transfers: &mut Transfers| {
+        let (request, progress) = (timed(attempt(), plan.latency.clone()), transfers.begin());
+        let request = in_turn(request, plan.places.clone(), plan.stuck, progress.clone());
+        tokio::spawn(progress.follow(request))
     };
-    let mut in_flight: FuturesUnordered<_> = (0..plan.copies).map(|_| send()).collect();
+    let mut in_flight = FuturesUnordered::from_iter((0..plan.copies).map(|_| send(&mut transfers)));
     let (mut delay, mut backoff) = (plan.delay, FIRST_BACKOFF);
     let mut next_copy = Instant::now() + delay;
     let mut next_free_copy = Instant::now() + plan.stuck;
@@ -85,6 +90,7 @@ where
             biased;
             Some(finished) = in_flight.next() => match finished {
                 Ok(Ok(answer)) => return Ok(answer),
+                Ok(Err(away @ Failure::Away(_))) => return Err(away),
                 Ok(Err(failure)) => {
                     failures.note(failure);
                     if in_flight.is_empty() && failures.has_refused_for(plan.lasting_refusal) {
@@ -96,13 +102,21 @@ where
                 }
                 Err(stopped) => return Err(Failure::Transient(stopped.to_string())),
             },
-            () = sleep_until(plan.deadline) => return Err(failures.summary(in_flight.is_empty())),
+            () = sleep_until(transfers.deadline()) => {
+                if transfers.deadline() <= Instant::now() {
+                    return Err(failures.summary(in_flight.is_empty()));
+                }
+            }
             () = sleep_until(next_copy), if in_flight.len() < MOST_IN_FLIGHT => {
+                if let Some(later) = transfers.hold_back(plan.stuck) {
+                    next_copy = later;
+                    continue;
+                }
                 if Instant::now() < next_free_copy && !plan.budget.spend() {
                     next_copy = next_free_copy;
                     continue;
                 }
-                in_flight.push(send());
+                in_flight.push(send(&mut transfers));
                 next_free_copy = Instant::now() + plan.stuck;
                 delay = (delay * 3).min(plan.delay + Duration::from_secs(2));
                 next_copy = Instant::now() + delay;
@@ -122,7 +136,7 @@ struct Failures {
 impl Failures {
     fn note(&mut self, failure: Failure) {
         match failure {
-            Failure::Transient(why) => self.transient = Some(why),
+            Failure::Transient(why) | Failure::Away(why) => self.transient = Some(why),
             Failure::Rejected(why) => {
                 let now = Instant::now();
                 self.refusals = Some((self.refusals.take().map_or(now, |it| it.0), now, why));
@@ -153,12 +167,12 @@ async fn in_turn<T>(
     request: impl Future<Output = Result<T, Failure>>,
     places: Arc<Semaphore>,
     stuck: Duration,
-    wanted: Weak<()>,
+    progress: Arc<Progress>,
 ) -> Result<T, Failure> {
     let place = match places.try_acquire() {
         Ok(place) => place,
         Err(_) => match places.acquire().await {
-            Ok(place) if wanted.strong_count() > 0 => place,
+            Ok(place) if progress.is_wanted() => place,
             _ => return Err(Failure::Transient("it was not sent".to_owned())),
         },
     };
@@ -181,3 +195,6 @@ async fn timed<T>(
     }
     result
 }
+
+#[cfg(test)]
+mod tests;

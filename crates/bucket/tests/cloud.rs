@@ -43,8 +43,11 @@ async fn each_reply_is_understood_and_nothing_is_resent() {
     let (endpoint, requests) = scripted().await;
     let bucket = s3(&endpoint);
     assert!(bucket.get("404/NoSuchKey", None).await.unwrap().is_none());
-    for key in ["412/PreconditionFailed", "409/ConditionalRequestConflict"] {
-        assert_eq!(bucket.create(key, "x".into()).await, Ok(Creation::Contested));
+    for (key, creation) in [
+        ("412/PreconditionFailed", Creation::Contested),
+        ("409/ConditionalRequestConflict", Creation::Overlapped),
+    ] {
+        assert_eq!(bucket.create(key, "x".into()).await, Ok(creation));
     }
     for key in ["404/NoSuchBucket", "403/AccessDenied", "400/InvalidToken", "301/Moved"] {
         let Err(Failure::Rejected(why)) = bucket.get(key, None).await else { panic!("{key}") };
@@ -105,6 +108,7 @@ async fn listing(objects: &'static [(&str, u64)], page: usize, resume: &'static 
             xml += &format!("<Contents><Key>{key}</Key><Size>{size}</Size>");
             xml += "<LastModified>2027-01-01T00:00:00Z</LastModified></Contents>";
         }
+        xml += &format!("<IsTruncated>{}</IsTruncated>", from + page < objects.len());
         if from + page < objects.len() {
             xml += &format!("<NextContinuationToken>{}</NextContinuationToken>", from + page);
         }

@@ -248,7 +248,8 @@ impl Index {
 
     /// Reads the root, adds a run, takes out those that should go, and writes it if it has changed.
     pub(crate) async fn publish(&self, live: &Live, new: Option<Run>) -> Result<Arc<Root>> {
-        let published = &mut *self.builder.published.lock().await;
+        let turn = async { Ok(self.builder.published.lock().await) };
+        let published = &mut *self.store.objects.in_time(turn).await?;
         let found = self.read_root().await?;
         let Root { number, mut runs } = published.root.overwritten_by(&found);
         runs.extend(new);

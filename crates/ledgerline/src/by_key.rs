@@ -35,7 +35,7 @@ impl TableView {
             return Ok(None);
         }
         let load = async || Ok(Arc::new(Superseded::new(&self.view.unresolved().await?)));
-        self.known.keys.get_or_try_init(load).await.map(Some)
+        self.table().lake.logs().objects().in_time(self.known.keys.get_or_try_init(load)).await.map(Some)
     }
 
     /// The ids of the rows that changes by key have taken away, and that are not marked dead yet.
@@ -44,7 +44,7 @@ impl TableView {
             let Some(superseded) = self.superseded().await? else { return Ok(IdSet::new()) };
             Ok(among(superseded, self.find_keys(superseded.keys()).await?))
         };
-        self.known.rows.get_or_try_init(find).await
+        self.table().lake.logs().objects().in_time(self.known.rows.get_or_try_init(find)).await
     }
 
     /// Adds to a plan's dead rows the superseded rows of its files.

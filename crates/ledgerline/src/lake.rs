@@ -19,6 +19,7 @@ use crate::{Commit, CommitId, Error, Result, Rows, Table, TableId, TableOptions,
 
 /// As good as for ever, and still safe to add to a clock.
 const LONGEST_TIMEOUT: Duration = Duration::from_hours(24 * 365);
+const MEMORY: &str = "memory://";
 
 /// How to reach a lake. Nothing here bears on the safety of commits.
 #[derive(Clone)]
@@ -31,7 +32,7 @@ pub struct Options {
     pub allow_imports: Option<Vec<String>>,
     /// How commits reach a committer.
     pub via: Via,
-    /// How long a commit, or any one request to the bucket, may take.
+    /// How long a commit may take, or any one request to the bucket go without progress.
     pub timeout: Duration,
     /// Whether to send a second copy of a slow request.
     pub hedge: bool,
@@ -74,20 +75,44 @@ impl Options {
     ///
     /// This takes locks of the whole process. One that forks must call it where no fork can begin.
     pub fn share_with_handles_on(&mut self, uri: &str) {
-        let address = address(uri);
-        self.limiter.get_or_insert_with(|| ReadLimiter::shared(&address));
+        let Some(address) = address(uri).ok().filter(|it| !it.starts_with(MEMORY)) else { return };
+        // Two stores may each have a bucket of this name, and one be out of reach.
+        let endpoints = self.storage_options.iter().filter(|(key, _)| {
+            ["endpoint", "account_name"].iter().any(|it| key.to_ascii_lowercase().contains(it))
+        });
+        let way = endpoints.fold(address.clone(), |way, (_, endpoint)| way + " " + endpoint);
+        self.limiter.get_or_insert_with(|| ReadLimiter::shared(&way));
         self.observed.get_or_insert_with(|| Observed::shared(&address));
     }
 
     fn policy(&self) -> Policy {
-        Policy { patience: self.timeout.min(Policy::default().patience), hedge: self.hedge }
+        // A long timeout leaves a commit the time to try another way after a request has failed.
+        let timeout = self.timeout.min(LONGEST_TIMEOUT);
+        let patience = timeout.min(Policy::default().patience).max(timeout / 2);
+        Policy { patience, hedge: self.hedge }
     }
 }
 
-/// A lake's URI or absolute path, ending in a slash.
-fn address(uri: &str) -> String {
-    let folder = std::path::absolute(uri).ok().filter(|_| !uri.contains("://"));
-    let uri = folder.map_or_else(|| uri.to_owned(), |folder| folder.display().to_string());
+/// What all spellings of a lake's address have in common, ending in a slash.
+fn address(uri: &str) -> Result<String> {
+    ledgerline_bucket::address(uri).map(with_slash)
+}
+
+/// A lake's URI or absolute path, ending in a slash. It keeps its scheme and its links, by which
+/// other programs may know the place.
+fn spelling(uri: &str, address: &str) -> String {
+    let (scheme, rest) = uri.split_once("://").unwrap_or_default();
+    let bucket = rest.split('/').next().unwrap_or_default();
+    with_slash(match scheme.to_ascii_lowercase() {
+        scheme if scheme.is_empty() => {
+            std::path::absolute(uri).map_or(uri.to_owned(), |folder| folder.display().to_string())
+        }
+        scheme if scheme == "file" || scheme == "memory" => format!("{scheme}://{rest}"),
+        scheme => format!("{scheme}://{bucket}/{}", address.splitn(4, '/').last().unwrap_or("")),
+    })
+}
+
+fn with_slash(uri: String) -> String {
     if uri.ends_with('/') { uri } else { uri + "/" }
 }
 
@@ -98,6 +123,7 @@ pub struct Lake(Arc<Shared>);
 struct Shared {
     /// Empty, or ends in a slash.
     uri: String,
+    address: String,
     writer: Writer,
     router: Arc<Router>,
     outside: Outside,
@@ -113,18 +139,22 @@ impl Lake {
         let bucket = ledgerline_bucket::open(uri, &options.storage_options)?;
         let objects = Objects::new(bucket, Env::system(), options.policy());
         options.share_with_handles_on(uri);
-        if options.network.is_none() && !uri.starts_with("memory:") {
+        let mut address = address(uri)?;
+        let uri = spelling(uri, &address);
+        if address == MEMORY {
+            address += &format!("{:016x}/", objects.env().random());
+        } else if options.network.is_none() {
             options.network = Some(ledgerline_relay::http::Http::new(objects.clone()));
         }
-        Ok(Self::at(address(uri), objects, options))
+        Ok(Self::at(uri, address, objects, options))
     }
 
     /// A lake in any bucket, with time and chance from `env`. Makes no request.
     pub fn new(bucket: Arc<dyn Bucket>, env: Env, options: Options) -> Self {
-        Self::at(String::new(), Objects::new(bucket, env, options.policy()), options)
+        Self::at(String::new(), String::new(), Objects::new(bucket, env, options.policy()), options)
     }
 
-    fn at(uri: String, objects: Objects, options: Options) -> Self {
+    fn at(uri: String, address: String, objects: Objects, options: Options) -> Self {
         let Options { via, timeout, checkpoint_every, manifest_shape, network, .. } = options;
         let objects = objects.sharing(options.limiter.unwrap_or_default());
         let observed = options.observed.unwrap_or_default();
@@ -135,12 +165,18 @@ impl Lake {
         let options = ledgerline_commit::Options { timeout, checkpoint_every, is_server: false };
         let logs = Logs::with_observed(objects, manifest_shape, observed);
         let writer = Writer::new(logs, router.clone(), options);
-        Self(Arc::new(Shared { uri, writer, router, outside, indexes, handle: OnceLock::new() }))
+        let handle = OnceLock::new();
+        Self(Arc::new(Shared { uri, address, writer, router, outside, indexes, handle }))
     }
 
     /// Where it lies, with a trailing slash. Empty for a lake made with [`Self::new`].
     pub fn uri(&self) -> &str {
         &self.0.uri
+    }
+
+    /// The same for all handles on this lake, however its URI was spelt. It is for comparing.
+    pub fn address(&self) -> &str {
+        &self.0.address
     }
 
     /// Its logs, for tools that work below the level of rows.

@@ -76,7 +76,7 @@ impl Transaction {
 
     /// Like [`Self::table`], for one that is open already. Adding staged rows then reads no log.
     pub fn join(&self, table: &Table) -> Result<TransactionTable> {
-        if table.lake.uri() != self.lake.uri() {
+        if table.lake.address() != self.lake.address() {
             return Err(invalid("a transaction cannot span two lakes"));
         }
         let (token, since) = (table.token.clone(), table.since);

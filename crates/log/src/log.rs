@@ -133,7 +133,7 @@ impl Log {
     async fn read_head(&self, need: Need) -> Result<Arc<Head>> {
         let call = self.refresh_calls.fetch_add(1, Ordering::SeqCst) + 1;
         let (log, asked) = (self.me.upgrade().ok_or_else(stopping)?, Instant::now());
-        on_own_task(async move {
+        let read = on_own_task(async move {
             if need == Need::Prompt {
                 return log.refresh_for(call, need, asked).await;
             }
@@ -143,8 +143,8 @@ impl Log {
             }
             let _turn = log.objects.turn_to_read(asked).await?;
             log.refresh_for(call, need, asked).await
-        })
-        .await
+        });
+        self.objects.in_time(read).await
     }
 
     /// The shared head, if it was read since this call was made.

@@ -139,7 +139,8 @@ impl Pieces<'_> {
             return Ok(frames);
         }
         let key = self.key(piece);
-        let _turn = self.shared.reads.acquire().await;
+        let turn = async { Ok(self.shared.reads.acquire().await) };
+        let _turn = self.shared.objects.in_time(turn).await?;
         let object = self.shared.objects.get(&key, Some(first.start..last.end), Hedging::Normal);
         let bytes = object.await?.ok_or_else(|| Error::missing(&key))?.bytes;
         if bytes.len() as u64 != last.end - first.start {

@@ -12,11 +12,11 @@ use url::Url;
 
 use super::Client;
 use super::dates::{Dated, LastDate};
-use super::triage::Connector;
+use super::transport::Connector;
 use crate::open::{not_a_lake, refuse_credentials};
 
-/// Long enough for the largest transfer. A small request is given up on much sooner, by its caller.
-const TIMEOUT: &str = "120s";
+/// As good as none. A request is given up for its silence, and never for its length.
+const TIMEOUT: &str = "365days";
 
 /// Opening a log takes dozens of connections at once, which the store should soon get back.
 const IDLE_TIMEOUT: &str = "15s";

@@ -34,16 +34,19 @@ impl<T: HttpConnector> HttpConnector for Dated<T> {
 #[async_trait]
 impl HttpService for Dated<HttpClient> {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let response = self.0.execute(request).await?;
-        if let Some(date) = date_of(&response) {
+        let response = self.0.execute(request).await;
+        let header = match &response {
+            Ok(response) => response.headers().get(http::header::DATE),
+            Err(error) => super::triage::date_of_refusal(error),
+        };
+        if let Some(date) = header.and_then(parse) {
             *self.1.0.lock() = Some(date);
         }
-        Ok(response)
+        response
     }
 }
 
-fn date_of(response: &HttpResponse) -> Option<Time> {
-    let text = response.headers().get(http::header::DATE)?.to_str().ok()?;
-    let date = httpdate::parse_http_date(text).ok()?;
+fn parse(header: &http::HeaderValue) -> Option<Time> {
+    let date = httpdate::parse_http_date(header.to_str().ok()?).ok()?;
     Some(Time(0) + date.duration_since(SystemTime::UNIX_EPOCH).ok()?)
 }

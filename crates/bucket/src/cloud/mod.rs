@@ -3,7 +3,9 @@
 mod clients;
 mod dates;
 mod endpoints;
+mod proof;
 mod raw_keys;
+mod transport;
 mod triage;
 
 use std::ops::Range;
@@ -20,20 +22,22 @@ use object_store::{
 };
 use url::Url;
 
-use crate::open::not_a_lake;
-use crate::{Bucket, Creation, Env, Failure, Listed, Object, is_plain_key};
+use crate::{Bucket, Creation, Env, Failure, ListStep, Listed, Object, is_plain_key};
 use dates::LastDate;
 use endpoints::Endpoints;
-use triage::{failure, is_past_the_end};
+use triage::{AnObject, failure, is_missing, is_past_the_end, turned_away};
 
 /// One request carries about 80 MB a second, so anything larger than two parts goes in parts.
 const PART_BYTES: usize = 8 << 20;
 const MOST_PARTS: usize = 10_000;
 const PARTS_AT_ONCE: usize = 16;
 
-pub fn open(url: &Url, options: &[(String, String)]) -> ledgerline_format::Result<Arc<dyn Bucket>> {
-    let root = Path::from_url_path(url.path()).map_err(|error| not_a_lake(url.as_str(), error))?;
-    let root = if root.is_root() { String::new() } else { format!("{root}/") };
+/// `url` names the bucket. `root` is the lake's prefix, which is empty or ends in a slash.
+pub fn open(
+    url: &Url,
+    root: String,
+    options: &[(String, String)],
+) -> ledgerline_format::Result<Arc<dyn Bucket>> {
     let date = LastDate::default();
     let endpoints = Endpoints::new(clients::build(url, options, &date)?, Env::system().random());
     Ok(Arc::new(Cloud { root, endpoints, date }))
@@ -70,7 +74,7 @@ impl Bucket for Cloud {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
         let (path, store) = (self.path(key)?, self.endpoints.choose(key));
         let found = match read(&**store, &path, range).await {
-            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error) if is_missing(&error) => Ok(None),
             found => found.map(Some),
         };
         store.finish(found.map_err(failure))
@@ -80,10 +84,7 @@ impl Bucket for Cloud {
         let (path, store) = (self.path(key)?, self.endpoints.choose(key));
         let creation = match store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
             Ok(_) => Ok(Creation::Created),
-            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => {
-                Ok(Creation::Contested)
-            }
-            Err(error) => Err(failure(error)),
+            Err(error) => turned_away(&error).ok_or_else(|| failure(error)),
         };
         store.finish(creation)
     }
@@ -105,7 +106,9 @@ impl Bucket for Cloud {
         let mut results = store.delete_stream(stream::iter(paths).map(Ok).boxed());
         while let Some(result) = results.next().await {
             match result {
+                // Only a part of a batch is `NotFound`, and `proof` has read what it says.
                 Ok(_) | Err(Error::NotFound { .. }) => {}
+                Err(error) if is_missing(&error) => {}
                 Err(error) => return store.finish(Err(failure(error))),
             }
         }
@@ -113,31 +116,47 @@ impl Bucket for Cloud {
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, Failure> {
+        let mut token = None;
+        loop {
+            match self.list_step(prefix, after, token).await? {
+                ListStep::Page(page) => return Ok(page),
+                ListStep::Further(next) => token = Some(next),
+            }
+        }
+    }
+
+    async fn list_step(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        page_token: Option<String>,
+    ) -> Result<ListStep, Failure> {
         prefix.strip_suffix('/').map(|folder| self.path(folder)).transpose()?;
         let after = after.filter(|after| *after > prefix);
         let folder = Some([&self.root, prefix].concat()).filter(|folder| !folder.is_empty());
         let offset = after.map(|key| [&self.root, key].concat());
-        let mut options = PaginatedListOptions { offset, ..PaginatedListOptions::default() };
+        let options = PaginatedListOptions { offset, page_token, ..Default::default() };
         let store = self.endpoints.choose(prefix);
-        loop {
-            let page = store.list_paginated(folder.as_deref(), options.clone()).await;
-            let page = store.finish(page.map_err(failure))?;
-            let mut listed: Vec<Listed> = Vec::new();
-            for object in page.result.objects {
-                let key = raw_keys::reveal(&object.location);
-                let Some(key) = key.strip_prefix(&self.root) else { continue };
-                // Consoles mark folders with empty objects. Azure's come without their slash.
-                let previous = listed.last().map(|last| &*last.key).or(after).unwrap_or(prefix);
-                if object.size > 0 || is_plain_key(key) && key > previous {
-                    let (key, bytes) = (key.to_owned(), object.size);
-                    listed.push(Listed { key, bytes, modified: time(&object) });
-                }
-            }
-            options.page_token = page.page_token;
-            if !listed.is_empty() || options.page_token.is_none() {
-                return Ok(listed);
+        let page = store.list_paginated(folder.as_deref(), options).await;
+        let page = store.finish(page.map_err(failure))?;
+        let mut listed: Vec<Listed> = Vec::new();
+        for object in page.result.objects {
+            let key = raw_keys::reveal(&object.location);
+            let Some(key) = key.strip_prefix(&self.root).filter(|key| key.starts_with(prefix))
+            else {
+                return Err(Failure::Transient("it sent the listing of another folder".to_owned()));
+            };
+            // Consoles mark folders with empty objects. Azure's come without their slash.
+            let previous = listed.last().map(|last| &*last.key).or(after).unwrap_or(prefix);
+            if object.size > 0 || is_plain_key(key) && key > previous {
+                let (key, bytes) = (key.to_owned(), object.size);
+                listed.push(Listed { key, bytes, modified: time(&object) });
             }
         }
+        Ok(match page.page_token.filter(|token| !token.is_empty()) {
+            Some(token) if listed.is_empty() => ListStep::Further(token),
+            _ => ListStep::Page(listed),
+        })
     }
 }
 
@@ -151,16 +170,43 @@ impl std::fmt::Debug for Cloud {
 async fn read(store: &dyn Client, path: &Path, range: Option<Range<u64>>) -> Result<Object, Error> {
     // HTTP has no empty range, and no answer but an error to one that starts past the end.
     if !range.as_ref().is_some_and(Range::is_empty) {
-        match store.get_opts(path, GetOptions::new().with_range(range)).await {
-            Ok(found) => {
-                let modified = time(&found.meta);
-                return Ok(Object { bytes: found.bytes().await?, modified });
-            }
+        match fetch(store, path, range.clone()).await {
             Err(error) if is_past_the_end(&error) => {}
-            Err(error) => return Err(error),
+            found => return found.map(|(object, _)| object),
         }
     }
-    Ok(Object { bytes: Bytes::new(), modified: time(&store.head(path).await?) })
+    // Not a HEAD, whose 404 has no body and so may be anybody's.
+    let (object, length) = match fetch(store, path, Some(0..1)).await {
+        Err(error) if is_past_the_end(&error) => fetch(store, path, None).await?,
+        found => found?,
+    };
+    if range.is_some_and(|range| range.start < range.end.min(length)) {
+        return Err(unproven("a range that the object has was said to be past its end"));
+    }
+    Ok(Object { bytes: Bytes::new(), ..object })
+}
+
+/// Also gives the length of the whole object.
+async fn fetch(
+    store: &dyn Client,
+    path: &Path,
+    range: Option<Range<u64>>,
+) -> Result<(Object, u64), Error> {
+    let is_part = range.is_some();
+    let found = store.get_opts(path, GetOptions::new().with_range(range)).await?;
+    if found.extensions.get::<AnObject>().is_none() {
+        return Err(unproven("the reply is a page, and no object of the store"));
+    }
+    let (modified, length, sent) = (time(&found.meta), found.meta.size, found.range.clone());
+    let bytes = found.bytes().await?;
+    if is_part && bytes.len() as u64 != sent.end - sent.start {
+        return Err(unproven("the reply was cut short"));
+    }
+    Ok((Object { bytes, modified }, length))
+}
+
+fn unproven(why: &'static str) -> Error {
+    Error::Generic { store: "bucket", source: why.into() }
 }
 
 async fn write_in_parts(store: &dyn Client, path: &Path, bytes: Bytes) -> Result<(), Error> {

@@ -15,7 +15,7 @@ pub fn hide(listing: &str) -> String {
     let mut hidden = pieces.next().unwrap_or_default().to_owned();
     for piece in pieces {
         let (key, rest) = piece.split_at(piece.find('<').unwrap_or_default());
-        hidden += &format!("<Key>{MARK}{}{rest}", hex::encode(super::triage::unescaped(key)));
+        hidden += &format!("<Key>{MARK}{}{rest}", hex::encode(super::proof::unescaped(key)));
     }
     hidden
 }

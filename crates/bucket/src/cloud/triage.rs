@@ -1,17 +1,17 @@
-//! Tells a refusal from a passing failure, and a missing bucket from a missing key.
+//! Tells the store's answers from everything else, a refusal from a passing failure, and a missing
+//! bucket from a missing key.
 //!
-//! `object_store` hides a reply's status and error code, so they are read on their way to it.
+//! `object_store` hides a reply's status and error code, and takes nearly any 2xx or 404 at its
+//! word. So replies are judged on their way to it.
 
 use async_trait::async_trait;
-use http::StatusCode;
-use object_store::ClientOptions;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
-};
+use http::{HeaderValue, StatusCode};
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
 
+use super::proof::{self, Asked, element, unescaped};
 use super::raw_keys;
-use crate::Failure;
+use super::transport::Transport;
+use crate::{Creation, Failure};
 
 const MISSING_KEY: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
 /// Errors that come with a 4xx status, although the same request may work next time.
@@ -25,59 +25,52 @@ const PASSING: [&str; 7] = [
     "XAmzContentSHA256Mismatch",
 ];
 
-/// Makes `object_store`'s usual HTTP client, with its replies passing through [`Triage`].
-#[derive(Debug)]
-pub struct Connector;
-
-impl HttpConnector for Connector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Triage(ReqwestConnector::default().connect(options)?)))
-    }
-}
+/// Comes with a reply that may be taken for an object. It is left to the reader to ask for, since
+/// credentials are got with the same client.
+#[derive(Clone)]
+pub struct AnObject;
 
 #[derive(Debug)]
-struct Triage(HttpClient);
+pub struct Triage(pub Transport);
 
 #[async_trait]
 impl HttpService for Triage {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
-        let response = self.0.execute(request).await?;
-        let status = response.status();
-        if status.is_success() && is_listing {
-            let (head, body) = response.into_parts();
-            let listing = raw_keys::hide(&String::from_utf8_lossy(&body.bytes().await?));
-            return Ok(HttpResponse::from_parts(head, listing.into()));
+        let asked = Asked::by(&request);
+        let sent = request.body().as_bytes().cloned().unwrap_or_default();
+        let (mut head, body) = self.0.send(request).await?;
+        let (status, is_marked) = (head.status, proof::is_marked(&head.headers));
+        if status.is_success() && asked == Asked::Get {
+            if proof::is_object(&head) {
+                head.extensions.insert(AnObject);
+            }
+            return Ok(HttpResponse::from_parts(head, body.into()));
         }
-        if status.is_success() || matches!(status.as_u16(), 304 | 409 | 412) {
-            return Ok(response);
-        }
-        let (head, body) = response.into_parts();
-        let body = body.bytes().await?;
         let text = String::from_utf8_lossy(&body);
-        let code = element(&text, "Code");
-        if status == StatusCode::NOT_FOUND && (body.is_empty() || MISSING_KEY.contains(&code)) {
+        if status.is_success() && asked.is_answered(&sent, &head, &text) {
+            let body = if asked == Asked::List { raw_keys::hide(&text).into() } else { body };
             return Ok(HttpResponse::from_parts(head, body.into()));
         }
         // The rest of the body is left out, because it may quote the request's credentials.
-        let (code, message) = (code.to_owned(), unescaped(element(&text, "Message")));
-        Err(HttpError::new(HttpErrorKind::Unknown, BadReply { status, code, message }))
+        let error = if proof::has_root(&text, "Error") || asked == Asked::Other { &text } else { "" };
+        let code = element(error, "Code").to_owned();
+        let message = match element(error, "Message") {
+            "" if code.is_empty() => "from something other than the store, it seems".to_owned(),
+            message => unescaped(message),
+        };
+        let date = head.headers.remove(http::header::DATE);
+        let reply = BadReply { asked, status, is_marked, date, code, message };
+        Err(HttpError::new(HttpErrorKind::Unknown, reply))
     }
 }
 
-fn element<'a>(xml: &'a str, name: &str) -> &'a str {
-    let rest = xml.split_once(&format!("<{name}>")).map_or("", |(_, rest)| rest);
-    rest.split('<').next().unwrap_or_default()
-}
-
-pub fn unescaped(text: &str) -> String {
-    quick_xml::escape::unescape(text).map_or(text.to_owned(), Into::into)
-}
-
 #[derive(Debug, thiserror::Error)]
-#[error("{}", format!("{status} {code} {message}").trim_end())]
+#[error("{}", format!("{status} {code} {message}").replace("  ", " ").trim_end())]
 struct BadReply {
+    asked: Asked,
     status: StatusCode,
+    is_marked: bool,
+    date: Option<HeaderValue>,
     code: String,
     message: String,
 }
@@ -85,7 +78,9 @@ struct BadReply {
 impl BadReply {
     fn is_final(&self) -> bool {
         match self.status.as_u16() {
-            408 | 425 | 429 | 499 => false,
+            408 | 409 | 412 | 416 | 425 | 429 | 499 => false,
+            // This is how a gateway says that it has no way to the store for now.
+            300..=399 | 404 if self.code.is_empty() => false,
             300..=499 | 501 => !PASSING.contains(&self.code.as_str()),
             _ => false,
         }
@@ -100,6 +95,35 @@ fn causes(error: &object_store::Error) -> impl Iterator<Item = Cause<'_>> {
 
 fn bad_reply(error: &object_store::Error) -> Option<&BadReply> {
     causes(error).find_map(|cause| cause.downcast_ref())
+}
+
+/// The date on an error that the store itself sent, as it does for a missing key.
+pub fn date_of_refusal(error: &HttpError) -> Option<&HeaderValue> {
+    let reply: &BadReply = std::error::Error::source(error)?.downcast_ref()?;
+    reply.date.as_ref().filter(|_| !reply.code.is_empty())
+}
+
+/// Whether the store said that there is no such key.
+pub fn is_missing(error: &object_store::Error) -> bool {
+    bad_reply(error).is_some_and(|reply| {
+        matches!(reply.asked, Asked::Get | Asked::Delete)
+            && reply.status == StatusCode::NOT_FOUND
+            && MISSING_KEY.contains(&reply.code.as_str())
+    })
+}
+
+/// What a put-if-absent that met another write shows of its key.
+pub fn turned_away(error: &object_store::Error) -> Option<Creation> {
+    let reply = bad_reply(error).filter(|reply| reply.asked == Asked::Put)?;
+    match (reply.status.as_u16(), reply.code.as_str()) {
+        (412, "PreconditionFailed" | "ConditionNotMet") | (409, "BlobAlreadyExists") => {
+            Some(Creation::Contested)
+        }
+        // It has no body in which to say more.
+        (304, _) if reply.is_marked => Some(Creation::Contested),
+        (304 | 409 | 412, _) => Some(Creation::Overlapped),
+        _ => None,
+    }
 }
 
 /// Whether a get failed because its range starts past the object's end.

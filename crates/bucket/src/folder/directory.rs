@@ -31,6 +31,11 @@ impl Directory {
         self.open(name, PASS_THROUGH).map(Self)
     }
 
+    /// Needs no right to read the entry.
+    pub fn metadata_of(&self, name: &str) -> io::Result<Metadata> {
+        self.open(name, PASS_THROUGH.difference(OFlags::DIRECTORY))?.metadata()
+    }
+
     /// Does not wait if the entry is a pipe.
     pub fn read(&self, name: &str) -> io::Result<File> {
         self.open(name, OFlags::RDONLY | OFlags::NONBLOCK)
@@ -110,10 +115,12 @@ impl Directory {
         self.0.metadata()
     }
 
-    /// Makes its entries outlast a power cut.
-    pub fn sync(&self) -> io::Result<()> {
+    /// Makes its entries outlast a power cut. The outer error is from before the sync was tried.
+    pub fn sync(&self) -> io::Result<io::Result<()>> {
         #[cfg(test)]
-        super::tests::note_sync(self);
-        self.read(".")?.sync_all()
+        if let Err(error) = super::tests::note_sync(self) {
+            return Ok(Err(error));
+        }
+        Ok(self.read(".")?.sync_all())
     }
 }

@@ -1,4 +1,4 @@
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
 
 use super::*;
@@ -6,10 +6,14 @@ use super::*;
 thread_local! {
     /// The inodes of the folders that this thread has synced.
     static SYNCED: RefCell<Vec<u64>> = RefCell::default();
+    /// How many of this thread's syncs work before one fails.
+    static SOUND_SYNCS: Cell<Option<usize>> = Cell::default();
 }
 
-pub fn note_sync(folder: &Directory) {
+pub fn note_sync(folder: &Directory) -> io::Result<()> {
     SYNCED.with_borrow_mut(|synced| synced.push(folder.metadata().unwrap().ino()));
+    let left = SOUND_SYNCS.replace(SOUND_SYNCS.get().and_then(|left| left.checked_sub(1)));
+    if left == Some(0) { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
 }
 
 fn disk() -> (tempfile::TempDir, Arc<Disk>) {
@@ -51,6 +55,20 @@ fn a_reader_syncs_what_a_dead_writer_only_linked() {
     drop(draft);
     disk.read("a/b/c", None).unwrap();
     assert!(SYNCED.take().is_empty(), "a settled object needs no sync");
+}
+
+#[test]
+fn a_sync_that_failed_is_not_made_good_by_one_that_works() {
+    // The object's own folder, those above it in the lake, and one above the lake.
+    for sound in 0..4 {
+        let (_scratch, disk) = disk();
+        disk.create("other", b"0").unwrap();
+        SOUND_SYNCS.set(Some(sound));
+        assert!(Away::is(&disk.create("a/b/c", b"1").unwrap_err()), "{sound}");
+        assert!(disk.create("a/b/c", b"1").is_err() && disk.read("a/b/c", None).is_err());
+        assert!(disk.replace("a/b/d", b"2").is_err());
+        assert!(disk.read("other", None).unwrap().is_some());
+    }
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! A bucket as the rest of the code uses it: patient, hedged, and with the store's clock.
 
 mod prepare;
+mod waiting;
 mod witnesses;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,29 +14,31 @@ use bytes::Bytes;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{Error, Result, Time};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep};
 
 use self::witnesses::Witnesses;
 use crate::clock::Clock;
 use crate::race::{Budget, Plan, race};
-use crate::{Bucket, Creation, Env, Failure, Latency, Listed, Object, ReadLimiter};
+use crate::{Bucket, Creation, Env, Failure, Latency, ListStep, Listed, Object, ReadLimiter};
 
 /// Without hedging, a request is still sent again after this long, in case its server froze.
 const STUCK: Duration = Duration::from_millis(800);
 /// A store that has refused a request for this long means it. A shorter refusal may come from one
 /// node whose clock is wrong, from a token that is being renewed, or from a throttled key service.
 const LASTING_REFUSAL: Duration = Duration::from_secs(2);
-/// A transfer slower than this is stuck.
+/// A transfer that shows no progress is given as long as it would take at this rate.
 const SLOW_BYTES_PER_SECOND: f64 = 10e6;
 /// More wait their turn, so that a process with too much to do still has sockets, and time to answer pings.
 const REQUESTS_AT_ONCE: usize = 1024;
 const SMALL_BYTES: u64 = 256 << 10;
+/// However patient a reader is, one that has had no turn for this long only adds to the crowd.
+const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 
 /// How hard to try.
 #[derive(Clone, Copy, Debug)]
 pub struct Policy {
-    /// How long to go on retrying one request.
+    /// How long to go on with one request that makes no progress.
     pub patience: Duration,
     /// Whether to spend requests on cutting the slow tail.
     pub hedge: bool,
@@ -77,6 +81,7 @@ pub struct Objects {
     reads: Arc<Latency>,
     writes: Arc<Latency>,
     last_answer: Arc<Mutex<Option<Instant>>>,
+    last_failure: Arc<watch::Sender<Option<(Instant, String)>>>,
     budget: Arc<Budget>,
     thrifty_until: Arc<Mutex<Option<Instant>>>,
     places: Arc<Semaphore>,
@@ -98,6 +103,7 @@ impl Objects {
             reads: Latency::new(Duration::from_millis(30)),
             writes: Latency::new(Duration::from_millis(60)),
             last_answer: Arc::default(),
+            last_failure: Arc::new(watch::Sender::new(None)),
             budget: Budget::new(),
             thrifty_until: Arc::default(),
             places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
@@ -119,7 +125,7 @@ impl Objects {
     /// own, or a caller that stopped being polled would hold up other readers.
     pub async fn turn_to_read(&self, asked: Instant) -> Result<SemaphorePermit<'_>> {
         let crowded = || Error::Unavailable("too many reads are waiting; try again".to_owned());
-        self.limiter.enter(asked + self.policy.patience).await.ok_or_else(crowded)
+        self.limiter.enter(asked + self.policy.patience.min(LONGEST_QUEUE)).await.ok_or_else(crowded)
     }
 
     /// The bucket itself.
@@ -228,7 +234,7 @@ impl Objects {
                 match bucket.get(&key, None).await? {
                     Some(object) if object.bytes == bytes => Ok(Claim::Won),
                     Some(object) => Ok(Claim::Lost(object.bytes)),
-                    None => Err(Failure::Transient(format!("overlapping writes to {key}"))),
+                    None => Err(overlapping(&key)),
                 }
             }
         };
@@ -249,12 +255,22 @@ impl Objects {
 
     /// One page of a listing. Only cleanup and import may use it.
     pub async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>> {
-        let attempt = || {
-            let (bucket, prefix) = (self.bucket.clone(), prefix.to_owned());
-            let after = after.map(str::to_owned);
-            async move { bucket.list(&prefix, after.as_deref()).await }
+        // Each step is a request of its own, so that a retry starts from the last that was made.
+        let (mut token, mut tokens) = (None, BTreeSet::new());
+        let page = loop {
+            let attempt = || {
+                let (bucket, prefix) = (self.bucket.clone(), prefix.to_owned());
+                let (after, token) = (after.map(str::to_owned), token.clone());
+                async move { bucket.list_step(&prefix, after.as_deref(), token).await }
+            };
+            match self.race(self.plan(&self.writes, Hedging::Idle, 16 << 20), attempt).await? {
+                ListStep::Page(page) => break page,
+                ListStep::Further(next) if tokens.insert(next.clone()) => token = Some(next),
+                ListStep::Further(_) => {
+                    return Err(Failure::Transient("its listing goes in circles".to_owned()).into());
+                }
+            }
         };
-        let page = self.race(self.plan(&self.writes, Hedging::Idle, 16 << 20), attempt).await?;
         match page.last().zip(after) {
             Some((last, after)) if last.key.as_str() <= after => Err(Error::Unsupported(format!(
                 "this bucket's listing does not resume after {after:?}, and so would never end"
@@ -269,11 +285,17 @@ impl Objects {
     }
 
     /// Puts if absent, for callers who need not know whose object a contested key holds.
+    /// It tries until the store says whether the key was in use.
     pub async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation> {
         let plan = self.plan(&self.writes, Hedging::Normal, bytes.len() as u64);
         let attempt = || {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
-            async move { bucket.create(&key, bytes).await }
+            async move {
+                match bucket.create(&key, bytes).await? {
+                    Creation::Overlapped => Err(overlapping(&key)),
+                    creation => Ok(creation),
+                }
+            }
         };
         Ok(self.race(plan, attempt).await?)
     }
@@ -283,7 +305,8 @@ impl Objects {
         T: Send + 'static,
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        let answer = race(&self.env, plan, attempt).await?;
+        let answer = race(&self.env, plan, attempt).await;
+        let answer = answer.inspect_err(|failure| self.note_failure(failure.to_string()))?;
         *self.last_answer.lock() = Some(Instant::now());
         self.hear_reply();
         Ok(answer)
@@ -311,16 +334,22 @@ impl Objects {
             places: self.places.clone(),
             stuck: stuck + transfer,
             deadline: Instant::now() + self.policy.patience + transfer * 10,
+            patience: self.policy.patience,
             lasting_refusal: if self.bucket.is_remote() { LASTING_REFUSAL } else { Duration::ZERO },
             latency: is_small.then(|| latency.clone()),
         }
     }
 }
 
+fn overlapping(key: &str) -> Failure {
+    Failure::Transient(format!("overlapping writes to {key}"))
+}
+
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
         match failure {
             Failure::Transient(_) => Self::Unavailable(format!("{failure}; try again")),
+            Failure::Away(_) => Self::Unavailable(failure.to_string()),
             Failure::Rejected(_) => {
                 Self::Denied(format!("{failure}; check the lake's address and credentials"))
             }

@@ -49,14 +49,17 @@ impl Objects {
         if !is_due() {
             return Ok(());
         }
-        let _alone = self.setting_clock.lock().await;
-        if is_due() {
-            let reading = self.read_clock().await?;
-            self.look_for_leap(true).await?;
-            let mut clock = self.clock.lock();
-            *clock = Some(Clock::new(reading, *clock));
-        }
-        Ok(())
+        self.in_time(async {
+            let _alone = self.setting_clock.lock().await;
+            if is_due() {
+                let reading = self.read_clock().await?;
+                self.look_for_leap(true).await?;
+                let mut clock = self.clock.lock();
+                *clock = Some(Clock::new(reading, *clock));
+            }
+            Ok(())
+        })
+        .await
     }
 
     async fn read_clock(&self) -> Result<Reading> {
@@ -83,17 +86,20 @@ impl Objects {
 
     /// Must pass before this process claims anything. Free after the first time.
     pub async fn check_put_if_absent(&self) -> Result<()> {
+        if self.honours_conditions.initialized() {
+            return Ok(());
+        }
         let check = async || {
             let key = layout::probe(self.env.random());
             // In all but a new lake the key is taken already, and one try is enough.
             for _ in 0..2 {
-                if self.create(&key, Bytes::new()).await? != Creation::Created {
+                if self.create(&key, Bytes::new()).await? == Creation::Contested {
                     return Ok(());
                 }
             }
             Err(no_put_if_absent())
         };
-        self.honours_conditions.get_or_try_init(check).await.copied()
+        self.in_time(self.honours_conditions.get_or_try_init(check)).await.copied()
     }
 
     /// Looks for a bucket that checks and then writes, in two steps. Worth doing once for a lake.
@@ -103,7 +109,8 @@ impl Objects {
         let rounds =
             keys.iter().map(|key| try_join_all((0..8).map(|_| self.create(key, Bytes::new()))));
         let rounds = try_join_all(rounds).await?;
-        self.delete(&keys).await?;
+        // A writer need not have the right to delete, and four empty objects do no harm.
+        let _ = self.delete(&keys).await;
         let winners = |round: &Vec<_>| round.iter().filter(|c| **c == Creation::Created).count();
         if rounds.iter().any(|round| winners(round) > 1) { Err(no_put_if_absent()) } else { Ok(()) }
     }

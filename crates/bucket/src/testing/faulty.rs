@@ -245,7 +245,7 @@ impl Bucket for Faulty {
             }
             inner.create(&owned, bytes).await
         };
-        self.send((Verb::Create, key, length), Some(Creation::Contested), effect).await
+        self.send((Verb::Create, key, length), Some(Creation::Overlapped), effect).await
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {

@@ -116,7 +116,7 @@ impl Mirrors {
         let slot = self.latest.lock().get_or_insert(table.id(), Slot::default).clone();
         let (mut slot, view) = match slot.try_lock() {
             Ok(slot) => (slot, Some(needed.clone())),
-            Err(_) => (slot.lock().await, None),
+            Err(_) => (objects.in_time(async { Ok(slot.lock().await) }).await?, None),
         };
         let day = layout::cache_day(objects.now());
         let suffices = |s: &Served| s.mirror.version >= needed.version() && s.mirror.day >= day;

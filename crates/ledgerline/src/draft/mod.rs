@@ -34,7 +34,7 @@ pub struct SharedCut(Arc<OnceCell<Cut>>);
 
 impl SharedCut {
     pub async fn get(&self, lake: &Lake) -> Result<&Cut> {
-        self.0.get_or_try_init(|| lake.logs().cut()).await
+        lake.logs().objects().in_time(self.0.get_or_try_init(|| lake.logs().cut())).await
     }
 }
 

@@ -1,5 +1,6 @@
 //! Finds the files under a folder, and refuses folders that are more than their files.
 
+use std::io::{self, ErrorKind};
 use std::pin::pin;
 
 use futures::future::try_join_all;
@@ -137,21 +138,45 @@ pub fn belongs_to(uri: &str, format: &str) -> Error {
     ))
 }
 
-/// Looks in each folder above for the metadata of a table, as far as the credentials reach.
+/// Looks in each folder above for the metadata of a table. One that may not be listed may hold it.
 async fn refuse_enclosing_tables(folder: &Folder, Source { objects, key }: Source) -> Result<()> {
     let root = folder.uri.strip_suffix(&key).unwrap_or_default();
     let ancestors = [""].into_iter().chain(key.match_indices('/').map(|(end, _)| &key[..=end]));
     let prefixes = ancestors.flat_map(|above| MARKER_FOLDERS.map(|name| format!("{above}{name}/")));
-    let look = async |prefix: String| match objects.list(&prefix, None).await {
-        // Deeper down may lie other tables, which are no concern of these files.
-        Ok(page) => page.iter().try_for_each(|Listed { key, .. }| {
-            let name = key.strip_prefix(&prefix).and_then(|path| path.split('/').next());
-            refuse_table(&format!("{root}{prefix}{}", name.unwrap_or_default()))
-        }),
-        Err(Error::Denied(_) | Error::InvalidInput(_)) => Ok(()),
-        Err(error) => Err(error),
+    let look = async |prefix: String| {
+        let place = format!("{root}{prefix}");
+        let unseen = |why: &dyn std::fmt::Display| {
+            invalid(format!(
+                "these files may belong to another table, as {place} cannot be listed ({why}): \
+                 allow that, put the files under the lake's own prefix, or append their rows"
+            ))
+        };
+        let names = if place.starts_with('/') {
+            names_in(&place).map_err(|error| unseen(&error))?
+        } else {
+            let page = objects.list(&prefix, None).await.map_err(|error| match error {
+                Error::Denied(why) => unseen(&why),
+                error => error,
+            })?;
+            // Deeper down may lie other tables, which are no concern of these files.
+            let name = |Listed { key, .. }: &Listed| {
+                Some(key.strip_prefix(&prefix)?.split('/').next()?.to_owned())
+            };
+            page.iter().filter_map(name).collect()
+        };
+        names.iter().try_for_each(|name| refuse_table(&format!("{place}{name}")))
     };
     try_join_all(Vec::from_iter(prefixes.map(look))).await.map(drop)
+}
+
+/// What is in a local folder, if there is one. Unlike a bucket, this follows a link.
+fn names_in(folder: &str) -> io::Result<Vec<String>> {
+    match std::fs::read_dir(folder) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(Vec::new())
+        }
+        entries => entries?.map(|it| Ok(it?.file_name().to_string_lossy().into_owned())).collect(),
+    }
 }
 
 /// The listing of a local folder passes over some links and names. A link also gives a file a

@@ -67,10 +67,11 @@ impl Outside {
 
 /// One spelling for each place, which holds from any working directory.
 pub fn absolute(place: &str) -> Result<String> {
-    let place = place.strip_prefix("file://").unwrap_or(place);
-    if let Some((scheme, rest)) = place.split_once("://") {
-        let scheme = scheme.to_ascii_lowercase();
-        return Ok(format!("{}://{rest}", if scheme == "s3a" { "s3" } else { &scheme }));
+    // Many programs put a path after `file://` as it is, and not as a URL has it.
+    let bare = place.strip_prefix("file://").filter(|path| std::path::Path::new(path).exists());
+    let place = &ledgerline_bucket::address(bare.unwrap_or(place))?;
+    if place.contains("://") {
+        return Ok(place.clone());
     }
     let path = std::fs::canonicalize(place);
     let path = path.map_err(|error| Error::NotFound(format!("cannot read {place:?}: {error}")))?;

@@ -1,0 +1,153 @@
+//! Tells the lake's folder from whatever else may come to lie at its path.
+//!
+//! A file system says "no such file" just as readily when its volume is not mounted, or when the
+//! folder was emptied or swapped for another. So a handle remembers what it has seen of the lake
+//! that is never deleted, and a request counts only while all of that is still there.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::SystemTime;
+
+use parking_lot::Mutex;
+
+use super::directory::Directory;
+use super::if_present;
+use crate::address::resolve;
+
+/// The folder that a lake has from its first write.
+pub const HOME: &str = "lake";
+/// The folders in the root that stay when they are empty.
+pub const LASTING: [&str; 2] = [HOME, "tables"];
+/// An empty file in [`HOME`], made once. No copy of it has its inode and its time of birth.
+pub const ANCHOR: &str = ".anchor";
+
+/// What a handle has seen.
+#[derive(Debug, Default)]
+pub struct Anchor(Mutex<Signs>);
+
+/// The signs of a lake. A folder with none is no lake yet, and may give way to any other.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Signs {
+    /// The root's device and inode, if there is any other sign.
+    root: Option<(u64, u64)>,
+    folders: [bool; LASTING.len()],
+    anchor: Option<(u64, Option<SystemTime>)>,
+}
+
+impl Signs {
+    fn of(root: &Directory) -> io::Result<Self> {
+        let mut signs = Self::default();
+        for (name, is_there) in LASTING.iter().zip(&mut signs.folders) {
+            *is_there = if_present(root.kind(name))?.is_some_and(|kind| kind.is_dir());
+        }
+        if signs.folders[0] {
+            let anchor = if_present(root.child(HOME).and_then(|home| home.metadata_of(ANCHOR)))?;
+            signs.anchor = anchor.map(|it| (it.ino(), it.created().ok()));
+        }
+        if signs != Self::default() {
+            signs.root = Some(root.metadata().map(|it| (it.dev(), it.ino()))?);
+        }
+        Ok(signs)
+    }
+
+    fn are_among(&self, others: &Self) -> bool {
+        self.root.is_none_or(|root| others.root == Some(root))
+            && self.anchor.is_none_or(|anchor| others.anchor == Some(anchor))
+            && self.folders.iter().zip(others.folders).all(|(seen, is_there)| is_there || !seen)
+    }
+}
+
+impl Anchor {
+    /// Opens the root. It is `NotFound` only if there is no reason to think that a lake lies there.
+    pub fn open(&self, path: &Path) -> io::Result<Directory> {
+        if path.parent().is_none() {
+            // Imported files are read from here, and no lake lies here.
+            return Directory::root(path);
+        }
+        loop {
+            // Taken first, since the signs that another thread sees meanwhile may be newer than ours.
+            let seen = *self.0.lock();
+            let root = if_present(Directory::root(path))?;
+            let signs = root.as_ref().map(Signs::of).transpose()?.unwrap_or_default();
+            if !seen.are_among(&signs) {
+                return Err(Away::error(
+                    "the lake's folder was unmounted, emptied or replaced: bring it back, or open \
+                     the lake again if that was meant",
+                ));
+            }
+            if signs == Signs::default() {
+                refuse_absent_volume(path)?;
+            }
+            let mut latest = self.0.lock();
+            if *latest == seen {
+                *latest = signs;
+                return root.ok_or_else(|| io::ErrorKind::NotFound.into());
+            }
+        }
+    }
+
+    /// Whether the handle has seen the file [`ANCHOR`].
+    pub fn holds(&self) -> bool {
+        self.0.lock().anchor.is_some()
+    }
+}
+
+/// What a process that has seen no lake can tell of a place that looks new.
+fn refuse_absent_volume(root: &Path) -> io::Result<()> {
+    if let Some(link) = root.ancestors().find(|path| path.is_symlink() && !path.exists()) {
+        return Err(Away::error(format!("the link {} leads nowhere", link.display())));
+    }
+    let read = std::fs::read_to_string;
+    let Ok(expected) = read("/etc/fstab") else { return Ok(()) };
+    let Ok(mounted) = read("/proc/self/mounts") else { return Ok(()) };
+    match unmounted(&resolve(root), &expected, &mounted) {
+        Some(point) => Err(Away::error(format!("{point} is in /etc/fstab, but is not mounted"))),
+        None => Ok(()),
+    }
+}
+
+/// The mount point above `root` that one table of file systems expects, and the other lacks.
+fn unmounted(root: &Path, expected: &str, mounted: &str) -> Option<String> {
+    let points = |table: &str| {
+        let lines = table.lines().filter(|line| !line.trim_start().starts_with('#'));
+        let points = lines.filter_map(|line| line.split_whitespace().nth(1));
+        Vec::from_iter(points.map(|point| point.replace("\\040", " ")))
+    };
+    let mounted = points(mounted);
+    points(expected).into_iter().find(|point| {
+        let point = Path::new(point);
+        point.parent().is_some()
+            && root.starts_with(point)
+            && !mounted.iter().any(|other| Path::new(other) == point)
+    })
+}
+
+/// The cause of a [`crate::Failure::Away`].
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Away(String);
+
+impl Away {
+    pub fn error(why: impl Into<String>) -> io::Error {
+        io::Error::other(Self(why.into()))
+    }
+
+    pub fn is(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mount_point_with_nothing_mounted_is_no_place_for_a_new_lake() {
+        let expected = "# /dev/sdc /srv ext4\n/dev/sda / ext4\n/dev/sdb /srv/big\\040disk/ xfs\n";
+        let find = |root, mounted| unmounted(Path::new(root), expected, mounted);
+        assert_eq!(find("/srv/big disk/lake", "").unwrap(), "/srv/big disk/");
+        assert_eq!(find("/srv/big disk/lake", "/dev/sdb /srv/big\\040disk xfs rw 0 0"), None);
+        assert_eq!(find("/srv/big disks/lake", ""), None);
+    }
+}

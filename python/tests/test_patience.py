@@ -1,0 +1,82 @@
+"""A call keeps to its timeout in an outage, and a transfer that is moving is no outage."""
+
+import contextlib
+import os
+import random
+import socket
+import threading
+import time
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
+
+import ledgerline as ll
+import pyarrow as pa
+import pytest
+from conftest import SCHEMA, rows
+from gateway import gateway
+
+
+@pytest.fixture
+def uri(shared_cluster, tmp_path):
+    return f"s3://corvid/{tmp_path.name}"
+
+
+def store():
+    return os.environ["AWS_ENDPOINT_URL"].split(",")[0]
+
+
+@pytest.mark.parametrize("call", ["tables", "scan", "append", "snapshot"])
+def test_threads_that_share_a_handle_do_not_take_turns_to_time_out(uri, call):
+    ll.open(uri).create_table("t", SCHEMA).append(rows(1))
+    over = threading.Event()
+    with gateway(store(), lambda *_: over.wait(60) and None) as url:
+        lake = ll.open(uri, {"endpoint": url}, timeout=1)
+        table = ll.Table(lake, ll.open(uri).table("t")._id, "t")
+        calls = {"scan": lambda: table.scan().count(), "append": lambda: table.append(rows(2))}
+
+        def fail(number):
+            time.sleep(number / 50)
+            with pytest.raises(ll.UnavailableError):
+                (calls.get(call) or getattr(lake, call))()
+
+        began = time.monotonic()
+        with ThreadPoolExecutor(60) as threads:
+            list(threads.map(fail, range(60)))
+        over.set()
+    assert time.monotonic() - began < 30, "one after another, they take a minute"
+
+
+@contextlib.contextmanager
+def slow_link(bytes_per_second):
+    """Gives a URL of the store, and a list of the lengths of all that was carried."""
+    upstream, carried = urllib.parse.urlparse(store()), []
+
+    def carry(source, sink):
+        with source, contextlib.suppress(OSError):
+            while data := source.recv(1 << 14):
+                carried.append(len(data))
+                sink.sendall(data)
+                time.sleep(len(data) / bytes_per_second)
+            sink.shutdown(socket.SHUT_WR)
+
+    def accept():
+        with contextlib.suppress(OSError):
+            while True:
+                near = listener.accept()[0]
+                far = socket.create_connection((upstream.hostname, upstream.port))
+                for pair in (near, far), (far, near):
+                    threading.Thread(target=carry, args=pair, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0), backlog=512) as listener:
+        threading.Thread(target=accept, daemon=True).start()
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}", carried
+        listener.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_read_that_is_moving_outlasts_its_timeout_and_is_not_sent_again(uri):
+    noise = pa.table({"bytes": [random.Random(1).randbytes(1_000_000)]})
+    ll.open(uri).create_table("t", noise.schema).append(noise)
+    with slow_link(100_000) as (url, carried):
+        table = ll.open(uri, {"endpoint": url}, timeout=6, hedge=False).table("t")
+        assert table.scan().to_arrow()["bytes"] == noise["bytes"]
+    assert sum(carried) < 3 * noise.nbytes
