@@ -38,7 +38,8 @@ def open(
         storage_options: Credentials and endpoints, as the `object_store` crate names them.
             Usually the `AWS_*` variables suffice.
         via: How commits travel. It changes their speed, never their safety.
-        timeout: How long a commit, or any one request to the bucket, may take, in seconds.
+        timeout: How long a commit may take, in seconds. A request to the bucket that makes no
+            progress is given up within it too.
         hedge: Whether to send a second copy of a slow request.
         allow_imports: The only folders or prefixes in which imported files may be read. Any writer
             can import any address, so set this if your credentials reach further than theirs.

@@ -97,7 +97,7 @@ def test_an_import_sees_a_tables_log_through_a_link(lake, tmp_path):
 
 def test_a_writer_waits_for_its_volume(tmp_path):
     point, volume = tmp_path / "mnt", tmp_path / "volume"
-    table = ll.open(point / "lake", timeout=3).create_table("t", SCHEMA)
+    table = ll.open(point / "lake").create_table("t", SCHEMA)
     table.append(rows(1))
     point.rename(volume)
     point.mkdir()

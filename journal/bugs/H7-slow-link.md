@@ -1,0 +1,11 @@
+# On a slow link large reads and writes failed, whatever the timeout
+
+**Showed.** At 500 kB a second, a scan of 26 MB and an append of 6 MB always failed. The append was sent five times at once.
+
+**Cause.** Each request had a fixed time, reckoned from 10 MB a second, and was sent again when that ran out. Every timeout was cut to 30 s.
+
+**Fix.** The transport reports each piece that moves (`progress.rs`). Patience runs from the last of them, no copy is sent beside one that is moving, and a long copy that has lost breaks off. A retry puts the deadline off only by getting further than any before. A timeout of over a minute raises the patience to half of it.
+
+**Test.** `crates/bucket/src/race/tests.rs`, and `test_a_read_that_is_moving_outlasts_its_timeout_and_is_not_sent_again`.
+
+**Cost.** A server that is slow but moving is no longer overtaken by a copy. What lies in a socket's buffer shows no progress, so a slow upload may still be sent two or three times.
