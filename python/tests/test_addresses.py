@@ -14,7 +14,15 @@ def test_two_prefixes_are_two_lakes(shared_cluster, tmp_path, names):
 
 
 @pytest.mark.parametrize(
-    "uri", ["s3://b/run#1", "s3://b:1/lake", "s3://me@b/lake", "s3://b/a\tb", "file:///run#1", "file:///a?b"]
+    "uri",
+    [
+        "s3://b/run#1",
+        "s3://b:1/lake",
+        "s3://me@b/lake",
+        "s3://b/a\tb",
+        "file:///run#1",
+        "file:///a?b",
+    ],
 )
 def test_an_address_of_which_a_part_would_be_dropped_is_refused(uri):
     with pytest.raises(ll.InvalidInputError):

@@ -77,7 +77,10 @@ def test_an_import_that_may_not_look_above_its_folder_is_refused(uri):
         is_allowed = any(f"/{folder}/" in path for folder in ("lake", "theirs/data"))
         return forward() if is_allowed or "list-type" not in path else s3_error(403, "AccessDenied")
 
-    with behind(hook) as url, ll.open(f"{uri}/lake", {"endpoint": url}, allow_imports=[uri]) as lake:
+    with (
+        behind(hook) as url,
+        ll.open(f"{uri}/lake", {"endpoint": url}, allow_imports=[uri]) as lake,
+    ):
         with pytest.raises(ll.InvalidInputError, match="may belong to another table"):
             lake.import_files("t", f"{uri}/theirs/data")
         assert lake.import_files("t", f"{uri}/lake/incoming").rows == 1
@@ -111,7 +114,9 @@ def test_a_writer_waits_for_its_volume(tmp_path):
 
 def test_a_first_table_needs_no_right_to_delete(uri):
     def hook(method, path, forward):
-        return s3_error(403, "AccessDenied") if method == "DELETE" or "?delete" in path else forward()
+        return (
+            s3_error(403, "AccessDenied") if method == "DELETE" or "?delete" in path else forward()
+        )
 
     with behind(hook) as url, ll.open(uri, {"endpoint": url}) as lake:
         assert lake.create_table("t", SCHEMA).append(rows(1)).version == 1

@@ -19,7 +19,10 @@ pub(crate) enum Place {
     /// Absolute, so that it stays where it is when the process changes its directory.
     Folder(PathBuf),
     /// `bucket` has no path, and `path` no `.` or `..`.
-    Cloud { bucket: Url, path: String },
+    Cloud {
+        bucket: Url,
+        path: String,
+    },
 }
 
 impl Place {

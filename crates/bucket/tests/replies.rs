@@ -25,7 +25,11 @@ fn reply(status: u16, headers: Headers, body: &str) -> Response {
 }
 
 fn error(status: u16, code: &str) -> Response {
-    reply(status, &[], &format!("\u{feff}<?xml version=\"1.0\"?>\n<Error><Code>{code}</Code></Error>"))
+    reply(
+        status,
+        &[],
+        &format!("\u{feff}<?xml version=\"1.0\"?>\n<Error><Code>{code}</Code></Error>"),
+    )
 }
 
 /// S3, Google and Azure, all played by `script`.
@@ -141,8 +145,12 @@ async fn a_listing_ends_only_where_it_says_so() {
 async fn a_batch_of_deletes_is_done_only_if_each_is() {
     let keys = ["a".to_owned(), "b".to_owned()];
     for (done, is_whole) in [(&keys[..], true), (&keys[..1], false)] {
-        let each = String::from_iter(done.iter().map(|key| format!("<Deleted><Key>{key}</Key></Deleted>")));
-        let [s3, ..] = stores(move |_, _| reply(200, &[], &format!("<DeleteResult>{each}</DeleteResult>"))).await;
+        let each = String::from_iter(
+            done.iter().map(|key| format!("<Deleted><Key>{key}</Key></Deleted>")),
+        );
+        let [s3, ..] =
+            stores(move |_, _| reply(200, &[], &format!("<DeleteResult>{each}</DeleteResult>")))
+                .await;
         assert_eq!(s3.delete(&keys).await.is_ok(), is_whole);
     }
     let (done, missing) = ("202 Accepted", "404 Not Found\r\nx-ms-error-code: BlobNotFound");
@@ -160,7 +168,8 @@ async fn a_batch_of_deletes_is_done_only_if_each_is() {
 
 #[tokio::test]
 async fn each_step_of_an_upload_in_parts_needs_the_stores_word() {
-    let begun = "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>";
+    let begun =
+        "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>";
     let completed = "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>";
     for faulty in [None, Some("partNumber=2"), Some("uploadId")] {
         let script = move |method: &Method, uri: &Uri| match uri.query().unwrap() {

@@ -35,7 +35,13 @@ impl TableView {
             return Ok(None);
         }
         let load = async || Ok(Arc::new(Superseded::new(&self.view.unresolved().await?)));
-        self.table().lake.logs().objects().in_time(self.known.keys.get_or_try_init(load)).await.map(Some)
+        self.table()
+            .lake
+            .logs()
+            .objects()
+            .in_time(self.known.keys.get_or_try_init(load))
+            .await
+            .map(Some)
     }
 
     /// The ids of the rows that changes by key have taken away, and that are not marked dead yet.

@@ -76,7 +76,9 @@ impl Asked {
                         || !element(body, "NextContinuationToken").is_empty())
             }
             Self::ListBlobs => has_root(body, "EnumerationResults") && body.contains("<NextMarker"),
-            Self::DeleteKeys => has_root(body, "DeleteResult") && keys(&sent()).is_subset(&keys(body)),
+            Self::DeleteKeys => {
+                has_root(body, "DeleteResult") && keys(&sent()).is_subset(&keys(body))
+            }
             Self::Batch => {
                 let parts = Vec::from_iter(body.split("\nHTTP/1.1 ").skip(1));
                 // A missing container has a 404 too.

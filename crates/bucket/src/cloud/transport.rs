@@ -50,7 +50,8 @@ impl Transport {
     pub async fn send(&self, request: HttpRequest) -> Result<(Parts, Bytes), HttpError> {
         let (began, progress) = (Instant::now(), Progress::current());
         let quiet_until = || {
-            progress.moved().map_or(began, |moved| moved.max(began)) + SILENCE.max(progress.patience)
+            progress.moved().map_or(began, |moved| moved.max(began))
+                + SILENCE.max(progress.patience)
         };
         let silence = async {
             while Instant::now() < quiet_until() {

@@ -52,7 +52,8 @@ impl HttpService for Triage {
             return Ok(HttpResponse::from_parts(head, body.into()));
         }
         // The rest of the body is left out, because it may quote the request's credentials.
-        let error = if proof::has_root(&text, "Error") || asked == Asked::Other { &text } else { "" };
+        let error =
+            if proof::has_root(&text, "Error") || asked == Asked::Other { &text } else { "" };
         let code = element(error, "Code").to_owned();
         let message = match element(error, "Message") {
             "" if code.is_empty() => "from something other than the store, it seems".to_owned(),

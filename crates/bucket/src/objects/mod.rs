@@ -125,7 +125,10 @@ impl Objects {
     /// own, or a caller that stopped being polled would hold up other readers.
     pub async fn turn_to_read(&self, asked: Instant) -> Result<SemaphorePermit<'_>> {
         let crowded = || Error::Unavailable("too many reads are waiting; try again".to_owned());
-        self.limiter.enter(asked + self.policy.patience.min(LONGEST_QUEUE)).await.ok_or_else(crowded)
+        self.limiter
+            .enter(asked + self.policy.patience.min(LONGEST_QUEUE))
+            .await
+            .ok_or_else(crowded)
     }
 
     /// The bucket itself.
