@@ -186,13 +186,17 @@ impl TransactionTable {
     /// Adds rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<()> {
         let rows = rows.into();
-        self.commit([self.stager().await?.stage(rows, |_, _| Ok(())).await?]).await
+        self.add(vec![self.stager().await?.stage(rows, |_, _| Ok(())).await?]).await
     }
 
     /// Adds staged rows. Makes a request only to look for files that another handle uploaded.
     pub async fn commit(&self, staged: impl IntoIterator<Item = Staged>) -> Result<()> {
         let staged = Vec::from_iter(staged);
         self.table.check_staged(&staged).await?;
+        self.add(staged).await
+    }
+
+    async fn add(&self, staged: Vec<Staged>) -> Result<()> {
         let mut draft = self.draft_to_write().await?;
         draft.add(staged).map(|()| draft.set_token(self.token.as_ref()))
     }
