@@ -348,6 +348,7 @@ fn describe(
         bounds: Bounds(bounds.collect()),
         stored_ids: None,
         amends: false,
+        seal: None,
     }
 }
 

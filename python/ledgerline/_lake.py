@@ -41,8 +41,9 @@ def open(
         timeout: How long a commit may take, in seconds. A request to the bucket that makes no
             progress is given up within it too.
         hedge: Whether to send a second copy of a slow request.
-        allow_imports: The only folders or prefixes in which imported files may be read. Any writer
-            can import any address, so set this if your credentials reach further than theirs.
+        allow_imports: The only folders or prefixes in which imported files may be read. By default
+            those are the lake's own bucket, or for a lake in a folder whatever its writers can
+            read, and whatever this handle imports.
     """
     options = {key: str(value) for key, value in (storage_options or {}).items()}
     if isinstance(allow_imports, str | os.PathLike):

@@ -69,3 +69,5 @@ class VerifyReport:
     checkpoints: int
     pins: int
     files: int
+    index_runs_lost: int
+    """Runs of a key index that lack a part. Lookups are right, but slower until `compact`."""

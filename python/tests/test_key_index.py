@@ -137,3 +137,23 @@ def test_get_in_a_transaction_and_with_bad_keys(tmp_path: Path) -> None:
             table.get(pa.table(keys))
     with pytest.raises(ll.InvalidInputError, match="with a key"):
         lake.create_table("plain", data.schema).get(data)
+
+
+@pytest.mark.parametrize("how", ["appended", "imported"])
+def test_32_bit_keys_whose_differences_wrap_round_are_found(lake, tmp_path, how):
+    keys = [number * 2654435761 % 2**32 for number in range(70_000)]
+    data = pa.table({"id": pa.array(keys, pa.uint32())})
+    table = lake.create_table("t", data.schema, key=["id"])
+    if how == "appended":
+        table.append(data)
+    else:
+        by_differences = {"use_dictionary": False, "column_encoding": "DELTA_BINARY_PACKED"}
+        pq.write_table(data, tmp_path / "a.parquet", **by_differences)
+        lake.import_files("t", tmp_path / "a.parquet")
+    table.compact()
+    assert table.get(data.slice(500, 1)).to_arrow()["id"].to_pylist() == [keys[500]]
+    assert table.scan(where=f"id = {keys[600]}").count() == 1
+    table.delete(f"id = {keys[700]}")
+    table.upsert(data.slice(800, 1))
+    table.compact()
+    assert table.scan().count() == len(keys) - 1

@@ -42,7 +42,8 @@ impl Sweep<'_> {
         // A file is in the oldest version, or a restore brings it back, or a later commit adds it.
         let mut used = IdSet::new();
         let restores = state.restores.iter().copied().filter(|version| *version > oldest);
-        for version in Vec::from_iter(restores.chain([oldest])) {
+        let is_a_drop = state.dropped && oldest == state.mark.version;
+        for version in Vec::from_iter(restores.chain((!is_a_drop).then_some(oldest))) {
             used |= self.logs.view(table, Target::Version(version)).await?.ids().await?;
         }
         for pin in state.pins.values() {

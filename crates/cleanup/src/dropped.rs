@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ledgerline_bucket::{Hedging, Listed};
 use ledgerline_format::{
-    Action, CLOCK_LEAD, Error, Fence, Floor, IdSet, LogId, Pin, Result, State, TableId, Time,
-    codec, layout,
+    Action, CLOCK_LEAD, Error, Fence, Floor, IdSet, LogId, Pin, Result, SCRUB_AGE, State, TableId,
+    Time, Version, codec, layout,
 };
 use ledgerline_log::{Floors, Head};
 
@@ -20,13 +20,14 @@ const CREATION_GRACE: Duration = Duration::from_secs(3600);
 const FILLING_GRACE: Duration = Duration::from_hours(24);
 
 impl Sweep<'_> {
-    /// Purges a dropped table, once its retention is over and its last pin is released.
+    /// Purges a dropped table, once its retention is over and its last pin is released. Says
+    /// whether it did.
     pub async fn finish_dropped(
         &mut self,
         table: TableId,
         head: &Head,
         lapsed: &[Pin],
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let dropped = &head.state.table;
         let retention = dropped.definition.as_ref().map_or(Duration::MAX, |it| it.retention);
         let is_held = |head: &Head| head.state.table.pins.values().any(|pin| !lapsed.contains(pin));
@@ -36,10 +37,19 @@ impl Sweep<'_> {
             || is_held(&noted)
             || self.oldest_due(table, head, retention).await? < dropped.mark.version
         {
-            return Ok(());
+            return Ok(false);
         }
         self.erase(Some(&noted.state)).await?;
-        self.forget(table).await
+        self.forget(table).await.map(|()| true)
+    }
+
+    /// Whether a table is dropped and needs no round now. Every run over the lake log comes by.
+    pub fn can_leave_dropped(&self, state: &State, due: Version) -> bool {
+        state.table.dropped
+            && due <= state.swept.oldest
+            && state.table.released.is_empty()
+            && self.now().since(state.time) < SCRUB_AGE
+            && !self.options.full
     }
 
     /// Has the lake forget a table that has been erased.

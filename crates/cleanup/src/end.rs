@@ -3,7 +3,7 @@
 //! Cleanup deletes whatever the log does not name. If it took lost segments for the end, it would
 //! delete the files of all later commits, and its own fence would fill the gap.
 
-use ledgerline_format::{Error, Result, layout};
+use ledgerline_format::{Error, Position, Result, layout};
 use ledgerline_log::{Head, Log, Logs};
 
 use crate::listing::Listing;
@@ -11,20 +11,22 @@ use crate::trim::segment_at;
 
 /// Fails if anything in the bucket shows a position that the log cannot be read up to.
 pub async fn check_end(logs: &Logs, log: &Log, head: &Head) -> Result<()> {
-    let listed = async {
-        let (mut listing, mut last) =
-            (Listing::segments_after(log.id(), head.state.position), None);
-        while let Some(page) = listing.next(logs.objects()).await? {
-            last = last.max(page.iter().filter_map(|found| segment_at(log.id(), &found.key)).max());
-        }
-        Ok(last.unwrap_or(0))
-    };
+    let listed = last_listed(logs, log, head.state.position);
     let (listed, witnessed) = futures::try_join!(listed, log.last_witnessed(head))?;
     check_reaches(log, head, listed.max(witnessed)).await
 }
 
+/// The last position that a listing shows after `position`, or else no more than that.
+pub async fn last_listed(logs: &Logs, log: &Log, position: Position) -> Result<Position> {
+    let (mut listing, mut last) = (Listing::segments_after(log.id(), position), 0);
+    while let Some(page) = listing.next(logs.objects()).await? {
+        last = page.iter().filter_map(|it| segment_at(log.id(), &it.key)).fold(last, Position::max);
+    }
+    Ok(last)
+}
+
 /// Fails unless the log can be read up to a position that was written before this call.
-pub async fn check_reaches(log: &Log, head: &Head, written: u64) -> Result<()> {
+pub async fn check_reaches(log: &Log, head: &Head, written: Position) -> Result<()> {
     if written <= head.state.position {
         return Ok(());
     }

@@ -18,6 +18,7 @@ use crate::table::Round;
 const BATCH: usize = 32 << 10;
 
 /// The oldest retained version, as a manifest and the commits after it.
+#[derive(Default)]
 pub struct Oldest {
     pub manifest: Arc<Manifest>,
     pub tail: Vec<Commit>,
@@ -57,7 +58,16 @@ impl Sweep<'_> {
     pub async fn delete_expired(&mut self, round: &Round) -> Result<Oldest> {
         let Expiry { mut removed, added, sets, tail } = self.replay(round).await?;
         let retained = round.retained.as_ref().map(|retained| retained.root.manifest.clone());
-        let oldest = Oldest { manifest: retained.unwrap_or_default(), tail };
+        let mut oldest = Oldest { manifest: retained.unwrap_or_default(), tail };
+        if round.leaves_only_pins() {
+            oldest = Oldest::default();
+            // The drop has expired, which is as if it had removed every file.
+            if round.head.state.swept.oldest < round.fence.oldest {
+                let floor = self.log.base(round.head.floors.checkpoint()).await?;
+                removed |= self.logs.manifests().ids(round.table, &floor.manifest, &[]).await?;
+                removed.extend(added.keys());
+            }
+        }
 
         let mut done = removed.clone();
         self.spare(round, &mut removed).await?;

@@ -8,17 +8,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
     Action, Checkpoint, Error, Fence, LogId, NamedPin, Record, Result, Ruling, Swept, TableId,
-    Undecided, layout,
+    Time, Undecided,
 };
 use ledgerline_log::{Head, Log};
 
 use crate::end::check_end;
+use crate::listing::Folders;
 use crate::sweep::{Sweep, outrun};
 use crate::trim::Retained;
 use crate::{Options, Report, vacuum_table};
 
 /// The lake log holds no history that users read, so this only has to outlast a slow request.
-const RETENTION: Duration = Duration::from_secs(600);
+pub const RETENTION: Duration = Duration::from_secs(600);
 const TABLES_AT_ONCE: usize = 16;
 const TRIES_TO_NOTE: usize = 8;
 
@@ -45,13 +46,15 @@ pub async fn vacuum_lake(
         done += 1;
         progress(done, tables.len() as u64);
     }
-    let rest = vacuum_lake_log(writer, options).await;
+    let rest = Box::pin(vacuum_lake_log(writer, options)).await;
     failure.map_or(Ok(()), Err)?;
     report += rest?;
     Ok(report)
 }
 
 /// Cleans all that belongs to no named table: lapsed pin names, dropped tables and the lake log.
+///
+/// Here too a table that fails holds up no other, and the first error comes back at the end.
 pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report> {
     let head = writer.logs().lake().refresh().await?;
     if head.state.position == 0 {
@@ -72,16 +75,19 @@ pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report
         }
     }
     let is_full = sweep.is_full(&head.state);
-    if let Err(error) = sweep.trim_lake(&head, is_full).await {
-        sweep.excuse(error, &head).await?;
-    }
-    for table in catalog.dropped.keys() {
-        sweep.report += vacuum_dropped(writer, *table, options).await?;
+    let mut outcome = match sweep.trim_lake(&head, is_full).await {
+        Err(error) => sweep.excuse(error, &head).await,
+        trimmed => trimmed,
+    };
+    for (table, since) in &catalog.dropped {
+        let purged = vacuum_dropped(writer, *table, *since, options).await;
+        outcome = outcome.and(purged.map(|report| sweep.report += report));
     }
     if is_full {
-        sweep.finish_strays(&head).await?;
-        sweep.forget_names(&head).await?;
+        outcome = outcome.and(sweep.finish_strays(&head).await);
+        outcome = outcome.and(sweep.forget_names(&head).await);
     }
+    outcome?;
     let full = sweep.full_time(&head.state, is_full);
     if full != head.state.swept.full {
         sweep.record(Action::Swept(Swept { full, ..Swept::default() })).await?;
@@ -89,13 +95,20 @@ pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report
     Ok(sweep.report)
 }
 
-async fn vacuum_dropped(writer: &Writer, table: TableId, options: Options) -> Result<Report> {
+async fn vacuum_dropped(
+    writer: &Writer,
+    table: TableId,
+    since: Time,
+    options: Options,
+) -> Result<Report> {
     let mut sweep = Sweep::begin(writer, table.into(), options).await?;
-    match vacuum_table(writer, table, options).await {
+    match Box::pin(vacuum_table(writer, table, options)).await {
         // Another cleaner began to purge it, and may have died.
         Err(Error::NotFound(_)) if sweep.is_gone().await? => {
-            sweep.erase(None).await?;
-            sweep.forget(table).await?;
+            if !sweep.spares_damaged(table, since).await? {
+                sweep.erase(None).await?;
+                sweep.forget(table).await?;
+            }
             Ok(sweep.report)
         }
         result => result,
@@ -197,20 +210,14 @@ impl Sweep<'_> {
     async fn finish_strays(&mut self, head: &Head) -> Result<()> {
         let catalog = &head.state.catalog;
         let known: BTreeSet<_> = catalog.names.values().chain(catalog.dropped.keys()).collect();
-        let mut after = None;
-        loop {
-            let page = self.objects.list("tables/", after.as_deref()).await?;
-            let Some(last) = page.last() else { return Ok(()) };
-            let tables =
-                BTreeSet::from_iter(page.iter().filter_map(|found| layout::table_of(&found.key)));
+        let (mut folders, mut outcome) = (Folders::default(), Ok(()));
+        while let Some(tables) = folders.next(self.objects).await? {
             for table in tables.iter().filter(|table| !known.contains(table)) {
                 let mut stray = Sweep::begin(self.writer, (*table).into(), self.options).await?;
-                stray.finish_stray().await?;
+                outcome = outcome.and(stray.finish_stray().await);
                 self.report += stray.report;
             }
-            // '0' is the character after the slash, so this leaps the rest of the folder.
-            let leap = layout::table_of(&last.key).map(|table| format!("tables/{table}0"));
-            after = Some(leap.unwrap_or_else(|| last.key.clone()));
         }
+        outcome
     }
 }

@@ -7,15 +7,19 @@
 
 #![warn(clippy::disallowed_methods)]
 
+mod agreement;
 mod cache;
+mod damaged;
 mod dropped;
 mod end;
 mod expired;
+mod floors;
 mod index;
 mod lake;
 mod landed;
 mod listing;
 mod misdated;
+mod nameless;
 mod orphans;
 mod pins;
 mod sweep;
@@ -27,6 +31,8 @@ use std::ops::AddAssign;
 
 use serde::Serialize;
 
+pub use agreement::{verify_agreement, verify_known};
+pub use damaged::drop_table;
 pub use lake::{vacuum_lake, vacuum_lake_log};
 pub use pins::{pin, pin_named, pins, unpin};
 pub use table::vacuum_table;

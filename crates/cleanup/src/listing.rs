@@ -1,10 +1,11 @@
 //! Listing only the names of interest. A listing may lag, so it only ever nominates objects.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ledgerline_bucket::{Listed, Objects, is_plain_key};
 use ledgerline_format::layout::{self, Area, SHARDS};
-use ledgerline_format::{LogId, Position, Result, Time};
+use ledgerline_format::{LogId, Position, Result, TableId, Time};
 
 /// A walk through a folder.
 pub struct Listing {
@@ -86,5 +87,23 @@ impl Listing {
     fn split<'k>(&self, key: &'k str) -> Option<(u64, &'k str)> {
         let (shard, name) = key.strip_prefix(&self.folder)?.split_once('/')?;
         Some(((0..SHARDS).find(|number| format!("{number:x}") == shard)?, name))
+    }
+}
+
+/// A walk through the tables that have a folder, whether or not the lake knows them.
+#[derive(Default)]
+pub struct Folders {
+    after: Option<String>,
+}
+
+impl Folders {
+    /// The next few. None at the end.
+    pub async fn next(&mut self, objects: &Objects) -> Result<Option<BTreeSet<TableId>>> {
+        let page = objects.list("tables/", self.after.as_deref()).await?;
+        let Some(last) = page.last() else { return Ok(None) };
+        // '0' is the character after the slash, so this leaps the rest of the folder.
+        let leap = layout::table_of(&last.key).map(|table| format!("tables/{table}0"));
+        self.after = Some(leap.unwrap_or_else(|| last.key.clone()));
+        Ok(Some(page.iter().filter_map(|found| layout::table_of(&found.key)).collect()))
     }
 }

@@ -1,7 +1,7 @@
 //! Named pins: one pin in each table's log, and then their name in the lake log.
 //!
 //! A name therefore always stands for versions that are all held. Pins that never got their name,
-//! because their maker died, lapse at the end of their lifetime like any others.
+//! because their maker died, are released by cleanup.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Logs, Target, View};
 
+use crate::nameless::NAMING_GRACE;
 use crate::table::SKEW;
 
 const TABLES_AT_ONCE: usize = 32;
@@ -83,10 +84,10 @@ async fn pin_until(
 ) -> Result<NamedPin> {
     let id = writer.objects().env().random();
     let tables = views.iter().map(|(name, view)| (name.clone(), (view.table, view.mark.version)));
-    let named = NamedPin { id, expires, tables: tables.collect(), renews };
+    let named_by = Some(writer.objects().now_or_later() + NAMING_GRACE);
+    let named = NamedPin { id, expires, tables: tables.collect(), renews, named_by };
 
-    let pins =
-        Vec::from_iter(views.iter().map(|(name, view)| pin_one(writer, name, view, id, expires)));
+    let pins = Vec::from_iter(views.iter().map(|(name, view)| pin_one(writer, name, view, &named)));
     let pinned: Vec<_> = stream::iter(pins).buffered(TABLES_AT_ONCE).collect().await;
     let error = match pinned.into_iter().find_map(Result::err) {
         Some(error) => error,
@@ -106,7 +107,7 @@ async fn pin_until(
         }
     };
     if let Err(error) = release(writer, &named).await {
-        tracing::warn!(%error, "a pin that got no name stays until its lifetime is over");
+        tracing::warn!(%error, "a pin that got no name is left for cleanup to release");
     }
     Err(error)
 }
@@ -144,12 +145,12 @@ pub async fn pin_named(logs: &Logs, name: &str) -> Result<NamedPin> {
     }
 }
 
-async fn pin_one(writer: &Writer, name: &str, view: &View, id: u64, expires: Time) -> Result<()> {
+async fn pin_one(writer: &Writer, name: &str, view: &View, named: &NamedPin) -> Result<()> {
     let (table, version) = (view.table, view.mark.version);
     let mut view = view.clone();
     let mut error = explain(name, Refusal::Outrun);
     for _ in 0..TRIES {
-        match materialise(writer.logs(), &view, id, expires).await {
+        match materialise(writer.logs(), &view, named).await {
             Ok(pin) => match writer.record(table.into(), Action::Pin(pin)).await? {
                 Ok(_) => return Ok(()),
                 Err(refusal) => error = explain(name, refusal),
@@ -164,9 +165,10 @@ async fn pin_one(writer: &Writer, name: &str, view: &View, id: u64, expires: Tim
 }
 
 /// Writes what a reader needs to do without the log.
-async fn materialise(logs: &Logs, view: &View, id: u64, expires: Time) -> Result<Pin> {
+async fn materialise(logs: &Logs, view: &View, named: &NamedPin) -> Result<Pin> {
+    let NamedPin { id, expires, named_by, .. } = *named;
     if let Some(pin) = &view.base.pin {
-        return Ok(Pin { id, expires, ..pin.clone() });
+        return Ok(Pin { id, expires, named_by, ..pin.clone() });
     }
     let (objects, View { table, mark, base, .. }) = (logs.objects(), view);
     let snapshot =
@@ -176,7 +178,14 @@ async fn materialise(logs: &Logs, view: &View, id: u64, expires: Time) -> Result
         Pinned { table: *table, mark: *mark, definition: view.definition.clone(), manifest };
     let key = layout::file((*table).into(), Area::Checkpoints, snapshot);
     objects.put(&key, codec::encode(&pinned), Hedging::Normal).await?;
-    Ok(Pin { id, mark: *mark, expires, snapshot, base: base.checkpoint.map_or(0, |c| c.number) })
+    Ok(Pin {
+        id,
+        mark: *mark,
+        expires,
+        snapshot,
+        base: base.checkpoint.map_or(0, |c| c.number),
+        named_by,
+    })
 }
 
 async fn release(writer: &Writer, named: &NamedPin) -> Result<()> {
@@ -185,7 +194,8 @@ async fn release(writer: &Writer, named: &NamedPin) -> Result<()> {
         .await
     {
         Ok(outcome) => outcome.map(drop).map_err(|refusal| explain(&table.to_string(), refusal)),
-        Err(Error::NotFound(_)) => Ok(()),
+        // If a damaged table is mended, cleanup releases its pin for having no name.
+        Err(Error::NotFound(_) | Error::Corrupt { .. }) => Ok(()),
         Err(error) => Err(error),
     };
     let unpins = Vec::from_iter(named.tables.values().map(|(table, _)| unpin(*table)));

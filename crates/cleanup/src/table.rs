@@ -40,18 +40,24 @@ pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> 
     let lapsed = sweep.release_lapsed_pins(&head).await?;
     if head.state.table.dropped {
         sweep.sweep_index(table, &head, &definition).await?;
-        sweep.finish_dropped(table, &head, &lapsed).await?;
-        return Ok(sweep.report);
+        if sweep.finish_dropped(table, &head, &lapsed).await? {
+            return Ok(sweep.report);
+        }
     }
     let copies = sweep.delete_old_cache(table).await?;
+    // The versions of a dropped table go on expiring, since a pin may keep it for years.
     let due = sweep.oldest_due(table, &head, definition.retention).await?;
+    if sweep.can_leave_dropped(&head.state, due) && lapsed.is_empty() {
+        return Ok(sweep.report);
+    }
     if sweep.is_full(&head.state) {
         sweep.redate(&head.state).await?;
     }
     if let Err(error) = sweep.scrub_if_due(&head, due, &definition).await {
         sweep.excuse(error, &head).await?;
     }
-    while sweep.round(table, due, &definition).await? {}
+    // Boxed, or every caller up the stack would make room for it several times over.
+    while Box::pin(sweep.round(table, due, &definition)).await? {}
     if let Err(error) = sweep.delete_unused_copies(table, copies).await {
         sweep.excuse(error, &head).await?;
     }
@@ -76,6 +82,14 @@ pub struct Round {
     pub released: Vec<Pin>,
 }
 
+impl Round {
+    /// Whether the table is dropped, and only its pins have any version left.
+    pub fn leaves_only_pins(&self) -> bool {
+        let table = &self.head.state.table;
+        table.dropped && self.fence.oldest >= table.mark.version
+    }
+}
+
 impl Sweep<'_> {
     fn lapsed_pins(&self, head: &Head) -> Vec<Pin> {
         let pins = head.state.table.pins.values();
@@ -83,7 +97,9 @@ impl Sweep<'_> {
     }
 
     async fn release_lapsed_pins(&mut self, head: &Head) -> Result<Vec<Pin>> {
-        let lapsed = self.lapsed_pins(head);
+        let mut lapsed = self.nameless_pins(head).await?;
+        lapsed.retain(|pin| pin.expires > self.now());
+        lapsed.extend(self.lapsed_pins(head));
         let unpins = Vec::from_iter(lapsed.iter().map(|pin| self.record(Action::Unpin(pin.id))));
         stream::iter(unpins).buffered(PINS_AT_ONCE).try_collect::<()>().await?;
         self.report.pins_expired += lapsed.len() as u64;
@@ -206,7 +222,7 @@ impl Sweep<'_> {
 
     /// Deletes all that is found through the old part of the log, which may then be trimmed.
     async fn delete_files(&mut self, round: &Round, is_full: bool) -> Result<Swept> {
-        let oldest = self.delete_expired(round).await?;
+        let oldest = Box::pin(self.delete_expired(round)).await?;
         let orphans = self.delete_orphans(round).await?;
         self.delete_redated(round).await?;
         if let Some(retained) = &round.retained {

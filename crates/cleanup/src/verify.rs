@@ -8,15 +8,17 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Layers, LiveFile, LogId,
-    Manifest, Mark, Position, Record, Result, Root, Segment, State, TableId, Version, WriteSet,
+    Action, Checkpoint, Commit, DataFile, Error, FileName, IdSet, Layers, LiveFile, Location,
+    LogId, Manifest, Mark, Position, Record, Result, Root, Segment, State, TableId, Version,
+    WriteSet,
 };
 use ledgerline_log::{Head, Log, Logs};
-use ledgerline_manifest::{Manifests, fetch};
+use ledgerline_manifest::{Manifests, Shape, fetch};
 use serde::Serialize;
 
-use crate::end::check_end;
+use crate::end::{check_end, check_reaches};
 use crate::expired::batches;
+use crate::floors::check_floors;
 
 const FILES_AT_ONCE: usize = 32;
 /// Cleanup that runs meanwhile takes objects away, and then the check begins again.
@@ -35,6 +37,8 @@ pub struct Verified {
     pub pins: u64,
     /// Data files that a retained or pinned version has.
     pub files: u64,
+    /// Runs of a key index that lack a part. Reads scan their files until they are built again.
+    pub index_runs_lost: u64,
 }
 
 impl AddAssign for Verified {
@@ -44,6 +48,7 @@ impl AddAssign for Verified {
         self.checkpoints += other.checkpoints;
         self.pins += other.pins;
         self.files += other.files;
+        self.index_runs_lost += other.index_runs_lost;
     }
 }
 
@@ -52,14 +57,18 @@ pub type CheckFile<'a> = dyn Fn(DataFile) -> BoxFuture<'a, Result<()>> + Sync + 
 
 /// Replays all that is left of a log. Fails with `Corrupt`, naming the first bad object.
 pub async fn verify(logs: &Logs, log: LogId, check_file: &CheckFile<'_>) -> Result<Verified> {
+    // What this process remembers may be gone from the bucket, so it serves only as a witness.
+    let seen = logs.log(log).cached().map_or(0, |head| head.state.position);
+    let logs = &Logs::new(logs.objects().clone(), Shape::USUAL);
     let log = logs.log(log);
-    let mut head = log.refresh().await?;
+    let mut head = logs.settled(&log).await?;
+    check_reaches(&log, &head, seen).await?;
     for _ in 0..TRIES {
         let error = match Check::new(logs, &log, &head, check_file).run().await {
             Err(error @ (Error::Corrupt { .. } | Error::Expired(_))) => error,
             result => return result,
         };
-        let later = log.refresh().await?;
+        let later = logs.settled(&log).await?;
         let progress =
             |head: &Head| (head.state.fence, head.floors.count, head.state.table.pins.clone());
         if progress(&later) == progress(&head) {
@@ -82,6 +91,8 @@ struct Expected {
 impl Expected {
     fn new(state: &State, files: u64) -> Self {
         let next_ids = (state.table.next_file, state.table.next_row);
+        // A checkpoint after a drop need list no files.
+        let files = if state.table.dropped { 0 } else { files };
         Self { segment: state.segment, mark: state.table.mark, next_ids, files }
     }
 }
@@ -137,6 +148,7 @@ impl<'a, 'f> Check<'a, 'f> {
         // What lies between the floor and this checkpoint may be half deleted.
         let retained = self.head.state.fence.checkpoint;
         let start = self.log.checkpoint_where(self.head, |c| c.number <= retained).await?;
+        check_floors(self.logs, self.log, self.head, start).await?;
         if let Some(start) = start {
             let root = self.root(start).await?;
             (self.live, self.dead, self.unresolved) = self.contents(&root.manifest).await?;
@@ -149,7 +161,13 @@ impl<'a, 'f> Check<'a, 'f> {
             }
         }
         check_end(self.logs, self.log, self.head).await?;
-        if self.state.table.definition.is_some() {
+        // A transaction is saved once the lake has its verdict, which this log may have yet to note.
+        let noted = self.state.table.definition.as_ref().map(|_| self.state.table.mark.version);
+        let head = self.head;
+        for commit in head.tail.commits().iter().filter(|it| Some(it.mark.version) > noted) {
+            self.commit(commit, head.state.position).await?;
+        }
+        if head.state.table.definition.is_some() {
             self.versions().await?;
         }
         Ok(self.verified)
@@ -164,6 +182,7 @@ impl<'a, 'f> Check<'a, 'f> {
         self.expected.insert(segment.position, Expected::new(&self.state, self.live.len()));
         if let Some(newest) = self.head.state.checkpoints.newest()
             && newest.position == segment.position
+            && !self.state.table.dropped
         {
             let manifest = self.log.base(Some(newest)).await?.manifest.clone();
             let (live, dead, unresolved) = self.contents(&manifest).await?;
@@ -197,6 +216,9 @@ impl<'a, 'f> Check<'a, 'f> {
         }
         if let Some(keys) = &change.keys {
             fetch(objects, table, keys).await?;
+        }
+        if let Some(imported) = &change.imported {
+            fetch(objects, table, imported).await?;
         }
         if let Some(by_key) = &change.by_key {
             fetch(objects, table, &by_key.keys).await?;
@@ -266,34 +288,39 @@ impl<'a, 'f> Check<'a, 'f> {
         let base = log.base(start).await?;
         let first = start.filter(|_| base.definition.is_some()).map_or(0, |c| c.mark.version + 1);
         let tail = log.commits(self.head, first..=oldest).try_concat().await?;
-        self.version(&base.manifest, &tail).await?;
+        // The owner of a dropped table's imported files may delete them, unless a pin holds them.
+        let imports = !state.table.dropped;
+        if !state.table.dropped || oldest < state.table.mark.version {
+            self.version(&base.manifest, &tail, imports).await?;
+        }
 
         let mut later = std::pin::pin!(
             log.commits(self.head, oldest.saturating_add(1)..=state.table.mark.version)
         );
         while let Some(commits) = later.try_next().await? {
             let added = commits.iter().flat_map(|c| c.added().chain(c.change.revive.clone()));
-            self.files(added.collect()).await?;
+            self.files(added.collect(), imports).await?;
         }
         for pin in state.table.pins.values() {
             let manifest = self.logs.pinned(log, pin).await?.base.manifest.clone();
             self.pieces(&manifest).await?;
-            self.version(&manifest, &[]).await?;
+            self.version(&manifest, &[], true).await?;
             self.verified.pins += 1;
         }
         Ok(())
     }
 
-    async fn version(&mut self, manifest: &Manifest, tail: &[Commit]) -> Result<()> {
+    async fn version(&mut self, manifest: &Manifest, tail: &[Commit], imports: bool) -> Result<()> {
         let unseen = self.manifests.ids(self.table(), manifest, tail).await? - &self.seen_files;
         for batch in batches(&unseen) {
-            self.files(self.manifests.files_by_id(self.table(), manifest, tail, &batch).await?)
-                .await?;
+            let files = self.manifests.files_by_id(self.table(), manifest, tail, &batch).await?;
+            self.files(files, imports).await?;
         }
         Ok(())
     }
 
-    async fn files(&mut self, mut files: Vec<LiveFile>) -> Result<()> {
+    async fn files(&mut self, mut files: Vec<LiveFile>, imports: bool) -> Result<()> {
+        files.retain(|live| imports || !matches!(live.file.location, Location::Imported(_)));
         files.retain(|live| self.seen_files.insert(live.id));
         self.verified.files += files.len() as u64;
         let checks = Vec::from_iter(files.into_iter().map(|live| (self.check_file)(live.file)));

@@ -4,8 +4,9 @@
 mod common;
 
 use common::{FULL, HOUR, MINUTE, Process, World};
+use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_cleanup::{pin, pin_named, pins, unpin, vacuum_table};
-use ledgerline_format::{Error, TableId, Version};
+use ledgerline_format::{Action, Error, LogId, NamedPin, Pin, Refusal, TableId, Version};
 use ledgerline_log::Target;
 use tokio::time::sleep;
 
@@ -111,4 +112,36 @@ async fn a_pin_that_cannot_be_made_leaves_nothing_held() {
     assert!(matches!(process.pin("p", other, 0, HOUR).await, Err(Error::AlreadyExists(_))));
     sleep(HOUR * 2).await;
     process.pin("p", other, 0, HOUR).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_that_is_not_named_in_time_is_released_and_then_gets_no_name() {
+    for (hours, is_in_time) in [(2, true), (12, false)] {
+        let world = World::new(1);
+        let (process, maker) = (world.process(), world.process());
+        let (table, version) = filled(&process).await;
+        maker.faulty.script(|verb, key| {
+            (verb == Verb::Create && key.starts_with("lake/log/")).then_some(Fault::Rejected)
+        });
+        assert!(maker.pin("p", table, version, HOUR * 99).await.is_err());
+        process.compact(table).await.unwrap();
+        let head = process.logs.log(table).refresh().await.unwrap();
+        let Pin { id, expires, named_by, .. } = *head.state.table.pin_on(version).unwrap();
+        sleep(HOUR * hours).await;
+        assert_eq!(process.vacuum(table).await.data_files, if is_in_time { 0 } else { 9 });
+
+        // What a maker that was only paused would send now.
+        let tables = [("t".to_owned(), (table, version))].into();
+        let naming = Action::NamePin(
+            "p".to_owned(),
+            NamedPin { id, expires, tables, named_by, renews: None },
+        );
+        let named = process.writer.commit_record(LogId::Lake, naming).await.unwrap();
+        assert_eq!(named, if is_in_time { Ok(()) } else { Err(Refusal::BehindFence) });
+
+        sleep(HOUR * 24).await;
+        process.vacuum(table).await;
+        assert_eq!(pins(&process.logs).await.unwrap().len(), usize::from(is_in_time));
+        assert_eq!(process.verify(table).await.unwrap().pins, u64::from(is_in_time));
+    }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
     Action, Answer, Basis, Change, CommitId, Definition, Ending, Error, LogId, Mark, Naming,
-    Operation, Refusal, Request, Result, TableId, Time, Write, check_limits, check_write,
+    Operation, Proposal, Refusal, Request, Result, Ruling, TableId, Ticket, Time, TxnId, Verdict,
+    Write, check_limits, check_write,
 };
 use ledgerline_log::check_name;
 use ledgerline_manifest::{detach_large_sets, holds_large_sets};
@@ -142,6 +143,25 @@ impl Writer {
         self.commit_naming(vec![Edit::blind(table, name, Some(change))], Some(naming))
             .await
             .map(drop)
+    }
+
+    /// Has the lake take a table for dropped, by a verdict with no part. Its log must be gone.
+    pub async fn free_name(&self, table: TableId, name: &str) -> Result<()> {
+        let naming = Naming { table, from: Some(name.to_owned()), to: None };
+        let txn = TxnId { request: self.0.clients.begin(self.objects()), attempt: 0 };
+        let since = self.logs().lake().refresh().await?.state.position;
+        let ticket = Ticket { since, ahead: Vec::new(), time: Time::default(), untimed: 0 };
+        let proposal = Proposal::new(txn, Arc::default(), &[ticket], Some(naming.clone()));
+        let answer =
+            timeout(self.options().timeout, self.ask(LogId::Lake, Request::Propose(proposal)));
+        match answer.await.map_err(|_| timed_out())?? {
+            Answer::Decided(Verdict { ruling: Ruling::Commit { .. }, .. }) => {
+                self.move_label(Some(&naming)).await;
+                Ok(())
+            }
+            Answer::Decided(Verdict { ruling: Ruling::Refuse(why), .. }) => Err(explain(name, why)),
+            _ => Err(timed_out()),
+        }
     }
 
     /// Appends a bookkeeping record. Saved means that every part ahead of it has a verdict (R6).

@@ -69,7 +69,8 @@ impl Encoder {
             let path = column.path();
             properties = properties.set_column_dictionary_enabled(path.clone(), false);
             // Whole numbers mostly count up, so their differences take next to no room.
-            if matches!(column.physical_type(), Type::INT32 | Type::INT64) {
+            // Narrower ones are left plain, so that one row can be read: see `Footer::can_skip_in`.
+            if column.physical_type() == Type::INT64 {
                 properties =
                     properties.set_column_encoding(path.clone(), Encoding::DELTA_BINARY_PACKED);
             }
@@ -129,6 +130,7 @@ impl Encoder {
             bounds: Bounds(columns.chain(partition).collect()),
             stored_ids,
             amends: false,
+            seal: None,
         };
         Ok((bytes.into(), file))
     }

@@ -8,9 +8,13 @@ use arrow::datatypes::{Fields, SchemaRef};
 use bytes::{Buf, Bytes};
 use crc32c::crc32c;
 use futures::future::try_join_all;
-use ledgerline_bucket::{Hedging, Objects};
-use ledgerline_format::{Bounds, ColumnBounds, DataFile, Error, Field, Location, Result};
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use ledgerline_bucket::{Hedging, Object, Objects};
+use ledgerline_format::{Bounds, ColumnBounds, DataFile, Error, Field, Location, Result, Seal};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::basic::{Encoding, Type};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::page_index::PageIndexBuilder;
@@ -23,6 +27,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use crate::conform::{Conform, Origin};
 use crate::int96::{Fit, int96_as_microseconds, rounded_leaves};
 use crate::pages::Pages;
+use crate::seal::Guard;
 use crate::types::Form;
 use crate::work::{compute, decode};
 use crate::{Shape, WriteOptions, checksums, invalid, stats};
@@ -36,7 +41,7 @@ const GAP_BYTES: u64 = 512 << 10;
 const PAGE_GAP_BYTES: u64 = 32 << 10;
 const REQUEST_BYTES: u64 = 16 << 20;
 /// Bounds the memory that checking a file takes.
-const CHUNKS_AT_ONCE: usize = 4;
+const COLUMNS_AT_ONCE: usize = 4;
 
 pub const WRONG_ROWS: &str = "a row group has the wrong number of rows";
 
@@ -51,15 +56,15 @@ pub struct Source {
 
 impl Source {
     /// A whole file is asked for without a range, so that one that was cut short is an answer.
-    async fn get(&self, range: Range<u64>, length: u64) -> Result<Bytes> {
+    pub(crate) async fn get(&self, range: Range<u64>, length: u64) -> Result<Object> {
         let wanted = range.end - range.start;
         let range = (wanted < length || length > TAIL_BYTES).then_some(range);
         let object = self.objects.get(&self.key, range, Hedging::Normal).await?;
-        let bytes = object.ok_or_else(|| Error::missing(&self.key))?.bytes;
-        if bytes.len() as u64 != wanted {
+        let object = object.ok_or_else(|| Error::missing(&self.key))?;
+        if object.bytes.len() as u64 != wanted {
             return Err(Error::corrupt(&self.key, format!("it should be {length} bytes long")));
         }
-        Ok(bytes)
+        Ok(object)
     }
 }
 
@@ -132,18 +137,37 @@ pub struct Footer {
     pub metadata: ArrowReaderMetadata,
     tail: Fetched,
     pub has_checksums: bool,
+    guard: Option<Guard>,
 }
 
 impl Footer {
+    /// That of a file which a commit has added.
+    pub async fn of(source: Source, file: &DataFile) -> Result<Self> {
+        Self::open(source, &file.location, file.bytes, file.seal).await
+    }
+
     pub async fn read(source: Source, location: &Location, length: u64) -> Result<Self> {
+        Self::open(source, location, length, None).await
+    }
+
+    async fn open(
+        source: Source,
+        location: &Location,
+        length: u64,
+        seal: Option<Seal>,
+    ) -> Result<Self> {
+        let guard = seal.map(|seal| Guard::new(seal, length));
         let start = if length <= SMALL_FILE_BYTES { 0 } else { length - TAIL_BYTES };
-        let mut tail = source.get(start..length, length).await?;
+        let Object { bytes: mut tail, modified } = source.get(start..length, length).await?;
+        if let Some(guard) = &guard {
+            guard.check_end(&source, &tail, modified).await?;
+        }
         let damaged = || Error::corrupt(&source.key, "it does not end as a Parquet file does");
         let ending = tail.last_chunk().and_then(|ending| FooterTail::try_new(ending).ok());
         let footer_bytes = ending.ok_or_else(damaged)?.metadata_length() + FOOTER_SIZE;
         if footer_bytes > tail.len() {
             let start = length.checked_sub(footer_bytes as u64).ok_or_else(damaged)?;
-            tail = source.get(start..length, length).await?;
+            tail = get(&source, guard.as_ref(), start..length, length).await?;
         }
         let footer = &tail[tail.len() - footer_bytes..];
         // Another engine may copy our entries into a file of its own, where they mean nothing.
@@ -156,7 +180,7 @@ impl Footer {
             arrow_metadata(ParquetMetaDataReader::decode_metadata(thrift)?)
         })?;
         let tail = Fetched { length, parts: vec![(length - tail.len() as u64, tail)] };
-        Ok(Self { source, metadata, tail, has_checksums })
+        Ok(Self { source, metadata, tail, has_checksums, guard })
     }
 
     pub fn fields(&self) -> &Fields {
@@ -255,10 +279,13 @@ impl Footer {
             }
         }
         let length = self.tail.length;
-        let get = async |range: Range<u64>| {
-            Ok::<_, Error>((range.start, self.source.get(range, length).await?))
+        let part = async |range: Range<u64>| {
+            Ok::<_, Error>((
+                range.start,
+                get(&self.source, self.guard.as_ref(), range, length).await?,
+            ))
         };
-        let mut parts = try_join_all(ranges.into_iter().map(get)).await?;
+        let mut parts = try_join_all(ranges.into_iter().map(part)).await?;
         parts.extend(self.tail.parts.iter().cloned());
         Ok(Fetched { length, parts })
     }
@@ -280,6 +307,36 @@ impl Footer {
         Ok(!fit.microseconds)
     }
 
+    /// Checks that some top-level columns of a row group decode to so many rows.
+    fn check_decodes(
+        &self,
+        fetched: Fetched,
+        group: usize,
+        roots: Vec<usize>,
+        rows: u64,
+    ) -> Result<()> {
+        let decoded = decode(&self.source.key, || {
+            let columns = ProjectionMask::roots(self.metadata.parquet_schema(), roots);
+            let builder =
+                ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, self.metadata.clone());
+            let batches = builder.with_row_groups(vec![group]).with_projection(columns).build()?;
+            batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64, ParquetError>>()
+        })?;
+        if decoded == rows { Ok(()) } else { Err(Error::corrupt(&self.source.key, WRONG_ROWS)) }
+    }
+
+    /// Whether a decoder can pass over rows of these top-level columns in one row group. Parquet's
+    /// fails in 32-bit numbers that are stored by differences, if those add up to more than 32 bits.
+    pub fn can_skip_in(&self, group: usize, roots: &[usize]) -> bool {
+        let schema = self.metadata.parquet_schema();
+        let mut leaves = self.metadata.metadata().row_group(group).columns().iter().enumerate();
+        !leaves.any(|(leaf, chunk)| {
+            roots.contains(&schema.get_column_root_idx(leaf))
+                && chunk.column_type() == Type::INT32
+                && chunk.encodings().any(|encoding| encoding == Encoding::DELTA_BINARY_PACKED)
+        })
+    }
+
     /// Checks fetched chunks against their checksums, if the file has any.
     pub fn check(&self, chunks: &[Chunk], fetched: &Fetched) -> Result<()> {
         let is_intact = |Chunk { checksum, range, .. }: &Chunk| {
@@ -290,6 +347,19 @@ impl Footer {
         }
         Ok(())
     }
+}
+
+async fn get(
+    source: &Source,
+    guard: Option<&Guard>,
+    range: Range<u64>,
+    length: u64,
+) -> Result<Bytes> {
+    let Object { bytes, modified } = source.get(range, length).await?;
+    if let Some(guard) = guard {
+        guard.check_date(source, modified).await?;
+    }
+    Ok(bytes)
 }
 
 /// How to read a file that anything may have written.
@@ -363,17 +433,29 @@ pub async fn describe(
         bounds: Bounds(bounds.collect()),
         stored_ids: None,
         amends: false,
+        seal: None,
     };
     Ok((file, footer.metadata.schema().clone()))
 }
 
-/// Checks a file against its checksums, if it has any, and says how many rows its footer lists.
-pub async fn check_file(source: Source, location: &Location, length: u64) -> Result<u64> {
-    let footer = Footer::read(source, location, length).await?;
+/// Checks a file against its checksums or its seal, decodes it all, and says how many rows it has.
+pub async fn check_file(source: Source, file: &DataFile) -> Result<u64> {
+    let footer = Arc::new(Footer::of(source, file).await?);
+    if let Some(guard) = footer.guard.as_ref().filter(|_| file.bytes > SMALL_FILE_BYTES) {
+        guard.check_all(&footer.source).await?;
+    }
     let columns = Vec::from_iter(0..footer.fields().len());
-    for group in (0..footer.group_rows().count()).filter(|_| footer.has_checksums) {
-        for chunks in footer.chunks(group, &columns)?.chunks(CHUNKS_AT_ONCE) {
-            footer.check(chunks, &footer.fetch(chunks).await?)?;
+    for (group, rows) in Vec::from_iter(footer.group_rows().enumerate()) {
+        for roots in columns.chunks(COLUMNS_AT_ONCE) {
+            let chunks = footer.chunks(group, roots)?;
+            let (fetched, footer, roots) =
+                (footer.fetch(&chunks).await?, footer.clone(), roots.to_vec());
+            let bytes = chunks.iter().map(|chunk| chunk.decoded_bytes).fold(0, u64::saturating_add);
+            compute(bytes, move || {
+                footer.check(&chunks, &fetched)?;
+                footer.check_decodes(fetched, group, roots, rows)
+            })
+            .await?;
         }
     }
     Ok(footer.group_rows().fold(0, u64::saturating_add))

@@ -31,7 +31,7 @@ pub struct FileForm {
 
 /// Reads a file's footer.
 pub async fn file_form(table: &Definition, file: &DataFile, source: Source) -> Result<FileForm> {
-    let footer = Footer::read(source, &file.location, file.bytes).await?;
+    let footer = Footer::of(source, file).await?;
     let (origin, fields) = (Origin::of(file, table), footer.fields());
     let nodes = footer.metadata.parquet_schema().root_schema().get_fields();
     let has_field_ids = fields.iter().any(|field| stored_id(field).is_some());

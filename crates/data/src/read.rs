@@ -122,6 +122,7 @@ impl Reader {
     }
 
     /// Of the files that `positions` names, reads only those rows, and fetches only their pages.
+    /// A row group that cannot be read in part gives all its rows.
     pub fn at(self, positions: Arc<Positions>) -> Self {
         Self { positions, ..self }
     }
@@ -190,7 +191,7 @@ impl Reader {
     }
 
     async fn open(self: Arc<Self>, file: LiveFile, source: Source) -> Result<Vec<Group>> {
-        let footer = Footer::read(source, &file.file.location, file.file.bytes).await?;
+        let footer = Footer::of(source, &file.file).await?;
         if footer.group_rows().fold(0, u64::saturating_add) != file.file.rows {
             let problem = format!("it should hold {} rows", file.file.rows);
             return Err(Error::corrupt(&footer.source.key, problem));
@@ -237,6 +238,8 @@ impl Reader {
                 let rest = all[all.partition_point(|at| *at < start)..].iter();
                 Vec::from_iter(rest.map(|at| at - start).take_while(|row| *row < rows))
             });
+            let picked = picked
+                .filter(|rows| rows.is_empty() || open.footer.can_skip_in(index, &open.roots));
             let unread = 0..picked.as_ref().map_or(rows, |picked| picked.len() as u64);
             let is_wanted = index % shares == share
                 && !is_spent

@@ -305,6 +305,7 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             require(state.catalog.namespaces.get(&edit.name) == edit.from.as_ref(), Refusal::Outrun)
         }
         Action::NamePin(name, pin) => {
+            require(pin.named_by.is_none_or(|by| by >= state.fence.stamp), Refusal::BehindFence)?;
             require(is_valid_name(name), Refusal::Malformed)?;
             let is_free = state.catalog.pins.get(name).is_none_or(|it| Some(it.id) == pin.renews);
             require(is_free, Refusal::NameTaken(name.clone()))

@@ -117,6 +117,9 @@ pub struct NamedPin {
     /// The id of the pin whose name it takes over, which took too long to make.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub renews: Option<u64>,
+    /// The name is refused once the lake log's fence is past this. Cleanup may then release the pins.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named_by: Option<Time>,
 }
 
 /// A change to the properties of a namespace, which is a prefix of tables' names.

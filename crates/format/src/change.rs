@@ -81,6 +81,18 @@ pub struct DataFile {
     /// key it promises that the file holds only keys which the change lists.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub amends: bool,
+    /// For an imported file: what it was like then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<Seal>,
+}
+
+/// Tells whether a file that others can overwrite is still the one that was imported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The CRC-32C of the whole file in the upper half, and of its last 128 KiB in the lower.
+    pub checksums: u64,
+    /// The store's modification time. A long file that still has it need not be read whole.
+    pub modified: Time,
 }
 
 /// How to tell the ids of a file's rows.

@@ -44,7 +44,9 @@ pub use by_key::{ByKey, Guard, KeyHashes, Unresolved, UnresolvedPiece, backlog_w
 pub use catalog::{
     Catalog, GENERATION, NamedPin, NamespaceEdit, Naming, Proposal, Ruling, Verdict,
 };
-pub use change::{Change, Commit, DataFile, LiveFile, Location, Mark, Operation, RowIds, Token};
+pub use change::{
+    Change, Commit, DataFile, LiveFile, Location, Mark, Operation, RowIds, Seal, Token,
+};
 pub use checkpoint::{Checkpoint, Checkpoints, Floor, Hint, Root, SCRUB_AGE, Step};
 pub use collect::{Collect, Reading};
 pub use definition::{

@@ -181,6 +181,9 @@ pub struct Pin {
     pub snapshot: FileName,
     /// The number of the checkpoint whose pieces it shares, or 0.
     pub base: u64,
+    /// The [`NamedPin::named_by`](crate::NamedPin::named_by) of its name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named_by: Option<Time>,
 }
 
 /// A pinned version, described without the log.

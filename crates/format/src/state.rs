@@ -42,6 +42,9 @@ pub struct State {
     pub checkpoints: Checkpoints,
     /// The highest fence.
     pub fence: Fence,
+    /// The time of the last segment with a fence, which says when cleanup last ran.
+    #[serde(default)]
+    pub fenced_at: Time,
     /// How far cleanup has finished. Its `pins` stay empty.
     pub swept: Swept,
     /// The first undecided part and all that was accepted after it.
@@ -214,6 +217,11 @@ impl State {
         self.clients.get(&id.client).filter(|(last, _)| *last == id).map(|(_, outcome)| outcome)
     }
 
+    /// Whether it has had this request, or can no longer tell.
+    pub fn has_heard_of(&self, id: RequestId) -> bool {
+        self.outcome(id).is_some() || self.is_closed_to(id)
+    }
+
     /// The reply to a request, once the log holds one. Every later state agrees with it.
     pub fn answer(&self, request: &Request) -> Option<Answer> {
         match request.question() {
@@ -377,7 +385,7 @@ impl State {
             checkpoint: self.fence.checkpoint.max(to.checkpoint),
             revision: None,
         };
-        self.fence = fence;
+        (self.fence, self.fenced_at) = (fence, self.time);
         let ahead = FileName { stamp: fence.stamp, origin: 0, number: 0 }..;
         self.table.redated = self.table.redated.range(ahead).map(|(k, v)| (*k, *v)).collect();
         pairs::retain(&mut self.clients, |(id, outcome)| match outcome {

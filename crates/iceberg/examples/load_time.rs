@@ -48,6 +48,7 @@ async fn append(table: Table, numbers: std::ops::Range<i64>) -> ledgerline::Resu
             bounds,
             stored_ids: None,
             amends: false,
+            seal: None,
         }
     };
     let change = Change { add: numbers.map(file).collect(), ..Change::default() };

@@ -37,9 +37,11 @@ impl Index {
 
     /// Checks every run by itself, and against the keys of the live files that it covers.
     ///
-    /// Fails with [`Error::Corrupt`], naming the first bad object. A run that lacks a part is
-    /// passed over, since an old root may rightly list one that has been merged away.
-    pub async fn verify(&self, live: &Live, source: &impl KeySource) -> Result<()> {
+    /// Fails with [`Error::Corrupt`], naming the first bad object. Says how many of the runs
+    /// that the root still lists lack a part. Those change no answer, and a frozen builder may
+    /// leave some in a sound lake.
+    pub async fn verify(&self, live: &Live, source: &impl KeySource) -> Result<u64> {
+        let mut lost = BTreeSet::new();
         for run in self.store.read_root().await?.unwrap_or_default().runs {
             let listed = match self.digests(&run).await {
                 Err(error)
@@ -48,6 +50,7 @@ impl Index {
                         .iter()
                         .any(|part| error == Error::missing(&self.store.key(part))) =>
                 {
+                    lost.insert(run.id);
                     continue;
                 }
                 listed => listed?,
@@ -62,7 +65,16 @@ impl Index {
                 return Err(Error::corrupt(&layout::index_root(self.store.table), problem));
             }
         }
-        Ok(())
+        if lost.is_empty() {
+            return Ok(0);
+        }
+        // The others were merged away meanwhile.
+        let root = self.read_root().await?;
+        let lost = root.runs.iter().filter(|run| lost.contains(&run.id)).count() as u64;
+        if lost > 0 {
+            tracing::warn!(table = %self.store.table, runs = lost, "the key index lacks parts");
+        }
+        Ok(lost)
     }
 
     /// Reads every run, and takes the damaged ones out, so that [`Self::extend`] makes them anew.

@@ -236,9 +236,8 @@ async fn a_damaged_object_is_reported_and_like_a_missing_one_is_rebuilt() {
         }
         match world.index().verify(&table.live, &KEYS).await {
             Err(Error::Corrupt { key, .. }) => assert!(key == objects[place] && !is_deleted),
-            other => {
-                assert!(other.is_ok() && is_deleted)
-            }
+            // Without its root there is no index to speak of.
+            other => assert!(is_deleted && other == Ok(u64::from(place < 4)), "{other:?}"),
         }
         assert_eq!(unindexed(&world.index(), &table.live).await, 3);
 

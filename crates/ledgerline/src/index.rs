@@ -70,9 +70,9 @@ impl TableView {
         Ok(())
     }
 
-    /// Checks the index against the keys of this version's files.
-    pub(crate) async fn verify_index(&self) -> Result<()> {
-        let Some(index) = self.key_index() else { return Ok(()) };
+    /// Checks the index against the keys of this version's files. Says how many runs lack a part.
+    pub(crate) async fn verify_index(&self) -> Result<u64> {
+        let Some(index) = self.key_index() else { return Ok(0) };
         index.verify(&self.live().await?, self).await
     }
 

@@ -26,9 +26,9 @@ const MEMORY: &str = "memory://";
 pub struct Options {
     /// Credentials and endpoints, as `object_store` names them. The environment fills in the rest.
     pub storage_options: BTreeMap<String, String>,
-    /// The folders or prefixes in which imported files may be read. None allows any.
-    ///
-    /// Set it in a process whose credentials reach further than those of the lake's writers.
+    /// The folders or prefixes in which imported files may be read. By default those are the
+    /// lake's own bucket, or for a lake in a folder whatever its writers can read, and whatever
+    /// this handle imports.
     pub allow_imports: Option<Vec<String>>,
     /// How commits reach a committer.
     pub via: Via,
@@ -199,6 +199,10 @@ impl Lake {
         *self.0.handle.get_or_init(|| self.logs().objects().env().random())
     }
 
+    pub(crate) fn outside(&self) -> &Outside {
+        &self.0.outside
+    }
+
     pub(crate) fn indexes(&self) -> &Indexes {
         &self.0.indexes
     }
@@ -264,7 +268,7 @@ impl Lake {
 
     /// Drops a table. Cleanup removes its files once its retention is over.
     pub async fn drop_table(&self, name: &str) -> Result<()> {
-        self.writer().drop_table(name).await
+        ledgerline_cleanup::drop_table(self.writer(), name).await
     }
 
     /// Settles an unknown outcome: the commit if it is saved, or None if it never will be.
@@ -298,7 +302,7 @@ impl Lake {
 
     /// Whether [`Options::allow_imports`] lets this process read a data file.
     pub(crate) fn may_read(&self, location: &Location) -> bool {
-        !matches!(location, Location::Imported(uri) if !self.0.outside.allows(uri))
+        !matches!(location, Location::Imported(uri) if !self.0.outside.allows(uri, self.uri()))
     }
 
     /// Where a table's new data files go.

@@ -42,6 +42,7 @@ mod restore;
 mod scan;
 mod settings;
 mod snapshot;
+pub mod spill;
 mod stage;
 mod table;
 mod transaction;

@@ -21,9 +21,11 @@ impl Table {
     pub async fn verify(&self) -> Result<Verified> {
         let check = |file| self.verify_file(file).boxed();
         let verified = cleanup::verify(self.lake.logs(), self.id.into(), &check).await?;
+        cleanup::verify_known(self.lake.logs(), self.id).await?;
         match async { self.view(Target::Latest).await?.verify_index().await }.await {
+            Ok(index_runs_lost) => Ok(Verified { index_runs_lost, ..verified }),
             // It has been dropped, or cleanup has overtaken the check.
-            Ok(()) | Err(Error::NotFound(_) | Error::Expired(_)) => Ok(verified),
+            Err(Error::NotFound(_) | Error::Expired(_)) => Ok(verified),
             Err(error) => Err(error),
         }
     }
@@ -31,7 +33,7 @@ impl Table {
     async fn verify_file(&self, file: DataFile) -> Result<()> {
         let source = self.lake.source(self.id, &file.location)?;
         let key = source.key.clone();
-        match check_file(source, &file.location, file.bytes).await? {
+        match check_file(source, &file).await? {
             rows if rows == file.rows => Ok(()),
             rows => Err(Error::corrupt(&key, format!("it holds {rows} rows, not {}", file.rows))),
         }
@@ -50,13 +52,21 @@ impl Lake {
         cleanup::vacuum_lake(self.writer(), options, progress).await
     }
 
-    /// Checks the lake's own log, and then every table.
+    /// Checks the lake's own log, every table that is not purged, and that they tell of each other.
     pub async fn verify(&self, progress: impl Fn(u64, u64)) -> Result<Verified> {
         let no_files = |_| async { Ok(()) }.boxed();
         let mut verified = cleanup::verify(self.logs(), LogId::Lake, &no_files).await?;
-        let tables = self.tables().await?;
+        cleanup::verify_agreement(self.logs()).await?;
+        let catalog = &self.logs().lake().refresh().await?.state.catalog;
+        let named = catalog.names.iter().map(|(name, id)| self.table_by_id(*id, name));
+        let dropped = catalog.dropped.keys().map(|id| self.table_by_id(*id, &id.to_string()));
+        let tables = Vec::from_iter(named.chain(dropped));
         for (done, table) in (1..).zip(&tables) {
-            verified += table.verify().await?;
+            match table.verify().await {
+                Err(Error::NotFound(_))
+                    if !self.tables().await?.iter().any(|it| it.id == table.id) => {}
+                checked => verified += checked?,
+            }
             progress(done, tables.len() as u64);
         }
         Ok(verified)

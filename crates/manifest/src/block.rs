@@ -1,7 +1,7 @@
 //! A block: about a thousand files, stored by column.
 
 use ledgerline_format::codec::Framed;
-use ledgerline_format::{DataFile, FileId, FileName, LiveFile, Location, Time, Totals};
+use ledgerline_format::{DataFile, FileId, FileName, LiveFile, Location, Seal, Time, Totals};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{BoundsColumns, Codes, Numbers, Strings};
@@ -27,6 +27,10 @@ pub struct Block {
     highest_ids: Numbers,
     #[serde(default)]
     amends: Codes,
+    #[serde(default)]
+    sealed: Codes,
+    #[serde(default)]
+    checksums: Numbers,
     pub bounds: BoundsColumns,
 }
 
@@ -48,6 +52,13 @@ impl Block {
             0 => None,
             _ => Some((self.lowest_ids.get(row)?, self.highest_ids.get(row)?)),
         };
+        let seal = match self.sealed.get(row) {
+            0 => None,
+            _ => Some(Seal {
+                checksums: self.checksums.get(row)?,
+                modified: Time(self.stamps.get(row)?.cast_signed()),
+            }),
+        };
         let file = DataFile {
             location: self.location(row)?,
             bytes: self.bytes.get(row)?,
@@ -56,6 +67,7 @@ impl Block {
             bounds: self.bounds.get(row),
             stored_ids,
             amends: self.amends.get(row) != 0,
+            seal,
         };
         Some(LiveFile { id: self.ids.get(row)?, first_row: self.first_rows.get(row)?, file })
     }
@@ -106,6 +118,11 @@ impl Block {
             Location::Imported(uri) => {
                 self.locations.set(row, IMPORTED);
                 self.names.set(row, uri.as_bytes());
+                if let Some(seal) = file.seal {
+                    self.sealed.set(row, 1);
+                    self.checksums.set(row, seal.checksums);
+                    self.stamps.set(row, seal.modified.0.cast_unsigned());
+                }
             }
         }
     }

@@ -53,7 +53,16 @@ fn file() -> impl Strategy<Value = DataFile> {
                 nulls,
                 values,
             }));
-            DataFile { location, bytes, rows, revision, bounds: Bounds(bounds), stored_ids, amends }
+            DataFile {
+                location,
+                bytes,
+                rows,
+                revision,
+                bounds: Bounds(bounds),
+                stored_ids,
+                amends,
+                seal: None,
+            }
         })
 }
 

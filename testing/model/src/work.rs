@@ -119,6 +119,7 @@ pub fn data_file(location: Location) -> DataFile {
         bounds: Bounds::default(),
         stored_ids: None,
         amends: false,
+        seal: None,
     }
 }
 

@@ -186,6 +186,7 @@ impl Process {
             bounds,
             stored_ids: None,
             amends: false,
+            seal: None,
         };
         Change { add: vec![file].into(), ..Change::default() }
     }

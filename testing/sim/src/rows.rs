@@ -75,7 +75,16 @@ pub fn bounds<'a>(rows: impl Iterator<Item = &'a Row> + Clone) -> Bounds {
 pub fn padding(name: String, revision: u32) -> DataFile {
     let (location, bounds) =
         (Location::Imported(name), Bounds(vec![column(KEY, Some(PADDING), Some(PADDING))]));
-    DataFile { location, bytes: 1, rows: 1, revision, bounds, stored_ids: None, amends: false }
+    DataFile {
+        location,
+        bytes: 1,
+        rows: 1,
+        revision,
+        bounds,
+        stored_ids: None,
+        amends: false,
+        seal: None,
+    }
 }
 
 pub fn padding_name(file: &DataFile) -> Option<&str> {

@@ -231,6 +231,7 @@ pub fn described(location: Location) -> DataFile {
         bounds: Default::default(),
         stored_ids: None,
         amends: false,
+        seal: None,
     }
 }
 

@@ -84,10 +84,16 @@ pub async fn verify(context: &Context, table: Option<String>) -> Result<()> {
             None => context.lake()?.verify(progress).await?,
         }
     };
-    let Verified { segments, commits, checkpoints, pins, files } = report;
-    let text = format!(
+    let Verified { segments, commits, checkpoints, pins, files, index_runs_lost } = report;
+    let mut text = format!(
         "ok: {commits} commits in {segments} segments, {checkpoints} checkpoints, {pins} pins \
          and {files} data files"
     );
+    if index_runs_lost > 0 {
+        text += &format!(
+            "\nbut {index_runs_lost} runs of the key index lack a part: lookups are slower until \
+             `maintain` or `compact` has built them again"
+        );
+    }
     context.print(report, text)
 }

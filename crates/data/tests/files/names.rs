@@ -44,6 +44,7 @@ fn check(history: &mut Vec<Definition>, within: Option<&str>) {
             bounds,
             stored_ids: None,
             amends: false,
+            seal: None,
         };
         assert_eq!(now.accepts(&file), !NAMES.into_iter().any(has_moved), "{revision}: {now:#?}");
     }

@@ -10,7 +10,7 @@ use crate::log::*;
 
 fn pin(id: u64, version: Version) -> Action {
     let mark = Mark { version, ..Mark::default() };
-    Action::Pin(Pin { id, mark, expires: NOW, snapshot: name(id as u32), base: 0 })
+    Action::Pin(Pin { id, mark, expires: NOW, snapshot: name(id as u32), base: 0, named_by: None })
 }
 
 fn checkpoint(log: &Log) -> Checkpoint {

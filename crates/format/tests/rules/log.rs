@@ -173,6 +173,7 @@ pub fn file(location: Location, value: i64) -> DataFile {
         bounds: holding(value),
         stored_ids: None,
         amends: false,
+        seal: None,
     }
 }
 

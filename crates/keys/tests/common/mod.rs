@@ -73,6 +73,7 @@ impl Table {
             bounds,
             stored_ids: None,
             amends: false,
+            seal: None,
         };
         self.live.files.push(LiveFile { id: self.next_file, first_row, file });
         (self.next_file, self.live.version) = (self.next_file + 1, self.live.version + 1);

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::error::DataFusionError;
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::expressions::col;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
@@ -60,7 +59,8 @@ pub fn sorted(
 
         let input = Arc::new(Input { schema: schema.clone(), batches: Mutex::new(Some(batches)) });
         let input = StreamingTableExec::try_new(schema, vec![input], None, [], false, None)?;
-        let runtime = RuntimeEnvBuilder::new().with_memory_limit(memory_bytes, 1.0).build_arc()?;
+        let runtime =
+            crate::spill::unnamed_files().with_memory_limit(memory_bytes, 1.0).build_arc()?;
         let context = TaskContext::default().with_runtime(runtime);
         let config = context.session_config().clone().with_batch_size(BATCH_ROWS);
         let config = config.with_sort_spill_reservation_bytes(memory_bytes / 8);

@@ -12,8 +12,16 @@ const SMALL: u64 = 32 << 10;
 fn file(first_row: u64, bytes: u64, stamp: Time) -> LiveFile {
     let location = Location::Own(FileName { stamp, origin: 0, number: 0 });
     let (rows, bounds) = (bytes, Bounds::default());
-    let file =
-        DataFile { location, bytes, rows, revision: 0, bounds, stored_ids: None, amends: false };
+    let file = DataFile {
+        location,
+        bytes,
+        rows,
+        revision: 0,
+        bounds,
+        stored_ids: None,
+        amends: false,
+        seal: None,
+    };
     LiveFile { id: first_row, first_row, file }
 }
 

@@ -1,8 +1,9 @@
 //! Reads the files to import, so that none is committed that the table would misread or fail on.
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::{Reader, Shape, Source, describe, file_schema};
+use ledgerline_data::{Reader, Shape, Source, describe, file_schema, seal};
 use ledgerline_format::{DataFile, LiveFile, Location};
+use tokio::sync::Semaphore;
 
 use super::find::{Folder, Found, belongs_to};
 use super::paths::partition_columns;
@@ -12,6 +13,8 @@ use crate::{Error, Lake, Result, TableId, invalid};
 /// One commit lists them all, and everyone who follows the log must read it.
 const MOST_FILES: usize = 100_000;
 const FOOTERS_AT_ONCE: usize = 64;
+/// Each holds up to 16 MB.
+const SEALS_AT_ONCE: usize = 16;
 /// Iceberg's writers put this in every footer, also where a table's files lie outside its folder.
 const ICEBERG_SCHEMA: &str = "iceberg.schema";
 
@@ -42,8 +45,10 @@ pub async fn inspect(
             "import up to {MOST_FILES} new files at a time, by subfolder"
         )));
     }
-    let footers =
-        Vec::from_iter(files.iter().map(|found| check_footer(lake, shape, folder, found)));
+    let sealing = Semaphore::new(SEALS_AT_ONCE);
+    let footers = Vec::from_iter(
+        files.iter().map(|found| check_footer(lake, shape, folder, found, &sealing)),
+    );
     let mut described: Vec<_> =
         stream::iter(footers).buffered(FOOTERS_AT_ONCE).try_collect().await?;
     described.retain(|file| file.rows > 0);
@@ -65,8 +70,15 @@ async fn check_footer(
     shape: &Shape,
     folder: &Folder,
     found: &Found,
+    sealing: &Semaphore,
 ) -> Result<DataFile> {
     let source = found.source(lake)?;
+    // Sealed first, so that the reading of its rows shows that it is the file described.
+    let seal = async {
+        let _turn = sealing.acquire().await;
+        seal(&source, found.bytes).await.map_err(refuse)
+    };
+    let seal = Some(seal.await?);
     let (file, schema) =
         describe(shape, source, found.location(), found.bytes).await.map_err(refuse)?;
     if schema.metadata().contains_key(ICEBERG_SCHEMA) {
@@ -83,7 +95,7 @@ async fn check_footer(
              files as a Hive-partitioned dataset, and append its rows",
             found.uri
         ))),
-        None => Ok(file),
+        None => Ok(DataFile { seal, ..file }),
     }
 }
 

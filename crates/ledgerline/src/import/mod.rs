@@ -4,6 +4,7 @@ mod find;
 mod inspect;
 mod outside;
 mod paths;
+mod reach;
 
 use std::sync::Arc;
 
@@ -72,6 +73,7 @@ impl Lake {
         options: &ImportOptions,
         progress: impl Fn(u64, u64) + Sync,
     ) -> Result<ImportReport> {
+        self.outside().trust(place)?;
         let folder = find::find(self, place).await?;
         let table = match self.table(name).await {
             Err(Error::NotFound(_)) => {

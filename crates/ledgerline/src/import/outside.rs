@@ -1,19 +1,23 @@
 //! The places outside a lake's care from which imported files are read.
 //!
 //! Any writer can commit any URI, and whoever opens it does so with their own credentials. So a
-//! process that acts for others is told where imports may lie, and opens nothing else.
+//! process that acts for others is told where imports may lie, and opens nothing else. Any
+//! other opens what is [within its writers' reach](super::reach), and what it is asked to import.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_bucket::Objects;
 use ledgerline_data::Source;
 use parking_lot::Mutex;
 
+use super::reach::is_within_reach;
 use crate::{Error, Result, invalid};
 
 pub struct Outside {
-    /// Each ends in a slash. None allows any place.
+    /// Each ends in a slash. None for the default.
     allowed: Option<Vec<String>>,
+    /// The files and folders that this process was asked to import, with no slash at the end.
+    trusted: Mutex<BTreeSet<String>>,
     storage_options: BTreeMap<String, String>,
     /// By their roots.
     buckets: Mutex<BTreeMap<String, Objects>>,
@@ -27,20 +31,38 @@ impl Outside {
         };
         let allowed = allowed
             .map(|places| places.iter().filter(|place| !place.is_empty()).map(prefix).collect());
-        Self { allowed, storage_options, buckets: Mutex::default() }
+        Self { allowed, trusted: Mutex::default(), storage_options, buckets: Mutex::default() }
     }
 
-    pub fn allows(&self, uri: &str) -> bool {
+    /// Notes a place that the caller has named, and no writer. It does not widen a list.
+    pub fn trust(&self, place: &str) -> Result<()> {
+        let place = absolute(place)?.trim_end_matches('/').to_owned();
+        self.trusted.lock().insert(place);
+        Ok(())
+    }
+
+    fn trusts(&self, uri: &str) -> bool {
+        let ends = uri.match_indices('/').map(|(end, _)| end).chain([uri.len()]);
+        let trusted = self.trusted.lock();
+        uri.split('/').all(|part| part != "..")
+            && ends.into_iter().any(|end| trusted.contains(&uri[..end]))
+    }
+
+    pub fn allows(&self, uri: &str, lake_uri: &str) -> bool {
         let is_under = |prefix: &String| {
             uri.strip_prefix(prefix).is_some_and(|rest| rest.split('/').all(|part| part != ".."))
         };
-        self.allowed.as_ref().is_none_or(|prefixes| prefixes.iter().any(is_under))
+        match &self.allowed {
+            Some(prefixes) => prefixes.iter().any(is_under),
+            // Only an import opens a folder, to list it.
+            None => uri.ends_with('/') || self.trusts(uri) || is_within_reach(lake_uri, uri),
+        }
     }
 
     /// Where to read `uri` from, for the lake at `lake_uri` whose own objects are `lake`.
     pub fn source(&self, uri: &str, lake_uri: &str, lake: &Objects) -> Result<Source> {
         ledgerline_bucket::refuse_credentials(uri)?;
-        if !self.allows(uri) {
+        if !self.allows(uri, lake_uri) {
             return Err(invalid(format!(
                 "this process may not read imported files at {uri}: name their folder with \
                  --allow-imports, or allow_imports in a program"
@@ -85,9 +107,9 @@ mod tests {
     #[test]
     fn only_what_lies_under_an_allowed_place_is_allowed() {
         let outside = Outside::new(Some(vec!["s3://b/old".to_owned()]), BTreeMap::new());
-        assert!(outside.allows("s3://b/old/day=1/a.parquet"));
+        assert!(outside.allows("s3://b/old/day=1/a.parquet", ""));
         for uri in ["s3://b/older/a", "s3://b/old/../a", "s3://c/old/a", "/etc/passwd", ""] {
-            assert!(!outside.allows(uri), "{uri}");
+            assert!(!outside.allows(uri, ""), "{uri}");
         }
     }
 }

@@ -7,9 +7,6 @@ pub const MARKER_FOLDERS: [&str; 5] =
 /// The table format that makes such paths. Only its own metadata says which of its rows count.
 pub fn table_format(uri: &str) -> Option<&'static str> {
     let parts = Vec::from_iter(uri.split('/'));
-    let is_id = |id: &str| id.len() == 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
-    // Purging a table empties the whole of its folder.
-    let in_a_lake = |run: &[&str]| matches!(run, ["tables", id, _] if is_id(id));
     let is_snapshot = |name: &str| {
         name.strip_prefix("snapshot-").is_some_and(|number| number.parse::<u64>().is_ok())
     };
@@ -18,7 +15,7 @@ pub fn table_format(uri: &str) -> Option<&'static str> {
         number.is_some_and(|(_, number)| number.parse::<u64>().is_ok())
     };
     Some(match parts[..] {
-        _ if parts.windows(3).any(in_a_lake) => "Ledgerline",
+        _ if is_in_a_table(uri) => "Ledgerline",
         _ if parts.contains(&"_delta_log") => "Delta Lake",
         _ if parts.contains(&".hoodie") => "Hudi",
         _ if parts.contains(&"_spark_metadata") => "Spark's file sink",
@@ -28,6 +25,14 @@ pub fn table_format(uri: &str) -> Option<&'static str> {
         [.., name] if name.starts_with("ducklake-") => "DuckLake",
         _ => return None,
     })
+}
+
+/// Whether it lies in the folder of a table of any lake. Purging that table empties the folder.
+pub fn is_in_a_table(uri: &str) -> bool {
+    let is_id = |id: &str| id.len() == 16 && id.bytes().all(|digit| digit.is_ascii_hexdigit());
+    Vec::from_iter(uri.split('/'))
+        .windows(3)
+        .any(|run| matches!(run, ["tables", id, _] if is_id(id)))
 }
 
 /// Engines keep markers and unfinished work under such names. `_day=1` is a partition.

@@ -65,8 +65,8 @@ pub fn is_stuck(state: &State, now: Time) -> bool {
 pub fn vacuum_at(head: &Head, definition: &Definition) -> Time {
     let (State { fence, table, checkpoints, .. }, Definition { retention, grace, .. }) =
         (&head.state, definition);
-    // A fence trails its cleaner's clock by the grace period, and so dates the last run.
-    let last = fence.stamp + *grace;
+    // A fence trails its cleaner's clock by the grace period, unless that has been raised since.
+    let last = head.state.fenced_at.min(fence.stamp + *grace);
     let rest = (*retention.min(grace) / 2).clamp(SHORTEST_PAUSE, MOST_BETWEEN_BUSY_VACUUMS);
 
     let has_garbage = table.mark.time > fence.stamp

@@ -56,7 +56,7 @@ mod tests {
             let file = |(id, megabytes): (u64, &u64)| {
                 let (location, bounds) = (Location::Imported(String::new()), Bounds::default());
                 let bytes = megabytes << 20;
-                let file = DataFile { location, bytes, rows: 1, revision: 0, bounds, stored_ids: None, amends: false };
+                let file = DataFile { location, bytes, rows: 1, revision: 0, bounds, stored_ids: None, amends: false, seal: None };
                 LiveFile { id, first_row: id, file }
             };
             let dealt = deal((0..).zip(&megabytes).map(file).collect(), hands);

@@ -301,3 +301,63 @@ async fn a_full_compaction_outlasts_a_rival_that_is_copying_the_row_or_says_that
         assert_eq!(files.iter().map(|live| live.file.rows).sum::<u64>(), 6);
     }
 }
+
+async fn erase(table: &Table) {
+    table.delete(format!("email = '{SECRET}'")).await.unwrap();
+    table.compact(CompactOptions { effort: Effort::Full, ..Default::default() }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_keeps_only_its_own_version_of_a_dropped_table() {
+    for is_erased in [true, false] {
+        let world = World::new(11);
+        let (table, lake) = (people(&world).await, process(&world));
+        table.append(emails(&["a"])).await.unwrap();
+        if is_erased {
+            table.append(emails(&["b", SECRET])).await.unwrap();
+            erase(&table).await;
+        }
+        lake.snapshot(None, None).await.unwrap().pin("audit", 100 * DAY).await.unwrap();
+        if !is_erased {
+            table.append(emails(&[SECRET])).await.unwrap();
+            append_quickly(&table, 40).await;
+        }
+        lake.drop_table("people").await.unwrap();
+        wait_out(&table, RETENTION_DAYS + 1, u32::MAX).await;
+        assert_eq!(places(&world).await, [].into());
+
+        let pinned = process(&world).pinned("audit", None).await.unwrap();
+        let scan = pinned.table("people").unwrap().scan(None, None).unwrap();
+        let rows: usize = scan.collect().await.unwrap().iter().map(RecordBatch::num_rows).sum();
+        assert_eq!(rows, 1 + usize::from(is_erased));
+        assert_eq!(lake.verify(|_, _| ()).await.unwrap().pins, 1);
+        lake.unpin("audit").await.unwrap();
+        let report = lake.vacuum(VacuumOptions::default(), |_, _| ()).await.unwrap();
+        assert_eq!(report.tables_purged, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_maintainer_goes_on_after_the_grace_is_raised() {
+    let world = World::new(12);
+    let table = people(&world).await;
+    table.append(emails(&["a", SECRET])).await.unwrap();
+    table.vacuum(VacuumOptions::default()).await.unwrap();
+    table.configure(None, Some(30 * DAY), None, [].into()).await.unwrap();
+    erase(&table).await;
+    process(&world).maintainer().run(sleep((RETENTION_DAYS + ERASURE_DAYS) * DAY)).await.unwrap();
+    assert_eq!(places(&world).await, [].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_summary_that_lands_after_the_last_checkpoint_is_erased_too() {
+    let world = World::new(13);
+    let table = erased(&world).await;
+    let hint = layout::hint(table.id().into());
+    let summary = world.bucket.get(&hint, None).await.unwrap().unwrap().bytes;
+    wait_out(&table, RETENTION_DAYS + 1, u32::MAX).await;
+    world.bucket.put(&hint, summary).await.unwrap();
+    assert!(places(&world).await.contains("hint H"));
+    wait_out(&table, 1, u32::MAX).await;
+    assert_eq!(places(&world).await, [].into());
+}

@@ -64,6 +64,7 @@ impl Freight {
             bounds: Bounds(bounds),
             stored_ids: None,
             amends: false,
+            seal: None,
         }
     }
 }

@@ -124,7 +124,14 @@ impl Cleanup {
             (world.table.commits.get(version as usize)?.mark, world.covering(version)?);
         let snapshot = self.write_piece(job, Some(base), progress);
         progress.pieces |= world.checkpoint_pieces(base);
-        Some(Pin { id, mark, expires: Time::default(), snapshot, base: base.number })
+        Some(Pin {
+            id,
+            mark,
+            expires: Time::default(),
+            snapshot,
+            base: base.number,
+            named_by: None,
+        })
     }
 
     fn change(&self, world: &World, job: usize) -> Change {

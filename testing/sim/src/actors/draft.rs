@@ -145,6 +145,7 @@ impl Client {
             bounds: rows::bounds(rows.iter().map(|(_, row)| row)),
             stored_ids: None,
             amends: false,
+            seal: None,
         })
     }
 

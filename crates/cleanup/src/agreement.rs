@@ -1,0 +1,99 @@
+//! Checks that the lake log and the tables' logs tell of each other. Only reads.
+//!
+//! A log that is missing, or cut short, looks sound by itself. Each check here reads its witness
+//! first and the log afterwards, so nothing that happens meanwhile can make it fail.
+
+use std::collections::BTreeMap;
+
+use ledgerline_format::{Error, LogId, Record, RequestId, Result, Ruling, State, TableId, layout};
+use ledgerline_log::Logs;
+
+use crate::listing::Folders;
+
+/// Fails if the lake knows a table whose log has no table, or lacks the verdict of one of its commits.
+pub async fn verify_known(logs: &Logs, table: TableId) -> Result<()> {
+    let (lake, log) = (logs.lake(), logs.log(table));
+    let was_known = knows(&lake.refresh().await?.state, table);
+    let state = &logs.settled(&log).await?.state;
+    let lake = &lake.refresh().await?.state;
+    if state.table.definition.is_none() && was_known {
+        return Err(cut_short(table.into(), state));
+    }
+    check_has_verdicts(lake, state)
+}
+
+/// Fails if a table has a verdict from past the end of the lake log, which was read after it.
+pub fn check_has_verdicts(lake: &State, table: &State) -> Result<()> {
+    if table.table.mark.lake <= lake.position { Ok(()) } else { Err(cut_short(LogId::Lake, lake)) }
+}
+
+/// Fails if a table lacks its part of a transaction, or the lake log lacks a table.
+pub async fn verify_agreement(logs: &Logs) -> Result<()> {
+    for (table, request) in last_transactions(logs).await? {
+        match logs.log(table).refresh().await {
+            Ok(head) if !head.state.has_heard_of(request) => {
+                return Err(cut_short(table.into(), &head.state));
+            }
+            Ok(_) | Err(Error::NotFound(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    let (lake, mut folders) = (logs.lake().refresh().await?, Folders::default());
+    while let Some(tables) = folders.next(logs.objects()).await? {
+        for table in tables.into_iter().filter(|table| !knows(&lake.state, *table)) {
+            verify_stray(logs, table).await?;
+        }
+    }
+    if lake.state.position == 0 && logs.objects().list("", None).await?.is_empty() {
+        return Err(Error::NotFound("there is no lake here: the place is empty".to_owned()));
+    }
+    Ok(())
+}
+
+/// A table stays in the lake log from its creation until its own log is gone.
+async fn verify_stray(logs: &Logs, table: TableId) -> Result<()> {
+    let was_created = async || match logs.log(table).refresh().await {
+        Ok(head) => Ok(head.state.table.definition.is_some()),
+        Err(Error::NotFound(_)) => Ok(false),
+        Err(error) => Err(error),
+    };
+    if !was_created().await? {
+        return Ok(());
+    }
+    let lake = &logs.lake().refresh().await?.state;
+    if knows(lake, table) || !was_created().await? {
+        Ok(())
+    } else {
+        Err(cut_short(LogId::Lake, lake))
+    }
+}
+
+/// The last saved transaction of each table, as far as the lake log still has them.
+async fn last_transactions(logs: &Logs) -> Result<BTreeMap<TableId, RequestId>> {
+    let (log, mut last) = (logs.lake(), BTreeMap::new());
+    let head = log.refresh().await?;
+    let mut replay = log.replay(&head, head.floors.checkpoint());
+    loop {
+        let run = match replay.next().await {
+            Ok(Some(run)) => run,
+            // Cleanup trims only the verdicts that their tables have noted.
+            Ok(None) | Err(Error::Expired(_)) => return Ok(last),
+            Err(error) => return Err(error),
+        };
+        for record in run.segments.iter().flat_map(|segment| &segment.records) {
+            if let Record::Verdict(verdict, tables) = record
+                && matches!(verdict.ruling, Ruling::Commit { .. })
+            {
+                last.extend(tables.iter().map(|table| (*table, verdict.txn.request)));
+            }
+        }
+    }
+}
+
+fn knows(lake: &State, table: TableId) -> bool {
+    lake.catalog.dropped.contains_key(&table) || lake.catalog.names.values().any(|id| *id == table)
+}
+
+fn cut_short(log: LogId, state: &State) -> Error {
+    Error::missing(&layout::segment(log, state.position.saturating_add(1)))
+}

@@ -1,0 +1,81 @@
+//! Dropping a table whose log is damaged, and so can take no record of its own drop.
+//!
+//! Its log is shut, as a purge would shut it, and only then does the lake free its name. So no
+//! process that still holds the table can commit to it under a name that has passed to another.
+
+use ledgerline_bucket::{Claim, Hedging};
+use ledgerline_commit::Writer;
+use ledgerline_format::{
+    Definition, Error, Floor, IdSet, Position, Result, Segment, TableId, Time, codec, layout,
+};
+use ledgerline_log::Floors;
+
+use crate::Options;
+use crate::end::last_listed;
+use crate::sweep::Sweep;
+
+/// No log has this position. Among the kept ones it says that the log was shut while damaged.
+const DAMAGED: Position = 0;
+/// A committer that keeps ahead for longer reads the floors at its next checkpoint.
+const CLAIMS: u64 = 64;
+
+/// Drops the table that has this name, also if its log cannot be read.
+pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
+    let (logs, table) = (writer.logs(), writer.table_id(name).await?);
+    let is_gone = match logs.log(table).refresh().await {
+        Err(Error::Corrupt { .. }) => false,
+        // An earlier call may have died half-way.
+        Err(Error::NotFound(_)) => true,
+        _ => return writer.drop_table(name).await,
+    };
+    let mut pins = crate::pins(logs).await?.into_iter();
+    if let Some((pin, _)) = pins.find(|(_, pin)| pin.tables.values().any(|(id, _)| *id == table)) {
+        return Err(Error::InvalidInput(format!(
+            "the table {name:?} is damaged, and a drop would end the pin {pin:?}: mend the table, \
+             or unpin that first"
+        )));
+    }
+    let sweep = Sweep::begin(writer, table.into(), Options::default()).await?;
+    let dropped = async {
+        if !is_gone {
+            sweep.shut().await?;
+        }
+        writer.free_name(table, name).await
+    };
+    dropped.await.map_err(|error| match error {
+        Error::Unavailable(why) => Error::Indeterminate(format!(
+            "the damaged table {name:?} may be partly dropped: drop it again ({why})"
+        )),
+        error => error,
+    })
+}
+
+impl Sweep<'_> {
+    /// Publishes the floor `gone`, and deletes nothing.
+    async fn shut(&self) -> Result<()> {
+        let log = self.log.id();
+        let last = last_listed(self.logs, &self.log, 0).await?;
+        // The log cannot say which positions are held, so they all stay occupied.
+        let mut kept = IdSet::new();
+        kept.insert_range(DAMAGED..=last.saturating_add(CLAIMS));
+        self.objects.put(&layout::kept(log), codec::encode(&kept), Hedging::Normal).await?;
+        let floors = self.log.floors(Floors::default(), Hedging::Normal).await?;
+        self.raise_floor(floors, Floor::Gone).await?;
+        // A holder reads no floor until it loses a position (R1).
+        for position in (last..).skip(1).take(CLAIMS as usize) {
+            let blank = codec::encode(&Segment { position, ..Segment::default() });
+            let key = layout::segment(log, position);
+            if let Claim::Won = self.objects.claim(&key, blank, Hedging::Normal).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a log that is gone was shut while damaged, and its files may yet be wanted. Its own
+    /// retention is unknown, so it gets the usual one.
+    pub async fn spares_damaged(&self, table: TableId, dropped: Time) -> Result<bool> {
+        let kept: IdSet = self.objects.read_named(&layout::kept(table.into())).await?;
+        Ok(kept.contains(DAMAGED) && self.now() < dropped + Definition::default().retention)
+    }
+}

@@ -1,0 +1,45 @@
+//! Checks a log's floors against what has been trimmed. Only reads.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_bucket::Hedging;
+use ledgerline_format::{Checkpoint, Error, Floor, Result, layout};
+use ledgerline_log::{Head, Log, Logs};
+
+use crate::listing::Listing;
+
+const FLOORS_AT_ONCE: usize = 32;
+
+/// Fails unless every floor is there, and the log is whole from the last one up to `retained`.
+pub async fn check_floors(
+    logs: &Logs,
+    log: &Arc<Log>,
+    head: &Head,
+    retained: Option<Checkpoint>,
+) -> Result<()> {
+    let (objects, id) = (logs.objects(), log.id());
+    let (mut listing, mut count) = (Listing::all(id, "floor/"), head.floors.count);
+    while let Some(page) = listing.next(objects).await? {
+        let numbers = page.iter().filter_map(|it| it.key.rsplit('/').next()?.parse::<u64>().ok());
+        count = numbers.map(|number| number.saturating_add(1)).fold(count, u64::max);
+    }
+    let read =
+        async |number| objects.read_named::<Floor>(&layout::floor(id, number)).await.map(drop);
+    stream::iter(0..count).map(read).buffered(FLOORS_AT_ONCE).try_collect::<()>().await?;
+
+    let floor = head.floors.checkpoint();
+    let Some(retained) = retained.filter(|it| floor.is_none_or(|floor| floor.number < it.number))
+    else {
+        return Ok(());
+    };
+    // Cleanup goes on from the floor. It trims nothing until it has published another.
+    let first = floor.map_or(0, |floor| floor.position).saturating_add(1);
+    if log.segment(first, Hedging::Normal).await?.is_none_or(|it| first > 1 && it.parent == 0) {
+        let problem = format!("it is missing, or else {} is", layout::segment(id, first));
+        return Err(Error::corrupt(&layout::floor(id, head.floors.count), problem));
+    }
+    let mut replay = log.replay(head, floor);
+    while replay.state().position < retained.position && replay.next().await?.is_some() {}
+    Ok(())
+}

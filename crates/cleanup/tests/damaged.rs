@@ -1,0 +1,71 @@
+//! A table whose log is damaged holds up nothing else, and can be dropped.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use common::{FULL, HOUR, MINUTE, Process, World};
+use ledgerline_bucket::Bucket;
+use ledgerline_bucket::testing::Profile;
+use ledgerline_cleanup::{drop_table, pin, unpin, vacuum_lake, vacuum_lake_log, verify_agreement};
+use ledgerline_format::{Error, TableId, layout};
+use tokio::time::sleep;
+
+async fn filled(process: &Process, name: &str) -> TableId {
+    let table = process.create(name, MINUTE, MINUTE).await;
+    process.append(table).await.unwrap();
+    table
+}
+
+async fn damage(world: &World, table: TableId) {
+    world.bucket.delete(&[layout::hint(table.into())]).await.unwrap();
+    world.bucket.put(&layout::segment(table.into(), 1), "damaged".into()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_tables_are_purged() {
+    let world = World::new(1);
+    let (process, mut dropped) = (world.process(), Vec::new());
+    let live = filled(&process, "live").await;
+    for name in 0..9 {
+        dropped.push(filled(&process, &format!("t{name}")).await);
+        process.writer.drop_table(&format!("t{name}")).await.unwrap();
+    }
+    dropped.sort();
+    damage(&world, live).await;
+    damage(&world, dropped[0]).await;
+    sleep(HOUR).await;
+    let outcome = vacuum_lake_log(&world.process().writer, FULL).await;
+    assert!(matches!(outcome, Err(Error::Corrupt { .. })), "{outcome:?}");
+    for table in &dropped[1..] {
+        assert_eq!(world.keys(*table, "data/").await, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_can_be_dropped_once_no_pin_holds_it_and_then_takes_no_commit() {
+    let world = World::new(1);
+    let (holder, process) = (world.process(), world.process());
+    holder.faulty.set(|faults| faults.profile = Profile::S3);
+    let (table, _) = (filled(&holder, "t").await, filled(&holder, "other").await);
+    holder.pin("p", table, 1, HOUR).await.unwrap();
+    for _ in 0..40 {
+        holder.append(table).await.unwrap();
+    }
+    sleep(MINUTE / 60).await;
+    damage(&world, table).await;
+    assert!(matches!(drop_table(&process.writer, "t").await, Err(Error::InvalidInput(_))));
+    unpin(&process.writer, "p").await.unwrap();
+    drop_table(&process.writer, "t").await.unwrap();
+    assert!(holder.append(table).await.is_err());
+
+    assert_ne!(filled(&process, "t").await, table);
+    let views = process.logs.snapshot(None, None).await.unwrap().into_iter().collect();
+    pin(&process.writer, "all", &views, HOUR).await.unwrap();
+    verify_agreement(&process.logs).await.unwrap();
+    for (days, purged) in [(61, 0), (2, 1)] {
+        sleep(HOUR * 24 * days).await;
+        let report = vacuum_lake(&process.writer, FULL, |_, _| ()).await.unwrap();
+        assert_eq!(report.tables_purged, purged);
+        assert_eq!(world.keys(table, "data/").await.is_empty(), purged == 1);
+    }
+}
