@@ -115,11 +115,16 @@ def test_a_child_may_be_forked_during_the_first_query():
             signal.alarm(60)
             return ll.open("memory://").sql("SELECT 1").count() - 1
 
-        first, children = threading.Thread(target=ll.open("memory://").sql, args=["SELECT 1"]), []
-        first.start()
-        while first.is_alive() and len(children) < 8:
-            children.append(fork(query))
-        assert not any([os.waitpid(child, 0)[1] for child in children])""")
+        def new_process():
+            sql, children = ll.open("memory://").sql, []
+            first = threading.Thread(target=sql, args=["SELECT 1"])
+            first.start()
+            while first.is_alive() and len(children) < 8:
+                children.append(fork(query))
+            return any([os.waitpid(child, 0)[1] for child in children])
+
+        for _ in range(10):
+            assert os.waitpid(fork(new_process), 0)[1] == 0""")
 
 
 def test_a_stream_from_before_a_fork_is_refused_in_the_child(table, folder):
