@@ -74,3 +74,4 @@ Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, 
 - [meddling.md](meddling.md): wrong clocks, repeated requests, passing refusals and impostors, from a proxy that knows no protocol.
 - [benchmark.md](benchmark.md): a runner that neither measures itself nor flatters the system.
 - [whole-call.md](whole-call.md): timing the whole call, expiry during a run of one minute, and an audit of 100 million changing rows.
+- [unfinished-features.md](unfinished-features.md): six features that were built, what was wrong with each, and where they lie.
