@@ -1,11 +1,12 @@
 """A script stops at its first error, and that error tells the truth about what was saved."""
 
 import os
+import signal
 import subprocess
 
 import ledgerline as ll
 import pytest
-from conftest import command, ids, rows
+from conftest import command, ids, rows, wait_until
 from gateway import gateway, s3_error
 
 INSERT = "INSERT INTO shipments (id) VALUES (1)"
@@ -35,6 +36,18 @@ def test_so_does_the_commands_exit_code(folder, table, failing):
     run = [command(), "--lake", folder, "sql", f"{INSERT}; {failing}"]
     assert subprocess.run(run, capture_output=True).returncode == 11
     assert ids(table.scan()) == [1]
+
+
+def test_ctrl_c_between_two_writes_gives_no_id_that_would_pass_for_both(folder, table):
+    endless = "SELECT count(*) FROM generate_series(1, 1000000000000) WHERE value % 7 = 1"
+    run = [command(), "--lake", folder, "sql", f"{INSERT}; {endless}; {INSERT}"]
+    with subprocess.Popen(run, stdout=subprocess.DEVNULL) as process:
+        try:
+            wait_until(lambda: table.version() == 1)
+            process.send_signal(signal.SIGINT)
+            assert process.wait(60) == 11
+        finally:
+            process.kill()
 
 
 @pytest.mark.parametrize("before", ["SELECT 1", "BEGIN; COMMIT", f"BEGIN; {INSERT}; ROLLBACK"])

@@ -29,14 +29,17 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// What Ctrl-C means for work that has sent these commits.
-    pub fn interrupted(sent: &[CommitId]) -> Self {
+    /// What Ctrl-C means for work that has sent these commits, and may have meant to send more.
+    pub fn interrupted(sent: &[CommitId], expects_more: bool) -> Self {
         match sent {
             [] => io::Error::other("interrupted, and nothing was saved").into(),
-            [id] => Error::CommitUnknown(*id).into(),
+            [id] if !expects_more => Error::CommitUnknown(*id).into(),
             ids => {
                 let ids = Vec::from_iter(ids.iter().map(CommitId::to_string)).join(", ");
-                Error::Indeterminate(format!("interrupted: resolve each of {ids}")).into()
+                Error::Indeterminate(format!(
+                    "interrupted, perhaps half way: resolve each of {ids}"
+                ))
+                .into()
             }
         }
     }

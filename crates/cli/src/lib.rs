@@ -73,7 +73,9 @@ fn exit_on_ctrl_c(sent: Sent, as_json: bool) -> io::Result<()> {
     let mut ctrl_c = signal(SignalKind::interrupt())?;
     tokio::spawn(async move {
         if ctrl_c.recv().await.is_some() {
-            sent.inspect(|ids| process::exit(Failure::interrupted(ids).report(as_json).into()));
+            sent.inspect(|ids| {
+                process::exit(Failure::interrupted(ids, sent.expects_more()).report(as_json).into())
+            });
         }
     });
     Ok(())

@@ -1,6 +1,7 @@
 //! The ids of a call's commits, for a caller who may drop the call before it ends.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledgerline_format::CommitId;
 use parking_lot::Mutex;
@@ -11,7 +12,7 @@ tokio::task_local! {
 
 /// The commits that some work has sent, and that were not refused. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub struct Sent(Arc<Mutex<Vec<CommitId>>>);
+pub struct Sent(Arc<Mutex<Vec<CommitId>>>, Arc<AtomicBool>);
 
 impl Sent {
     /// Runs `work`, and notes each of its commits before any copy of it leaves.
@@ -22,6 +23,16 @@ impl Sent {
     /// Shows them, oldest first. The work sends no other until `look` returns.
     pub fn inspect<T>(&self, look: impl FnOnce(&[CommitId]) -> T) -> T {
         look(&self.0.lock())
+    }
+
+    /// Whether the work has more to commit after its present step, so that no id speaks for all of it.
+    pub fn expects_more(&self) -> bool {
+        self.1.load(Ordering::SeqCst)
+    }
+
+    /// Says so of the work that calls this.
+    pub fn expect_more(more: bool) {
+        let _ = WATCHER.try_with(|sent| sent.1.store(more, Ordering::SeqCst));
     }
 
     pub(crate) fn note(id: CommitId) {

@@ -226,10 +226,12 @@ impl Finder<'_> {
             Expr::InList(InList { expr, list, negated: false }) => {
                 either(list.iter().map(|item| both(self.equal(expr, item), self.equal(item, expr))))
             }
-            Expr::Case(Case { expr: None, when_then_expr, else_expr }) => {
+            Expr::Case(Case { expr, when_then_expr, else_expr }) => {
+                let holds = |when| {
+                    expr.as_ref().map_or_else(|| inner.patterns(when), |it| self.equal(it, when))
+                };
                 let branches = when_then_expr.iter();
-                let branches =
-                    branches.map(|(when, then)| both(inner.patterns(when), inner.patterns(then)));
+                let branches = branches.map(|(when, then)| both(holds(when), inner.patterns(then)));
                 either(branches.chain(else_expr.iter().map(|rest| inner.patterns(rest))))
             }
             // A boolean column, which is how the planner spells `= true` and `= false`.

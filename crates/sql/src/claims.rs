@@ -10,7 +10,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{
-    Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, ident, lit, placeholder, try_cast,
+    BinaryExpr, Case, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, ident, lit,
+    placeholder, try_cast,
 };
 use futures::TryStreamExt;
 use ledgerline::{Error, Named, Result};
@@ -73,7 +74,7 @@ impl<'a> Conditions<'a> {
         Ok(Some(match plan {
             LogicalPlan::SubqueryAlias(_) => columns,
             LogicalPlan::Filter(filter) => {
-                self.required.push(restate(&filter.predicate, &scope)?);
+                self.required.push(by_branch(restate(&filter.predicate, &scope)?)?);
                 columns
             }
             LogicalPlan::Projection(projection) => {
@@ -197,6 +198,22 @@ fn restate(expr: &Expr, scope: &Scope<'_>) -> Planned<Expr> {
     let restated = expr.clone().transform_up(|expr| match expr {
         Expr::Column(column) => Ok(Transformed::yes(find(&column, scope).unwrap_or_else(unknown))),
         other => Ok(Transformed::no(other)),
+    });
+    Ok(restated?.data)
+}
+
+/// A change keeps the rows whose `CASE` gives a branch's number. That is true only if one of the
+/// branches' conditions is, and those of a merge may name a part of the key.
+fn by_branch(condition: Expr) -> Planned<Expr> {
+    let restated = condition.transform_up(|expr| {
+        if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::GtEq, .. }) = &expr
+            && let Expr::Case(Case { expr: None, when_then_expr, else_expr: None }) = &**left
+            && let Some(any) =
+                when_then_expr.iter().map(|(when, _)| (**when).clone()).reduce(Expr::or)
+        {
+            return Ok(Transformed::yes(expr.and(any)));
+        }
+        Ok(Transformed::no(expr))
     });
     Ok(restated?.data)
 }

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use ledgerline::{Error, Result};
+use ledgerline::{Error, Result, Sent};
 
 use crate::statement::{Kind, check_transactions};
 use crate::{Answer, Session, Statement, parse};
@@ -44,6 +44,8 @@ impl Script {
     pub async fn run_next(&mut self, session: &mut Session) -> Result<Option<Answer>> {
         let Some(next) = self.statements.pop_front() else { return Ok(None) };
         let (writes, is_commit) = (may_write(&next), matches!(next.kind, Kind::Commit));
+        // A write that has yet to be sent counts too, once another has gone before it.
+        Sent::expect_more(writes && self.has_written || self.statements.iter().any(may_write));
         let answer = session.run(next).await.map_err(|error| self.explain(error, session))?;
         self.has_written |= writes && !session.has_begun() && !(is_commit && answer.is_empty());
         Ok(Some(if self.has_written && !session.is_within() {

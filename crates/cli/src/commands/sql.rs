@@ -77,7 +77,9 @@ impl Sql {
             let sent = Sent::default();
             let result = tokio::select! {
                 result = sent.watch(work) => result,
-                _ = tokio::signal::ctrl_c() => Err(sent.inspect(Failure::interrupted)),
+                _ = tokio::signal::ctrl_c() => {
+                    Err(sent.inspect(|ids| Failure::interrupted(ids, sent.expects_more())))
+                }
             };
             if let Err(failure) = result {
                 session.spoil();
