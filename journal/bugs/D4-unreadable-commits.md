@@ -8,6 +8,6 @@
 Every write passes `check_limits` before it is sent: 256 MiB, fields 32 deep, filters 128 deep. Committers refuse what is too deep as well.
 Key sets are stored in files of 2^20 keys, and listed in manifest pieces of about as many.
 
-**Test.** `python/tests/test_limits.py`, `crates/manifest/tests/large_sets.rs`, and in `crates/format` one test of the codec and one of the rules.
+**Test.** `python/tests/test_limits.py`, `crates/manifest/tests/large_sets.rs`, and in `crates/format` one test of the codec and one of the rules. By hand, an upsert of 68 million keys was saved, resolved and read back at both versions, in 7.3 GB.
 
 **Cost.** The format gains `files` for a set, and unresolved changes in parts. Each write is serialised once more, to be measured. A huge upsert still holds all its keys in memory, and so does a reader until it is resolved.

@@ -5,11 +5,11 @@
 **Cause.** Only claims were compared, and an append has none.
 
 **Fix.** Such a write carries a `guard`, a filter of its keys. An append of up to 2,048 rows to a keyed table lists its keys, and the committer compares those. For other new files it goes by bounds, and in doubt answers `new_rows`.
-The writer then reads the keys of the rows with newer ids, and is refused only if one is its own. Otherwise it sends the write again from the version that it has looked at.
+The writer then reads the keys of the rows with newer ids, and is refused only if one is its own. It looks twice: first at what is there, and then, with the write placed as a transaction's part, at what got in ahead meanwhile.
 
-**Test.** `python/tests/test_since.py`, the tables of `docs/conflicts.md`, the model's rule `SinceMindsNewRows`, and the mutant `r12-since-ignores-new-rows`.
+**Test.** `python/tests/test_since.py`, `crates/ledgerline/tests/tables/since.rs`, the tables of `docs/conflicts.md`, the model's rule `SinceMindsNewRows`, and the mutant `r12-since-ignores-new-rows`.
 
 **Cost.** Eight bytes of log for each row of a small append to a keyed table. A write with `since` may read key columns and be sent twice, and needs its version to be retained.
-If larger appends with overlapping bounds land more often than one such check takes, it ends in `UnavailableError`.
+During its second look the table's later commits wait, as behind any transaction.
 
-**Tried.** Bounds alone refuse for keys that did not change. Keys for every append would cost each large one a further put.
+**Tried.** Bounds alone refuse for keys that did not change. Keys for every append would cost each large one a further put. Looking and then committing plainly never ended beside 120 large appends a second.

@@ -43,8 +43,7 @@ impl Writer {
     }
 
     /// Checks an edit against the commits since its basis, and moves its basis up to the head.
-    /// An edit that the table's state refuses is left as it is, for a committer to answer.
-    pub async fn catch_up(&self, edit: &mut Edit) -> Result<()> {
+    pub(crate) async fn catch_up(&self, edit: &mut Edit) -> Result<()> {
         if edit.basis.is_none() {
             return Ok(());
         }

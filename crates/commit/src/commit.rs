@@ -15,7 +15,7 @@ use ledgerline_manifest::{detach_large_sets, holds_large_sets};
 use tokio::time::{Instant, timeout};
 
 use crate::send::timed_out;
-use crate::{Delivery, Writer};
+use crate::{Delivery, Inspection, Writer};
 
 const MOST_TABLES: usize = 100;
 /// A table's other writers wait while a commit's list of files is stored, and this much takes 0.5 s.
@@ -68,14 +68,14 @@ impl Writer {
     /// Commits to one table, or to several as a transaction.
     pub async fn commit(&self, edits: Vec<Edit>) -> Result<Saved> {
         match self.commit_naming(edits.clone(), None).await {
-            Err(error) => self.unless_repeated(&edits, error).await,
-            saved => saved,
+            Err(error) if edits.len() > 1 => self.unless_repeated(&edits, error).await,
+            result => result,
         }
     }
 
     /// Gives back an error that these edits met, unless it only shows that they were saved before.
     pub async fn unless_repeated(&self, edits: &[Edit], error: Error) -> Result<Saved> {
-        if edits.len() > 1 && matches!(error, Error::Conflict { .. }) {
+        if matches!(error, Error::Conflict { .. }) {
             // A caller may repeat a transaction that was saved, under a new request id. A table to
             // which it added files recognises that, but any other just sees a conflict with the
             // first copy. The caller must not hear "conflict" then, or it would take it for unsaved.
@@ -218,7 +218,16 @@ impl Writer {
         Ok(outcome)
     }
 
-    async fn commit_naming(&self, mut edits: Vec<Edit>, naming: Option<Naming>) -> Result<Saved> {
+    async fn commit_naming(&self, edits: Vec<Edit>, naming: Option<Naming>) -> Result<Saved> {
+        self.commit_inspected(edits, naming, None).await
+    }
+
+    pub(crate) async fn commit_inspected(
+        &self,
+        mut edits: Vec<Edit>,
+        naming: Option<Naming>,
+        inspection: Option<Inspection<'_>>,
+    ) -> Result<Saved> {
         check_tables(&edits)?;
         check_size(&edits)?;
         for edit in edits.iter().filter(|_| naming.is_none()) {
@@ -235,7 +244,7 @@ impl Writer {
             if must_catch_up {
                 try_join_all(edits.iter_mut().map(|edit| self.catch_up(edit))).await?;
             }
-            let (id, ending) = self.send(&edits, naming.clone(), deadline).await?;
+            let (id, ending) = self.send(&edits, naming.clone(), inspection, deadline).await?;
             match ending {
                 Ending::Saved(marks) => {
                     marks.iter().for_each(|mark| self.logs().observed().note(mark.time));

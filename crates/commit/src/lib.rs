@@ -24,6 +24,7 @@ mod checkpoint;
 mod commit;
 mod committer;
 mod describe;
+mod inspect;
 mod load;
 pub mod machine;
 mod past;
@@ -37,6 +38,7 @@ mod writer;
 
 pub use commit::{Edit, MOST_LISTED_BYTES, Saved, explain};
 pub use committer::{Committer, Orders, Setback, Stance, Tactics, write_time};
+pub use inspect::Inspection;
 pub use machine::Notice;
 pub use route::{Delivery, Local, Route};
 pub use sent::Sent;

@@ -22,7 +22,7 @@ use ledgerline_format::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{Delivery, Edit, Sent, Writer};
+use crate::{Delivery, Edit, Inspection, Sent, Writer};
 
 /// How long past its timeout a commit may take to find out that it was not saved.
 const WITHDRAW_TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,6 +33,7 @@ impl Writer {
         &self,
         edits: &[Edit],
         naming: Option<Naming>,
+        inspection: Option<Inspection<'_>>,
         deadline: Instant,
     ) -> Result<(CommitId, Ending)> {
         let request = self.0.clients.begin(self.objects());
@@ -48,7 +49,7 @@ impl Writer {
         let (id, delivery) =
             (CommitId { table: changed.table, request, kind }, Delivery::default());
         let logs = Vec::from_iter(edits.iter().map(|edit| edit.table.into()));
-        let deliver = self.deliver(&txn, &delivery);
+        let deliver = self.deliver(&txn, inspection, &delivery);
         let ending = self.conclude(id, &logs, deadline, &delivery, deliver).await?;
         if ending != Ending::Forgotten {
             self.0.clients.end(request);
@@ -87,9 +88,16 @@ impl Writer {
         }
     }
 
-    async fn deliver(&self, txn: &Transaction, delivery: &Delivery) -> Result<Ending> {
-        let ([(table, action, basis)], None) = (txn.writes.as_slice(), &txn.naming) else {
-            return self.transact(txn, delivery).await;
+    async fn deliver(
+        &self,
+        txn: &Transaction,
+        inspection: Option<Inspection<'_>>,
+        delivery: &Delivery,
+    ) -> Result<Ending> {
+        let ([(table, action, basis)], None, None) =
+            (txn.writes.as_slice(), &txn.naming, inspection)
+        else {
+            return self.transact(txn, inspection, delivery).await;
         };
         let (action, basis) = (action.clone(), basis.clone());
         let write = Write { id: txn.id, action, basis, part: None, after: txn.after };

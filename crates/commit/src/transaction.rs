@@ -16,7 +16,7 @@ use ledgerline_format::{
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use crate::{Delivery, Writer};
+use crate::{Delivery, Inspection, Writer};
 
 /// How old a lake position a part may name. The lake log remembers verdicts for much longer.
 const FRESH_ENOUGH: Duration = Duration::from_secs(5);
@@ -61,15 +61,23 @@ impl Writer {
     /// Takes one of this process's own transactions to its end.
     ///
     /// Before every attempt it asks its route for a coordinator that serves many writers. Attempts
-    /// are aborted when coordinators cross each other, so the fewer of those the better.
-    pub(crate) async fn transact(&self, txn: &Transaction, delivery: &Delivery) -> Result<Ending> {
+    /// are aborted when coordinators cross each other, so the fewer of those the better. But
+    /// one with an inspection is offered to nobody, since another would commit it uninspected.
+    pub(crate) async fn transact(
+        &self,
+        txn: &Transaction,
+        inspection: Option<Inspection<'_>>,
+        delivery: &Delivery,
+    ) -> Result<Ending> {
         let mut attempt = 0;
         loop {
             let offer = self.submit(LogId::Lake, Request::Coordinate(txn.clone()), delivery);
-            if let Answer::Coordinated(Some(ending)) = offer.await? {
+            if inspection.is_none()
+                && let Answer::Coordinated(Some(ending)) = offer.await?
+            {
                 return Ok(ending);
             }
-            if let Some(ending) = self.try_once(txn, &mut attempt, delivery).await? {
+            if let Some(ending) = self.try_once(txn, &mut attempt, inspection, delivery).await? {
                 return Ok(ending);
             }
         }
@@ -79,7 +87,7 @@ impl Writer {
     async fn coordinate(&self, txn: &Transaction) -> Result<Ending> {
         let (mut attempt, delivery) = (0, Delivery::default());
         loop {
-            if let Some(ending) = self.try_once(txn, &mut attempt, &delivery).await? {
+            if let Some(ending) = self.try_once(txn, &mut attempt, None, &delivery).await? {
                 return Ok(ending);
             }
         }
@@ -91,9 +99,10 @@ impl Writer {
         &self,
         txn: &Transaction,
         attempt: &mut u32,
+        inspection: Option<Inspection<'_>>,
         delivery: &Delivery,
     ) -> Result<Option<Ending>> {
-        let answers = self.attempt(txn, *attempt, delivery).await?;
+        let answers = self.attempt(txn, *attempt, inspection, delivery).await?;
         let aborted = answers.iter().filter_map(|answer| match answer {
             Answer::Aborted(last) => Some(*last),
             _ => None,
@@ -107,6 +116,7 @@ impl Writer {
         &self,
         txn: &Transaction,
         attempt: u32,
+        inspection: Option<Inspection<'_>>,
         delivery: &Delivery,
     ) -> Result<Vec<Answer>> {
         let id = TxnId { request: txn.id, attempt };
@@ -128,23 +138,31 @@ impl Writer {
             return Ok(answers);
         }
         let proposal = Proposal::new(id, tables.clone(), &tickets, txn.naming.clone());
+        let may_commit = match inspection {
+            _ if tickets.len() < tables.len() => Ok(false),
+            Some(inspection) => Box::pin(self.inspect(id, &tables, inspection)).await,
+            None => Ok(true),
+        };
         let verdict = if answers.iter().any(|answer| matches!(answer, Answer::Saved(_))) {
             // Another coordinator has got the verdict, and each table's committer will look it up.
             None
-        } else if tickets.len() == tables.len() {
+        } else if may_commit == Ok(true) {
             self.propose(proposal, patience, delivery).await?
         } else {
             self.abort(proposal.subject).await?
         };
 
-        try_join_all(tables.iter().zip(answers).map(async |(&table, answer)| match answer {
-            Answer::Placed(_) => {
-                let outcome = Request::Outcome(id, verdict.clone());
-                self.ask(table.into(), outcome).await
-            }
-            answer => Ok(answer),
-        }))
-        .await
+        let answers =
+            try_join_all(tables.iter().zip(answers).map(async |(&table, answer)| match answer {
+                Answer::Placed(_) => {
+                    let outcome = Request::Outcome(id, verdict.clone());
+                    self.ask(table.into(), outcome).await
+                }
+                answer => Ok(answer),
+            }));
+        // The tables are told of an abort first, so that it holds them up no longer.
+        let answers = answers.await;
+        may_commit.and(answers)
     }
 
     /// Asks for a commit verdict, which must wait for those of the transactions ahead (R5). If they

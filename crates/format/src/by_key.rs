@@ -102,7 +102,7 @@ impl ByKey {
 pub struct Guard {
     /// Every row with one of those keys meets this.
     pub keys: Filter,
-    /// False only while its writer looks at the new rows' keys for itself.
+    /// False if its writer looks at the new rows' keys for itself, before it asks for a verdict.
     pub minds_new_rows: bool,
 }
 

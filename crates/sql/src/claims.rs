@@ -74,7 +74,7 @@ impl<'a> Conditions<'a> {
         Ok(Some(match plan {
             LogicalPlan::SubqueryAlias(_) => columns,
             LogicalPlan::Filter(filter) => {
-                self.required.push(by_branch(restate(&filter.predicate, &scope)?)?);
+                self.required.push(restate(&filter.predicate, &scope)?);
                 columns
             }
             LogicalPlan::Projection(projection) => {
@@ -199,7 +199,7 @@ fn restate(expr: &Expr, scope: &Scope<'_>) -> Planned<Expr> {
         Expr::Column(column) => Ok(Transformed::yes(find(&column, scope).unwrap_or_else(unknown))),
         other => Ok(Transformed::no(other)),
     });
-    Ok(restated?.data)
+    by_branch(restated?.data)
 }
 
 /// A change keeps the rows whose `CASE` gives a branch's number. That is true only if one of the

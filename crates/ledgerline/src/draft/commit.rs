@@ -5,15 +5,15 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
-use ledgerline_commit::{Edit, Saved, Writer};
+use ledgerline_commit::Edit;
 use ledgerline_data::Reader;
 use ledgerline_format::{
     Attached, Basis, Bounds, ByKey, Change, DataFile, Filter, IdSet, KeySet, Location,
 };
-use tokio::time::Instant;
 
 use super::Draft;
 use super::rows::MOST_BOUNDS;
+use super::since::commit_in_doubt;
 use crate::alter::is_out_of_date;
 use crate::stage::Stager;
 use crate::view::Overlay;
@@ -40,16 +40,15 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
     };
     let writer = written.table.lake.writer().clone();
     try_join_all(drafts.iter_mut().map(Draft::drop_own_dead_rows)).await?;
-    let mut first_doubt = None;
+    let mut is_in_doubt = false;
     let saved = loop {
-        match try_once(&writer, &mut drafts, first_doubt.is_some()).await {
-            Err(Error::Conflict { reason: Reason::NewRows, table, .. }) => {
-                if first_doubt.get_or_insert_with(Instant::now).elapsed() > writer.options().timeout
-                {
-                    return Err(Error::Unavailable(format!(
-                        "rows are added to {table:?} faster than `since` can be checked; try again"
-                    )));
-                }
+        let result = match is_in_doubt {
+            true => Box::pin(commit_in_doubt(&writer, &drafts)).await,
+            false => writer.commit(drafts.iter().map(Draft::edit).try_collect()?).await,
+        };
+        match result {
+            Err(Error::Conflict { reason: Reason::NewRows, .. }) if !is_in_doubt => {
+                is_in_doubt = true
             }
             Err(Error::Conflict { reason: Reason::SameFile, .. })
                 if drafts.iter().any(|draft| !draft.overlay.removed.is_empty()) =>
@@ -85,16 +84,6 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
         (draft.table, commit)
     });
     Ok(join_all(Vec::from_iter(commits)).await)
-}
-
-async fn try_once(writer: &Writer, drafts: &mut [Draft], is_in_doubt: bool) -> Result<Saved> {
-    let looks = drafts.iter_mut().filter(|_| is_in_doubt).map(Draft::look_at_new_rows);
-    let looked = Box::pin(try_join_all(Vec::from_iter(looks))).await;
-    let edits: Vec<_> = drafts.iter().map(Draft::edit).try_collect()?;
-    match looked {
-        Ok(_) => writer.commit(edits).await,
-        Err(error) => writer.unless_repeated(&edits, error).await,
-    }
 }
 
 impl Draft {
@@ -136,14 +125,12 @@ impl Draft {
         overlay.removed.clear();
         overlay.killed |= std::mem::take(&mut self.removed_live);
         self.removed_dead.clear();
-        self.checked = None;
     }
 
     pub(super) fn edit(&self) -> Result<Edit> {
         let read =
             Some(self.reads.lock().clone()).filter(|reads| !reads.is_empty()).map(Filter::Or);
         let seen = self.base.iter().map(|base| base.mark.version).chain(self.since).min();
-        let seen = seen.max(self.checked);
         Ok(Edit {
             table: self.table.id,
             name: self.table.name().to_owned(),

@@ -66,8 +66,6 @@ pub struct Draft {
     since: Option<Version>,
     /// The keys of all its writes by key.
     by_key: Vec<Arc<Keys>>,
-    /// It has found for itself that they have not changed up to this version.
-    checked: Option<Version>,
     /// The keys of the rows that it appends. None if they are many, or not all known.
     appended: Option<Vec<u64>>,
     /// Its own files that it has written again without their dead rows.
@@ -96,7 +94,6 @@ impl Draft {
             unread: Vec::new(),
             since: None,
             by_key: Vec::new(),
-            checked: None,
             appended: Some(Vec::new()),
             spent: Vec::new(),
             taken: Vec::new(),

@@ -281,7 +281,7 @@ impl Draft {
         while let Some(batch) = batches.try_next().await? {
             self.keys.extend(claims(shape, &batch)?);
         }
-        (self.claims_taken, self.checked) = (true, None);
+        self.claims_taken = true;
         Ok(())
     }
 

@@ -2,19 +2,41 @@
 //!
 //! A committer compares claims, and the keys that small appends list. Of other new rows it knows only
 //! the bounds. If those leave room for one of the keys, it refuses with [`Reason::NewRows`]. The draft
-//! then looks among the new rows itself, and asks again from the version that it has looked at.
+//! then looks among the new rows itself: once before it takes a place in the log, and once after.
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use futures::TryStreamExt;
-use ledgerline_commit::Edit;
+use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
+use itertools::Itertools;
+use ledgerline_commit::{Saved, Writer};
 use ledgerline_data::{ROW_ID_COLUMN, Reader, key_hashes, row_ids};
-use ledgerline_format::{Bounds, Change, Filter, Guard, KeySet, RowId};
+use ledgerline_format::{Bounds, Filter, Guard, KeySet, RowId};
 
 use super::Draft;
 use super::rows::MOST_BOUNDS;
 use crate::{Error, Plan, Reason, Result, TableView, Target, Version};
+
+/// Commits drafts whose keys a committer could not tell from those of some new rows.
+pub async fn commit_in_doubt(writer: &Writer, drafts: &[Draft]) -> Result<Saved> {
+    let mut edits: Vec<_> = drafts.iter().map(Draft::edit).try_collect()?;
+    let versions = edits.iter().map(|edit| edit.basis.as_ref().map_or(0, |basis| basis.version));
+    let looked = Vec::from_iter(versions.map(AtomicU64::new));
+    for change in edits.iter_mut().filter_map(|edit| edit.change.as_mut()) {
+        Arc::make_mut(change).guard.iter_mut().for_each(|guard| guard.minds_new_rows = false);
+    }
+    let look = || {
+        let looks = drafts.iter().zip(&looked).map(|(draft, from)| draft.look_at_new_rows(from));
+        try_join_all(looks).map_ok(drop).boxed()
+    };
+    // The first look may be long, so it is made while the commit holds nobody up.
+    match look().await {
+        Ok(()) => writer.commit_if(edits, &look).await,
+        Err(error) => writer.unless_repeated(&edits, error).await,
+    }
+}
 
 impl Draft {
     pub(super) fn guard(&self) -> Option<Guard> {
@@ -33,29 +55,17 @@ impl Draft {
         (!filters.is_empty()).then_some(Guard { keys: Filter::Or(filters), minds_new_rows: true })
     }
 
-    /// Checks the draft against every commit so far, with the keys of their new rows.
-    pub(super) async fn look_at_new_rows(&mut self) -> Result<()> {
-        let Edit { change: Some(change), basis: Some(basis), table, name } = self.edit()? else {
-            return Ok(());
-        };
-        let Some(Guard { keys: near, .. }) = change.guard.clone() else { return Ok(()) };
-        let (lake, from) = (&self.table.lake, basis.version);
-        let view =
-            TableView::new(self.table.clone(), lake.logs().view(table, Target::Latest).await?);
-
-        let guard = Some(Guard { keys: near.clone(), minds_new_rows: false });
-        let change = Some(Arc::new(Change { guard, ..Arc::unwrap_or_clone(change) }));
-        let mut rest = Edit { table, name: name.clone(), change, basis: Some(basis) };
-        lake.writer().catch_up(&mut rest).await?;
-        if rest.basis.is_none_or(|basis| basis.version < view.version()) {
-            // The table's state refuses it, perhaps as a repeat, and the committer will say so.
-            return Ok(());
-        }
+    /// Fails if a commit so far has added a row with one of its keys, or notes that none has.
+    async fn look_at_new_rows(&self, looked: &AtomicU64) -> Result<()> {
+        let Some(Guard { keys: near, .. }) = self.guard() else { return Ok(()) };
+        let (table, from) = (&self.table, looked.load(SeqCst));
+        let view = table.lake.logs().view(table.id, Target::Latest).await?;
+        let view = TableView::new(table.clone(), view);
         if let Some(row) = self.new_row_with_key(&view, from, &near).await? {
-            let version = commit_of(&view, from, row).await?;
-            return Err(Error::Conflict { table: name, version, reason: Reason::SameKey });
+            let (table, version) = (table.name().to_owned(), commit_of(&view, from, row).await?);
+            return Err(Error::Conflict { table, version, reason: Reason::SameKey });
         }
-        self.checked = Some(view.version());
+        looked.store(view.version(), SeqCst);
         Ok(())
     }
 

@@ -13,6 +13,7 @@ mod index;
 mod maintain;
 mod model;
 mod requests;
+mod since;
 mod upkeep;
 mod wide;
 
