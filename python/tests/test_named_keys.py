@@ -90,7 +90,10 @@ def test_a_condition_claims_the_keys_that_it_names_and_no_others(key, condition)
         ("id, depot", "DELETE FROM t USING s, s AS r WHERE t.id = s.id AND t.depot = r.depot"),
         ("id", "DELETE FROM t USING s WHERE t.id = s.id OR t.id = s.id + 100"),
         ("id", "DELETE FROM t USING s WHERE t.id IN (s.id, s.id + 100)"),
-        ("id, depot", "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED AND t.depot = s.depot THEN DELETE"),
+        (
+            "id, depot",
+            "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED AND t.depot = s.depot THEN DELETE",
+        ),
     ],
 )
 def test_a_join_claims_the_keys_that_it_looks_for_and_no_others(key, sql):
