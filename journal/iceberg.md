@@ -2,6 +2,8 @@
 
 [docs/engines.md](../docs/engines.md) says what it does. The options that lost here were ruled out by reasoning, and were not built, unless it says otherwise.
 
+Since this was written, engines' files are [no longer committed](bugs/D3-engine-deletes-its-files.md), and their appends [always claim their keys](bugs/A9-two-upserts-of-a-new-key.md).
+
 ## Which versions are snapshots
 
 Every snapshot in Iceberg's metadata needs a manifest list in the bucket, and a table may take 300 commits a second.

@@ -200,10 +200,8 @@ def test_an_overwrite_after_a_change_of_other_rows(catalog, rival, is_in_range, 
     assert (3 in ids(native.scan())) == is_saved
 
 
-@pytest.mark.parametrize("claims", ["false", "true"])
-def test_a_table_can_have_upserts_that_match_nothing_claim_their_keys(catalog, claims):
-    properties = {"ledgerline.engine-appends-claim-keys": claims}
-    native = catalog.lake.create_table("t", SCHEMA, key=["id"], properties=properties)
+def test_upserts_that_match_nothing_claim_their_keys(catalog):
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"])
     native.append(rows(1))
 
     def upsert(id):
@@ -212,22 +210,20 @@ def test_a_table_can_have_upserts_that_match_nothing_claim_their_keys(catalog, c
     upserts = [upsert(2), upsert(3), upsert(3), upsert(4)]
     native.upsert(rows(2))
     statuses = [send(catalog, change) for change in upserts]
-    if claims == "true":
-        assert (statuses, ids(native.scan())) == ([409, 204, 409, 204], [1, 2, 3, 4])
-    else:
-        assert (statuses, ids(native.scan())) == ([204] * 4, [1, 2, 2, 3, 3, 4])
+    assert (statuses, ids(native.scan())) == ([409, 204, 409, 204], [1, 2, 3, 4])
 
 
 def test_an_overwrite_passes_appends_and_stops_a_stale_upsert(catalog):
     native = catalog.lake.create_table("t", SCHEMA, key=["id"])
     native.append(rows(1, 2))
     overwrite = prepare(catalog, "t", lambda t: t.overwrite(rows(3)))
-    append = prepare(catalog, "t", lambda t: t.append(rows(3)))
+    append = prepare(catalog, "t", lambda t: t.append(rows(5)))
+    same_key = prepare(catalog, "t", lambda t: t.append(rows(3)))
     with pytest.raises(ll.ConflictError), catalog.lake.transaction() as transaction:
         transaction.table("t").upsert(rows(6), since=1)
         native.append(rows(4))
-        statuses = send(catalog, overwrite), send(catalog, append)
-    assert (statuses, ids(native.scan())) == ((204, 204), [3, 3, 4])
+        statuses = send(catalog, overwrite), send(catalog, append), send(catalog, same_key)
+    assert (statuses, ids(native.scan())) == ((204, 204, 409), [3, 4, 5])
 
 
 def test_a_rewrite_is_judged_by_what_it_read_and_not_by_its_parent(catalog):

@@ -1,6 +1,8 @@
 """Spark, with two executor processes, beside native writers. One test, as a JVM starts slowly."""
 
+import itertools
 import json
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
@@ -10,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, ids, rows
 from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, racing
+from gateway import gateway
 
 
 def start_spark(catalog, folder):
@@ -130,6 +133,57 @@ def check_overwrite(spark, lake):
         spark.sql(merge)
 
 
+def check_rivals(spark, catalog):
+    """A write has a rival at its first request to the catalog, then at its second, and so on."""
+    methods, turn, rival = [], 0, None
+
+    def meddle(method, path, forward):
+        if "/tables/" in path and "POST" not in methods:
+            methods.append(method)
+            if len(methods) == turn:
+                rival()
+        return forward()
+
+    def race(statement, prepare):
+        nonlocal turn, rival
+        for turn in itertools.count(1):
+            name = f"raced{next(numbers)}"
+            table = catalog.lake.create_table(name, SCHEMA)
+            rival = prepare(table)
+            methods.clear()
+            try:
+                spark.sql(statement.replace("{}", f"meddled.default.{name}"))
+                is_saved = True
+            except EngineError as error:
+                assert re.search("Validation|CommitFailed", str(error))
+                is_saved = False
+            yield is_saved, ids(table.scan())
+            if len(methods) <= turn:
+                return
+
+    def appending(table):
+        table.append(rows(1, 1, 2))
+        return lambda: table.append(rows(3))
+
+    def restoring(table):
+        table.append(rows(1, 2, 3))
+        table.delete("id = 2")
+        return lambda: table.restore(1)
+
+    numbers = itertools.count()
+    with gateway(catalog.url, meddle) as url:
+        spark.call("add_catalog", "meddled", url)
+        found = list(race("INSERT OVERWRITE {} SELECT DISTINCT * FROM {}", appending))
+        # It is refused only if the append came between its loads to write and to read.
+        assert sorted(found) == [(False, [1, 1, 2, 3]), *[(True, [1, 2, 3])] * (len(found) - 1)]
+        found = list(race("INSERT OVERWRITE {} SELECT * FROM {} WHERE id > 2", appending))
+        assert sorted(found)[1:] == [(True, [3])] * (len(found) - 1) and 3 in min(found)[1], found
+        found = list(race("DELETE FROM {} WHERE id IN (1, 3)", restoring))
+        assert len(found) > 1 and all(it in [(True, [2]), (False, [1, 2, 3])] for it in found), (
+            found
+        )
+
+
 def check_merge(spark, lake):
     """Rows of the very file that it rewrites are deleted meanwhile, and must stay deleted."""
     shipments = lake.create_table("shipments", SCHEMA, key=["id"])
@@ -170,6 +224,7 @@ def test_spark(catalog, tmp_path):
         check_imports(spark, catalog)
         check_statements(spark, lake)
         check_overwrite(spark, lake)
+        check_rivals(spark, catalog)
         check_merge(spark, lake)
         streaming = pool.submit(spark.call, *stream)
         while not (checkpoint / "commits/2").exists():

@@ -1,18 +1,26 @@
 //! What the catalog keeps for engines: each day's metadata, and copies of some data files.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use ledgerline_bucket::Listed;
-use ledgerline_format::{FileId, IdSet, Result, TableId, layout};
+use ledgerline_format::{Definition, FileId, IdSet, Result, TableId, layout};
 use ledgerline_log::Target;
 
 use crate::listing::Listing;
 use crate::sweep::{Kind, Sweep};
 
 impl Sweep<'_> {
-    /// Deletes Iceberg metadata from before yesterday, which no catalog hands out any more. Gives
-    /// the copies, which the same listing finds.
-    pub async fn delete_old_cache(&mut self, table: TableId) -> Result<Vec<(FileId, Listed)>> {
-        let kept = layout::cache(table, layout::cache_day(self.now()).saturating_sub(1));
+    /// Deletes Iceberg metadata from before yesterday, which no catalog hands out any more, unless an
+    /// engine's write may still rest on it: one within its grace, of a version that is retained.
+    /// Gives the copies, which the same listing finds.
+    pub async fn delete_old_cache(
+        &mut self,
+        table: TableId,
+        of: &Definition,
+    ) -> Result<Vec<(FileId, Listed)>> {
+        let needed_since = self.now() - of.grace.min(of.retention).max(Duration::from_hours(24));
+        let kept = layout::cache(table, layout::cache_day(needed_since));
         let mut listing = Listing::all(table.into(), layout::CACHE).before(kept);
         let mut copies = Vec::new();
         while let Some(page) = listing.next(self.objects).await? {

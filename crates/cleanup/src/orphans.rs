@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use ledgerline_format::layout::{self, Area};
+use ledgerline_format::layout::{self, Area, Load};
 use ledgerline_format::{DataFile, Result, Time};
 
 use crate::expired::{Oldest, batches, queued};
@@ -45,9 +45,14 @@ impl Sweep<'_> {
         };
         self.delete_listed(Kind::Orphan, Listing::stamped(log, Area::Data, stamps), is_garbage)
             .await?;
-        let is_garbage =
-            |key: &str, modified| modified < unused.before - SKEW && !unused.is_referenced(key);
-        self.delete_listed(Kind::Orphan, Listing::all(log, "foreign/"), is_garbage).await
+        // The store may misdate an upload, but it began after the load that named its folder.
+        let now = self.now();
+        let is_garbage = |key: &str, modified: Time| {
+            let loaded = Load::of(key).map(|load| load.time).filter(|time| *time <= now + SKEW);
+            let began = loaded.map_or(modified, |loaded| loaded.max(modified));
+            began < unused.before - SKEW && !unused.is_referenced(key)
+        };
+        self.delete_listed(Kind::Orphan, Listing::all(log, layout::FOREIGN), is_garbage).await
     }
 
     /// Reads the whole of the oldest retained version, and of every pin.

@@ -44,7 +44,7 @@ pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> 
             return Ok(sweep.report);
         }
     }
-    let copies = sweep.delete_old_cache(table).await?;
+    let copies = sweep.delete_old_cache(table, &definition).await?;
     // The versions of a dropped table go on expiring, since a pin may keep it for years.
     let due = sweep.oldest_due(table, &head, definition.retention).await?;
     if sweep.can_leave_dropped(&head.state, due) && lapsed.is_empty() {

@@ -143,6 +143,42 @@ async fn foreign_files_go_by_their_dates_and_imported_or_unknown_ones_never() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_engines_upload_is_no_older_than_the_load_that_named_its_folder() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", MINUTE, HOUR).await;
+    let upload = async |time| {
+        let folder = layout::Load { time, version: 0, revision: 0 }.folder();
+        let key = format!("tables/{table}/foreign/{folder}/0.parquet");
+        world.bucket.put(&key, Bytes::new()).await.unwrap();
+        folder
+    };
+    // The store dates all three now. That is two hours early for one, and one's load is misdated.
+    let now = process.logs.objects().now();
+    let [_, young, _] =
+        [upload(now).await, upload(now + HOUR * 2).await, upload(now + HOUR * 1000).await];
+    sleep(HOUR * 2 + MINUTE).await;
+
+    vacuum_table(&process.writer, table, FULL).await.unwrap();
+    let left = world.keys(table, "foreign/").await;
+    assert!(matches!(&left[..], [only] if only.contains(&young)), "{left:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cache_that_an_engines_write_rests_on_stays_for_its_grace() {
+    let (world, day) = (World::new(1), HOUR * 24);
+    let process = world.process();
+    let table = process.create("t", day * 30, day * 7).await;
+    let key = layout::cache(table, layout::cache_day(process.logs.objects().now())) + "list.avro";
+    world.bucket.put(&key, Bytes::new()).await.unwrap();
+    for (days, left) in [(6, 1), (2, 0)] {
+        sleep(day * days).await;
+        process.vacuum(table).await;
+        assert_eq!(world.keys(table, layout::CACHE).await.len(), left);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restore_keeps_the_files_that_it_brings_back() {
     let world = World::new(1);
     let process = world.process();

@@ -182,6 +182,8 @@ fn check_change(state: &State, change: &Change) -> Result<(), Refusal> {
     if let Some(feature) = change.definition.as_ref().and_then(|it| it.unknown_writer_feature()) {
         return Err(Refusal::Unsupported(feature.to_owned()));
     }
+    let is_barred = change.idempotency_key.is_some_and(|key| table.barred.contains(&key));
+    require(!is_barred, Refusal::Withdrawn)?;
     let Some(definition) = &table.definition else {
         require(change.operation == Operation::Create, Refusal::NoTable)?;
         // Cleanup fences a log that has no table only when it is about to erase the folder.
@@ -295,6 +297,14 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             }
             let is_newer = state.table.streams.get(name).is_none_or(|stream| *epoch > stream.epoch);
             require(is_newer, Refusal::Conflict(state.table.mark.version, Reason::Epoch))
+        }
+        // Once it is answered, the state must tell for good whether the key is saved.
+        Action::Bar(key) => {
+            let is_barred = |change: &Change| change.new_names().any(|it| it.origin == key.origin);
+            if let Some((entry, _)) = queued_changes(state).find(|(_, change)| is_barred(change)) {
+                return Err(Obstacle::Blocked(entry.undecided()));
+            }
+            Ok(())
         }
         Action::Reserve(wanted) => {
             require(state.table.exists(), Refusal::NoTable)?;

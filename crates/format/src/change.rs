@@ -19,7 +19,8 @@ use crate::{
 pub enum Location {
     /// In the table's data folder, under a name of ours.
     Own(FileName),
-    /// In the table's folder, under a unique name that another engine chose.
+    /// In the table's folder, under a unique name that another engine chose. That engine may
+    /// delete it, so the catalog commits a copy instead. Older lakes list such files.
     Foreign {
         /// Its path within the table's `foreign/` folder.
         path: String,
@@ -235,6 +236,10 @@ pub struct Change {
     /// Uncommitted files that it uses up: it adds their rows in other files, or drops them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub spent: Vec<FileName>,
+    /// Makes it an append that may be an upsert of new keys, as an engine's may. It conflicts only
+    /// with writes of its `keys`, and every row with one of those meets this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inserts: Option<Filter>,
 }
 
 impl From<Vec<DataFile>> for Change {
@@ -284,9 +289,7 @@ impl Change {
     pub fn new_names(&self) -> impl Iterator<Item = FileName> {
         let files = self.add.iter().filter_map(|file| match file.location {
             Location::Own(name) => Some(name),
-            Location::Foreign { ref path, modified } => {
-                Some(FileName { stamp: modified, origin: xxh3_64(path.as_bytes()), number: 0 })
-            }
+            Location::Foreign { ref path, modified } => Some(FileName::of_upload(path, modified)),
             Location::Imported(_) => None,
         });
         files.chain(self.idempotency_key).chain(self.spent.iter().copied().map(twin))
@@ -312,10 +315,11 @@ impl Change {
         Some((create, Self { operation, definition: None, ..self.clone() }))
     }
 
-    /// When the oldest of its new files began.
+    /// When the oldest of its new files began, or its key was made, which is forgotten as they are.
     pub(crate) fn oldest_stamp(&self) -> Option<Time> {
         let data = self.add.iter().filter_map(|file| file.location.stamp());
-        data.chain(self.set_files().chain(self.spent.iter().copied()).map(|name| name.stamp)).min()
+        let names = self.set_files().chain(self.spent.iter().copied()).chain(self.idempotency_key);
+        data.chain(names.map(|name| name.stamp)).min()
     }
 
     /// Whether a well-behaved writer could have made it.
@@ -328,10 +332,19 @@ impl Change {
                 && seen.insert(&file.location)
         }) && (self.revive.is_empty() || matches!(self.operation, Operation::Restore(_)))
             && (self.definition.is_some() || self.operation != Operation::Create)
+            && (self.inserts.is_none() || self.only_adds_claimed_rows())
             && self.resolves.is_some() == (self.operation == Operation::Resolve)
             && (self.resolves.is_none() || self.add.is_empty() && self.remove.is_empty())
             && (self.by_key.is_none() || !self.needs_basis() && !self.operation.keeps_rows())
             && !self.nests_too_deep()
+    }
+
+    fn only_adds_claimed_rows(&self) -> bool {
+        let takes_none = self.kill.is_none() && self.retire.is_none() && self.remove.is_empty();
+        self.operation == Operation::Append
+            && self.keys.is_some()
+            && self.replaces.is_none()
+            && takes_none
     }
 }
 

@@ -70,6 +70,12 @@ fn check_changes(mine: &Change, theirs: &Change) -> Result<Option<Reason>, Unfet
     if theirs.is_blind() {
         return Ok(None);
     }
+    if mine.inserts.is_some() || theirs.inserts.is_some() {
+        let shares_a_key = may_bring_unclaimed(mine, theirs)
+            || may_bring_unclaimed(theirs, mine)
+            || overlap(claims(mine), claims(theirs), KeySet::is_disjoint)?;
+        return Ok(shares_a_key.then_some(Reason::SameKey));
+    }
     let is_replaced = match &mine.replaces {
         // Which old rows a change by key took, its keys tell better than its bounds.
         Some(range) if theirs.by_key.is_some() && !is_restore(mine) => {
@@ -194,6 +200,14 @@ fn may_take_unclaimed(taker: &Change, other: &Change) -> bool {
 fn takes_unclaimed(change: &Change) -> bool {
     let takes_rows = change.changes_rows() && (change.kill.is_some() || !change.remove.is_empty());
     takes_rows && !change.claims_taken
+}
+
+/// Whether `writer` may bring in a row with a key that `other` inserts, without claiming that key.
+fn may_bring_unclaimed(writer: &Change, other: &Change) -> bool {
+    other.inserts.as_ref().is_some_and(|keys| {
+        let is_within = writer.add.iter().any(|file| keys.may_match(&file.bounds));
+        is_restore(writer) || writer.replaces.is_some() && is_within
+    })
 }
 
 /// A set that a change may lack, and that may not have been fetched.

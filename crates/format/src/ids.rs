@@ -123,6 +123,13 @@ pub struct FileName {
     pub number: u32,
 }
 
+impl FileName {
+    /// What a table remembers an engine's file by, given its path within `foreign/`.
+    pub fn of_upload(path: &str, stamp: Time) -> Self {
+        Self { stamp, origin: xxhash_rust::xxh3::xxh3_64(path.as_bytes()), number: 0 }
+    }
+}
+
 impl fmt::Display for FileName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}-{:016x}-{:x}", self.stamp.0, self.origin, self.number)

@@ -2,7 +2,7 @@
 //!
 //! Stores limit the request rate of a prefix, so busy folders are split into [`SHARDS`].
 
-use crate::{FileId, FileName, Lane, LogId, Position, TableId, Time};
+use crate::{FileId, FileName, Lane, LogId, Position, TableId, Time, Version};
 
 /// How many ways a busy folder is split.
 pub const SHARDS: u64 = 16;
@@ -125,6 +125,38 @@ pub fn copies_of(table: TableId, file: FileId) -> String {
 pub fn copied_file(table: TableId, key: &str) -> Option<FileId> {
     let file = key.rsplit('/').nth(1)?.parse().ok()?;
     key.starts_with(&copies_of(table, file)).then_some(file)
+}
+
+/// The folder, within a table's home, to which engines upload.
+pub const FOREIGN: &str = "foreign/";
+
+/// A load of a table by an engine. It names the folder in [`FOREIGN`] that the engine is told to
+/// write to, so the path of a file tells what its writer had seen, and a time before it began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Load {
+    /// When the catalog answered.
+    pub time: Time,
+    /// The version that it gave.
+    pub version: Version,
+    /// The revision of that version's definition.
+    pub revision: u32,
+}
+
+impl Load {
+    /// Its folder's name.
+    pub fn folder(self) -> String {
+        format!("v{}-r{}-{:x}", self.version, self.revision, self.time.0.max(0))
+    }
+
+    /// The load in whose folder a key lies, if it lies in one.
+    pub fn of(key: &str) -> Option<Self> {
+        let (_, path) = key.strip_prefix("tables/")?.split_once('/')?;
+        let (folder, _) = path.strip_prefix(FOREIGN)?.split_once('/')?;
+        let (version, rest) = folder.strip_prefix('v')?.split_once("-r")?;
+        let (revision, time) = rest.split_once('-')?;
+        let time = Time(i64::from_str_radix(time, 16).ok()?);
+        Some(Self { time, version: version.parse().ok()?, revision: revision.parse().ok()? })
+    }
 }
 
 /// One shard of an area, with a trailing slash.

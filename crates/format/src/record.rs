@@ -126,6 +126,8 @@ pub enum Action {
         /// Higher than any that it has had.
         epoch: u64,
     },
+    /// Refuses from now on any change with exactly this idempotency key.
+    Bar(FileName),
     /// Asks other compactors to leave some files alone for a while.
     Reserve(Reservation),
     /// In the lake log: names a set of pins.

@@ -369,6 +369,7 @@ impl State {
             Action::Claim { name, epoch } => {
                 self.table.streams.entry(name.clone()).or_default().epoch = *epoch;
             }
+            Action::Bar(key) => drop(self.table.barred.insert(*key)),
             Action::Reserve(reservation) => self.table.reserved.make(reservation, self.time),
             Action::NamePin(name, pin) => drop(self.catalog.pins.insert(name.clone(), pin.clone())),
             Action::ForgetPin(name, id) => self.catalog.forget_pin(name, *id),

@@ -74,6 +74,9 @@ pub struct Table {
     /// The grace of the files that are written before the table is created.
     #[serde(default, skip_serializing_if = "Duration::is_zero")]
     pub first_grace: Duration,
+    /// The idempotency keys that no change may bring, from [`Swept::orphans`] on.
+    #[serde(default, skip_serializing_if = "OrdSet::is_empty")]
+    pub barred: OrdSet<FileName>,
     /// The id of the next file added.
     pub next_file: FileId,
     /// The id of the next row added.
@@ -118,7 +121,8 @@ impl Table {
 
     /// Leaves out what grows with the number of writers. Replay only adds to those maps.
     pub(crate) fn abridged(&self) -> Self {
-        Self { streams: OrdMap::new(), origins: OrdMap::new(), ..self.clone() }
+        let (streams, origins, barred) = Default::default();
+        Self { streams, origins, barred, ..self.clone() }
     }
 
     /// Gives a change its version, time and ids.
@@ -194,6 +198,8 @@ impl Table {
     /// Forgets what cleanup has finished with. None of it is ahead of the fence.
     pub(crate) fn forget(&mut self, swept: &Swept) {
         pairs::retain(&mut self.origins, |origin| origin.newest >= swept.orphans);
+        self.barred =
+            self.barred.iter().filter(|key| key.stamp >= swept.orphans).copied().collect();
         pairs::retain(&mut self.released, |pin| !swept.pins.contains(&pin.id));
         self.restores = self.restores.range(swept.oldest..).copied().collect();
     }

@@ -1,6 +1,6 @@
 //! Errors as the protocol names them.
 //!
-//! After any answer but a 5xx, an engine may delete the files that it tried to commit. So whatever
+//! After any answer but a 5xx, an engine takes its commit for unsaved, and may do it again. So whatever
 //! might have been saved must be [`Failure::Unknown`].
 
 use axum::Json;
@@ -60,6 +60,11 @@ impl Failure {
             Self::Lake(Error::Expired(why)) => Self::Outdated(why),
             other => other,
         }
+    }
+
+    /// Whether it tells an engine that nothing is saved.
+    pub fn is_refusal(&self) -> bool {
+        self.status_and_type().0.is_client_error()
     }
 
     fn status_and_type(&self) -> (StatusCode, &'static str) {

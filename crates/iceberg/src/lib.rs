@@ -7,10 +7,12 @@
 //!
 //! The log is the only truth. Whatever this crate stores may be lost at any moment, at the cost of
 //! some time and of the engines' rewrites that are under way. A data file is copied only if
-//! engines would misread it.
+//! engines would misread it. No file that an engine wrote is ever committed: its rows are checked
+//! and written again, as any writer's are.
 
 mod access;
 mod failure;
+mod loads;
 mod mirror;
 mod names;
 mod namespaces;
@@ -20,8 +22,13 @@ mod routes;
 mod schema;
 mod write;
 
-use ledgerline::{Lake, Result};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use ledgerline::{Lake, Result, TableId};
 use ledgerline_serve::Listen;
+use lru::LruCache;
+use parking_lot::Mutex;
 
 use crate::access::Tokens;
 use crate::mirror::Mirrors;
@@ -40,15 +47,22 @@ pub struct Args {
     pub read_token: Option<String>,
 }
 
+const CLIENTS_AT_ONCE: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+
+/// Held while a client's load of a table is noted.
+type Turn = Arc<tokio::sync::Mutex<()>>;
+
 /// What the handlers share.
 struct Catalog {
     lake: Lake,
     mirrors: Mirrors,
+    noting: Mutex<LruCache<(u64, TableId), Turn>>,
 }
 
 /// Serves the catalog until `stop` is done.
 pub async fn serve(lake: Lake, args: Args, stop: impl Future<Output = ()>) -> Result<()> {
     let tokens = Tokens::new(args.token.as_deref(), args.read_token.as_deref())?;
     let server = args.listen.bind(tokens.are_required()).await?;
-    server.run(routes::router(Catalog { lake, mirrors: Mirrors::new() }, tokens), stop).await
+    let (mirrors, noting) = (Mirrors::new(), Mutex::new(LruCache::new(CLIENTS_AT_ONCE)));
+    server.run(routes::router(Catalog { lake, mirrors, noting }, tokens), stop).await
 }

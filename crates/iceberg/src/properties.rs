@@ -14,7 +14,7 @@ pub type Properties = BTreeMap<String, String>;
 pub const PARTITION_BY: &str = "ledgerline.partition-by";
 /// Between the partitions in [`PARTITION_BY`]. A comma would split `bucket(8, id)`.
 pub const PARTITION_SEPARATOR: &str = "; ";
-const DATA_PATH: &str = "write.data.path";
+pub const DATA_PATH: &str = "write.data.path";
 const METADATA_PATH: &str = "write.metadata.path";
 const NAME_MAPPING: &str = "schema.name-mapping.default";
 
@@ -34,14 +34,14 @@ const ISOLATIONS: [&str; 3] =
     ["write.delete.isolation-level", "write.update.isolation-level", "write.merge.isolation-level"];
 
 /// What a load shows, given where the engine should write.
-pub fn shown(definition: &Definition, data: &str, metadata: &str) -> Properties {
+pub fn shown(definition: &Definition, folder: &str) -> Properties {
     let isolation = match definition.isolation {
         Isolation::WriteSerializable => "snapshot",
         Isolation::Serializable => "serializable",
     };
     let mapping = name_mapping(definition).to_string();
     let partitions = Settings::of(definition).partition_by.join(PARTITION_SEPARATOR);
-    let derived = [(DATA_PATH, data), (METADATA_PATH, metadata), (NAME_MAPPING, &mapping)];
+    let derived = [(DATA_PATH, folder), (METADATA_PATH, folder), (NAME_MAPPING, &mapping)];
     let ours = (FIXED.into_iter().chain(derived))
         .chain(ISOLATIONS.map(|key| (key, isolation)))
         .chain((!partitions.is_empty()).then_some((PARTITION_BY, partitions.as_str())));
@@ -69,7 +69,14 @@ pub fn is_derived(key: &str) -> bool {
 /// Refuses to set a derived property to anything but what is `shown`.
 pub fn check(wanted: &Properties, shown: &Properties) -> Result<()> {
     // Engines revise the name mapping along with a schema, and so does the next load.
-    let mut wanted = wanted.iter().filter(|(key, _)| *key != NAME_MAPPING);
+    // And a client that echoes what it loaded gives the folder of that load.
+    let table = |folder: &str| folder.rsplit_once('/').map(|(table, _)| table.to_owned());
+    let is_echo = |key: &str, value: &str| {
+        [DATA_PATH, METADATA_PATH].contains(&key)
+            && shown.get(key).is_some_and(|ours| table(ours) == table(value))
+    };
+    let mut wanted =
+        wanted.iter().filter(|(key, value)| *key != NAME_MAPPING && !is_echo(key, value));
     match wanted.find(|(key, value)| is_derived(key) && shown.get(*key) != Some(value)) {
         Some((key, _)) => Err(unsupported(format!("the catalog decides the property {key}"))),
         None => Ok(()),

@@ -21,6 +21,7 @@ use serde_json::{Value, json};
 use crate::Catalog;
 use crate::access::Tokens;
 use crate::failure::{Failure, Result, invalid, unsupported};
+use crate::loads::{CLIENT_HEADER, Client};
 use crate::mirror::metadata::backdate;
 use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
 use crate::properties::Properties;
@@ -101,8 +102,10 @@ fn read<T>(body: Body<T>) -> Result<T> {
     body.map(|Json(body)| body).map_err(|rejection| invalid(rejection.body_text()))
 }
 
-async fn config() -> Json<Value> {
-    Json(json!({"defaults": {}, "overrides": {}, "endpoints": ENDPOINTS}))
+async fn config(State(catalog): Shared) -> Json<Value> {
+    let client = catalog.lake.logs().objects().env().random().to_string();
+    let overrides = json!({format!("header.{CLIENT_HEADER}"): client});
+    Json(json!({"defaults": {}, "overrides": overrides, "endpoints": ENDPOINTS}))
 }
 
 #[derive(Deserialize)]
@@ -200,6 +203,7 @@ async fn load_table(
         _ => catalog.mirrors.fixed(view).await?,
     };
     let mut response = served.response();
+    catalog.note_load(Client::of(&headers), &response).await?;
     if headers.get(header::USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"duckdb/")) {
         backdate(&mut response["metadata"]);
     }
@@ -217,21 +221,31 @@ async fn table_exists(State(catalog): Shared, Path(path): TablePath) -> Result<S
 async fn create_table(
     State(catalog): Shared,
     Path(namespace): Path<String>,
+    headers: HeaderMap,
     body: Body<CreateTable>,
 ) -> Result<Json<Value>> {
     let request = read(body)?;
     let name = TableName::parse(&namespace, &request.name).map_err(invalid)?.writable()?;
     catalog.namespace(&Namespace::parse(&namespace)?).await?;
-    catalog.create(&name, request).await.map(Json).map_err(|failure| failure.about(&name))
+    let answer = catalog.create(&name, request).await.map_err(|failure| failure.about(&name))?;
+    after_write(&catalog, &headers, answer).await
 }
 
 async fn commit_table(
     State(catalog): Shared,
     Path(path): TablePath,
+    headers: HeaderMap,
     body: Body<CommitTable>,
 ) -> Result<Json<Value>> {
     let name = TableName::parse(&path.0, &path.1)?.writable()?;
-    catalog.commit_table(&name, read(body)?).await.map(Json)
+    let answer = catalog.commit_table(&name, read(body)?, Client::of(&headers)).await?;
+    after_write(&catalog, &headers, answer).await
+}
+
+/// The answer to a write is a load too.
+async fn after_write(catalog: &Catalog, headers: &HeaderMap, answer: Value) -> Result<Json<Value>> {
+    let noted = catalog.note_load(Client::of(headers), &answer).await;
+    noted.map(|()| Json(answer)).map_err(|error| Failure::Unknown(error.to_string()))
 }
 
 /// A purge is a drop too: the files go when the table's retention is over.
@@ -259,7 +273,11 @@ struct Transaction {
     table_changes: Vec<CommitTable>,
 }
 
-async fn commit_tables(State(catalog): Shared, body: Body<Transaction>) -> Result<StatusCode> {
-    catalog.commit_tables(read(body)?.table_changes).await?;
+async fn commit_tables(
+    State(catalog): Shared,
+    headers: HeaderMap,
+    body: Body<Transaction>,
+) -> Result<StatusCode> {
+    catalog.commit_tables(read(body)?.table_changes, Client::of(&headers)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -30,6 +30,11 @@ pub struct Column {
     pub kind: Kind,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doc: Option<String>,
+    /// Only a request has these two, and it is refused.
+    #[serde(default, skip_serializing, rename = "initial-default")]
+    pub initial_default: Option<serde_json::Value>,
+    #[serde(default, skip_serializing, rename = "write-default")]
+    pub write_default: Option<serde_json::Value>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,6 +88,8 @@ fn columns(definition: &Definition, fields: &[Field]) -> Result<Vec<Column>> {
             required,
             kind: Kind::of(definition, field)?,
             doc: notes::comment(definition, id),
+            initial_default: None,
+            write_default: None,
         })
     };
     fields.iter().map(column).collect()
@@ -90,6 +97,9 @@ fn columns(definition: &Definition, fields: &[Field]) -> Result<Vec<Column>> {
 
 impl Column {
     pub fn to_arrow(&self) -> Result<ArrowField> {
+        if self.initial_default.is_some() || self.write_default.is_some() {
+            return Err(unsupported(format!("{:?} cannot have a default but null", self.name)));
+        }
         Ok(ArrowField::new(&self.name, self.kind.to_arrow()?, !self.required))
     }
 }

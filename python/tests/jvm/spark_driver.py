@@ -13,6 +13,13 @@ def sql(text):
     return [row.asDict() for row in spark.sql(text).collect()]
 
 
+def add_catalog(name, url):
+    """Like `lake`, at another address."""
+    for key, value in spark.conf.getAll.items():
+        if f"{key}.".startswith("spark.sql.catalog.lake."):
+            spark.conf.set(key.replace("lake", name, 1), url if key.endswith(".uri") else value)
+
+
 def executors():
     return spark.sparkContext._jsc.sc().getExecutorMemoryStatus().size() - 1
 

@@ -9,6 +9,11 @@ use proptest::prelude::*;
 
 use crate::log::*;
 
+/// An engine's append of a row with this key.
+fn insert(key: u64) -> Change {
+    Change { keys: upsert(key).keys, inserts: Some(equal_to(key.cast_signed())), ..append() }
+}
+
 #[test]
 fn pairs_conflict_for_the_documented_reason_in_either_order() {
     let pairs = [
@@ -29,6 +34,14 @@ fn pairs_conflict_for_the_documented_reason_in_either_order() {
         (restore(0), compact(1), Some(Reason::Replaced)),
         (append(), restore(0), None),
         (append(), overwrite(0), None),
+        (insert(0), insert(0), Some(Reason::SameKey)),
+        (insert(0), insert(1), None),
+        (insert(0), upsert(0), Some(Reason::SameKey)),
+        (insert(0), append(), None),
+        (insert(0), overwrite(0), None),
+        (insert(0), Change { add: append().add, ..overwrite(0) }, Some(Reason::SameKey)),
+        (insert(1), Change { add: append().add, ..overwrite(0) }, None),
+        (insert(0), restore(0), Some(Reason::SameKey)),
     ];
     for (a, b, reason) in pairs {
         for (first, second) in [(&a, &b), (&b, &a)] {

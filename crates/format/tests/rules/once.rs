@@ -2,7 +2,8 @@
 
 use ledgerline_format::conflict::Reason;
 use ledgerline_format::{
-    Action, Answer, CLOCK_LEAD, Change, Location, Refusal, Request, RequestId, Swept, Token,
+    Action, Admission, Answer, CLOCK_LEAD, Change, FileName, Location, Refusal, Request, RequestId,
+    Swept, Token, Write,
 };
 
 use crate::log::*;
@@ -88,6 +89,53 @@ fn a_file_of_another_engine_is_committed_only_once() {
     log.commit(foreign("a.parquet"));
     assert_eq!(log.try_commit(foreign("a.parquet")), Err(Refusal::FileCommitted));
     assert_eq!(log.try_commit(foreign("b.parquet")), Ok(2));
+}
+
+fn keyed(key: FileName) -> Change {
+    Change { idempotency_key: Some(key), ..append() }
+}
+
+#[test]
+fn a_copy_of_an_engines_file_is_committed_only_once() {
+    let copy = |path| Change { spent: vec![FileName::of_upload(path, NOW)], ..append() };
+    let mut log = Log::table();
+    log.commit(copy("a.parquet"));
+    assert_eq!(log.try_commit(copy("a.parquet")), Err(Refusal::FileCommitted));
+    assert_eq!(log.try_commit(copy("b.parquet")), Ok(2));
+}
+
+#[test]
+fn a_key_is_refused_by_the_fence_before_it_is_forgotten() {
+    let (mut log, barred) = (Log::table(), name(1));
+    log.commit(keyed(name(0)));
+    log.record(Action::Bar(barred)).unwrap();
+    assert_eq!(log.try_commit(keyed(name(0))), Err(Refusal::FileCommitted));
+    log.fence(NOW.next(), 0);
+    log.record(Action::Swept(Swept { orphans: NOW.next(), ..Swept::default() })).unwrap();
+    assert!(log.state.table.barred.is_empty());
+    for key in [name(0), barred] {
+        assert_eq!(log.try_commit(keyed(key)), Err(Refusal::BehindFence));
+    }
+}
+
+#[test]
+fn a_bar_stops_one_attempt_and_not_the_next() {
+    let mut log = Log::table();
+    log.record(Action::Bar(name(0))).unwrap();
+    assert_eq!(log.try_commit(keyed(name(0))), Err(Refusal::Withdrawn));
+    assert_eq!(log.try_commit(keyed(FileName { stamp: NOW.next(), ..name(0) })), Ok(1));
+}
+
+#[test]
+fn a_bar_waits_for_the_verdict_on_a_part_with_its_key() {
+    let mut log = Log::table();
+    log.submit(&part(txn(1, 0), keyed(name(0))));
+    let Request::Write(any) = write(id(2, 0), append()) else { unreachable!() };
+    let bar = Request::Write(Write { action: Action::Bar(name(0)), ..any });
+    assert!(matches!(log.admit(&bar), Admission::Blocked(Some(_))));
+    log.note(committed(txn(1, 0), 1, NOW));
+    assert_eq!(saved_as(log.submit(&bar)), Some(1));
+    assert!(log.state.table.has_committed(name(0)));
 }
 
 fn batch(epoch: u64, sequence: u64) -> Change {

@@ -363,7 +363,13 @@ impl Builder {
                 time: self.view.timestamp() + Duration::from_millis(1),
                 ..self.snapshot(id, operation, oldest_import)
             };
-            let rest = self.appends.rest.map(|operation| listed(rest, operation));
+            let mut rest = self.appends.rest.map(|operation| listed(rest, operation));
+            if let Some(rest) = &mut rest
+                && let Some(mark) = self.mark_of_restore().await?
+            {
+                rest.list_key =
+                    Some(self.list(rest.id, &[&manifests[..], &[&mark]].concat()).await);
+            }
             let totals = Some(totals(&manifests));
             let version = Snapshot { totals, ..listed(self.version(), Operation::Append) };
             let new = appends.into_iter().chain(rest).chain([version]).collect();
@@ -384,6 +390,28 @@ impl Builder {
         self.uploads.finish().await?;
         let (lake_uri, version) = (lake.uri().to_owned(), self.version());
         Ok(Mirror { lake_uri, version, day: self.day, metadata_key, ..next })
+    }
+
+    /// If the table was restored since the old mirror: a new delete file, which deletes no row.
+    ///
+    /// Iceberg cannot say that dead rows are back, so an engine would move a rewrite past the
+    /// restore and take rows that it never read. It does look for new deletes, and then gives up.
+    async fn mark_of_restore(&self) -> Result<Option<Manifest>> {
+        let (lake, Span { after, through }) = (self.view.table().lake(), self.span);
+        if after == 0 || self.appends.rest != Some(Operation::Overwrite) {
+            return Ok(None);
+        }
+        let head = lake.logs().settled(&lake.logs().log(self.view.table().id())).await?;
+        if head.state.table.restores.range(after + 1..=through).next().is_none() {
+            return Ok(None);
+        }
+        let encoded = encode::delete_file("/no-file", &[0]).map_err(invalid)?;
+        let (key, bytes) = (self.new_key("the-table-was-restored.parquet"), encoded.len() as u64);
+        self.uploads.start(&key, encoded).await;
+        let path = format!("{}{key}", lake.uri());
+        let file = DeleteFile { key, bytes, rows: 1, version: through };
+        let entry = Entry::deletes(self.status(true), path, &file, String::new()).of_any_file();
+        Ok(self.manifest(self.span.id_of_the_rest(), Content::Deletes, vec![entry]).await)
     }
 
     /// One that has no list of manifests yet.

@@ -114,6 +114,11 @@ impl Entry {
         }
     }
 
+    /// The same, without saying which data file it is about, so that it may be about any.
+    pub fn of_any_file(self) -> Self {
+        Self { lower: Vec::new(), upper: Vec::new(), deletes_from: None, ..self }
+    }
+
     fn write(&self, out: &mut Encoder, content: Content) {
         out.long(self.status as u64).some().long(self.snapshot);
         out.some().long(self.sequence).some().long(self.sequence);

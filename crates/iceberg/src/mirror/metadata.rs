@@ -33,11 +33,6 @@ pub fn location(lake: &Lake, table: TableId) -> String {
     format!("{}{}/foreign", lake.uri(), layout::home(table.into()))
 }
 
-/// The version that an engine had loaded when it wrote the file at this path in [`location`].
-pub fn loaded_version(path: &str) -> Option<Version> {
-    path.strip_prefix('v')?.split_once('/')?.0.parse().ok()
-}
-
 /// Lets DuckDB read a table that has taken a commit since DuckDB's transaction began.
 ///
 /// It looks up the snapshot for that moment, and would find the signpost. So the current snapshot
@@ -65,9 +60,9 @@ pub struct Metadata<'a> {
 
 impl Metadata<'_> {
     pub fn properties(&self) -> Properties {
-        let data = format!("{}/v{}", location(self.lake, self.table), self.version);
-        let metadata = format!("{}{}engines", self.lake.uri(), layout::cache(self.table, self.day));
-        properties::shown(self.definition, &data, &metadata)
+        let (time, revision) = (self.lake.logs().objects().now(), self.definition.revision);
+        let folder = layout::Load { time, version: self.version, revision }.folder();
+        properties::shown(self.definition, &format!("{}/{folder}", location(self.lake, self.table)))
     }
 
     /// What an engine finds for any time before the current snapshot's. It cannot be read, and its

@@ -152,18 +152,21 @@ impl Mirrors {
         }
     }
 
-    /// How many data files engines were shown at a version, if that is in the history.
-    pub async fn files_shown(&self, table: &Table, version: Version) -> Result<Option<u64>> {
-        let slot = self.latest.lock().get(&table.id()).cloned().unwrap_or_default();
+    /// How many data files engines are shown at a version.
+    pub async fn files_shown(&self, view: &TableView) -> Result<u64> {
+        let slot = self.latest.lock().get(&view.table().id()).cloned().unwrap_or_default();
         let find = |served: &Option<Served>| {
             let mut history = served.iter().flat_map(|served| &served.mirror.history);
-            Some(history.find(|snapshot| snapshot.id == version)?.totals?.data_files)
+            Some(history.find(|snapshot| snapshot.id == view.version())?.totals?.data_files)
         };
-        if let Some(files) = find(&*slot.lock().await) {
-            return Ok(Some(files));
+        if let Some(files) = find(&*slot.lock().await).or((view.version() == 0).then_some(0)) {
+            return Ok(files);
         }
-        let day = layout::cache_day(table.lake().logs().objects().now());
-        Ok(find(&newer(table, None, day).await?))
+        let day = layout::cache_day(view.table().lake().logs().objects().now());
+        match find(&newer(view.table(), None, day).await?) {
+            Some(files) => Ok(files),
+            None => Ok(find(&Some(self.fixed(view.clone()).await?)).unwrap_or_default()),
+        }
     }
 
     async fn build(

@@ -5,16 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline::{Lake, TableId};
 use ledgerline_bucket::Hedging;
-use ledgerline_data::{Shape, describe};
-use ledgerline_format::{DataFile, Location, layout};
+use ledgerline_format::layout;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::protocol::NewSnapshot;
 use crate::failure::{Result, invalid, unsupported};
-use crate::mirror::metadata;
 
-const READS_AT_ONCE: usize = 32;
+pub const READS_AT_ONCE: usize = 32;
 const LONGEST_MANIFEST_BYTES: u64 = 64 << 20;
 const DATA: i32 = 0;
 const ADDED: i32 = 1;
@@ -99,29 +97,6 @@ impl Folder<'_> {
         Ok(edit)
     }
 
-    /// Reads the files' footers. Only their lengths are taken from the engine, and a wrong one fails.
-    pub async fn describe(self, shape: &Shape, edit: &FileEdit) -> Result<Vec<DataFile>> {
-        let files = edit.added.iter().map(|(uri, bytes)| self.describe_one(shape, uri, *bytes));
-        stream::iter(Vec::from_iter(files)).buffered(READS_AT_ONCE).try_collect().await
-    }
-
-    async fn describe_one(self, shape: &Shape, uri: &str, bytes: u64) -> Result<DataFile> {
-        let folder = metadata::location(self.lake, self.table) + "/";
-        let path = within(uri, &folder)?;
-        let key = format!("{}/foreign/{path}", layout::home(self.table.into()));
-        let first_byte = self.lake.logs().objects().get(&key, Some(0..1), Hedging::Normal).await?;
-        let modified = first_byte.ok_or_else(|| invalid(format!("{uri} is missing")))?.modified;
-        let location = Location::Foreign { path: path.to_owned(), modified };
-        let source = self.lake.source(self.table, &location)?;
-        if !ledgerline_data::has_field_ids(source.clone(), &location, bytes)
-            .await
-            .map_err(refuse)?
-        {
-            return Err(invalid(format!("{uri} has no field ids")));
-        }
-        Ok(describe(shape, source, location, bytes).await.map_err(refuse)?.0)
-    }
-
     async fn records<T: DeserializeOwned>(self, uri: &str) -> Result<Vec<T>> {
         let home = format!("{}/", layout::home(self.table.into()));
         let path = within(uri, &format!("{}{home}", self.lake.uri()))?;
@@ -137,14 +112,6 @@ impl Folder<'_> {
             records.map(|record| apache_avro::from_value(&record?)).collect()
         };
         decode().map_err(|error| invalid(format!("{uri} is not Iceberg v2's Avro: {error}")))
-    }
-}
-
-/// A file that is not committed yet can be bad without the lake being corrupt.
-fn refuse(error: ledgerline::Error) -> crate::failure::Failure {
-    match error {
-        ledgerline::Error::Corrupt { .. } => invalid(error),
-        error => error.into(),
     }
 }
 

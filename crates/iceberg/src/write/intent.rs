@@ -4,22 +4,20 @@
 //! range, nor tell an overwrite from an update. So what may be one is taken to cover the table.
 
 use ledgerline::Time;
-use ledgerline_data::{Predicate, Shape, parse};
+use ledgerline_data::Shape;
 use ledgerline_format::Filter;
 
 use super::files::FileEdit;
+use super::range;
+use super::summary::REPLACES;
 use super::wish::Wish;
 use crate::failure::Result;
 
-/// The snapshot property in which a job may give the condition that it overwrites, or `false`.
-const REPLACES: &str = "ledgerline.replaces";
-/// The table property that, if `true`, has every engine's append claim its keys like an upsert.
-const APPENDS_CLAIM_KEYS: &str = "ledgerline.engine-appends-claim-keys";
 /// Spark counts these for a MERGE, and for nothing else.
 const MERGE_INSERTS: &str = "spark.merge-into.num-target-rows-inserted";
 
 pub enum Intent {
-    /// Depends on nothing.
+    /// Depends on nothing but its keys, since an upsert that matched no row looks just like it.
     Append,
     /// Takes away some rows and writes others, and depends on those rows and their keys.
     Edit,
@@ -33,11 +31,7 @@ impl Intent {
         let all_say = |key| wish.summaries(key).count() == wish.snapshots.len();
         let any_says = |key| wish.summaries(key).next().is_some();
         Ok(if all_say(REPLACES) {
-            let mut ranges = Vec::new();
-            for condition in wish.summaries(REPLACES) {
-                ranges.push(Predicate::new(shape, parse(shape, condition)?, now)?.filter().clone());
-            }
-            ranges.retain(|range| *range != Filter::NONE);
+            let ranges = range::of(&Vec::from_iter(wish.summaries(REPLACES)), shape, now)?;
             if ranges.is_empty() { Self::Edit } else { Self::Overwrite(Filter::Or(ranges)) }
         } else if all_say(MERGE_INSERTS) {
             // Two merges that insert the same thing meet at its key. Without one, nothing tells.
@@ -48,11 +42,7 @@ impl Intent {
             && wish.summaries("operation").all(|name| name == "append")
             && !any_says(REPLACES)
         {
-            // An upsert that matched no row looks just like this.
-            let definition = shape.definition();
-            let claims =
-                definition.properties.get(APPENDS_CLAIM_KEYS).is_some_and(|it| it == "true");
-            if claims && !definition.key.is_empty() { Self::Edit } else { Self::Append }
+            Self::Append
         } else if files.added.is_empty() {
             Self::Edit
         } else {

@@ -1,34 +1,70 @@
 //! An engine's creates and commits, as ordinary commits to the log.
 
+mod adopt;
 mod define;
 mod files;
+mod insert;
 mod intent;
 pub mod protocol;
+mod range;
 mod repeat;
 mod rewrite;
+mod save;
+mod seen;
+mod summary;
 mod wish;
 
 use std::sync::Arc;
 
 use futures::TryFutureExt;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target};
 use ledgerline_commit::Edit;
 use ledgerline_data::Shape;
-use ledgerline_format::{Basis, Change, layout};
+use ledgerline_format::{Basis, Change, DataFile, Definition, FileName, layout};
 use serde_json::{Value, json};
 
-use self::files::{FileEdit, Folder};
+use self::adopt::{Adopted, Upload};
+use self::files::Folder;
+use self::insert::Insert;
 use self::intent::Intent;
 use self::protocol::{CommitTable, CreateTable, Requirement};
 use self::repeat::Identity;
+use self::seen::Seen;
 use self::wish::Wish;
 use crate::Catalog;
 use crate::failure::{Failure, Result, invalid, unsupported};
+use crate::loads::Client;
 use crate::mirror::metadata::{self, Metadata};
 use crate::mirror::metadata_of;
 use crate::properties;
 use crate::schema::Schema;
+
+/// How often an append is judged afresh, when the log refuses it for keys that it may not share.
+const MOST_REBASES: usize = 4;
+
+/// What a request does to a table.
+struct Prepared {
+    edit: Edit,
+    /// The engine's files, which the edit has copies of.
+    uploads: Vec<Upload>,
+    insert: Option<Insert>,
+}
+
+impl Prepared {
+    fn new(table: &Table, change: Change, basis: Option<Basis>, uploads: Vec<Upload>) -> Self {
+        let (name, change) = (table.name().to_owned(), Some(Arc::new(change)));
+        Self { edit: Edit { table: table.id(), name, change, basis }, uploads, insert: None }
+    }
+
+    /// Says whether it is an append that could be moved onto a later version.
+    async fn rebase(&mut self) -> Result<bool> {
+        let (Some(insert), Some(basis)) = (&self.insert, &mut self.edit.basis) else {
+            return Ok(false);
+        };
+        Ok(insert.later_basis(basis.version).await?.map(|later| basis.version = later).is_some())
+    }
+}
 
 impl Catalog {
     /// Creates a table, or only says what it would be like and where its files would go.
@@ -58,30 +94,39 @@ impl Catalog {
     }
 
     /// Commits to one table, and gives its new metadata.
-    pub async fn commit_table(&self, name: &str, request: CommitTable) -> Result<Value> {
+    pub async fn commit_table(
+        &self,
+        name: &str,
+        request: CommitTable,
+        client: Option<Client>,
+    ) -> Result<Value> {
         let identity = Identity::of(&self.lake, &request);
         let commit = async {
             if request.requirements.iter().any(|r| matches!(r, Requirement::AssertCreate)) {
                 return self.finish_creating(name, Wish::new(request.updates)?).await;
             }
             let table = self.lake.table(name).await?;
-            let edit = self.edit(&table, request).await.map_err(Failure::of_commit)?;
-            self.save(Vec::from_iter(edit)).await.map(|()| table.id())
+            let edit = self.edit(&table, request, client).await.map_err(Failure::of_commit)?;
+            self.finish(Vec::from_iter(edit)).await.map(|()| table.id())
         };
         let table = commit.or_else(|failure| self.saved_before(identity, failure)).await?;
         self.after_commit(&self.lake.table_by_id(table, name)).await
     }
 
     /// Commits to all of several tables, or to none.
-    pub async fn commit_tables(&self, requests: Vec<CommitTable>) -> Result<()> {
+    pub async fn commit_tables(
+        &self,
+        requests: Vec<CommitTable>,
+        client: Option<Client>,
+    ) -> Result<()> {
         let identity = requests.iter().find_map(|request| Identity::of(&self.lake, request));
         let edits = requests.into_iter().map(|request| async move {
             let name = request.identifier.as_ref().ok_or_else(|| invalid("a table is unnamed"))?;
-            self.edit(&self.lake.table(&name.writable()?).await?, request).await
+            self.edit(&self.lake.table(&name.writable()?).await?, request, client).await
         });
         let commit = async {
             let edits = try_join_all(edits).await.map_err(Failure::of_commit)?;
-            self.save(edits.into_iter().flatten().collect()).await
+            self.finish(edits.into_iter().flatten().collect()).await
         };
         commit.or_else(|failure| self.saved_before(identity, failure).map_ok(drop)).await
     }
@@ -93,85 +138,121 @@ impl Catalog {
         let definition = define::create(schema, None, wish.order.as_ref(), &wish.set)?;
         define::check_same(&definition, schema)?;
         wish.check_fits(&self.lake, id, &definition)?;
-        let folder = Folder { lake: &self.lake, table: id };
+        let (lake, time) = (&self.lake, self.lake.logs().objects().now());
+        let day = layout::cache_day(time);
+        let metadata = Metadata { lake, table: id, definition: &definition, version: 0, time, day };
+        properties::check(&wish.set, &metadata.properties())?;
+        let folder = Folder { lake, table: id };
         let shape = Shape::new(Arc::new(definition.clone()));
-        let add = folder.describe(&shape, &folder.edit(&wish.snapshots).await?).await?;
-        let rows = Change { idempotency_key: wish.idempotency_key(), ..add.into() };
+        let uploads = folder.uploads(&shape, &folder.edit(&wish.snapshots).await?).await?;
+        let rows = self.append_of(&wish, &uploads, folder.adopt(&shape, &uploads).await?.files)?;
         match self.lake.writer().create_table_at(id, name, definition, rows).await {
-            Ok(_) => Ok(id),
+            Ok(_) => {
+                adopt::discard(&self.lake, uploads).await;
+                Ok(id)
+            }
             // The id has its table, so this is a repeat, though perhaps with no snapshot to show it.
             Err(error @ Error::Conflict { .. }) => Err(Failure::Unknown(error.to_string())),
             Err(error) => Err(error.into()),
         }
     }
 
-    /// What a request does to a table, if anything.
-    async fn edit(&self, table: &Table, request: CommitTable) -> Result<Option<Edit>> {
+    /// None if the request changes nothing.
+    async fn edit(
+        &self,
+        table: &Table,
+        request: CommitTable,
+        client: Option<Client>,
+    ) -> Result<Option<Prepared>> {
         let (wish, now) = (Wish::new(request.updates)?, table.view(Target::Latest).await?);
         wish::check(&request.requirements, table.id(), now.definition())?;
         wish.check_fits(&self.lake, table.id(), now.definition())?;
         let day = layout::cache_day(self.lake.logs().objects().now());
         let shown = metadata_of(&now, day).properties();
         let definition = define::revise(now.definition(), &wish, &shown)?.map(Arc::new);
-        let (change, basis) = if !wish.snapshots.is_empty() {
-            let shape = Shape::new(definition.as_ref().unwrap_or(now.definition()).clone());
-            let folder = Folder { lake: &self.lake, table: table.id() };
-            let files = folder.edit(&wish.snapshots).await?;
-            let add = folder.describe(&shape, &files).await?.into();
-            let (token, idempotency_key) = (wish.token(), wish.idempotency_key());
-            let change = Change { add, definition, token, idempotency_key, ..Change::default() };
-            let intent = Intent::of(&wish, &files, &shape, self.lake.logs().objects().now())?;
-            self.place(&now, &wish, &files, intent, change).await?
-        } else if definition.is_some() {
-            (Change { operation: Operation::Alter, definition, ..Change::default() }, None)
-        } else {
-            return Ok(None);
-        };
-        let (name, change) = (table.name().to_owned(), Some(Arc::new(change)));
-        Ok(Some(Edit { table: table.id(), name, change, basis }))
+        if !wish.snapshots.is_empty() {
+            return self.change_rows(&now, &wish, definition, client).await.map(Some);
+        }
+        let alter = Change { operation: Operation::Alter, definition, ..Change::default() };
+        Ok(alter.definition.is_some().then(|| Prepared::new(table, alter, None, Vec::new())))
     }
 
-    /// An append depends on nothing. Anything else depends on what its engine saw.
-    async fn place(
+    /// An append depends on nothing but its keys. Anything else depends on what its engine saw.
+    async fn change_rows(
         &self,
         now: &TableView,
         wish: &Wish,
-        files: &FileEdit,
-        intent: Intent,
-        change: Change,
-    ) -> Result<(Change, Option<Basis>)> {
+        definition: Option<Arc<Definition>>,
+        client: Option<Client>,
+    ) -> Result<Prepared> {
+        let shape = Shape::new(definition.as_ref().unwrap_or(now.definition()).clone());
+        let folder = Folder { lake: &self.lake, table: now.table().id() };
+        let edit = folder.edit(&wish.snapshots).await?;
+        let intent = Intent::of(wish, &edit, &shape, self.lake.logs().objects().now())?;
+        let uploads = folder.uploads(&shape, &edit).await?;
+        seen::check_columns(now, wish, &uploads)?;
+        let seen = Seen::of(now, wish, &uploads)?;
+        let Adopted { files, claims } = folder.adopt(&shape, &uploads).await?;
+        let change = Change { definition, ..self.append_of(wish, &uploads, files)? };
         let change = match intent {
-            Intent::Append => return Ok((change, None)),
+            Intent::Append => {
+                let Some(insert) = Insert::of(now, &change, claims) else {
+                    return Ok(Prepared::new(now.table(), change, None, uploads));
+                };
+                let basis = Some(Basis { version: seen.basis, read: None });
+                let append =
+                    Prepared::new(now.table(), insert.claim(change).await?, basis, uploads);
+                return Ok(Prepared { insert: Some(insert), ..append });
+            }
             Intent::Edit => change,
             Intent::Overwrite(range) => Change { replaces: Some(range), ..change },
         };
-        let parent = wish.parent()?;
-        let shown = if parent == 0 {
-            Some(0)
-        } else {
-            self.mirrors.files_shown(now.table(), parent).await?
+        let parent = match wish.parent()? {
+            parent if parent <= now.version() => now.table().view(Target::Version(parent)).await?,
+            parent => {
+                return Err(Failure::Outdated(format!("the snapshot {parent} is no version")));
+            }
         };
-        let forgotten = || Failure::Outdated(format!("the snapshot {parent} is no longer cached"));
-        if shown.ok_or_else(forgotten)?.cast_signed() != files.listed_before {
+        if self.mirrors.files_shown(&parent).await?.cast_signed() != edit.listed_before {
             return Err(invalid("the snapshot leaves out files that it does not list as deleted"));
         }
-        let (change, basis) = rewrite::rewrite(now, parent, files, change).await?;
-        Ok((change, Some(basis)))
+        let loads = client.zip(seen.moved).map(|(it, moved)| self.loads(it, folder.table, moved));
+        let seen = seen.knowing(OptionFuture::from(loads).await.transpose()?, wish, &edit);
+        let (change, basis) = rewrite::rewrite((now, &parent), seen, &edit, claims, change).await?;
+        Ok(Prepared::new(now.table(), change, Some(basis), uploads))
     }
 
-    async fn save(&self, edits: Vec<Edit>) -> Result<()> {
-        let tables = edits.len();
-        if tables == 0 {
-            return Ok(());
+    /// An append of `copies`, with all by which the log will know a repeat.
+    fn append_of(&self, wish: &Wish, uploads: &[Upload], copies: Vec<DataFile>) -> Result<Change> {
+        let now = self.lake.logs().objects().now();
+        Ok(Change {
+            token: wish.token()?,
+            idempotency_key: wish.idempotency_key(&self.lake),
+            spent: uploads.iter().map(|it| FileName::of_upload(&it.path, now)).collect(),
+            ..copies.into()
+        })
+    }
+
+    async fn finish(&self, mut prepared: Vec<Prepared>) -> Result<()> {
+        let mut rebases = 0..MOST_REBASES;
+        while let Err(failure) =
+            self.save(prepared.iter().map(|it| it.edit.clone()).collect()).await
+        {
+            let is_doubtful = matches!(
+                failure,
+                Failure::Outdated(_)
+                    | Failure::Lake(Error::Conflict { reason: Reason::SameKey, .. })
+            );
+            if !is_doubtful || rebases.next().is_none() {
+                return Err(failure);
+            }
+            let moved = try_join_all(Vec::from_iter(prepared.iter_mut().map(Prepared::rebase)));
+            if !moved.await.map_err(Failure::of_commit)?.contains(&true) {
+                return Err(failure);
+            }
         }
-        match self.lake.writer().commit(edits).await {
-            Ok(_) => Ok(()),
-            // A stream repeats a batch from before its last, which Iceberg's own sink would skip.
-            Err(Error::Conflict { reason: Reason::Sequence, .. }) if tables == 1 => Ok(()),
-            // Its files are committed already. Told that it failed, the engine would delete them.
-            Err(Error::AlreadyExists(problem)) => Err(Failure::Unknown(problem)),
-            Err(error) => Err(Failure::from(error).of_commit()),
-        }
+        adopt::discard(&self.lake, prepared.into_iter().flat_map(|it| it.uploads).collect()).await;
+        Ok(())
     }
 
     async fn after_commit(&self, table: &Table) -> Result<Value> {

@@ -1,8 +1,8 @@
 //! The bodies of the requests that write.
 
-use ledgerline::Version;
-use ledgerline_format::ColumnId;
-use ledgerline_format::{FileName, Time};
+use ledgerline::{Lake, Version};
+use ledgerline_format::layout::Load;
+use ledgerline_format::{ColumnId, FileName, Time};
 use serde::Deserialize;
 
 use crate::failure::Result;
@@ -123,6 +123,11 @@ pub enum Update {
     SetSnapshotRef {
         ref_name: String,
         snapshot_id: i64,
+        #[serde(rename = "type")]
+        kind: Option<String>,
+        max_ref_age_ms: Option<i64>,
+        max_snapshot_age_ms: Option<i64>,
+        min_snapshots_to_keep: Option<i64>,
     },
     RemoveSnapshotRef {
         ref_name: String,
@@ -146,15 +151,24 @@ pub struct NewSnapshot {
     pub parent_snapshot_id: Option<i64>,
     pub sequence_number: u64,
     pub timestamp_ms: i64,
+    pub schema_id: Option<u32>,
     pub manifest_list: String,
     #[serde(default)]
     pub summary: Properties,
 }
 
 impl NewSnapshot {
-    /// The same for every copy of its commit, and for no other commit to the table.
-    pub fn idempotency_key(&self) -> FileName {
-        let stamp = Time(self.timestamp_ms.saturating_mul(1000));
+    /// The load after which its list of manifests was written.
+    pub fn load(&self, lake: &Lake) -> Option<Load> {
+        Load::of(self.manifest_list.strip_prefix(lake.uri())?)
+    }
+
+    /// The same for every copy of a request. An engine's next attempt has only another stamp.
+    ///
+    /// Its grace runs from the later of two dates, as a clock may be slow, and a load long past.
+    pub fn idempotency_key(&self, lake: &Lake) -> FileName {
+        let made = Time(self.timestamp_ms.saturating_mul(1000));
+        let stamp = self.load(lake).map_or(made, |load| load.time.max(made));
         FileName { stamp, origin: self.snapshot_id.cast_unsigned(), number: 0 }
     }
 }

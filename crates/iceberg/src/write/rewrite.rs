@@ -4,48 +4,43 @@
 //! sees a racing delete of one of those rows as a conflict, and a racing compaction as none.
 //! Compaction later drops the files, which engines are no longer shown.
 
+use std::sync::Arc;
+
 use futures::{TryStreamExt, try_join};
 use ledgerline::{Isolation, LiveFile, Operation, Plan, Table, TableView, Target, Version};
 use ledgerline_data::{Reader, key_hashes};
-use ledgerline_format::{Basis, Bounds, Change, Filter, IdSet, KeySet, Location};
+use ledgerline_format::{Basis, Bounds, Change, Filter, IdSet, KeySet, RowId};
 use ledgerline_manifest::{attach_ids, attach_keys};
 
 use super::files::FileEdit;
-use crate::failure::{Result, invalid};
+use super::seen::Seen;
+use crate::failure::{Failure, Result, invalid};
 use crate::mirror::copies::original_of;
-use crate::mirror::metadata::loaded_version;
 
-const MOST_BOUNDS: usize = 4;
+pub const MOST_BOUNDS: usize = 4;
 
-/// Makes an append of `change.add` into the replacement of what `edit` removes from `parent`.
+/// Makes an append of `change.add`, whose keys are `claims`, into the replacement of what `edit`
+/// removes from `parent`. Only the rows that the engine has `seen` are replaced.
 pub async fn rewrite(
-    now: &TableView,
-    parent: Version,
+    (now, parent): (&TableView, &TableView),
+    seen: Seen,
     edit: &FileEdit,
+    claims: Vec<u64>,
     change: Change,
 ) -> Result<(Change, Basis)> {
-    // An engine moves its snapshot onto the newest before it commits, so `parent` is not what it
-    // read. The folder that it was told to write to is.
-    let loaded = change.add.iter().filter_map(|file| match &file.location {
-        Location::Foreign { path, .. } => loaded_version(path),
-        _ => None,
-    });
-    let (table, version) = (now.table(), loaded.fold(parent, Version::min));
-    let (read, parent) =
-        try_join!(table.view(Target::Version(version)), table.view(Target::Version(parent)))?;
+    let (table, version) = (now.table(), seen.basis);
+    let read = table.view(Target::Version(version)).await?;
     // Rows that have died since it read them are killed again, which is what makes the conflict.
-    let Plan { files, dead } = read.plan_for(removed_files(&parent, edit).await?).await?;
-    let added = change.add.iter().map(|file| LiveFile { id: 0, first_row: 0, file: file.clone() });
-    let (rows, old_keys, new_keys) = try_join!(
-        parent.row_ids(&files),
-        keys(&parent, Plan { files: files.clone(), dead: dead.clone() }),
-        keys(now, Plan { files: added.collect(), ..Plan::default() }),
-    )?;
-    let keys = old_keys.into_iter().chain(new_keys).collect();
+    let Plan { files, dead } = read.plan_for(removed_files(parent, edit).await?).await?;
+    let mut rows = parent.row_ids(&files).await?;
+    let unseen = unseen(parent, seen, &rows).await?;
+    rows -= &unseen;
+    let dead = Arc::new(unseen | &*dead);
+    let old_claims = keys(parent, Plan { files: files.clone(), dead: dead.clone() }).await?;
     let objects = table.lake().logs().objects();
     let (kill, keys) = try_join!(
         attach_ids(objects, table.id(), rows - &*dead),
-        attach_keys(objects, table.id(), keys),
+        attach_keys(objects, table.id(), old_claims.into_iter().chain(claims).collect()),
     )?;
     let bounds = Vec::from_iter(files.into_iter().map(|live| live.file.bounds));
     let taken = Bounds::at_most(MOST_BOUNDS, &bounds);
@@ -54,6 +49,33 @@ pub async fn rewrite(
     let basis = Basis { version, read: is_strict.then_some(Filter::ALL) };
     let operation = if change.add.is_empty() { Operation::Delete } else { Operation::Merge };
     Ok((Change { operation, kill, keys, claims_taken: true, taken, ..change }, basis))
+}
+
+/// Those of `rows` that the engine has not seen. They stay, as if they had come after the rewrite.
+///
+/// Fails if it may have seen some of those after all, since it would then have written them again.
+async fn unseen(parent: &TableView, seen: Seen, rows: &IdSet) -> Result<IdSet> {
+    if seen.surely == parent.version() || rows.is_empty() {
+        return Ok(IdSet::new());
+    }
+    let (table, mut unseen) = (parent.table(), rows.clone());
+    unseen.remove_range(..end_of_rows(table, seen.surely).await?);
+    if let Some(first) = unseen.min().filter(|_| seen.at_most > seen.surely)
+        && first < end_of_rows(table, seen.at_most).await?
+    {
+        return Err(Failure::Outdated(format!(
+            "the job loaded version {} of the table, and may have read rows of version {}",
+            seen.surely, seen.at_most
+        )));
+    }
+    Ok(unseen)
+}
+
+/// Above the id of every row of a version, and no higher than that of any row added later.
+async fn end_of_rows(table: &Table, version: Version) -> Result<RowId> {
+    let view = table.view(Target::Version(version)).await?;
+    let files = view.files(&Filter::ALL).await?;
+    Ok(files.iter().map(|live| live.row_range().end().saturating_add(1)).max().unwrap_or(0))
 }
 
 async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<LiveFile>> {
@@ -71,8 +93,7 @@ async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<LiveFile
     Ok(files)
 }
 
-/// The claims of a plan's keys. Those of the old rows keep a racing upsert from being lost, and
-/// those of the new keep a MERGE and an upsert from both inserting one.
+/// The claims of a plan's keys, which keep a racing upsert of an old row from being lost.
 async fn keys(view: &TableView, plan: Plan) -> ledgerline::Result<Vec<u64>> {
     let (shape, mut claims) = (view.shape(), Vec::new());
     if !shape.definition().key.is_empty() {

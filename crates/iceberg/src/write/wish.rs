@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use ledgerline::{Definition, Lake, TableId, Token, Version};
 use ledgerline_format::FileName;
 
 use super::protocol::{NewSnapshot, Requirement, Update};
+use super::summary;
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::mirror::metadata;
 use crate::notes::SortOrder;
-use crate::properties::Properties;
+use crate::properties::{self, Properties};
 use crate::schema::Schema;
 
 const MAIN: &str = "main";
@@ -56,7 +58,14 @@ impl Wish {
                     wish.unset.extend(removals);
                 }
                 Update::AddSnapshot { snapshot } => wish.snapshots.push(snapshot),
-                Update::SetSnapshotRef { ref_name, snapshot_id } if ref_name == MAIN => {
+                Update::SetSnapshotRef {
+                    ref_name,
+                    snapshot_id,
+                    kind,
+                    max_ref_age_ms: None,
+                    max_snapshot_age_ms: None,
+                    min_snapshots_to_keep: None,
+                } if ref_name == MAIN && kind.as_deref().is_none_or(|kind| kind == "branch") => {
                     head = Some(snapshot_id);
                 }
                 Update::RemoveSnapshotRef { ref_name } if ref_name == MAIN => {
@@ -65,24 +74,32 @@ impl Wish {
                 update => check_harmless(&update)?,
             }
         }
+        if added_schema.is_some() || added_order.is_some_and(|order| !order.fields.is_empty()) {
+            return Err(unsupported("a schema or an order is kept only if it becomes the table's"));
+        }
+        wish.check_snapshots(head).map(|()| wish)
+    }
+
+    /// `head` is the one that `main` is to be.
+    fn check_snapshots(&self, head: Option<i64>) -> Result<()> {
         let follows =
             |a: &NewSnapshot, b: &NewSnapshot| b.parent_snapshot_id == Some(a.snapshot_id);
-        if head != wish.snapshots.last().map(|last| last.snapshot_id)
-            || !wish.snapshots.is_sorted_by(follows)
+        if head != self.snapshots.last().map(|last| last.snapshot_id)
+            || !self.snapshots.is_sorted_by(follows)
         {
             return Err(unsupported("history is one line: nothing can be staged or rolled back"));
         }
         // Only the first snapshot of all has no parent. Taken as an append, this would keep old rows.
         let restarts = |s: &NewSnapshot| s.parent_snapshot_id.is_none() && s.sequence_number > 1;
-        if wish.snapshots.iter().any(restarts) {
+        if self.snapshots.iter().any(restarts) {
             return Err(unsupported(NO_REPLACING));
         }
-        if wish.summaries("operation").any(|operation| operation == "replace") {
+        if self.summaries("operation").any(|operation| operation == "replace") {
             return Err(unsupported(
                 "files are rewritten by `ledgerline compact`, which keeps row ids",
             ));
         }
-        Ok(wish)
+        self.snapshots.iter().try_for_each(|snapshot| summary::check(&snapshot.summary))
     }
 
     pub fn summaries(&self, key: &str) -> impl Iterator<Item = &String> {
@@ -97,14 +114,26 @@ impl Wish {
 
     /// Spark looks for its last batch in the history, which does not keep summaries. So it sends a
     /// batch again after a crash, and this makes the log save it only once.
-    pub fn token(&self) -> Option<Token> {
-        let query = self.summaries("spark.sql.streaming.queryId").last()?;
-        let sequence = self.summaries("spark.sql.streaming.epochId").last()?.parse().ok()?;
-        (query.len() <= 128).then(|| Token { name: format!("spark/{query}"), epoch: 0, sequence })
+    pub fn token(&self) -> Result<Option<Token>> {
+        let mut batches = self.snapshots.iter().map(|snapshot| {
+            (snapshot.summary.get(summary::QUERY), snapshot.summary.get(summary::BATCH))
+        });
+        match batches.all_equal_value() {
+            Err(None) | Ok((None, None)) => Ok(None),
+            Ok((Some(query), Some(batch)))
+                if query.len() <= 128
+                    && let Ok(sequence) = batch.parse() =>
+            {
+                Ok(Some(Token { name: format!("spark/{query}"), epoch: 0, sequence }))
+            }
+            _ => {
+                Err(invalid("a stream's commit is one numbered batch, of a query with a short id"))
+            }
+        }
     }
 
-    pub fn idempotency_key(&self) -> Option<FileName> {
-        self.snapshots.last().map(NewSnapshot::idempotency_key)
+    pub fn idempotency_key(&self, lake: &Lake) -> Option<FileName> {
+        self.snapshots.last().map(|snapshot| snapshot.idempotency_key(lake))
     }
 
     pub fn check_fits(&self, lake: &Lake, table: TableId, definition: &Definition) -> Result<()> {
@@ -112,6 +141,9 @@ impl Wish {
             || self.location.as_ref().is_some_and(|at| *at != metadata::location(lake, table))
         {
             return Err(unsupported("the catalog decides a table's UUID and location"));
+        }
+        if let Some(key) = self.unset.iter().find(|key| properties::is_derived(key)) {
+            return Err(unsupported(format!("the catalog decides the property {key}")));
         }
         // The engine sees one partition, so it would replace them all.
         if !definition.partition_by.is_empty()
@@ -134,7 +166,7 @@ fn check_harmless(update: &Update) -> Result<()> {
         Update::UpgradeFormatVersion { .. } => Err(unsupported("the format version is always 2")),
         Update::AddSpec { .. } => Err(unsupported("a table's partitions are fixed")),
         Update::SetSnapshotRef { .. } | Update::RemoveSnapshotRef { .. } => {
-            Err(unsupported("there are no branches or tags: pin a snapshot instead"))
+            Err(unsupported("there are no branches or tags, nor ages for them: pin a snapshot instead"))
         }
         _ => Err(unsupported("an update has no meaning here; `ledgerline vacuum` expires versions")),
     }

@@ -1,0 +1,77 @@
+//! Sending an engine's commit to the log, where a stream's batch is saved once.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use ledgerline::{Error, Operation, Reason, TableId, Token, Version};
+use ledgerline_commit::Edit;
+use ledgerline_format::Change;
+
+use crate::Catalog;
+use crate::failure::{Failure, Result, invalid};
+
+impl Catalog {
+    /// A batch that was saved, and then undone by a restore, is saved again. The log would not take
+    /// it from the same writer, so it goes by a name that also says which restore it follows.
+    pub(super) async fn save(&self, mut edits: Vec<Edit>) -> Result<()> {
+        let first_attempt = edits.clone();
+        while !edits.is_empty() {
+            let saved = self.lake.writer().commit(edits.clone()).await.map_err(failure)?;
+            let mut is_undone = false;
+            let marks = saved.marks.iter().filter(|_| saved.replayed);
+            for ((edit, first), mark) in edits.iter_mut().zip(&first_attempt).zip(marks) {
+                if let Some(restore) = self.undone_by(edit.table, mark.version).await? {
+                    edit.change = first.change.as_deref().map(|it| after(restore, it));
+                    is_undone = true;
+                }
+            }
+            if !is_undone {
+                break;
+            }
+            if edits.len() > 1 {
+                return Err(invalid("this batch was saved before, and a restore has undone it"));
+            }
+        }
+        Ok(())
+    }
+
+    /// The restore that has left a commit out of the table, if one has.
+    async fn undone_by(&self, table: TableId, commit: Version) -> Result<Option<Version>> {
+        let (logs, log) = (self.lake.logs(), self.lake.logs().log(table));
+        let head = logs.settled(&log).await?;
+        let (state, mut shown) = (&head.state, head.state.table.mark.version);
+        if state.table.last_resolve > commit && commit < state.swept.oldest {
+            return Err(invalid("this batch was saved too long ago to tell whether it was undone"));
+        }
+        let restores = Vec::from_iter(state.table.restores.range(commit + 1..).copied());
+        for restore in restores.into_iter().rev() {
+            // A later restore may have undone this one.
+            if restore > shown {
+                continue;
+            }
+            let commits: Vec<_> = log.commits(&head, restore..=restore).try_concat().await?;
+            if let Some(Operation::Restore(to)) = commits.first().map(|it| it.change.operation) {
+                shown = to;
+            }
+            if shown < commit {
+                return Ok(Some(restore));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn after(restore: Version, change: &Change) -> Arc<Change> {
+    let rename = |token: Token| Token { name: format!("{}@{restore}", token.name), ..token };
+    Arc::new(Change { token: change.token.clone().map(rename), ..change.clone() })
+}
+
+fn failure(error: Error) -> Failure {
+    match error {
+        // To try again would not help.
+        Error::Conflict { reason: Reason::Sequence, .. } => invalid(error),
+        // Its rows are committed already. Told that it failed, the engine would write them again.
+        Error::AlreadyExists(problem) => Failure::Unknown(problem),
+        error => Failure::from(error).of_commit(),
+    }
+}

@@ -1,0 +1,74 @@
+//! What an engine had seen when it wrote its rows. No I/O.
+//!
+//! An engine moves its snapshot onto the newest version before it commits, and again after each
+//! refusal. So the parent is not what it read. The folders that it was told to write to, and its
+//! [loads](crate::loads), say more.
+
+use ledgerline::{Error, Reason, TableView, Version};
+use ledgerline_format::DataFile;
+use ledgerline_format::layout::Load;
+
+use super::adopt::Upload;
+use super::files::FileEdit;
+use super::summary::SPARK;
+use super::wish::Wish;
+use crate::failure::Result;
+use crate::loads::Loads;
+
+#[derive(Clone, Copy)]
+pub struct Seen {
+    /// Any later change of its rows is a conflict.
+    pub basis: Version,
+    /// It has seen the rows of this version, or did not care what they were.
+    pub surely: Version,
+    /// It has seen no row that is newer than this version.
+    pub at_most: Version,
+    /// The load onto which it moved its snapshot.
+    pub moved: Option<Load>,
+}
+
+impl Seen {
+    /// As far as the folders tell. A job may have loaded its table again between two files.
+    pub fn of(now: &TableView, wish: &Wish, uploads: &[Upload]) -> Result<Self> {
+        let parent = wish.parent()?.min(now.version());
+        let listed = wish.snapshots.iter().filter_map(|it| it.load(now.table().lake()));
+        let moved = listed.min_by_key(|load| load.version);
+        let moved_to = moved.map_or(parent, |load| load.version.min(parent));
+        let written = uploads.iter().map(|it| it.load.map_or(moved_to, |load| load.version));
+        let basis = written.clone().fold(moved_to, Version::min);
+        let at_most = written.fold(basis, Version::max).min(parent);
+        Ok(Self { basis, surely: basis, at_most, moved })
+    }
+
+    /// Adds what its client's loads tell, if it is one whose loads are noted.
+    pub fn knowing(self, loads: Option<Loads>, wish: &Wish, edit: &FileEdit) -> Self {
+        let (Some(loads), Some(moved)) = (loads, self.moved) else { return self };
+        let last = loads.before(moved);
+        if !edit.added.is_empty() {
+            let last = last.filter(|_| loads.has(self.basis)).unwrap_or(moved.version);
+            return Self { at_most: self.at_most.max(last), ..self };
+        }
+        // Spark's overwrite with no rows names no folder, and looks like a delete of everything.
+        let empties = edit.listed_before == edit.removed.len() as i64;
+        match last.filter(|_| empties && wish.summaries(SPARK).next().is_some()) {
+            Some(last) => Self { surely: last.min(self.basis), at_most: last, ..self },
+            None => self,
+        }
+    }
+}
+
+/// Refuses rows that were written under a name which has since come to mean another column.
+pub fn check_columns(now: &TableView, wish: &Wish, uploads: &[Upload]) -> Result<()> {
+    let definition = now.definition();
+    let stated = wish.snapshots.iter().filter_map(|snapshot| snapshot.schema_id);
+    let stated = stated.fold(definition.revision, u32::min);
+    let fits = |Upload { load, file, .. }: &Upload| {
+        let revision = load.map_or(stated, |load| load.revision.min(stated));
+        definition.accepts(&DataFile { revision, ..file.clone() })
+    };
+    if uploads.iter().all(fits) {
+        return Ok(());
+    }
+    let (table, version) = (now.table().name().to_owned(), now.version());
+    Err(Error::Conflict { table, version, reason: Reason::Definition }.into())
+}

@@ -1,0 +1,16 @@
+# Spark's overwrite erased appends that it never read
+
+**Showed.** `INSERT OVERWRITE t SELECT ... FROM t` removed the rows of every append that was acknowledged while it ran.
+
+**Cause.** Spark moves its snapshot onto the newest version and names all of that version's files. The catalog killed all their rows.
+
+**Fix.** A rewrite kills only rows whose ids are older than the version that the engine loaded, which the folder of its files names. Newer rows stay, in whichever file they lie by then.
+Spark may load the table again to read it, so the catalog gives each client an id and notes which versions a Java client has loaded. If one may have read a row that would stay, its commit is refused.
+The same notes date an overwrite that writes no file.
+
+**Test.** `test_an_append_survives_an_overwrite_that_was_moved_past_it`, `test_a_rewrite_that_may_have_read_an_append_is_refused`, and in `test_spark.py` `check_rivals`, which puts an append before each of Spark's requests in turn.
+
+**Cost.** A Java client's load makes two more gets, and a put if it sees a new version. An overwrite is refused if an append came between two loads of its table by the same client, so one that reads a busy table that it overwrites needs `cache-enabled=true`.
+With that setting, Spark's delete of everything spares the rows that came after the version that it has cached.
+
+**Tried.** Sparing the newer rows, and no more. Real Spark then saved an appended row twice, if the append came just before its third request: it had read the row by a later load than the one that it wrote by.

@@ -1,0 +1,117 @@
+"""An engine's write takes no row that it never read, and leaves no key twice."""
+
+import pytest
+from conftest import SCHEMA, ids, rows
+from pyiceberg.exceptions import CommitFailedException, ValidationException
+from test_iceberg_write import prepare, send
+
+
+def moved(read, write):
+    """As Spark writes: its files rest on the load `read`, and its snapshot on a later one."""
+
+    def both(transaction):
+        transaction._table.metadata.properties.update(read.properties)
+        write(transaction)
+
+    return both
+
+
+@pytest.mark.parametrize("key", [[], ["id"]])
+@pytest.mark.parametrize("before", [[], [1, 2]], ids=["empty", "filled"])
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_an_append_survives_an_overwrite_that_was_moved_past_it(catalog, key, before, is_compacted):
+    native = catalog.lake.create_table("t", SCHEMA, key=key)
+    native.append(rows(*before))
+    read = catalog.load("t")
+    native.append(rows(3))
+    if is_compacted:
+        native.compact(effort="full")
+    change = prepare(catalog, "t", moved(read, lambda t: t.overwrite(rows(7))))
+    assert (send(catalog, change), ids(native.scan())) == (204, [3, 7])
+    catalog.check("t", native.scan())
+
+
+def test_a_rewrite_that_may_have_read_an_append_is_refused(catalog):
+    """To spare the appended rows would leave them twice."""
+    native = catalog.lake.create_table("t", SCHEMA)
+    read = catalog.load("t")
+    native.append(rows(1, 2))
+
+    def write(transaction):
+        transaction.delete("id = 1")
+        moved(read, lambda t: t.append(rows(3)))(transaction)
+
+    change = prepare(catalog, "t", write)
+    assert (send(catalog, change), ids(native.scan())) == (409, [1, 2])
+
+
+def test_a_delete_is_not_retried_past_a_restore(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    whole = native.append(rows(1, 2, 3)).version
+    native.delete("id = 2")
+    stale = catalog.load("t")
+    native.restore(whole)
+    with pytest.raises((CommitFailedException, ValidationException)):
+        stale.delete("id in (1, 3)")
+    catalog.check("t", native.scan())
+    assert ids(native.scan()) == [1, 2, 3]
+    catalog.load("t").delete("id in (1, 3)")
+    assert ids(native.scan()) == [2]
+
+
+@pytest.mark.parametrize("isolation", ["write-serializable", "serializable"])
+@pytest.mark.parametrize(
+    ("rival", "status", "left"),
+    [
+        (lambda t: t.upsert(rows(7)), 409, [1, 2, 7]),
+        (lambda t: t.overwrite(rows(7)), 409, [7]),
+        (lambda t: t.restore(2), 409, [1, 2, 7]),
+        (lambda t: t.upsert(rows(6, 8)), 204, [1, 2, 6, 7, 8]),
+        (lambda t: t.append(rows(6, 8)), 204, [1, 2, 6, 7, 8]),
+        (lambda t: t.overwrite(rows(6, 8)), 204, [6, 7, 8]),
+        (lambda t: t.restore(1), 204, [1, 7]),
+        (lambda t: t.delete("id = 7"), 204, [1, 2, 7]),
+    ],
+)
+def test_an_append_is_refused_only_for_a_key_that_came_meanwhile(
+    catalog, isolation, rival, status, left
+):
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"], isolation=isolation)
+    native.append(rows(1))
+    native.append(rows(2, 7))
+    native.delete("id = 7")
+    change = prepare(catalog, "t", lambda t: t.upsert(rows(7), join_cols=["id"]))
+    rival(native)
+    assert (send(catalog, change), ids(native.scan())) == (status, left)
+
+
+def test_of_two_engines_that_upsert_a_new_key_one_is_refused_however_it_retries(catalog):
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"])
+    first, second = catalog.load("t"), catalog.load("t")
+    first.upsert(rows(7), join_cols=["id"])
+    with pytest.raises(CommitFailedException, match="same key"):
+        second.upsert(rows(7, depot="bern"), join_cols=["id"])
+    assert native.scan().to_arrow() == rows(7)
+    assert native.history()[0].operation == "append"
+    assert native.changes(0).to_arrow()["id"].to_pylist() == [7]
+
+
+def test_a_streams_batches_are_saved_again_once_a_restore_has_undone_them(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+
+    def send_batches(*numbers):
+        for n in numbers:
+            summary = {"spark.sql.streaming.queryId": "q", "spark.sql.streaming.epochId": str(n)}
+            catalog.load("t").append(rows(n), summary)
+        return ids(native.scan())
+
+    assert send_batches(0, 1, 2, 2, 1) == [0, 1, 2]
+    native.restore(1)
+    assert send_batches(3) == [0, 3]
+    assert send_batches(0, 1, 1, 2, 3) == [0, 1, 2, 3]
+    whole = native.version()
+    native.restore(0)
+    native.restore(whole)
+    assert send_batches(0, 1, 2, 3) == [0, 1, 2, 3]
+    native.restore(2)
+    assert send_batches(0, 1, 2, 3, 3) == [0, 1, 2, 3]
