@@ -5,7 +5,7 @@
 **Cause.** raft-engine cuts its newest file at any damage, as if a crash had torn it. A shard with no record was founded anew, and its keyspace removed as a leftover.
 
 **Fix.** Batches are numbered, and after each sync the number goes to a small file beside the log. A trial opening, which cannot cut files, must reach it, or the folder counts as damaged.
-A log's first batch has a record for every shard, so a missing record is damage too, as are objects with no log. Leftovers are removed only after everything has opened.
+A log's first batch has a record for every shard, so a missing record is damage too, as are objects with no log, or no list of their files. Leftovers are removed only after everything has opened.
 
 A failed sync stops the process, but Linux goes on showing the pages that it could not write. So the log's pages are dropped from the cache before it is read. No test makes a sync fail.
 

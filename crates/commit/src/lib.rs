@@ -27,6 +27,7 @@ mod describe;
 mod inspect;
 mod load;
 pub mod machine;
+mod overdue;
 mod past;
 mod resolve;
 mod route;

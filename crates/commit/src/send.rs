@@ -71,6 +71,8 @@ impl Writer {
             Ok(Ok(ending)) => {
                 if matches!(ending, Ending::Refused(..)) {
                     Sent::forget(id);
+                } else {
+                    self.0.overdue.wait(deadline).await;
                 }
                 return Ok(ending);
             }

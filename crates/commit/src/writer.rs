@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::overdue::Overdue;
 use crate::send::Clients;
 use crate::transaction::Turns;
 use crate::worker::Workers;
@@ -76,6 +77,7 @@ pub(crate) struct Shared {
     last_names: Mutex<BTreeMap<TableId, FileName>>,
     verdict_wait: Arc<Latency>,
     tasks: TaskTracker,
+    pub overdue: Overdue,
     closing: CancellationToken,
 }
 
@@ -95,6 +97,7 @@ impl Writer {
             last_names: Mutex::default(),
             verdict_wait: Latency::new(Duration::from_millis(150)),
             tasks: TaskTracker::new(),
+            overdue: Overdue::new(),
             closing: CancellationToken::new(),
         }))
     }

@@ -62,7 +62,8 @@ impl Disk {
         let open = self.keyspaces.lock().get(&(shard, generation)).cloned();
         match open {
             Some(keyspace) => Ok(keyspace),
-            None if self.path_of(shard, generation).exists() => {
+            // Without this file the engine would start afresh, and then clear away the old ones.
+            None if self.path_of(shard, generation).join("current").exists() => {
                 self.create_keyspace(shard, generation)
             }
             None => Err(Error::Corrupt),

@@ -56,6 +56,23 @@ fn no_flipped_bit_in_the_list_of_files_goes_unnoticed() {
 }
 
 #[test]
+fn a_keyspace_that_has_lost_its_list_of_files_keeps_the_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
+    write(&keyspace, 1);
+    keyspace.flush().unwrap();
+    let path = keyspace.folder().to_owned();
+    drop(keyspace);
+    fs::remove_file(path.join("current")).unwrap();
+    let bytes = bytes_in(&path);
+    for _start in 0..2 {
+        let opened = Disk::open(folder.path()).unwrap().keyspace(0, 0);
+        assert!(opened.is_err_and(|error| error.is_corruption()));
+    }
+    assert_eq!(bytes_in(&path), bytes);
+}
+
+#[test]
 fn a_snapshot_outlasts_the_files_that_replace_its_own() {
     let folder = tempfile::tempdir().unwrap();
     let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();

@@ -1,4 +1,5 @@
-//! When a committer writes checkpoints and summaries. No commit waits for either.
+//! When a committer writes checkpoints and summaries. No commit waits for either, unless the
+//! checkpoint is [overdue](crate::overdue).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,10 +8,13 @@ use ledgerline_format::{Position, Record, Segment};
 use ledgerline_log::{Head, Log};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::Writer;
 use crate::load::is_giant;
 
+/// A checkpoint is overdue after three turns, but a log shorter than this costs little to read.
+const OVERDUE_POSITIONS: u64 = 96;
 const SUMMARIES_PER_CHECKPOINT: u64 = 8;
 /// A log whose positions are further apart than this is not worth a summary's put.
 const BUSY: Duration = Duration::from_millis(250);
@@ -20,6 +24,8 @@ const SOONEST: Duration = Duration::from_millis(80);
 #[derive(Default)]
 pub(super) struct Upkeep {
     is_checkpoint_due: bool,
+    /// Taken before the winning segment's requests are answered.
+    overdue: Option<TaskTrackerToken>,
     checkpointing: Option<JoinHandle<()>>,
     /// Where and when it last considered writing a summary.
     last_summary: Option<(Position, Instant)>,
@@ -34,17 +40,28 @@ impl Upkeep {
         // A giant commit counts from its own record, or from the note that lets it out of the queue.
         let may_add_many = |record| is_giant(record) || matches!(record, Record::Note(_));
         self.is_checkpoint_due |= segment.records.iter().any(may_add_many) && tip.is_heavy();
+        // A process that has checkpointed before is not one of those that end too soon.
+        if self.is_checkpoint_due
+            && self.checkpointing.is_none()
+            && lag >= every.saturating_mul(3).max(OVERDUE_POSITIONS)
+            && !writer.options().is_server
+        {
+            self.overdue = Some(writer.0.overdue.begin());
+        }
     }
 
     /// The committer has confirmed `head`, whose last segment may be its own.
     pub fn confirmed(&mut self, writer: &Writer, log: &Arc<Log>, head: &Arc<Head>, is_own: bool) {
-        let every = writer.options().checkpoint_every;
+        let (every, overdue) = (writer.options().checkpoint_every, self.overdue.take());
         if std::mem::take(&mut self.is_checkpoint_due)
             && (checkpoint_lag(head) + 1 >= every || head.is_heavy())
             && self.checkpointing.as_ref().is_none_or(JoinHandle::is_finished)
         {
             let checkpoint = writer.clone().checkpoint_until_light(log.clone(), head.clone());
-            self.checkpointing = Some(writer.spawn(checkpoint));
+            self.checkpointing = Some(writer.spawn(async move {
+                checkpoint.await;
+                drop(overdue);
+            }));
         }
         if is_own && self.is_summary_due(head.state.position, every) {
             // Not even a process that is closing waits for it.

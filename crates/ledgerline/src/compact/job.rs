@@ -111,10 +111,11 @@ impl<'a> Job<'a> {
             ..WriteOptions::of(shape.definition())?
         };
         let (schema, amends) = (reader.schema().clone(), plan::mostly_amends(&plan.files));
-        let mut batches = self.view.read(reader, plan);
-        if !settings.sort_by.is_empty() {
-            batches = sort::sorted(batches, schema, &settings.sort_by, settings.sort_memory_bytes)?;
-        }
+        let read = || self.view.read(reader.clone(), plan.clone());
+        let mut batches = match settings.sort_by.as_slice() {
+            [] => read(),
+            columns => sort::sorted(read, schema, columns, settings.sort_memory_bytes).await?,
+        };
         let folder = table.lake().folder(table.id()).await?;
         let mut writer = Writer::new(folder, shape.clone(), options)?;
         while let Some(batch) = batches.try_next().await? {

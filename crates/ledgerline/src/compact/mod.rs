@@ -4,6 +4,7 @@
 //! order. Each job reserves its files in the log first, so any number of runs can share a table.
 
 mod job;
+mod lengths;
 mod plan;
 mod sort;
 mod survey;
@@ -258,7 +259,7 @@ impl Compactor {
         }
         // Another compactor may have moved doomed rows to a file that is past the horizon.
         if !sorts || groups.is_empty() && !doomed.is_empty() {
-            groups = self.surveyor.tidy(view, rules, horizon, &reserved).await?;
+            groups = self.surveyor.tidy(view, rules, horizon, &reserved, doomed).await?;
         }
         let mut jobs = rules.jobs(groups);
         jobs.sort_by_cached_key(|_| objects.env().random());

@@ -1,6 +1,7 @@
 //! Sorts any number of rows in bounded memory, by spilling to temporary files.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::datatypes::SchemaRef;
 use datafusion::error::DataFusionError;
@@ -15,10 +16,12 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{Batches, ROW_ID_COLUMN};
 use parking_lot::Mutex;
 
-use crate::{Result, from_datafusion, to_datafusion};
+use super::lengths::Lengths;
+use crate::{Result, from_datafusion, invalid, to_datafusion};
 
-/// The sorter must hold a few batches at once, whatever its memory.
 const BATCH_ROWS: usize = 4096;
+/// The sorter must hold a few batches at once, so one may take this share of its memory.
+const BATCHES_IN_MEMORY: usize = 16;
 
 /// Rows that can be read once.
 struct Input {
@@ -44,11 +47,45 @@ impl PartitionStream for Input {
 }
 
 /// Ascending with nulls last, and in load order among equals.
-pub fn sorted(
+///
+/// The sorter fixes the rows of a batch before it has seen any, and the longest may end up together.
+/// So if too many turn out long, it starts again with shorter batches, and a new call of `read`.
+pub async fn sorted(
+    read: impl Fn() -> Batches,
+    schema: SchemaRef,
+    columns: &[String],
+    memory_bytes: usize,
+) -> Result<Batches> {
+    let mut batch_rows = BATCH_ROWS;
+    loop {
+        let (fitting, mut lengths) = (Arc::new(AtomicUsize::new(usize::MAX)), Lengths::new());
+        let found = fitting.clone();
+        let measured = read().map(move |batch| {
+            let batch = batch?;
+            lengths.add(&batch);
+            found.store(lengths.most_rows_in(memory_bytes / BATCHES_IN_MEMORY), Relaxed);
+            match found.load(Relaxed) >= batch_rows {
+                true => Ok(batch),
+                false => Err(invalid("the rows are too long for the sorter's batches")),
+            }
+        });
+        let mut batches =
+            sort(measured.boxed(), schema.clone(), columns, memory_bytes, batch_rows)?;
+        // Nothing comes out until every row has gone in.
+        let first = batches.next().await;
+        match fitting.load(Relaxed) {
+            rows if rows < batch_rows => batch_rows = rows.div_ceil(4),
+            _ => return Ok(stream::iter(first).chain(batches).boxed()),
+        }
+    }
+}
+
+fn sort(
     batches: Batches,
     schema: SchemaRef,
     columns: &[String],
     memory_bytes: usize,
+    batch_rows: usize,
 ) -> Result<Batches> {
     let start = || {
         let names = columns.iter().map(String::as_str).chain([ROW_ID_COLUMN]);
@@ -62,7 +99,7 @@ pub fn sorted(
         let runtime =
             crate::spill::unnamed_files().with_memory_limit(memory_bytes, 1.0).build_arc()?;
         let context = TaskContext::default().with_runtime(runtime);
-        let config = context.session_config().clone().with_batch_size(BATCH_ROWS);
+        let config = context.session_config().clone().with_batch_size(batch_rows);
         let config = config.with_sort_spill_reservation_bytes(memory_bytes / 8);
         SortExec::new(order, Arc::new(input)).execute(0, context.with_session_config(config).into())
     };

@@ -73,17 +73,22 @@ pub struct Surveyor {
 }
 
 impl Surveyor {
-    /// Small files to merge, and worn files to rewrite alone.
+    /// Small files to merge, and worn files to rewrite alone. Only `doomed` rows wear a file in a
+    /// full run, which would never end if it went back for each row that dies meanwhile.
     pub async fn tidy(
         &mut self,
         view: &TableView,
         rules: Rules,
         horizon: Horizon,
         reserved: &IdSet,
+        doomed: &IdSet,
     ) -> Result<Vec<Group>> {
         let (log, all) = (view.log_view(), [0..=RowId::MAX]);
-        let (mut files, dead) =
+        let (mut files, mut dead) =
             futures::try_join!(log.small_files(rules.enough_bytes()), log.dead_rows(&all))?;
+        if rules.effort == Effort::Full {
+            dead &= doomed;
+        }
         if !dead.is_empty() && is_worth_listing(view, rules, &dead).await? {
             files = log.files(&Filter::ALL).await?;
         }

@@ -125,6 +125,32 @@ async fn a_slow_compactor_keeps_its_files_and_a_dead_one_does_not() {
     assert_eq!(file_rows(&table).await, [3]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_full_compaction_does_not_go_back_for_rows_that_die_meanwhile() {
+    for sort_by in [vec![], vec!["kg".to_owned()]] {
+        let world = World::new(9);
+        let table = world.table("t", &[]).await;
+        table.append(noise(0..1000)).await.unwrap();
+        table.delete("id = 0").await.unwrap();
+        let bucket = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
+        let stall = Fault::Stall(Duration::from_secs(2));
+        bucket.script(move |verb, key| {
+            (verb == Verb::Put && key.contains("/data/")).then_some(stall)
+        });
+        let slow = Lake::new(bucket, world.env.clone(), Options::default());
+        let (slow, options) =
+            (slow.table_by_id(table.id(), "t"), CompactOptions { sort_by, ..effort(Effort::Full) });
+        let run = tokio::spawn(async move { slow.compact(options).await.unwrap() });
+        for id in 1..40 {
+            sleep(Duration::from_secs(1)).await;
+            table.delete(format!("id = {id}")).await.unwrap();
+        }
+        let report = run.await.unwrap();
+        assert_eq!((report.commits, report.rows_dropped), (1, 1));
+        assert_eq!(latest(&table).await.len(), 960);
+    }
+}
+
 /// Rows with consecutive ids, whose `kg` neither compresses nor follows their order.
 fn noise(ids: std::ops::Range<i64>) -> RecordBatch {
     rows(&Vec::from_iter(ids.map(|id| (id, id.wrapping_mul(0x5851_f42d_4c95_7f2d)))))

@@ -10,10 +10,12 @@ mod conflicts;
 mod erasure;
 mod import;
 mod index;
+mod long_rows;
 mod maintain;
 mod model;
 mod requests;
 mod since;
+mod short_lived;
 mod upkeep;
 mod wide;
 
