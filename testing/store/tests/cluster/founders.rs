@@ -42,8 +42,8 @@ async fn the_founder_of_a_grown_cluster_may_return_to_when_it_was_alone() {
     lone_founder_returns(true).await;
 }
 
-/// Nodes 1 to 3 are lost one by one, and their only shard ends up on nodes 4 to 6.
-async fn first_holders_are_replaced(mut cluster: Cluster) {
+/// Nodes 1 to 3 are lost one by one, and their only shard ends up on nodes 4 to 6, which then freeze.
+async fn lose_first_holders(cluster: &Cluster) {
     create(&cluster.client(1), "key", "saved").await.unwrap();
     for lost in 1..=3 {
         cluster.kill(&[lost]).await;
@@ -58,6 +58,10 @@ async fn first_holders_are_replaced(mut cluster: Cluster) {
         .await;
     }
     (4..=6).for_each(|node| cluster.signal(node, Signal::STOP));
+}
+
+async fn first_holders_are_replaced(mut cluster: Cluster) {
+    lose_first_holders(&cluster).await;
     for node in 1..=3 {
         cluster.start(node, |_| {}).await;
     }
@@ -79,6 +83,25 @@ async fn the_replacements_of_all_founders_found_nothing() {
 #[tokio::test]
 async fn nor_do_those_of_a_shards_first_holders() {
     first_holders_are_replaced(Cluster::up("--nodes 6 --shards 1 --dead-after 2s").await).await;
+}
+
+#[tokio::test]
+async fn founders_that_were_told_of_no_later_node_step_down_when_one_calls() {
+    let mut cluster = Cluster::up("--nodes 3 --shards 1 --dead-after 2s").await;
+    cluster.run("add --nodes 3").await;
+    let first_commands = std::mem::take(&mut cluster.info);
+    cluster.info = cluster.run("status").await;
+    lose_first_holders(&cluster).await;
+    cluster.info = first_commands;
+    for node in 1..=3 {
+        cluster.start(node, |_| {}).await;
+    }
+    get(&cluster.client(1), "key").await.ok();
+    (4..=6).for_each(|node| cluster.signal(node, Signal::CONT));
+    for client in (1..=3).map(|node| cluster.client(node)) {
+        eventually("the real store", async || matches!(get(&client, "key").await, Ok(Some(_))))
+            .await;
+    }
 }
 
 #[tokio::test]
