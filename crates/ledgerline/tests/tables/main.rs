@@ -14,8 +14,8 @@ mod long_rows;
 mod maintain;
 mod model;
 mod requests;
-mod since;
 mod short_lived;
+mod since;
 mod upkeep;
 mod wide;
 
