@@ -10,4 +10,5 @@ subqueries. A cast that may overflow a float is checked, in lists and structs to
 
 **Test.** `python/tests/test_sql_answers.py`, with `-k` of `would_be_changed`, `stores_infinity` and `is_honoured`.
 
-**Cost.** `1e400` is refused, where DuckDB reads infinity.
+**Cost.** `1e400` and `1e300 * 1e300` are refused, where DuckDB gives infinity. Float arithmetic looks over its result.
+A `sum` or a function such as `exp` still overflows to infinity, as in DuckDB.

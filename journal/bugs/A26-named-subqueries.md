@@ -6,6 +6,7 @@
 
 **Fix.** One that is used twice and may vary (it draws, aggregates, or has `LIMIT` or `DISTINCT ON`) is run once
 (`sql/src/named.rs`). `BETWEEN` of a drawn value is one function (`language/once.rs`).
+A drawn value that is sought in a subquery is made a column first.
 
 **Test.** `python/tests/test_sql_answers.py`, with `-k` of `named_subquery` and `drawn_once`.
 

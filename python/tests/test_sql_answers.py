@@ -158,6 +158,8 @@ def test_a_condition_that_names_no_column_drops_a_total(lake, script):
         f"kg NOT IN (SELECT max(kg) {OWN} HAVING count(*) = 1)",
         f"id > ALL (SELECT count(*) + 3 {OWN})",
         f"(SELECT count(*) {OWN} LIMIT 1) = 0",
+        f"kg IN (SELECT kg FROM (SELECT * {OWN} ORDER BY kg))",
+        f"2 = (SELECT count(*) {OWN}::BIGINT GROUP BY depot)",
         "1 = (SELECT count(*) FROM bids WHERE seen::DATE = DATE '2026-12-31' + loads.id)",
     ],
 )
@@ -194,6 +196,8 @@ def test_values_keep_their_own_types_and_may_hold_subqueries(lake, insert):
                WHEN MATCHED THEN UPDATE SET zip = s.zip""",
             "quote it",
         ),
+        ("UPDATE parcels SET zip = CASE WHEN id = 1 THEN 00456 ELSE 00789 END", "quote it"),
+        ("UPDATE parcels SET kg = kg * 1e300", "too large"),
         ("UPDATE parcels SET light = kg * 1e30", "too large"),
         ("INSERT INTO parcels (light) VALUES (1e300)", "too large"),
         ("INSERT INTO parcels (light) VALUES ('1e300')", "too large"),
@@ -285,7 +289,7 @@ def test_a_named_subquery_has_the_same_rows_at_each_use(lake, query):
 
 
 @pytest.mark.parametrize(
-    "condition", ["random() BETWEEN 0.6 AND 0.4", "random() NOT BETWEEN 0 AND 1"]
+    "condition", ["random() BETWEEN 0.6 AND 0.4", "floor(random() * 2) <> ALL (SELECT * FROM generate_series(0, 1))", "(floor(random() * 9) IN (SELECT * FROM generate_series(0, 8))) IS FALSE"]
 )
 def test_a_value_is_drawn_once(lake, condition):
     assert lake.sql(f"SELECT * FROM generate_series(1, 1000) WHERE {condition}").count() == 0

@@ -8,12 +8,13 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Distinct, Expr, FetchType, Filter, LogicalPlan, LogicalPlanBuilder,
+    Aggregate, BinaryExpr, Cast, Distinct, Expr, ExprSchemable, FetchType, Filter, LogicalPlan, LogicalPlanBuilder,
     Operator, SkipType, binary_expr, ident, lit, scalar_subquery, when,
 };
 
@@ -149,6 +150,22 @@ impl Row {
     }
 }
 
+/// Drops a sort that cannot matter from a subquery, since no correlation is joined through one.
+pub fn unsorted(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let unsorted = plan.transform_down(|plan| {
+        Ok(match plan {
+            LogicalPlan::Sort(sort) if !sort.input.all_out_ref_exprs().is_empty() => {
+                Transformed::yes(Arc::unwrap_or_clone(sort.input))
+            }
+            LogicalPlan::Limit(_) | LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => {
+                Transformed::new(plan, false, TreeNodeRecursion::Jump)
+            }
+            other => Transformed::no(other),
+        })
+    });
+    Ok(unsorted?.data)
+}
+
 /// Makes a column of each computed value that a filter equates with the outer row.
 ///
 /// Given `CAST(seen AS DATE) = outer.day`, DataFusion would group by `seen`, and so give the outer
@@ -162,18 +179,67 @@ pub fn name_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
     for term in &mut terms {
         let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = term else { continue };
         let (inner, outer) = if left.contains_outer() { (right, left) } else { (left, right) };
-        let is_inner =
-            inner.try_as_col().is_none() && !inner.contains_outer() && !inner.is_volatile();
-        if is_inner && outer.contains_outer() && !outer.any_column_refs() {
-            let name = format!("@{inner}");
-            let key = std::mem::replace(&mut **inner, ident(&name)).alias(name);
-            keys.extend((!keys.contains(&key)).then_some(key));
+        let is_inner = !inner.contains_outer() && !inner.is_volatile();
+        let is_outer = outer.contains_outer() && !outer.any_column_refs();
+        if is_inner && is_outer && !is_column(inner, filter.input.schema()) {
+            let name = format!("@key {} {inner}", keys.len());
+            keys.push(std::mem::replace(&mut **inner, ident(&name)).alias(name));
         }
     }
-    let Some(predicate) = conjunction(terms).filter(|_| !keys.is_empty()) else { return Ok(plan) };
-    let columns = filter.input.schema().columns().into_iter().map(Expr::Column);
-    let keyed = LogicalPlanBuilder::new_from_arc(filter.input.clone());
-    let keyed = keyed.project(columns.clone().chain(keys))?.build()?;
-    let filter = LogicalPlan::Filter(Filter::try_new(predicate, Arc::new(keyed))?);
-    LogicalPlanBuilder::new(filter).project(columns)?.build()
+    match conjunction(terms).filter(|_| !keys.is_empty()) {
+        Some(predicate) => {
+            let filter = Filter::new(predicate, filter.input.clone());
+            computing(keys, LogicalPlan::Filter(filter))
+        }
+        None => Ok(plan),
+    }
+}
+
+/// Whether a value is a column, or a wider number of one.
+fn is_column(value: &Expr, schema: &DFSchema) -> bool {
+    match value {
+        Expr::Cast(Cast { expr, field }) => {
+            let is_whole = expr.get_type(schema).is_ok_and(|kind| kind.is_integer());
+            let is_exact = field.data_type().is_integer() || field.data_type().is_decimal();
+            is_whole && is_exact && expr.try_as_col().is_some()
+        }
+        other => other.try_as_col().is_some(),
+    }
+}
+
+/// Makes a column of each value that is drawn at random and then sought in a subquery. As a join's
+/// condition, it would be drawn for each of the subquery's rows.
+pub fn name_draws(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Projection(_)) {
+        return Ok(plan);
+    }
+    let mut draws = Vec::new();
+    let mut name = |mut expr: Expr| {
+        if let Expr::InSubquery(InSubquery { expr: value, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr: value, subquery, .. }) = &mut expr
+            && value.is_volatile()
+            && subquery.subquery.schema().fields().len() == 1
+        {
+            let name = format!("@draw {}", draws.len());
+            draws.push(std::mem::replace(&mut **value, ident(&name)).alias(name));
+        }
+        Ok(Transformed::yes(expr))
+    };
+    let names = NamePreserver::new(&plan);
+    let plan = plan.map_expressions(|expr| {
+        let saved = names.save(&expr);
+        Ok(expr.transform_up(&mut name)?.update_data(|expr| saved.restore(expr)))
+    })?;
+    if draws.is_empty() { Ok(plan.data) } else { computing(draws, plan.data) }
+}
+
+/// Adds columns to the input of a filter or a projection, and not to what that gives.
+fn computing(values: Vec<Expr>, plan: LogicalPlan) -> Result<LogicalPlan> {
+    let columns = |plan: &LogicalPlan| plan.schema().columns().into_iter().map(Expr::Column);
+    let given = columns(&plan);
+    let plan = plan.map_children(|input| {
+        let all = columns(&input).chain(values.clone());
+        LogicalPlanBuilder::new(input).project(all)?.build().map(Transformed::yes)
+    });
+    LogicalPlanBuilder::new(plan?.data).project(given)?.build()
 }

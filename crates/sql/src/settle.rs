@@ -51,12 +51,14 @@ impl<'a> Outer<'a> {
             Expr::GroupingSet(_) => expr.map_children(settle),
             _ => settle(expr),
         });
-        let plan = between_inputs(plan?.data)?.recompute_schema()?;
+        let mut plan = between_inputs(plan?.data)?.recompute_schema()?;
         refuse_interval_keys(&plan, &schema)?;
-        if let LogicalPlan::Subquery(lateral) = &plan {
+        if let LogicalPlan::Subquery(lateral) = &mut plan {
+            lateral.subquery = correlated::unsorted((*lateral.subquery).clone())?.into();
             correlated::check_lateral(&lateral.subquery)?;
         }
-        set_operations::count_duplicates(correlated::name_keys(with_sort_keys(plan, &schema)?)?)
+        let plan = correlated::name_draws(with_sort_keys(plan, &schema)?)?;
+        set_operations::count_duplicates(correlated::name_keys(plan)?)
     }
 
     fn settle_inputs(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -104,7 +106,7 @@ impl<'a> Outer<'a> {
     }
 
     fn subquery(&self, subquery: &mut Subquery) -> Result<()> {
-        subquery.subquery = self.settle((*subquery.subquery).clone())?.into();
+        subquery.subquery = correlated::unsorted(self.settle((*subquery.subquery).clone())?)?.into();
         subquery.outer_ref_columns.iter_mut().for_each(|column| self.retype(column));
         Ok(())
     }

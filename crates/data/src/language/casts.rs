@@ -85,13 +85,25 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
 /// A constant number is no text. It is text that lacks its quotes, as in `zip = 00456`.
 pub fn assigned(value: Expr, column: &Field, schema: &DFSchema) -> Result<Expr> {
     let is_number = value.get_type(schema).is_ok_and(|kind| kind.is_numeric());
-    let is_constant = !value.exists(|part| {
-        Ok(matches!(part, Expr::Column(_) | Expr::ScalarSubquery(_) | Expr::ScalarFunction(_)))
-    })?;
-    if column.data_type().is_string() && is_number && is_constant {
+    if column.data_type().is_string() && is_number && is_constant(&value) {
         return plan_err!("{:?} holds text, and this is a number: quote it", column.name());
     }
     Ok(cast(value, column.data_type().clone()))
+}
+
+/// Whether a value, or each that it chooses among, is written out.
+fn is_constant(value: &Expr) -> bool {
+    match value {
+        Expr::Case(case) => {
+            let branches = case.when_then_expr.iter().map(|(_, then)| then);
+            branches.chain(&case.else_expr).all(|branch| is_constant(branch))
+        }
+        _ => {
+            use Expr::{Column, ScalarFunction, ScalarSubquery};
+            let varies = |it: &Expr| Ok(matches!(it, Column(_) | ScalarSubquery(_) | ScalarFunction(_)));
+            value.exists(varies).is_ok_and(|varies| !varies)
+        }
+    }
 }
 
 /// Casts a value in place. A decimal literal becomes the float that it spells, which DataFusion's

@@ -1,4 +1,4 @@
-//! Floats with only one NaN, and casts that make no infinity of a finite number.
+//! Floats with only one NaN, and no infinity made of finite numbers.
 //!
 //! Arrow compares, sorts and groups floats by their bits. A NaN with its sign bit set, which is
 //! what `0.0 / 0.0` gives on x86, would be less than every number and unlike any other NaN. So a
@@ -7,11 +7,13 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
+use arrow::compute::kernels::numeric;
 use arrow::compute::{CastOptions, nullif};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type};
 use datafusion::common::float_semantics::has_float_leaf;
 use datafusion::common::{DFSchema, Result, exec_err};
-use datafusion::logical_expr::{ColumnarValue, Expr, ExprSchemable};
+use datafusion::logical_expr::Operator::{self, Divide, Minus, Multiply, Plus};
+use datafusion::logical_expr::{BinaryExpr, ColumnarValue, Expr, ExprSchemable};
 
 use super::kernel::Kernel;
 use crate::conform::{cast, item_of};
@@ -24,6 +26,11 @@ pub fn one_nan(value: Expr, schema: &DFSchema) -> Result<Expr> {
 /// Does so if the topmost operation can make a NaN of its own.
 pub fn settle(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let computes = match &expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide), right })
+            if expr.get_type(schema)?.is_floating() =>
+        {
+            return Ok(Arithmetic(*op).of([(**left).clone(), (**right).clone()]));
+        }
         Expr::BinaryExpr(binary) => binary.op.is_numerical_operators(),
         Expr::Negative(_) => true,
         // These only pass their arguments on, and the planner looks for some of them by name.
@@ -79,6 +86,42 @@ impl Kernel for OneNan {
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         usual(&arguments[0])
+    }
+}
+
+/// An operator on two floats of one type, which fails on overflow.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Arithmetic(Operator);
+
+impl Kernel for Arithmetic {
+    const NAME: &str = "float_arithmetic";
+
+    fn gives(&self, given: &[DataType]) -> DataType {
+        given[0].clone()
+    }
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        let (left, right) = (&arguments[0], &arguments[1]);
+        let result = match self.0 {
+            Plus => numeric::add(left, right),
+            Minus => numeric::sub(left, right),
+            Multiply => numeric::mul(left, right),
+            _ => numeric::div(left, right),
+        }?;
+        if infinities(&result)? > 0 {
+            let wide = |floats| cast(floats, &DataType::Float64);
+            let all = [wide(left)?, wide(right)?, wide(&result)?];
+            let [left, right, result] = all.each_ref().map(|it| it.as_primitive::<Float64Type>());
+            // A division by zero is infinite by rights.
+            let overflows = |row| {
+                let (a, b) = (left.value(row), right.value(row));
+                result.value(row).is_infinite() && a.is_finite() && b.is_finite() && b != 0.0
+            };
+            if (0..result.len()).any(|row| result.is_valid(row) && overflows(row)) {
+                return exec_err!("the result of {} is too large for a float", self.0);
+            }
+        }
+        usual(&result)
     }
 }
 
