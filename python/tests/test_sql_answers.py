@@ -289,7 +289,12 @@ def test_a_named_subquery_has_the_same_rows_at_each_use(lake, query):
 
 
 @pytest.mark.parametrize(
-    "condition", ["random() BETWEEN 0.6 AND 0.4", "floor(random() * 2) <> ALL (SELECT * FROM generate_series(0, 1))", "(floor(random() * 9) IN (SELECT * FROM generate_series(0, 8))) IS FALSE"]
+    "condition",
+    [
+        "random() BETWEEN 0.6 AND 0.4",
+        "floor(random() * 2) <> ALL (SELECT * FROM generate_series(0, 1))",
+        "(floor(random() * 9) IN (SELECT * FROM generate_series(0, 8))) IS FALSE",
+    ],
 )
 def test_a_value_is_drawn_once(lake, condition):
     assert lake.sql(f"SELECT * FROM generate_series(1, 1000) WHERE {condition}").count() == 0

@@ -14,8 +14,8 @@ use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuant
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Cast, Distinct, Expr, ExprSchemable, FetchType, Filter, LogicalPlan, LogicalPlanBuilder,
-    Operator, SkipType, binary_expr, ident, lit, scalar_subquery, when,
+    Aggregate, BinaryExpr, Cast, Distinct, Expr, ExprSchemable, FetchType, Filter, LogicalPlan,
+    LogicalPlanBuilder, Operator, SkipType, binary_expr, ident, lit, scalar_subquery, when,
 };
 
 /// Rewrites a settled expression that is a subquery of a correlated total. `outer` is what the

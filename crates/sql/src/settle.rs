@@ -106,7 +106,8 @@ impl<'a> Outer<'a> {
     }
 
     fn subquery(&self, subquery: &mut Subquery) -> Result<()> {
-        subquery.subquery = correlated::unsorted(self.settle((*subquery.subquery).clone())?)?.into();
+        subquery.subquery =
+            correlated::unsorted(self.settle((*subquery.subquery).clone())?)?.into();
         subquery.outer_ref_columns.iter_mut().for_each(|column| self.retype(column));
         Ok(())
     }

@@ -100,7 +100,8 @@ fn is_constant(value: &Expr) -> bool {
         }
         _ => {
             use Expr::{Column, ScalarFunction, ScalarSubquery};
-            let varies = |it: &Expr| Ok(matches!(it, Column(_) | ScalarSubquery(_) | ScalarFunction(_)));
+            let varies =
+                |it: &Expr| Ok(matches!(it, Column(_) | ScalarSubquery(_) | ScalarFunction(_)));
             value.exists(varies).is_ok_and(|varies| !varies)
         }
     }

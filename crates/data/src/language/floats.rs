@@ -26,9 +26,11 @@ pub fn one_nan(value: Expr, schema: &DFSchema) -> Result<Expr> {
 /// Does so if the topmost operation can make a NaN of its own.
 pub fn settle(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let computes = match &expr {
-        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide), right })
-            if expr.get_type(schema)?.is_floating() =>
-        {
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: op @ (Plus | Minus | Multiply | Divide),
+            right,
+        }) if expr.get_type(schema)?.is_floating() => {
             return Ok(Arithmetic(*op).of([(**left).clone(), (**right).clone()]));
         }
         Expr::BinaryExpr(binary) => binary.op.is_numerical_operators(),
