@@ -23,6 +23,7 @@ use crate::access::Tokens;
 use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::loads::{CLIENT_HEADER, Client};
 use crate::mirror::metadata::backdate;
+use crate::mirror::twins;
 use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
 use crate::properties::Properties;
 use crate::write::protocol::{CommitTable, CreateTable, Identifier};
@@ -188,6 +189,7 @@ async fn load_table(
     headers: HeaderMap,
 ) -> Result<Json<Value>> {
     let (TableName { name, when }, lake) = (TableName::parse(&path.0, &path.1)?, &catalog.lake);
+    let asked = lake.logs().objects().now();
     let view = match &when {
         When::At(target) => {
             let view = lake.writer().view_named(&name, *target).await;
@@ -198,14 +200,21 @@ async fn load_table(
             lake.pinned(pin, Some(std::slice::from_ref(&name))).await?.table(&name)?.clone()
         }
     };
+    let agent = headers.get(header::USER_AGENT);
+    let is_duckdb = agent.is_some_and(|it| it.as_bytes().starts_with(b"duckdb/"));
     let served = match when {
+        When::At(Target::Latest) if is_duckdb => catalog.mirrors.latest(&twins::decided(view).await?).await?,
         When::At(Target::Latest) => catalog.mirrors.latest(&view).await?,
         _ => catalog.mirrors.fixed(view).await?,
     };
     let mut response = served.response();
     catalog.note_load(Client::of(&headers), &response).await?;
-    if headers.get(header::USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"duckdb/")) {
-        backdate(&mut response["metadata"]);
+    if is_duckdb {
+        let twins = match when {
+            When::At(Target::Latest) => catalog.mirrors.twins(&served, asked).await?,
+            _ => vec![served.only_twin()],
+        };
+        backdate(&mut response["metadata"], lake, &twins);
     }
     Ok(Json(response))
 }

@@ -1,13 +1,14 @@
 //! What the commits between two loads appended. Only the log knows, as compaction takes files away.
 
+use std::ops::Range;
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use ledgerline::{Error, LiveFile, Result, TableView};
+use ledgerline::{Error, LiveFile, Result, TableView, Time};
 use ledgerline_data::evolve;
-use ledgerline_format::IdSet;
+use ledgerline_format::{IdSet, Mark};
 
-use super::history::Operation;
+use super::history::{Operation, Span};
 
 /// The table property that says how many commits a load reads at most, to find their appends.
 const MOST_COMMITS: &str = "ledgerline.incremental-commits";
@@ -16,12 +17,24 @@ const USUAL_MOST_COMMITS: u64 = 10_000;
 pub struct Appends {
     /// In the order of their commits. None if they are unknown.
     pub files: Option<Vec<LiveFile>>,
+    /// The same files, by the millisecond of their commits.
+    by_time: Vec<Run>,
     /// What the other commits did, if there were any.
     pub rest: Option<Operation>,
 }
 
+/// Some appends in a row.
+#[derive(Clone)]
+pub struct Run {
+    pub span: Span,
+    /// That of the last.
+    pub time: Time,
+    /// Where their files are among all the appended.
+    pub files: Range<usize>,
+}
+
 impl Appends {
-    pub const UNKNOWN: Self = Self { files: None, rest: Some(Operation::Overwrite) };
+    pub const UNKNOWN: Self = Self { files: None, by_time: Vec::new(), rest: Some(Operation::Overwrite) };
 
     /// Those after `before`, or from the start, up to `view`. Unknown if the commits are too many, or have expired.
     pub async fn after(before: Option<&TableView>, view: &TableView) -> Result<Self> {
@@ -37,7 +50,7 @@ impl Appends {
     }
 
     async fn read(before: Option<&TableView>, view: &TableView) -> Result<Self> {
-        let (mut files, mut rest) = (Vec::new(), None);
+        let (mut files, mut by_time, mut rest) = (Vec::new(), Vec::new(), None);
         let mut definitions = Vec::from_iter(before.map(|it| it.definition().clone()));
         let after = before.map_or(0, TableView::version);
         let mut batches = pin!(view.log_view().commits_after(after).await?);
@@ -45,7 +58,12 @@ impl Appends {
             for commit in commits {
                 definitions.extend(commit.change.definition.clone());
                 match Operation::of(&commit.change) {
-                    Operation::Append => files.extend(commit.added()),
+                    Operation::Append if commit.change.add.is_empty() => {}
+                    Operation::Append => {
+                        let first = files.len();
+                        files.extend(commit.added());
+                        add(&mut by_time, commit.mark, first..files.len());
+                    }
                     other => rest = rest.max(Some(other)),
                 }
             }
@@ -53,7 +71,17 @@ impl Appends {
         // After a restore, a column may be narrower than it was when they were written.
         let fields = &view.definition().fields;
         let is_readable = definitions.iter().all(|then| evolve::can_read(fields, &then.fields));
-        Ok(Self { files: (is_readable || files.is_empty()).then_some(files), rest })
+        Ok(Self { files: (is_readable || files.is_empty()).then_some(files), by_time, rest })
+    }
+
+    /// What gets a snapshot each: every millisecond's appends, or all together if those are too many.
+    pub fn runs(&self, span: Span, most: usize) -> Vec<Run> {
+        match self.by_time.last() {
+            Some(last) if self.by_time.len() > most => {
+                vec![Run { span, time: last.time, files: 0..last.files.end }]
+            }
+            _ => self.by_time.clone(),
+        }
     }
 
     pub fn known(&self) -> &[LiveFile] {
@@ -62,5 +90,15 @@ impl Appends {
 
     pub fn ids(&self) -> IdSet {
         self.known().iter().map(|live| live.id).collect()
+    }
+}
+
+/// A stream that is told to start at a snapshot's very time passes over older ones of that time.
+fn add(runs: &mut Vec<Run>, Mark { version, time, .. }: Mark, files: Range<usize>) {
+    match runs.last_mut() {
+        Some(last) if last.time.0 / 1000 == time.0 / 1000 => {
+            (last.span.through, last.files.end) = (version, files.end);
+        }
+        _ => runs.push(Run { span: Span { after: version - 1, through: version }, time, files }),
     }
 }

@@ -11,7 +11,7 @@ use ledgerline_format::{FileId, IdSet, Location, RowId, layout};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::appends::Appends;
+use super::appends::{Appends, Run};
 use super::chunks::{self, Chunk};
 use super::copies::{self, Copies};
 use super::encode::{self, Content, DeleteFile, Entry, Manifest, Status};
@@ -35,6 +35,8 @@ pub enum Lineage<'a> {
     FromCreation,
     /// None, and the table's commits are not read.
     Unknown,
+    /// The same, but it reuses the files of a later version that has the same definition.
+    Beside(&'a Served),
 }
 
 struct Builder {
@@ -79,12 +81,18 @@ pub async fn mirror(
     let schema = Schema::of(view.definition())?;
     let (before, old) = match lineage {
         Lineage::After(previous) => (Some(&previous.view), previous.mirror.clone()),
+        Lineage::Beside(later) => {
+            let Mirror { day, chunks, dead, copies, .. } = &*later.mirror;
+            let (chunks, dead, copies) = (chunks.clone(), dead.clone(), copies.clone());
+            let files = Mirror { day: *day, chunks, dead, copies, ..Mirror::default() };
+            (Some(&later.view), Arc::new(files))
+        }
         Lineage::FromCreation | Lineage::Unknown => (None, Arc::default()),
     };
     let span = Span { after: old.version, through: view.version() };
     let appends = async {
         match lineage {
-            Lineage::Unknown => Ok(Appends::UNKNOWN),
+            Lineage::Unknown | Lineage::Beside(_) => Ok(Appends::UNKNOWN),
             _ => Ok(Appends::after(before, view).await?),
         }
     };
@@ -310,18 +318,25 @@ impl Builder {
         Ok(Some(Dead::Some(DeleteFile { key, bytes, rows: positions.len() as u64, version })))
     }
 
-    /// Stores the snapshot of the appends, unless there were none.
-    async fn list_appends(self: &Arc<Self>) -> Result<Option<Snapshot>> {
-        let (id, files) = (self.span.id_of_appends(), self.appends.known());
-        let unknown = self.snapshot(id, Operation::Append, oldest_import(files));
-        if files.is_empty() {
-            return Ok(self.appends.files.is_none().then_some(unknown));
+    /// Stores the snapshots of the appends.
+    async fn list_appends(self: &Arc<Self>) -> Result<Vec<Snapshot>> {
+        if self.appends.files.is_none() {
+            return Ok(vec![self.snapshot(self.span.id_of_appends(), Operation::Append, None)]);
         }
+        let room = history::room_for_appends(&self.old.history);
+        let runs = self.appends.runs(self.span, room).into_iter();
+        try_join_all(runs.map(|run| self.list_run(run))).await
+    }
+
+    async fn list_run(self: &Arc<Self>, Run { span, time, files }: Run) -> Result<Snapshot> {
+        let (id, end) = (span.id_of_appends(), files.end);
+        let oldest_import = oldest_import(&self.appends.known()[files.clone()]);
+        let snapshot = Snapshot { time, ..self.snapshot(id, Operation::Append, oldest_import) };
         // Spark miscounts its place in a manifest that has other files beside the new ones.
-        let manifests = (0..files.len()).step_by(chunks::MOST_FILES).map(|first| {
+        let manifests = files.step_by(chunks::MOST_FILES).map(|first| {
             let this = self.clone();
             joined::<_, Failure>(AbortOnDropHandle::new(tokio::spawn(async move {
-                let files = this.appends.known()[first..].iter().take(chunks::MOST_FILES);
+                let files = this.appends.known()[first..end].iter().take(chunks::MOST_FILES);
                 let entries = files.map(|live| this.entry((Status::Added, id), live));
                 Ok(this.manifest(id, Content::Data, entries.collect()).await)
             })))
@@ -330,14 +345,14 @@ impl Builder {
         let folder = layout::cache(self.view.table().id(), self.day);
         let others = Manifest::missing(folder + "this-snapshot-is-not-a-version");
         let manifests = Vec::from_iter(manifests.iter().flatten().chain([&others]));
-        Ok(Some(Snapshot { list_key: Some(self.list(id, &manifests).await), ..unknown }))
+        Ok(Snapshot { list_key: Some(self.list(id, &manifests).await), ..snapshot })
     }
 
     /// Adds the snapshots to a mirror that has its chunks, and stores its list and its metadata.
     async fn finish(
         &self,
         mut next: Mirror,
-        appends: Option<Snapshot>,
+        appends: Vec<Snapshot>,
         gone: Vec<Entry>,
     ) -> Result<Mirror> {
         let (lake, definition) = (self.view.table().lake(), self.view.definition());
@@ -354,11 +369,11 @@ impl Builder {
         let gone = self.manifest(rest, Content::Data, gone).await;
         let chunks = next.chunks.iter().flat_map(|chunk| chunk.data.iter().chain(&chunk.deletes));
         let manifests = Vec::from_iter(chunks.chain(&gone));
-        let list_key = Some(self.list(self.version(), &manifests).await);
+        let list_key = self.list(self.version(), &manifests).await;
 
         if self.version() > 0 {
             let listed = |id, operation| Snapshot {
-                list_key: list_key.clone(),
+                list_key: Some(list_key.clone()),
                 // A stream from the commit's very time starts at the newest snapshot of that time.
                 time: self.view.timestamp() + Duration::from_millis(1),
                 ..self.snapshot(id, operation, oldest_import)
@@ -389,7 +404,7 @@ impl Builder {
         self.uploads.start(&metadata_key, metadata.into_bytes()).await;
         self.uploads.finish().await?;
         let (lake_uri, version) = (lake.uri().to_owned(), self.version());
-        Ok(Mirror { lake_uri, version, day: self.day, metadata_key, ..next })
+        Ok(Mirror { lake_uri, version, day: self.day, metadata_key, list_key, ..next })
     }
 
     /// If the table was restored since the old mirror: a new delete file, which deletes no row.

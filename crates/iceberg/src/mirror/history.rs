@@ -4,6 +4,7 @@
 //! passes over the others. Many commits may lie between two loads, so a load adds up to three:
 //!
 //! 1. An `append` of every file that those commits appended, even if it has since been compacted.
+//!    While the history is short there is one for each commit instead, so a stream can start at any.
 //! 2. A `replace`, `delete` or `overwrite` for all else that they did.
 //! 3. The version itself, as an `append` of nothing.
 //!
@@ -19,6 +20,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// A rewrite fails if more snapshots than this are added while it runs. A load adds up to three.
 const LONGEST_HISTORY: usize = 3000;
+
+/// Appends get a snapshot each only while that keeps the history within this length.
+const SHORT_HISTORY: usize = LONGEST_HISTORY / 3;
+const MOST_APPENDS_PER_LOAD: usize = 256;
 
 pub type SnapshotId = u64;
 
@@ -95,6 +100,11 @@ pub struct Totals {
     pub rows: u64,
     pub delete_files: u64,
     pub dead_rows: u64,
+}
+
+/// How many snapshots a load may add for appends.
+pub fn room_for_appends(old: &[Snapshot]) -> usize {
+    SHORT_HISTORY.saturating_sub(old.len()).clamp(1, MOST_APPENDS_PER_LOAD)
 }
 
 /// The history after a load has added `new`, less all up to the last that is not `usable`.

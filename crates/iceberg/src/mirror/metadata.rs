@@ -12,8 +12,6 @@ use crate::schema::Schema;
 /// A list that does not exist. It is not in the bucket, since Spark leaves the name out of a 404.
 const UNKNOWN_APPENDS: &str = "/these-appends-are-unknown-so-start-from-a-later-snapshot";
 const SIGNPOST: i64 = i64::MAX;
-const TWIN: i64 = SIGNPOST - 1;
-const LONGEST_TRANSACTION_MS: i64 = 3_600_000;
 const YEAR_9999_MS: i64 = 253_370_764_800_000;
 const UUID_PREFIX: &str = "4c44474c-0000-8000-8000-";
 
@@ -33,18 +31,34 @@ pub fn location(lake: &Lake, table: TableId) -> String {
     format!("{}{}/foreign", lake.uri(), layout::home(table.into()))
 }
 
-/// Lets DuckDB read a table that has taken a commit since DuckDB's transaction began.
+/// A version that DuckDB is to read if its transaction began at this time, or before a later twin's.
+pub struct Twin {
+    pub since: Time,
+    pub list_key: String,
+}
+
+/// Logs [twins](super::twins), given newest first, before the current snapshot.
 ///
-/// It looks up the snapshot for that moment, and would find the signpost. So the current snapshot
-/// gets a twin that the log dates earlier. The twin's own time is in the far future, which makes
-/// DuckDB refuse it to a query that names a time. Other engines would not, and must not see it.
-pub fn backdate(metadata: &mut Value) -> Option<()> {
-    let mut twin = metadata["snapshots"].as_array()?.last()?.clone();
-    let since = (twin["timestamp-ms"].as_i64()? - LONGEST_TRANSACTION_MS).max(1);
-    (twin["snapshot-id"], twin["timestamp-ms"]) = (TWIN.into(), YEAR_9999_MS.into());
-    let entry = json!({"snapshot-id": TWIN, "timestamp-ms": since});
-    metadata["snapshot-log"].as_array_mut()?.insert(1, entry);
-    metadata["snapshots"].as_array_mut()?.insert(1, twin);
+/// A twin's own time is in the far future, which makes DuckDB refuse it to a query that names a
+/// time. Other engines would not, and must not see it.
+pub fn backdate(metadata: &mut Value, lake: &Lake, twins: &[Twin]) -> Option<()> {
+    let current = metadata["snapshots"].as_array()?.last()?.clone();
+    let mut until = metadata["snapshot-log"].as_array()?.last()?["timestamp-ms"].as_i64()?;
+    for (Twin { since, list_key }, count) in twins.iter().zip(1..) {
+        let (id, since) = (SIGNPOST - count, (since.0 / 1000).max(1));
+        // Of two in one millisecond, only the newer is ever meant.
+        if since >= until {
+            continue;
+        }
+        until = since;
+        let mut twin = current.clone();
+        (twin["snapshot-id"], twin["timestamp-ms"]) = (id.into(), YEAR_9999_MS.into());
+        twin["manifest-list"] = format!("{}{list_key}", lake.uri()).into();
+        twin["summary"] = json!({"operation": "append"});
+        let entry = json!({"snapshot-id": id, "timestamp-ms": since});
+        metadata["snapshot-log"].as_array_mut()?.insert(1, entry);
+        metadata["snapshots"].as_array_mut()?.insert(1, twin);
+    }
     Some(())
 }
 

@@ -15,6 +15,7 @@ pub mod metadata;
 mod rows;
 #[cfg(test)]
 mod tests;
+pub mod twins;
 mod uploads;
 
 use std::collections::BTreeMap;
@@ -37,6 +38,7 @@ use self::encode::DeleteFile;
 use self::history::Snapshot;
 use self::metadata::Metadata;
 use self::rows::StoredIds;
+use self::twins::Transactions;
 use crate::failure::{Failure, Result};
 use crate::schema::Schema;
 
@@ -59,6 +61,8 @@ struct Mirror {
     /// But for copies, it names only cached files of this day, which cleanup leaves for all of the next.
     day: u64,
     metadata_key: String,
+    /// Its version's list of manifests.
+    list_key: String,
     chunks: Vec<Chunk>,
     dead: BTreeMap<FileId, Dead>,
     copies: Copies,
@@ -99,6 +103,7 @@ type Slot = Arc<tokio::sync::Mutex<Option<Served>>>;
 /// The mirrors of a lake's tables.
 pub struct Mirrors {
     latest: Mutex<LruCache<TableId, Slot>>,
+    transactions: Mutex<LruCache<TableId, Transactions>>,
     stored_ids: Arc<StoredIds>,
 }
 
@@ -106,6 +111,7 @@ impl Mirrors {
     pub fn new() -> Self {
         Self {
             latest: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
+            transactions: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
             stored_ids: StoredIds::new().into(),
         }
     }

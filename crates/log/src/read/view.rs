@@ -138,12 +138,20 @@ impl View {
         &self,
         version: Version,
     ) -> Result<impl Stream<Item = Result<Vec<Commit>>> + Send + use<>> {
+        self.commits_in(version.saturating_add(1)..=self.mark.version).await
+    }
+
+    /// The same, of some versions that are no later than this one.
+    pub async fn commits_in(
+        &self,
+        versions: RangeInclusive<Version>,
+    ) -> Result<impl Stream<Item = Result<Vec<Commit>>> + Send + use<>> {
         let log = self.logs.log(self.table);
         let head = match log.last_seen() {
             Some(head) if head.state.table.mark.version >= self.mark.version => head,
             _ => self.logs.settled(&log).await?,
         };
-        Ok(log.commits(&head, version.saturating_add(1)..=self.mark.version))
+        Ok(log.commits(&head, versions))
     }
 
     /// Turns an error about a missing file into `Expired`, if this version has since expired.

@@ -1,0 +1,150 @@
+//! What DuckDB is shown of the hour before a version.
+//!
+//! DuckDB reads the snapshot that the log gives for the moment when its transaction began, and does
+//! not say when that was. So *twins* of snapshots are logged for earlier times. A twin may be newer
+//! than its time, but never by a transaction of several tables. That has one time in all its tables,
+//! so DuckDB sees all of it or none. For a time with no twin it finds the signpost, and fails.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use ledgerline::{Error, TableView, Target, Time, Version};
+use ledgerline_format::{Action, Commit, Mark};
+
+use super::build::{self, Lineage};
+use super::metadata::Twin;
+use super::{Mirrors, Served};
+use crate::failure::{Failure, Result};
+
+const LONGEST_TRANSACTION: Duration = Duration::from_hours(1);
+/// A load looks no further back than this for transactions.
+const MOST_COMMITS: u64 = 10_000;
+/// The version before a transaction gets a twin if it is among this many, or is this recent.
+const USUAL_TWINS: usize = 8;
+const RECENT: Duration = Duration::from_secs(2);
+const MOST_TWINS: usize = 64;
+
+/// A table's latest transactions of several tables, as far as this server has looked.
+#[derive(Clone, Debug, Default)]
+pub struct Transactions {
+    /// It has all that are after this time, and up to the version `through`.
+    since: Time,
+    through: Version,
+    /// Oldest first.
+    marks: Vec<Mark>,
+    /// The keys of the lists of manifests of the versions just before them, and the day of each.
+    lists: BTreeMap<Version, (u64, String)>,
+}
+
+/// The latest version, once every transaction that has begun to commit to the table is decided.
+///
+/// Or else one could be missing here, and yet be dated before DuckDB began in the next table.
+pub async fn decided(view: TableView) -> Result<TableView> {
+    let (table, lake) = (view.table(), view.table().lake());
+    let head = lake.logs().settled(&lake.logs().log(table.id())).await?;
+    if !head.state.queue.is_empty() {
+        // A record is answered once all that is ahead of it has a verdict (R6).
+        let _ = lake.writer().record(table.id().into(), Action::Nothing).await?;
+    } else if head.state.table.mark.version == view.version() {
+        return Ok(view);
+    }
+    Ok(table.view(Target::Latest).await?)
+}
+
+impl Served {
+    /// The one twin of a version that was asked for by name, and so is right for any time.
+    pub fn only_twin(&self) -> Twin {
+        let since = self.view.timestamp() - LONGEST_TRANSACTION;
+        Twin { since, list_key: self.mirror.list_key.clone() }
+    }
+}
+
+impl Mirrors {
+    /// The twins of the latest version, newest first, for a request that came at `asked`.
+    pub async fn twins(&self, served: &Served, asked: Time) -> Result<Vec<Twin>> {
+        let (view, day) = (&served.view, served.mirror.day);
+        let known = self.transactions.lock().get(&view.table().id()).cloned();
+        let mut known = known.unwrap_or_default().through(view).await?;
+        known.lists.retain(|_, (made, _)| *made == day);
+        let mut twins = vec![served.only_twin()];
+        let earliest = twins[0].since.max(known.since);
+
+        let marks = known.marks.iter().rev().filter(|mark| mark.version <= view.version());
+        let marks = Vec::from_iter(marks.take_while(|mark| mark.time > earliest).copied());
+        let is_wanted = |(count, mark): &(usize, &Mark)| {
+            *count < USUAL_TWINS
+                || mark.time > asked - RECENT
+                || known.lists.contains_key(&mark.version)
+        };
+        let wanted = marks.iter().enumerate().take_while(is_wanted);
+        let lists = wanted.map(async |(_, mark)| match known.lists.get(&mark.version) {
+            Some((_, key)) => Ok(Some(key.clone())),
+            None => self.list_before(served, mark.version).await,
+        });
+        let mut lists = try_join_all(Vec::from_iter(lists)).await?.into_iter();
+
+        twins[0].since = marks.first().map_or(earliest, |mark| mark.time);
+        for (count, mark) in marks.iter().enumerate() {
+            let Some(list_key) = lists.next().flatten() else { break };
+            known.lists.insert(mark.version, (day, list_key.clone()));
+            twins.push(Twin { since: marks.get(count + 1).map_or(earliest, |it| it.time), list_key });
+        }
+        self.transactions.lock().put(view.table().id(), known);
+        Ok(twins)
+    }
+
+    /// Lists the version before one. None if that has expired, or has another definition.
+    async fn list_before(&self, served: &Served, version: Version) -> Result<Option<String>> {
+        let build = async {
+            let view = served.view.table().view(Target::Version(version - 1)).await?;
+            if view.definition().revision != served.view.definition().revision {
+                return Ok(None);
+            }
+            let (beside, day) = (Lineage::Beside(served), served.mirror.day);
+            Ok(Some(build::mirror(beside, &view, day, &self.stored_ids).await?.list_key))
+        };
+        match build.await {
+            Err(Failure::Lake(Error::Expired(_))) => Ok(None),
+            result => result,
+        }
+    }
+}
+
+impl Transactions {
+    /// Reads the commits that it has not seen, newest first, until it has seen enough.
+    async fn through(mut self, view: &TableView) -> Result<Self> {
+        let (mut unread, mut step, mut found) = (view.version(), 1, Vec::new());
+        let mut oldest = view.timestamp();
+        while unread > self.through {
+            let is_enough = found.len() > MOST_TWINS
+                || view.version() - unread >= MOST_COMMITS
+                || oldest < view.timestamp() - LONGEST_TRANSACTION;
+            let after = unread.saturating_sub(step).max(self.through);
+            let commits = if is_enough { None } else { between(view, after, unread).await? };
+            let Some(commits) = commits else {
+                self = Self { since: oldest, ..Self::default() };
+                break;
+            };
+            oldest = commits.first().map_or(oldest, |commit| commit.mark.time);
+            found.extend(commits.iter().rev().filter(|it| it.tables.len() > 1).map(|it| it.mark));
+            (unread, step) = (after, (step * 16).min(MOST_COMMITS / 4));
+        }
+        self.marks.extend(found.into_iter().rev());
+        let excess = self.marks.len().saturating_sub(MOST_TWINS);
+        self.since = self.marks.drain(..excess).next_back().map_or(self.since, |mark| mark.time);
+        let first = self.marks.first().map_or(Version::MAX, |mark| mark.version);
+        self.lists.retain(|version, _| *version >= first);
+        self.through = self.through.max(view.version());
+        Ok(self)
+    }
+}
+
+/// The commits after one version and up to another. None if they have expired.
+async fn between(view: &TableView, after: Version, through: Version) -> Result<Option<Vec<Commit>>> {
+    match view.log_view().commits_in(after + 1..=through).await?.try_concat().await {
+        Err(Error::Expired(_)) => Ok(None),
+        commits => Ok(Some(commits?)),
+    }
+}

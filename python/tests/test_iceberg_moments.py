@@ -1,0 +1,109 @@
+"""An engine that asks for a moment gets the table as it was, or an error."""
+
+import time
+from datetime import UTC, datetime, timedelta
+
+import duckdb
+import pytest
+from conftest import SCHEMA, ids, rows
+from engines import TOKEN, Catalog, EngineError, racing
+from test_spark import start_spark
+
+
+def both(lake, id):
+    with lake.transaction() as transaction:
+        for name in "ab":
+            transaction.table(name).append(rows(id))
+
+
+def found(db, name):
+    return [id for (id,) in db.execute(f"SELECT id FROM lake.default.{name} ORDER BY id").fetchall()]
+
+
+def begin(db):
+    """DuckDB asks by the millisecond."""
+    time.sleep(0.002)
+    db.execute("BEGIN; SELECT now()")
+    time.sleep(0.002)
+
+
+def test_a_duckdb_transaction_sees_all_of_a_transaction_or_none(catalog):
+    lake, readers = catalog.lake, [catalog.duckdb(TOKEN) for _ in range(3)]
+    _, b = (lake.create_table(name, SCHEMA) for name in "ab")
+    for id, db in enumerate(readers):
+        begin(db)
+        assert found(db, "a") == list(range(id))
+        both(lake, id)
+    b.compact()
+    b.delete("id = 0")
+    catalog.restart()
+    assert [found(db, "b") for db in readers] == [[], [0], [0, 1]]
+    readers[1].execute("INSERT INTO lake.default.b VALUES (7, 'oslo', 1); COMMIT")
+    assert found(readers[1], "b") == ids(b.scan()) == [1, 2, 7]
+
+
+def test_duckdb_is_refused_a_table_that_has_had_too_many_transactions_since_it_began(catalog):
+    lake, db = catalog.lake, catalog.duckdb()
+    for name in "ab":
+        lake.create_table(name, SCHEMA)
+    begin(db)
+    for id in range(66):
+        both(lake, id)
+    with pytest.raises(duckdb.Error, match="time-in-the-name"):
+        found(db, "b")
+    assert found(catalog.duckdb(), "b") == list(range(66))
+
+
+def test_a_duckdb_query_beside_transactions_finds_its_tables_alike(catalog):
+    lake, db = catalog.lake, catalog.duckdb()
+    for name in "ab":
+        lake.create_table(name, SCHEMA)
+    counts = "SELECT (SELECT count(*) FROM lake.default.a), (SELECT count(*) FROM lake.default.b)"
+    with racing(lambda n: both(lake, n)) as done:
+        while len(done) < 8:
+            acknowledged, (a, b) = len(done), db.execute(counts).fetchone()
+            assert a == b >= acknowledged
+
+
+@pytest.mark.timeout(600)
+def test_spark_starts_a_stream_at_a_time_and_repeats_no_change(catalog, tmp_path, monkeypatch):
+    monkeypatch.setenv("MASTER", "local[1]")
+    table, times = catalog.lake.create_table("t", SCHEMA), []
+    for id in range(3):
+        times.append(table.append(rows(2 * id, 2 * id + 1)).timestamp)
+        time.sleep(0.003)
+
+    def changes(after):
+        spark.sql(f"""CALL lake.system.create_changelog_view(table => 'default.t',
+                      options => map('start-snapshot-id', '{after}'))""")
+        return [tuple(it.values()) for it in spark.sql("SELECT id, _change_type FROM t_changes")]
+
+    with start_spark(catalog, tmp_path) as spark:
+        for late, expected in (0, [2, 3, 4, 5]), (1, [4, 5]):
+            since = (times[1] - datetime.fromtimestamp(0, UTC)) // timedelta(milliseconds=1) + late
+            options = {"stream-from-timestamp": since}
+            assert spark.call("follow", "lake.default.t", tmp_path / f"{late}", options) == expected
+
+        table.delete("id in (4, 5)")
+        assert sorted(changes(3)) == [(4, "DELETE"), (5, "DELETE")]
+        for first, then in (0, lambda: None), (2, lambda: table.compact(effort="full")):
+            after = table.delete(f"id = {first}").version
+            catalog.load("t")
+            then()
+            table.delete(f"id = {first + 1}")
+            with pytest.raises(EngineError, match="Delete files are currently not supported"):
+                print(changes(after))
+
+
+@pytest.mark.xfail(reason="over 256 appends between two loads share one snapshot", strict=True)
+def test_a_stream_can_start_between_any_two_appends(lake, folder, shared_cluster):
+    table = lake.create_table("t", SCHEMA)
+    for id in range(300):
+        last = table.append(rows(id))
+        time.sleep(0.001)
+    with Catalog(str(folder)) as catalog:
+        engine = catalog.load("t")
+        earlier = [it for it in engine.snapshots() if it.timestamp_ms < last.timestamp.timestamp() * 1000 - 1]
+        start = max(earlier, key=lambda it: it.timestamp_ms).snapshot_id
+        assert len(earlier) > 1
+        assert ids(engine.incremental_append_scan(from_snapshot_id_exclusive=start))[0] > 290
