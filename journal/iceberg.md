@@ -81,7 +81,7 @@ its transaction began, and on a busy table the version that we serve is always n
 
 Serving an older version would break P5. Dating the current snapshot earlier would give `AT (TIMESTAMP => ...)` the wrong rows, silently. But DuckDB checks a snapshot's own time only when the query
 names a time. So DuckDB, and nobody else, is shown a twin of the current snapshot that the log dates an hour early and that dates itself in the year 9999. This rests on one client's habits, so
-tests pin both halves.
+tests pin both halves. One twin let DuckDB see half of a transaction, so [there are now several](bugs/A5-duckdb-saw-half-a-transaction.md).
 
 ## A table with its first rows
 

@@ -92,7 +92,7 @@ def test_spark_starts_a_stream_at_a_time_and_repeats_no_change(catalog, tmp_path
             then()
             table.delete(f"id = {first + 1}")
             with pytest.raises(EngineError, match="Delete files are currently not supported"):
-                print(changes(after))
+                changes(after)
 
 
 @pytest.mark.xfail(reason="over 256 appends between two loads share one snapshot", strict=True)

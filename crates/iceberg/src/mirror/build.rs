@@ -367,8 +367,9 @@ impl Builder {
         }
         let rest = self.span.id_of_the_rest();
         let gone = self.manifest(rest, Content::Data, gone).await;
+        let dropped = self.manifest(rest, Content::Deletes, self.dropped_deletes(&next)).await;
         let chunks = next.chunks.iter().flat_map(|chunk| chunk.data.iter().chain(&chunk.deletes));
-        let manifests = Vec::from_iter(chunks.chain(&gone));
+        let manifests = Vec::from_iter(chunks.chain(&gone).chain(&dropped));
         let list_key = self.list(self.version(), &manifests).await;
 
         if self.version() > 0 {
@@ -427,6 +428,23 @@ impl Builder {
         let file = DeleteFile { key, bytes, rows: 1, version: through };
         let entry = Entry::deletes(self.status(true), path, &file, String::new()).of_any_file();
         Ok(self.manifest(self.span.id_of_the_rest(), Content::Deletes, vec![entry]).await)
+    }
+
+    /// The old mirror's delete files that have no successor, unless only compaction has taken them.
+    ///
+    /// Spark's changelog takes every row of a removed file for newly deleted. These tell it that
+    /// some were dead already, and it then gives up, as it does on any table of Iceberg's.
+    fn dropped_deletes(&self, next: &Mirror) -> Vec<Entry> {
+        if self.appends.rest <= Some(Operation::Replace) {
+            return Vec::new();
+        }
+        let deleted = (Status::Deleted, self.span.id_of_the_rest());
+        let dropped = self.old.dead.iter().filter_map(|(id, dead)| match dead {
+            Dead::Some(file) if !matches!(next.dead.get(id), Some(Dead::Some(_))) => Some(file),
+            _ => None,
+        });
+        let path = |file: &DeleteFile| format!("{}{}", self.old.lake_uri, file.key);
+        dropped.map(|file| Entry::deletes(deleted, path(file), file, "/gone".into())).collect()
     }
 
     /// One that has no list of manifests yet.
