@@ -6,6 +6,6 @@
 
 **Fix.** Commands that change the lake end with `print_saved`, which reports on stderr and succeeds. JSON gets the strings `"Infinity"`, `"-Infinity"` and `"NaN"`, which `append` reads back.
 
-**Test.** `python/tests/test_values_as_given.py`: its last two tests.
+**Test.** `python/tests/test_values_as_given.py`: the tests of exports, and of a command that cannot print.
 
 **Cost.** None.

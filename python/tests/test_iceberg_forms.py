@@ -99,9 +99,17 @@ def test_engines_read_and_rewrite_files_in_other_forms(local, old):
             assert by_id(table.scan().to_arrow()) == rows[1:], name
 
 
-def test_a_zone_in_arrow_s_note_does_not_reach_engines(local, old):
+def test_a_type_in_arrow_s_note_does_not_reach_engines(local, old):
     zoned = pa.array([OLD, NEW], pa.timestamp("us", "Europe/Oslo"))
-    local.check("t", imported(local, old, "t", zoned).scan())
+    wide = pa.array([[Decimal("1.5")], []], pa.large_list(pa.decimal256(5, 2)))
+    for name, values in ("zoned", zoned), ("wide", wide):
+        local.check(name, imported(local, old, name, values).scan())
+
+
+@pytest.mark.xfail(reason="PyIceberg drops these nulls from any table, its own too", strict=True)
+def test_pyiceberg_reads_a_null_list_of_structs(local):
+    table = appended(local, "t", [[{"n": 1}], None])
+    assert by_id(local.load("t").scan().to_arrow()) == by_id(table.scan().to_arrow())
 
 
 def test_a_dropped_column_does_not_show_under_a_name_in_another_case(local, old):

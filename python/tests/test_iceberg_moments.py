@@ -1,12 +1,16 @@
 """An engine that asks for a moment gets the table as it was, or an error."""
 
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import UTC, datetime, timedelta
 
 import duckdb
+import ledgerline as ll
 import pytest
 from conftest import SCHEMA, ids, rows
-from engines import TOKEN, Catalog, EngineError, racing
+from engines import TOKEN, Catalog, EngineError
+from gateway import gateway
 from test_spark import start_spark
 
 
@@ -42,6 +46,29 @@ def test_a_duckdb_transaction_sees_all_of_a_transaction_or_none(catalog):
     assert found(readers[1], "b") == ids(b.scan()) == [1, 2, 7]
 
 
+def test_duckdb_sees_all_or_none_of_a_transaction_whose_verdict_is_on_its_way(catalog):
+    lake, db = catalog.lake, catalog.duckdb()
+    for name in "ab":
+        lake.create_table(name, SCHEMA).append(rows(0))
+    sent, let_through = threading.Event(), threading.Event()
+
+    def hold_verdict(method, path, forward):
+        if method == "PUT" and "/lake/log/" in path:
+            sent.set()
+            let_through.wait(60)
+        return forward()
+
+    with gateway(catalog.endpoint, hold_verdict) as url, ThreadPoolExecutor(2) as pool:
+        writer = pool.submit(both, ll.open(catalog.uri, {"endpoint": url}), 1)
+        assert sent.wait(60)
+        begin(db)
+        first = pool.submit(found, db, "a")
+        wait([first], timeout=1)
+        let_through.set()
+        wait([writer, first])
+    assert found(db, "b") == first.result()
+
+
 def test_duckdb_is_refused_a_table_that_has_had_too_many_transactions_since_it_began(catalog):
     lake, db = catalog.lake, catalog.duckdb()
     for name in "ab":
@@ -59,10 +86,20 @@ def test_a_duckdb_query_beside_transactions_finds_its_tables_alike(catalog):
     for name in "ab":
         lake.create_table(name, SCHEMA)
     counts = "SELECT (SELECT count(*) FROM lake.default.a), (SELECT count(*) FROM lake.default.b)"
-    with racing(lambda n: both(lake, n)) as done:
-        while len(done) < 8:
+    done = []
+
+    def write():
+        for id in range(8):
+            time.sleep(0.05)
+            both(lake, id)
+            done.append(id)
+
+    with ThreadPoolExecutor(1) as pool:
+        writer = pool.submit(write)
+        while not writer.done():
             acknowledged, (a, b) = len(done), db.execute(counts).fetchone()
             assert a == b >= acknowledged
+        writer.result()
 
 
 @pytest.mark.timeout(600)

@@ -220,6 +220,20 @@ def test_an_export_keeps_infinity_and_nan(lake, run, tmp_path):
     assert str(stored(lake)[2:]) == str(stored(lake)[:2])
 
 
+@pytest.mark.parametrize(
+    ("kind", "value", "format"),
+    [
+        (pa.timestamp("us"), 2**63 - 1, "json"),
+        (pa.list_(pa.date32()), [0, -(2**31)], "jsonl"),
+        (pa.duration("s"), 2**63 - 1, "csv"),
+    ],
+)
+def test_an_export_fails_at_a_time_that_it_cannot_print(lake, run, kind, value, format):
+    table_of(lake, kind).append(pa.table({"v": pa.array([None, value], kind)}))
+    assert run("scan", "t", "--format", format, "--where", "v IS NULL").returncode == 0
+    assert run("scan", "t", "--format", format).returncode == 1
+
+
 def test_a_command_that_has_saved_succeeds_though_it_cannot_print(lake, run, tmp_path):
     file, _ = text_files(tmp_path, "1")
     pq.write_table(pa.table({"v": [2]}), tmp_path / "b.parquet")

@@ -4,9 +4,9 @@
 
 mod commands;
 mod context;
+mod export;
 mod failure;
 mod files;
-mod floats;
 mod logging;
 mod output;
 mod progress;

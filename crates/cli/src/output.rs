@@ -16,7 +16,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::failure::{Failure, Result};
-use crate::floats::NamedFloats;
+use crate::export::{NamedFloats, check_times};
 use crate::time;
 
 /// A table's columns are as wide as its cells, so a long one is printed in pages.
@@ -115,6 +115,7 @@ async fn each(
     mut print: impl FnMut(&RecordBatch) -> Result<(), ArrowError>,
 ) -> Result<()> {
     while let Some(batch) = batches.try_next().await? {
+        batch.columns().iter().try_for_each(check_times)?;
         print(&batch)?;
     }
     Ok(())

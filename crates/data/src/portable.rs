@@ -9,10 +9,9 @@ use ledgerline_format::{DataFile, Definition, LiveFile, Result};
 use parquet::basic::{ConvertedType, Repetition, Type as Physical};
 use parquet::schema::types::Type as Node;
 
-use crate::conform::Origin;
+use crate::conform::{Origin, item_of};
 use crate::encode::Encoder;
 use crate::footer::{Footer, Source};
-use crate::text::map_leaves;
 use crate::types::stored_id;
 use crate::work::compute;
 use crate::write::{GROUP_BYTES, weight};
@@ -37,7 +36,7 @@ pub async fn file_form(table: &Definition, file: &DataFile, source: Source) -> R
     let has_field_ids = fields.iter().any(|field| stored_id(field).is_some());
     let is_sound = |root: usize| {
         let is_stored_so = nodes.get(root).is_some_and(|it| is_portable(it, has_field_ids));
-        is_stored_so && !names_a_zone(fields[root].data_type())
+        is_stored_so && !has_odd_note(fields[root].data_type())
     };
     let mut roots = table.fields.iter().filter_map(|field| origin.find(fields, 0, field));
     Ok(FileForm {
@@ -89,16 +88,15 @@ fn is_portable(node: &Node, has_ids: bool) -> bool {
 
 /// Arrow's note in a footer may give a type that Parquet's schema does not show, and some engines
 /// go by it.
-fn names_a_zone(kind: &DataType) -> bool {
-    let mut found = false;
-    map_leaves(kind, &mut |leaf| {
-        found |= match leaf {
-            DataType::Timestamp(_, Some(zone)) => !matches!(&**zone, "UTC" | "+00:00"),
-            _ => false,
-        };
-        leaf.clone()
-    });
-    found
+fn has_odd_note(kind: &DataType) -> bool {
+    match kind {
+        DataType::Timestamp(_, Some(zone)) => !matches!(&**zone, "UTC" | "+00:00"),
+        DataType::Decimal32(..) | DataType::Decimal64(..) | DataType::Decimal256(..) => true,
+        DataType::Struct(fields) => fields.iter().any(|field| has_odd_note(field.data_type())),
+        DataType::Map(entries, _) => has_odd_note(entries.data_type()),
+        DataType::Dictionary(_, values) => has_odd_note(values),
+        _ => item_of(kind).is_some_and(|item| has_odd_note(item.data_type())),
+    }
 }
 
 /// All of a file's rows, dead ones too and each at its position, as this shape's writer stores them.

@@ -1,15 +1,35 @@
-//! Floats in JSON, which has no infinity or NaN. Arrow's writer would print null for them.
+//! Values for which Arrow's writers would print something else, and say nothing.
 
-use arrow::array::{Array, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, make_array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, FieldRef, Float64Type};
+use arrow::datatypes::{DataType, FieldRef, Float64Type, Int64Type};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 
 const PLAIN: FormatOptions<'static> = FormatOptions::new();
 
-/// Prints them as the strings "Infinity", "-Infinity" and "NaN", which `append` reads back.
+/// Fails at a time that is beyond the calendar, where a writer would print a complaint as its value.
+pub fn check_times(array: &ArrayRef) -> Result<(), ArrowError> {
+    if !array.data_type().is_temporal() {
+        let data = array.to_data();
+        return data.child_data().iter().try_for_each(|part| check_times(&make_array(part.clone())));
+    }
+    // Intervals have no such count, and are all printable.
+    let Ok(counts) = cast(array, &DataType::Int64) else { return Ok(()) };
+    let counts = counts.as_primitive::<Int64Type>().iter().zip(0..);
+    let counts = counts.filter_map(|(count, row)| Some((count?, row)));
+    let formatter = ArrayFormatter::try_new(array, &PLAIN)?;
+    for (count, row) in counts.clone().min().into_iter().chain(counts.max()) {
+        if formatter.value(row).try_to_string()? == "<invalid>" {
+            let kind = array.data_type();
+            return Err(ArrowError::CastError(format!("{count} is too long for a {kind}")));
+        }
+    }
+    Ok(())
+}
+
+/// Prints infinity and NaN, which JSON lacks, as strings that `append` reads back, and not as null.
 #[derive(Debug)]
 pub struct NamedFloats;
 

@@ -1,0 +1,15 @@
+# A DuckDB transaction saw half of a transaction
+
+**Showed.** DuckDB counted one table, a transaction added a row to it and to another, and DuckDB then found the row in the other. One query beside a stream of transactions did the same.
+
+**Cause.** DuckDB asks for each table as it was when it began, and was given the latest version, dated an hour early.
+
+**Fix.** A version is dated early only as far as its table's last transaction of several tables. The versions before the last few of those are listed too, each for its own stretch of time, and for any earlier
+time DuckDB gets an error (`crates/iceberg/src/mirror/twins.rs`). A transaction has one time in all its tables, so DuckDB sees all of it or none. Its load first waits for any undecided part in the table, which could otherwise be dated before DuckDB began and land after the load.
+
+**Test.** `python/tests/test_iceberg_moments.py`, with DuckDB.
+
+**Cost.** A load by DuckDB reads the table's head once more, and the commits since its last, up to 10,000. Each new transaction of several tables costs about three puts, for up to 64 of them.
+A DuckDB transaction fails at a table that has had more than 8 since it began, where it used to get a wrong answer. If DuckDB's clock is behind, it misses the transactions of that last stretch, whole.
+
+**Tried.** Refusing every load that is newer than DuckDB's moment would fail nearly every query on a busy table, and listing every version of the hour would take a million lists.
