@@ -21,7 +21,9 @@ def both(lake, id):
 
 
 def found(db, name):
-    return [id for (id,) in db.execute(f"SELECT id FROM lake.default.{name} ORDER BY id").fetchall()]
+    return [
+        id for (id,) in db.execute(f"SELECT id FROM lake.default.{name} ORDER BY id").fetchall()
+    ]
 
 
 def begin(db):
@@ -140,7 +142,11 @@ def test_a_stream_can_start_between_any_two_appends(lake, folder, shared_cluster
         time.sleep(0.001)
     with Catalog(str(folder)) as catalog:
         engine = catalog.load("t")
-        earlier = [it for it in engine.snapshots() if it.timestamp_ms < last.timestamp.timestamp() * 1000 - 1]
+        earlier = [
+            it
+            for it in engine.snapshots()
+            if it.timestamp_ms < last.timestamp.timestamp() * 1000 - 1
+        ]
         start = max(earlier, key=lambda it: it.timestamp_ms).snapshot_id
         assert len(earlier) > 1
         assert ids(engine.incremental_append_scan(from_snapshot_id_exclusive=start))[0] > 290

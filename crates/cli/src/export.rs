@@ -13,7 +13,10 @@ const PLAIN: FormatOptions<'static> = FormatOptions::new();
 pub fn check_times(array: &ArrayRef) -> Result<(), ArrowError> {
     if !array.data_type().is_temporal() {
         let data = array.to_data();
-        return data.child_data().iter().try_for_each(|part| check_times(&make_array(part.clone())));
+        return data
+            .child_data()
+            .iter()
+            .try_for_each(|part| check_times(&make_array(part.clone())));
     }
     // Intervals have no such count, and are all printable.
     let Ok(counts) = cast(array, &DataType::Int64) else { return Ok(()) };

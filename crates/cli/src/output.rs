@@ -15,8 +15,8 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::context::Context;
-use crate::failure::{Failure, Result};
 use crate::export::{NamedFloats, check_times};
+use crate::failure::{Failure, Result};
 use crate::time;
 
 /// A table's columns are as wide as its cells, so a long one is printed in pages.

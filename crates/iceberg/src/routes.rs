@@ -203,7 +203,9 @@ async fn load_table(
     let agent = headers.get(header::USER_AGENT);
     let is_duckdb = agent.is_some_and(|it| it.as_bytes().starts_with(b"duckdb/"));
     let served = match when {
-        When::At(Target::Latest) if is_duckdb => catalog.mirrors.latest(&twins::decided(view).await?).await?,
+        When::At(Target::Latest) if is_duckdb => {
+            catalog.mirrors.latest(&twins::decided(view).await?).await?
+        }
         When::At(Target::Latest) => catalog.mirrors.latest(&view).await?,
         _ => catalog.mirrors.fixed(view).await?,
     };

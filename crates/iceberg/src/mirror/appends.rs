@@ -34,7 +34,8 @@ pub struct Run {
 }
 
 impl Appends {
-    pub const UNKNOWN: Self = Self { files: None, by_time: Vec::new(), rest: Some(Operation::Overwrite) };
+    pub const UNKNOWN: Self =
+        Self { files: None, by_time: Vec::new(), rest: Some(Operation::Overwrite) };
 
     /// Those after `before`, or from the start, up to `view`. Unknown if the commits are too many, or have expired.
     pub async fn after(before: Option<&TableView>, view: &TableView) -> Result<Self> {

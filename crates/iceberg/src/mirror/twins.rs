@@ -89,7 +89,10 @@ impl Mirrors {
         for (count, mark) in marks.iter().enumerate() {
             let Some(list_key) = lists.next().flatten() else { break };
             known.lists.insert(mark.version, (day, list_key.clone()));
-            twins.push(Twin { since: marks.get(count + 1).map_or(earliest, |it| it.time), list_key });
+            twins.push(Twin {
+                since: marks.get(count + 1).map_or(earliest, |it| it.time),
+                list_key,
+            });
         }
         self.transactions.lock().put(view.table().id(), known);
         Ok(twins)
@@ -142,7 +145,11 @@ impl Transactions {
 }
 
 /// The commits after one version and up to another. None if they have expired.
-async fn between(view: &TableView, after: Version, through: Version) -> Result<Option<Vec<Commit>>> {
+async fn between(
+    view: &TableView,
+    after: Version,
+    through: Version,
+) -> Result<Option<Vec<Commit>>> {
     match view.log_view().commits_in(after + 1..=through).await?.try_concat().await {
         Err(Error::Expired(_)) => Ok(None),
         commits => Ok(Some(commits?)),
