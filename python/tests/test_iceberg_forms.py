@@ -1,5 +1,6 @@
 """Engines are served only files and bounds in the forms that Iceberg specifies."""
 
+import shutil
 import time
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -162,6 +163,26 @@ def test_a_copy_is_made_once_and_lasts_as_long_as_its_file(local, old, folder):
         assert time.monotonic() < deadline
         vacuum()
     local.check("t", table.scan())
+
+
+def test_a_backup_s_cache_that_is_ahead_of_its_log_is_not_served(local, old, folder, tmp_path):
+    def import_and_check(name, values):
+        pq.write_table(pa.table({"id": [1], "v": pa.array(values, pa.timestamp("ms"))}), old / name)
+        with ll.open(folder) as lake:
+            lake.import_files("t", old / name)
+            for version in "t", "t@v1":
+                assert local.load(version).scan().to_arrow()["v"].to_pylist() == values
+
+    with ll.open(folder) as lake:
+        lake.create_table("t", pa.schema({"id": pa.int64(), "v": pa.timestamp("us")}))
+    backup = shutil.copytree(folder, tmp_path / "backup")
+    import_and_check("lost", [OLD])
+    (cache,) = folder.glob("tables/*/iceberg")
+    shutil.copytree(cache, backup / cache.relative_to(folder))
+    shutil.rmtree(folder)
+    backup.rename(folder)
+    local.restart("--allow-imports", old)
+    import_and_check("other", [NEW])
 
 
 @pytest.mark.timeout(600)

@@ -120,32 +120,41 @@ async fn copy_if_needed(view: &TableView, live: &LiveFile) -> Result<Option<(Fil
 }
 
 async fn find_or_make(view: TableView, live: LiveFile) -> Result<FileCopy> {
-    if let Some(copy) = find(&view, live.id).await? {
+    if let Some(copy) = find(&view, &live).await? {
         return Ok(copy);
     }
     let mebibytes = (live.file.bytes >> 20).clamp(4, MOST_MEBIBYTES.into());
     let _room = ROOM.acquire_many(mebibytes as u32).await;
     // Another load may have made it during the wait.
-    if let Some(copy) = find(&view, live.id).await? {
+    if let Some(copy) = find(&view, &live).await? {
         return Ok(copy);
     }
-    let (table, id, source) = (view.table(), live.id, source(&view, &live)?);
+    let (table, stem, source) = (view.table(), stem(&view, &live), source(&view, &live)?);
     let content: Bytes = portable_copy(view.shape(), live, source).await?;
     // Its name follows from its bytes, so copies that race never put other bytes under one key.
     let (revision, hash) = (view.definition().revision, xxh3_64(&content));
-    let key = format!("{}{revision}-{hash:016x}.parquet", layout::copies_of(table.id(), id));
+    let key = format!("{stem}{revision}-{hash:016x}.parquet");
     let bytes = content.len() as u64;
     table.lake().logs().objects().put(&key, content, Hedging::Normal).await?;
     Ok(FileCopy { key, bytes })
 }
 
+/// How the keys of a file's copies begin. Its id alone will not do: a backup may hold a copy of a file
+/// that its log lacks, and then gives that id to another.
+fn stem(view: &TableView, live: &LiveFile) -> String {
+    let table = view.table();
+    let path = table.lake().path(table.id(), &live.file.location);
+    let path = path.strip_prefix(table.lake().uri()).unwrap_or(&path);
+    format!("{}{:016x}-", layout::copies_of(table.id(), live.id), xxh3_64(path.as_bytes()))
+}
+
 /// The first copy that has all the columns of this version. A listing that lags costs only work.
-async fn find(view: &TableView, file: FileId) -> Result<Option<FileCopy>> {
+async fn find(view: &TableView, live: &LiveFile) -> Result<Option<FileCopy>> {
     let (table, definition) = (view.table(), view.definition());
-    let folder = layout::copies_of(table.id(), file);
+    let (folder, stem) = (layout::copies_of(table.id(), live.id), stem(view, live));
     let listed = table.lake().logs().objects().list(&folder, None).await?;
     let usable = listed.into_iter().filter_map(|found| {
-        let name = found.key.strip_prefix(&folder)?.strip_suffix(".parquet")?;
+        let name = found.key.strip_prefix(&stem)?.strip_suffix(".parquet")?;
         let revision: u32 = name.split_once('-')?.0.parse().ok()?;
         let copy = FileCopy { key: found.key, bytes: found.bytes };
         (definition.reverted_at..=definition.revision)

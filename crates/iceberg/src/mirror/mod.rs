@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use ledgerline::{Error, Table, TableId, TableView, Target, Version};
+use ledgerline::{Error, Table, TableId, TableView, Target, Time, Version};
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::{FileId, layout};
@@ -58,6 +58,8 @@ struct Mirror {
     /// Its files spell out the lake's URI, so they are of no use under another.
     lake_uri: String,
     version: Version,
+    /// That version's. A backup may hold the mirror of a version that its log lacks, and gives again.
+    time: Time,
     /// But for copies, it names only cached files of this day, which cleanup leaves for all of the next.
     day: u64,
     metadata_key: String,
@@ -152,7 +154,7 @@ impl Mirrors {
     pub async fn fixed(&self, view: TableView) -> Result<Served> {
         let day = layout::cache_day(view.table().lake().logs().objects().now());
         let name = format!("v{}", view.version());
-        match stored(view.table(), day, &name).await? {
+        match stored(view.table(), day, &name).await?.filter(|it| it.time == view.timestamp()) {
             Some(mirror) => Ok(Served { mirror: Arc::new(mirror), view }),
             None => self.build(Lineage::Unknown, view, day, &name).await,
         }
@@ -214,6 +216,7 @@ async fn newer(table: &Table, known: Option<Served>, day: u64) -> Result<Option<
         return Ok(known);
     };
     match table.view(Target::Version(mirror.version)).await {
+        Ok(view) if view.timestamp() != mirror.time => Ok(known),
         Ok(view) => Ok(Some(Served { mirror: Arc::new(mirror), view })),
         Err(Error::Expired(_) | Error::NotFound(_)) => Ok(None),
         Err(error) => Err(error.into()),

@@ -1,8 +1,8 @@
 //! Builds the mirror of a version from the mirror of an earlier one.
 
-use std::collections::BTreeMap;
+mod snapshots;
+
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream, try_join};
@@ -11,15 +11,15 @@ use ledgerline_format::{FileId, IdSet, Location, RowId, layout};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::appends::{Appends, Run};
+use super::appends::Appends;
 use super::chunks::{self, Chunk};
 use super::copies::{self, Copies};
 use super::encode::{self, Content, DeleteFile, Entry, Manifest, Status};
-use super::history::{self, Operation, Snapshot, SnapshotId, Span, Totals};
+use super::history::{Operation, SnapshotId, Span};
 use super::rows::{StoredIds, positions};
 use super::uploads::{Uploads, joined};
-use super::{Dead, Mirror, Served, metadata_of};
-use crate::failure::{Failure, Result, invalid, unsupported};
+use super::{Dead, Mirror, Served};
+use crate::failure::{Result, invalid};
 use crate::properties::has_full_metrics;
 use crate::schema::Schema;
 
@@ -195,16 +195,6 @@ async fn find_copies(
     Ok(copies)
 }
 
-fn totals(manifests: &[&Manifest]) -> Totals {
-    let total = |content| {
-        let live = manifests.iter().filter(|m| m.content() == content).map(|m| m.live());
-        live.fold((0, 0), |sum, (files, rows)| (sum.0 + files, sum.1 + rows))
-    };
-    let ((data_files, rows), (delete_files, dead_rows)) =
-        (total(Content::Data), total(Content::Deletes));
-    Totals { data_files, rows, delete_files, dead_rows }
-}
-
 fn oldest_import(files: &[LiveFile]) -> Option<u32> {
     let imports = files.iter().filter(|live| matches!(live.file.location, Location::Imported(_)));
     imports.map(|live| live.file.revision).min()
@@ -316,163 +306,6 @@ impl Builder {
         let (key, bytes) = (self.new_key("deletes.parquet"), encoded.len() as u64);
         self.uploads.start(&key, encoded).await;
         Ok(Some(Dead::Some(DeleteFile { key, bytes, rows: positions.len() as u64, version })))
-    }
-
-    /// Stores the snapshots of the appends.
-    async fn list_appends(self: &Arc<Self>) -> Result<Vec<Snapshot>> {
-        if self.appends.files.is_none() {
-            return Ok(vec![self.snapshot(self.span.id_of_appends(), Operation::Append, None)]);
-        }
-        let room = history::room_for_appends(&self.old.history);
-        let runs = self.appends.runs(self.span, room).into_iter();
-        try_join_all(runs.map(|run| self.list_run(run))).await
-    }
-
-    async fn list_run(self: &Arc<Self>, Run { span, time, files }: Run) -> Result<Snapshot> {
-        let (id, end) = (span.id_of_appends(), files.end);
-        let oldest_import = oldest_import(&self.appends.known()[files.clone()]);
-        let snapshot = Snapshot { time, ..self.snapshot(id, Operation::Append, oldest_import) };
-        // Spark miscounts its place in a manifest that has other files beside the new ones.
-        let manifests = files.step_by(chunks::MOST_FILES).map(|first| {
-            let this = self.clone();
-            joined::<_, Failure>(AbortOnDropHandle::new(tokio::spawn(async move {
-                let files = this.appends.known()[first..end].iter().take(chunks::MOST_FILES);
-                let entries = files.map(|live| this.entry((Status::Added, id), live));
-                Ok(this.manifest(id, Content::Data, entries.collect()).await)
-            })))
-        });
-        let manifests = try_join_all(Vec::from_iter(manifests)).await?;
-        let folder = layout::cache(self.view.table().id(), self.day);
-        let others = Manifest::missing(folder + "this-snapshot-is-not-a-version");
-        let manifests = Vec::from_iter(manifests.iter().flatten().chain([&others]));
-        Ok(Snapshot { list_key: Some(self.list(id, &manifests).await), ..snapshot })
-    }
-
-    /// Adds the snapshots to a mirror that has its chunks, and stores its list and its metadata.
-    async fn finish(
-        &self,
-        mut next: Mirror,
-        appends: Vec<Snapshot>,
-        gone: Vec<Entry>,
-    ) -> Result<Mirror> {
-        let (lake, definition) = (self.view.table().lake(), self.view.definition());
-        let is_mapped = |oldest_import: Option<u32>| {
-            oldest_import.is_none_or(|revision| revision >= definition.reads_from_revision)
-        };
-        let oldest_import = next.chunks.iter().filter_map(|chunk| chunk.oldest_import).min();
-        if !is_mapped(oldest_import) {
-            return Err(unsupported(
-                "a column's name was reused after files were imported, and engines would misread them",
-            ));
-        }
-        let rest = self.span.id_of_the_rest();
-        let gone = self.manifest(rest, Content::Data, gone).await;
-        let dropped = self.manifest(rest, Content::Deletes, self.dropped_deletes(&next)).await;
-        let chunks = next.chunks.iter().flat_map(|chunk| chunk.data.iter().chain(&chunk.deletes));
-        let manifests = Vec::from_iter(chunks.chain(&gone).chain(&dropped));
-        let list_key = self.list(self.version(), &manifests).await;
-
-        if self.version() > 0 {
-            let listed = |id, operation| Snapshot {
-                list_key: Some(list_key.clone()),
-                // A stream from the commit's very time starts at the newest snapshot of that time.
-                time: self.view.timestamp() + Duration::from_millis(1),
-                ..self.snapshot(id, operation, oldest_import)
-            };
-            let mut rest = self.appends.rest.map(|operation| listed(rest, operation));
-            if let Some(rest) = &mut rest
-                && let Some(mark) = self.mark_of_restore().await?
-            {
-                rest.list_key =
-                    Some(self.list(rest.id, &[&manifests[..], &[&mark]].concat()).await);
-            }
-            let totals = Some(totals(&manifests));
-            let version = Snapshot { totals, ..listed(self.version(), Operation::Append) };
-            let new = appends.into_iter().chain(rest).chain([version]).collect();
-            let usable = |it: &Snapshot| {
-                let is_readable = self.keeps_history || it.version > self.span.after;
-                is_readable && it.day + 1 >= self.day && is_mapped(it.oldest_import)
-            };
-            next.history = history::extend(&self.old.history, new, usable);
-        }
-        let is_used = |id| next.history.iter().any(|snapshot| snapshot.revision == id);
-        let schemas = self.old.schemas.iter().filter(|schema| is_used(schema.schema_id));
-        let schemas = BTreeMap::from_iter(schemas.chain([&self.schema]).map(|s| (s.schema_id, s)));
-        next.schemas = schemas.into_values().cloned().collect();
-
-        let metadata = metadata_of(&self.view, self.day).render(&next.schemas, &next.history);
-        let (metadata_key, metadata) = (self.new_key("metadata.json"), metadata.to_string());
-        self.uploads.start(&metadata_key, metadata.into_bytes()).await;
-        self.uploads.finish().await?;
-        let (lake_uri, version) = (lake.uri().to_owned(), self.version());
-        Ok(Mirror { lake_uri, version, day: self.day, metadata_key, list_key, ..next })
-    }
-
-    /// If the table was restored since the old mirror: a new delete file, which deletes no row.
-    ///
-    /// Iceberg cannot say that dead rows are back, so an engine would move a rewrite past the
-    /// restore and take rows that it never read. It does look for new deletes, and then gives up.
-    async fn mark_of_restore(&self) -> Result<Option<Manifest>> {
-        let (lake, Span { after, through }) = (self.view.table().lake(), self.span);
-        if after == 0 || self.appends.rest != Some(Operation::Overwrite) {
-            return Ok(None);
-        }
-        let head = lake.logs().settled(&lake.logs().log(self.view.table().id())).await?;
-        if head.state.table.restores.range(after + 1..=through).next().is_none() {
-            return Ok(None);
-        }
-        let encoded = encode::delete_file("/no-file", &[0]).map_err(invalid)?;
-        let (key, bytes) = (self.new_key("the-table-was-restored.parquet"), encoded.len() as u64);
-        self.uploads.start(&key, encoded).await;
-        let path = format!("{}{key}", lake.uri());
-        let file = DeleteFile { key, bytes, rows: 1, version: through };
-        let entry = Entry::deletes(self.status(true), path, &file, String::new()).of_any_file();
-        Ok(self.manifest(self.span.id_of_the_rest(), Content::Deletes, vec![entry]).await)
-    }
-
-    /// The old mirror's delete files that have no successor, unless only compaction has taken them.
-    ///
-    /// Spark's changelog takes every row of a removed file for newly deleted. These tell it that
-    /// some were dead already, and it then gives up, as it does on any table of Iceberg's.
-    fn dropped_deletes(&self, next: &Mirror) -> Vec<Entry> {
-        if self.appends.rest <= Some(Operation::Replace) {
-            return Vec::new();
-        }
-        let deleted = (Status::Deleted, self.span.id_of_the_rest());
-        let dropped = self.old.dead.iter().filter_map(|(id, dead)| match dead {
-            Dead::Some(file) if !matches!(next.dead.get(id), Some(Dead::Some(_))) => Some(file),
-            _ => None,
-        });
-        let path = |file: &DeleteFile| format!("{}{}", self.old.lake_uri, file.key);
-        dropped.map(|file| Entry::deletes(deleted, path(file), file, "/gone".into())).collect()
-    }
-
-    /// One that has no list of manifests yet.
-    fn snapshot(
-        &self,
-        id: SnapshotId,
-        operation: Operation,
-        oldest_import: Option<u32>,
-    ) -> Snapshot {
-        Snapshot {
-            id,
-            version: self.version(),
-            time: self.view.timestamp(),
-            day: self.day,
-            revision: self.schema.schema_id,
-            oldest_import,
-            operation,
-            list_key: None,
-            totals: None,
-        }
-    }
-
-    /// Stores a list of manifests, and gives its key.
-    async fn list(&self, snapshot: SnapshotId, manifests: &[&Manifest]) -> String {
-        let (key, lake) = (self.new_key("list.avro"), self.view.table().lake());
-        let list = encode::manifest_list(lake.uri(), (snapshot, self.version()), manifests);
-        self.uploads.start(&key, list).await;
-        key
     }
 
     async fn manifest(
