@@ -6,6 +6,8 @@
 
 **Fix.** The transport reports each piece that moves (`progress.rs`). Patience runs from the last of them, no copy is sent beside one that is moving, and a long copy that has lost breaks off. A retry puts the deadline off only by getting further than any before. A timeout of over a minute raises the patience to half of it.
 
-**Test.** `crates/bucket/src/race/tests.rs`, and `test_a_read_that_is_moving_outlasts_its_timeout_and_is_not_sent_again`.
+**Test.** `crates/bucket/src/race/tests.rs`, and `test_a_transfer_that_is_moving_outlasts_its_timeout_and_is_not_sent_again`.
 
-**Cost.** A server that is slow but moving is no longer overtaken by a copy. What lies in a socket's buffer shows no progress, so a slow upload may still be sent two or three times.
+**Cost.** A server that is slow but moving is no longer overtaken by a copy. An upload that is quiet for half a second reads `/proc/net/tcp` four times a second, until its socket is empty. What a proxy has taken in shows no progress, so there a very slow link needs a longer `timeout`.
+
+**Tried.** Counting only the bytes handed to the socket was not enough. Its buffer hid 4 MB, so 2 MB at 50 kB a second, and 40 MB in parts at 500 kB, still timed out. `cloud/draining.rs` now watches the buffer empty.

@@ -8,6 +8,7 @@ import threading
 import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import ledgerline as ll
 import pyarrow as pa
@@ -68,15 +69,33 @@ def slow_link(bytes_per_second):
                     threading.Thread(target=carry, args=pair, daemon=True).start()
 
     with socket.create_server(("127.0.0.1", 0), backlog=512) as listener:
+        # A link holds little. What the kernel here took in would seem to have arrived.
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 14)
         threading.Thread(target=accept, daemon=True).start()
         yield f"http://127.0.0.1:{listener.getsockname()[1]}", carried
         listener.shutdown(socket.SHUT_RDWR)
 
 
-def test_a_read_that_is_moving_outlasts_its_timeout_and_is_not_sent_again(uri):
+def shows_queues():
+    """Whether the kernel tells what a socket has yet to send, as some sandboxes do not."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        with socket.create_connection(("127.0.0.1", port)) as sender, contextlib.suppress(OSError):
+            sender.send(bytes(16 << 20), socket.MSG_DONTWAIT)
+            lines = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
+            return any(it[2].endswith(f":{port:04X}") and int(it[4][:8], 16) for it in lines)
+    return False
+
+
+@pytest.mark.parametrize("is_read", [True, False], ids=["read", "write"])
+def test_a_transfer_that_is_moving_outlasts_its_timeout_and_is_not_sent_again(uri, is_read):
+    if not is_read and not shows_queues():
+        pytest.skip("an upload's progress cannot be seen here")
     noise = pa.table({"bytes": [random.Random(1).randbytes(1_000_000)]})
-    ll.open(uri).create_table("t", noise.schema).append(noise)
+    near = ll.open(uri).create_table("t", noise.schema)
     with slow_link(100_000) as (url, carried):
-        table = ll.open(uri, {"endpoint": url}, timeout=6, hedge=False).table("t")
-        assert table.scan().to_arrow()["bytes"] == noise["bytes"]
-    assert sum(carried) < 3 * noise.nbytes
+        far = ll.open(uri, {"endpoint": url}, timeout=6, hedge=False).table("t")
+        writer, reader = (near, far) if is_read else (far, near)
+        writer.append(noise)
+        assert reader.scan().to_arrow()["bytes"] == noise["bytes"]
+    assert sum(carried) < 3.5 * noise.nbytes

@@ -36,6 +36,7 @@ async fn a_handle_that_has_seen_a_lake_takes_nothing_else_for_it() {
         "mv mnt volume; cp -al volume mnt",
         "rm -r mnt/root/*",
         "rm -r mnt/root/tables",
+        "cd mnt/root; mv tables ..; mkdir tables",
         "find mnt -type f -delete",
         "cp -a mnt/root copy; mv mnt/root/* mnt; cp -a copy/* mnt/root",
     ] {

@@ -36,7 +36,7 @@ pub struct Context {
     /// How commits travel: auto, direct, inbox or relay.
     #[arg(long, global = true, default_value = "auto", value_name = "WAY")]
     via: Via,
-    /// How long a commit, or any one request to the bucket, may take, such as 10s.
+    /// How long a commit may take, or a request to the bucket go without progress, such as 10s.
     #[arg(long, global = true, value_name = "SPAN", value_parser = crate::time::span)]
     timeout: Option<Duration>,
     /// Never send a second copy of a request that is merely slow.

@@ -82,7 +82,7 @@ impl Options {
         });
         let way = endpoints.fold(address.clone(), |way, (_, endpoint)| way + " " + endpoint);
         self.limiter.get_or_insert_with(|| ReadLimiter::shared(&way));
-        self.observed.get_or_insert_with(|| Observed::shared(&address));
+        self.observed.get_or_insert_with(|| Observed::shared(&without_account(&address)));
     }
 
     fn policy(&self) -> Policy {
@@ -110,6 +110,14 @@ fn spelling(uri: &str, address: &str) -> String {
         scheme if scheme == "file" || scheme == "memory" => format!("{scheme}://{rest}"),
         scheme => format!("{scheme}://{bucket}/{}", address.splitn(4, '/').last().unwrap_or("")),
     })
+}
+
+/// An Azure container's account may be named in the address, or elsewhere.
+fn without_account(address: &str) -> String {
+    let Some((bucket, path)) = address.strip_prefix("az://").and_then(|it| it.split_once('/')) else {
+        return address.to_owned();
+    };
+    format!("az://{}/{path}", bucket.split('@').next().unwrap_or_default())
 }
 
 fn with_slash(uri: String) -> String {
@@ -316,5 +324,31 @@ impl Lake {
 impl std::fmt::Debug for Lake {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_tuple("Lake").field(&self.uri()).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_format::Time;
+
+    use super::*;
+
+    #[test]
+    fn handles_share_their_order_under_any_spelling_of_one_lake() {
+        let observed = |uri| {
+            let mut options = Options::default();
+            options.share_with_handles_on(uri);
+            options.observed.unwrap_or_default()
+        };
+        for (one, other, is_same) in [
+            ("s3://order/a", "S3A://order/a/", true),
+            ("/order/b", "file:///order/c/../b//", true),
+            ("az://order/c", "abfss://order@corvid.dfs.core.windows.net/c", true),
+            ("s3://order/d%41", "s3://order/dA", false),
+            ("memory://", "memory://", false),
+        ] {
+            observed(one).note(Time(1));
+            assert_eq!(observed(other).newest() == Time(1), is_same, "{other}");
+        }
     }
 }

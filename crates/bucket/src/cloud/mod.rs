@@ -2,6 +2,7 @@
 
 mod clients;
 mod dates;
+mod draining;
 mod endpoints;
 mod proof;
 mod raw_keys;

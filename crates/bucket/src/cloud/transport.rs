@@ -4,6 +4,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -18,6 +19,7 @@ use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Body, Certificate, Client, NoProxy, Proxy, redirect};
 use tokio::time::{Instant, sleep_until};
 
+use super::draining;
 use super::triage::Triage;
 use crate::Env;
 use crate::progress::{LONG, Progress};
@@ -82,8 +84,15 @@ impl Transport {
         if body.content_length() > 0 {
             request.headers_mut().insert(CONTENT_LENGTH, body.content_length().into());
         }
-        *request.body_mut() = Some(upload(body, progress.clone()).await?);
-        let (head, body) = http::Response::from(self.0.execute(request).await?).into_parts();
+        let (is_in_pieces, handed) = (body.content_length() > PIECE, Arc::default());
+        let port = request.url().port_or_known_default().unwrap_or_default();
+        *request.body_mut() = Some(upload(body, progress.clone(), Arc::clone(&handed)).await?);
+        let reply = tokio::select! {
+            biased;
+            reply = self.0.execute(request) => reply?,
+            never = draining::watch(port, &handed, progress), if is_in_pieces => never,
+        };
+        let (head, body) = http::Response::from(reply).into_parts();
 
         let mut reply = reqwest::Response::from(http::Response::new(body));
         let length = reply.content_length().unwrap_or_default();
@@ -101,19 +110,21 @@ impl Transport {
 
 const UNWANTED: &str = "nobody waits for it any more";
 
-async fn upload(body: HttpRequestBody, progress: Arc<Progress>) -> Fallible<Body> {
+async fn upload(body: HttpRequestBody, progress: Arc<Progress>, handed: Arc<AtomicUsize>) -> Fallible<Body> {
     if let Some(bytes) = body.as_bytes() {
         return Ok(bytes.clone().into());
     }
+    let length = body.content_length();
     let body = reqwest::Response::from(http::Response::new(Body::wrap(body)));
     let frames: Vec<Bytes> = body.bytes_stream().try_collect().await?;
-    if frames.iter().map(Bytes::len).sum::<usize>() <= PIECE {
+    if length <= PIECE {
         return Ok(frames.concat().into());
     }
-    let is_long = frames.iter().map(Bytes::len).sum::<usize>() as u64 > LONG;
+    let is_long = length as u64 > LONG;
     let pieces = frames.iter().flat_map(|frame| frame.chunks(PIECE).map(|it| frame.slice_ref(it)));
     let hand_over = move |piece: Bytes| {
         progress.note(piece.len());
+        handed.fetch_add(piece.len(), Ordering::Relaxed);
         if is_long && !progress.is_wanted() { Err(UNWANTED) } else { Ok(piece) }
     };
     Ok(Body::wrap_stream(stream::iter(Vec::from_iter(pieces).into_iter().map(hand_over))))

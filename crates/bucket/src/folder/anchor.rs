@@ -31,17 +31,19 @@ pub struct Anchor(Mutex<Signs>);
 struct Signs {
     /// The root's device and inode, if there is any other sign.
     root: Option<(u64, u64)>,
-    folders: [bool; LASTING.len()],
+    /// The same for each of [`LASTING`], which may be mount points themselves.
+    folders: [Option<(u64, u64)>; LASTING.len()],
     anchor: Option<(u64, Option<SystemTime>)>,
 }
 
 impl Signs {
     fn of(root: &Directory) -> io::Result<Self> {
         let mut signs = Self::default();
-        for (name, is_there) in LASTING.iter().zip(&mut signs.folders) {
-            *is_there = if_present(root.kind(name))?.is_some_and(|kind| kind.is_dir());
+        for (name, sign) in LASTING.iter().zip(&mut signs.folders) {
+            let folder = if_present(root.metadata_of(name))?.filter(|it| it.is_dir());
+            *sign = folder.map(|it| (it.dev(), it.ino()));
         }
-        if signs.folders[0] {
+        if signs.folders[0].is_some() {
             let anchor = if_present(root.child(HOME).and_then(|home| home.metadata_of(ANCHOR)))?;
             signs.anchor = anchor.map(|it| (it.ino(), it.created().ok()));
         }
@@ -54,7 +56,7 @@ impl Signs {
     fn are_among(&self, others: &Self) -> bool {
         self.root.is_none_or(|root| others.root == Some(root))
             && self.anchor.is_none_or(|anchor| others.anchor == Some(anchor))
-            && self.folders.iter().zip(others.folders).all(|(seen, is_there)| is_there || !seen)
+            && self.folders.iter().zip(others.folders).all(|(seen, it)| seen.is_none() || *seen == it)
     }
 }
 
