@@ -1,5 +1,7 @@
 # A folder's failed sync was tried again and then believed
 
+**Open.** Only for other handles than the one whose sync failed: `a_sync_that_failed_is_not_made_good_by_another_handle` is expected to fail.
+
 **Showed.** By reading: after the error, the retry found its own object, synced the folder again, and acknowledged the commit. Errors from the folders above the lake were ignored.
 
 **Cause.** Linux reports a failed write-back once, and may then count the pages as clean. A second sync succeeds with nothing written.
@@ -8,4 +10,4 @@
 
 **Test.** `a_sync_that_failed_is_not_made_good_by_one_that_works`.
 
-**Cost.** The handle must be opened again. Another handle is not told of the failure, and believes its own sync: a disk that has failed one could not be trusted to keep a note of it.
+**Cost.** The handle must be opened again. Another handle is not told of the failure, and believes its own sync: a note on the disk could be lost too, or come after that sync, and none has been tried.

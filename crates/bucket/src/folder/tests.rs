@@ -71,6 +71,18 @@ fn a_sync_that_failed_is_not_made_good_by_one_that_works() {
     }
 }
 
+/// Expected to fail: see `journal/bugs/failed-sync-of-a-folder.md`.
+#[test]
+#[should_panic(expected = "another handle believes its own sync")]
+fn a_sync_that_failed_is_not_made_good_by_another_handle() {
+    let (_scratch, disk) = disk();
+    disk.create("other", b"0").unwrap();
+    SOUND_SYNCS.set(Some(0));
+    disk.create("a/b/c", b"1").unwrap_err();
+    let Folder(other) = Folder::new(&disk.root);
+    assert!(other.read("a/b/c", None).is_err(), "another handle believes its own sync");
+}
+
 #[test]
 fn only_old_drafts_are_swept() {
     let (_scratch, disk) = disk();
