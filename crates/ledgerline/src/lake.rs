@@ -114,7 +114,8 @@ fn spelling(uri: &str, address: &str) -> String {
 
 /// An Azure container's account may be named in the address, or elsewhere.
 fn without_account(address: &str) -> String {
-    let Some((bucket, path)) = address.strip_prefix("az://").and_then(|it| it.split_once('/')) else {
+    let Some((bucket, path)) = address.strip_prefix("az://").and_then(|it| it.split_once('/'))
+    else {
         return address.to_owned();
     };
     format!("az://{}/{path}", bucket.split('@').next().unwrap_or_default())

@@ -110,7 +110,11 @@ impl Transport {
 
 const UNWANTED: &str = "nobody waits for it any more";
 
-async fn upload(body: HttpRequestBody, progress: Arc<Progress>, handed: Arc<AtomicUsize>) -> Fallible<Body> {
+async fn upload(
+    body: HttpRequestBody,
+    progress: Arc<Progress>,
+    handed: Arc<AtomicUsize>,
+) -> Fallible<Body> {
     if let Some(bytes) = body.as_bytes() {
         return Ok(bytes.clone().into());
     }

@@ -56,7 +56,11 @@ impl Signs {
     fn are_among(&self, others: &Self) -> bool {
         self.root.is_none_or(|root| others.root == Some(root))
             && self.anchor.is_none_or(|anchor| others.anchor == Some(anchor))
-            && self.folders.iter().zip(others.folders).all(|(seen, it)| seen.is_none() || *seen == it)
+            && self
+                .folders
+                .iter()
+                .zip(others.folders)
+                .all(|(seen, it)| seen.is_none() || *seen == it)
     }
 }
 
