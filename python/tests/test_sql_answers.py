@@ -244,6 +244,10 @@ def test_a_moving_aggregate_forgets_what_has_left_its_frame(lake, frame):
     )
 
 
+def test_a_backslash_may_be_named_as_the_escape(lake):
+    check(lake, r"SELECT 'a%' LIKE 'a\%' ESCAPE '\', 'ab' ILIKE 'A\%' ESCAPE '\'")
+
+
 @pytest.mark.parametrize(
     "window",
     [
@@ -266,6 +270,11 @@ def test_grouping_sets_have_only_the_keys_that_they_name(lake, keys):
 @pytest.mark.parametrize("operation", ["EXCEPT ALL", "INTERSECT ALL"])
 def test_a_set_operation_counts_what_distinct_on_leaves(lake, operation):
     check(lake, f"SELECT DISTINCT ON (id) depot FROM loads {operation} SELECT 1::INT")
+
+
+def test_an_outer_order_does_not_choose_the_rows_of_distinct_on(lake):
+    last = "SELECT DISTINCT ON (depot) depot, id FROM loads ORDER BY depot, id DESC"
+    assert lake.sql(f"({last}) ORDER BY depot, id").to_arrow()["id"].to_pylist() == [2, 4, 5]
 
 
 @pytest.mark.parametrize("alias", ['"#b"', '" b"', '"(b"', '"(z)"', ""])
@@ -319,6 +328,9 @@ def test_numbers_and_times_convert_over_their_whole_range(lake):
         "SELECT * FROM (VALUES (1.5)) v (n INT)",
         "SELECT * REPLACE (1 AS KG) FROM loads",
         "SELECT CAST(1 AS FLOAT(10, 2))",
+        "SELECT any_value(kg ORDER BY id DESC) FROM loads",
+        "SELECT 'a' LIKE '%' ESCAPE '%'",
+        "DELETE FROM loads USING bids POSITIONAL JOIN parcels",
         "SELECT 1 UNION SELECT 2 INTO other",
         "SELECT abs(kg) FILTER (WHERE id = 1) FROM loads",
         "SELECT abs(DISTINCT kg) OVER () FROM loads",

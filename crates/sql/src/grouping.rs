@@ -1,11 +1,11 @@
-//! `GROUP BY a, ROLLUP (b)`, with just the keys that it names.
+//! `GROUP BY a, ROLLUP (b)` and `DISTINCT ON`, with just the keys that they name.
 //!
 //! To a plain key the planner adds every column that depends on it, which is harmless only if there
 //! are no grouping sets: `b` would be in all of them. So beside a set, a key is made a set of one.
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, SelectItem, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, SelectItem, SetExpr, VisitMut, VisitorMut};
 
 pub fn prepare(statement: &mut ast::Statement) {
     let _ = statement.visit(&mut Prepare);
@@ -15,6 +15,20 @@ struct Prepare;
 
 impl VisitorMut for Prepare {
     type Break = ();
+
+    /// The planner would put the order of `(SELECT DISTINCT ON ... ORDER BY a) ORDER BY b` in the
+    /// place of the one that chooses the rows, unless something stands between the two.
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        if let SetExpr::Query(inner) = &mut *query.body
+            && inner.body.as_select().is_some_and(|it| matches!(it.distinct, Some(ast::Distinct::On(_))))
+        {
+            let none = Expr::value(ast::Value::Number("0".to_owned(), false));
+            let offset = Some(ast::Offset { value: none, rows: ast::OffsetRows::None });
+            let skip = ast::LimitClause::LimitOffset { limit: None, offset, limit_by: Vec::new() };
+            inner.limit_clause.get_or_insert(skip);
+        }
+        ControlFlow::Continue(())
+    }
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
         let is_set =

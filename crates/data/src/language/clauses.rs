@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     self, Cte, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
     FunctionArgumentList, FunctionArguments, GroupByExpr, Join, JoinConstraint, JoinOperator,
-    NamedWindowExpr, Query, Select, SelectFlavor, SelectItem, SetExpr, TableAlias, TableFactor,
+    NamedWindowExpr, Query, Select, SelectFlavor, SelectItem, SetExpr, Statement, UpdateTableFromKind, TableAlias, TableFactor,
     TableWithJoins, Visit, Visitor, WildcardAdditionalOptions, WindowFrameBound, WindowSpec,
     WindowType,
 };
@@ -29,6 +29,18 @@ struct Honoured;
 impl Visitor for Honoured {
     type Break = Error;
 
+    fn pre_visit_statement(&mut self, it: &Statement) -> ControlFlow<Error> {
+        // The rest of a statement is judged by what runs it.
+        match it {
+            Statement::Delete(delete) => delete.using.iter().flatten().try_for_each(joins),
+            Statement::Update(ast::Update {
+                from: Some(UpdateTableFromKind::BeforeSet(from) | UpdateTableFromKind::AfterSet(from)),
+                ..
+            }) => from.iter().try_for_each(joins),
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
     fn pre_visit_query(&mut self, it: &Query) -> ControlFlow<Error> {
         query(it)
     }
@@ -46,6 +58,8 @@ impl Visitor for Honoured {
         match it {
             Expr::Function(call) => function(call),
             Expr::Trim { trim_characters: Some(sets), .. } => require(sets.len() == 1, it),
+            Expr::Like { escape_char: Some(escape), .. }
+            | Expr::ILike { escape_char: Some(escape), .. } => require(escape.to_string() == r"'\'", it),
             Expr::SimilarTo { escape_char, .. } => require(escape_char.is_none(), it),
             _ => ControlFlow::Continue(()),
         }
@@ -256,9 +270,12 @@ fn is_plain(TableAlias { explicit: _, name: _, columns, at }: &TableAlias) -> bo
     at.is_none() && columns.iter().all(|column| column.data_type.is_none())
 }
 
-/// The aggregates that heed `DISTINCT`, or to which it makes no difference.
+/// The aggregates that heed `DISTINCT` and an order, or to which those make no difference.
 const DISTINCT: &str = "approx_distinct array_agg avg bit_and bit_or bit_xor bool_and bool_or \
     count max median min percentile_cont stddev stddev_pop string_agg sum var var_pop";
+/// The others that heed an order.
+const ORDERED: &str = "approx_percentile_cont approx_percentile_cont_with_weight first_value \
+    last_value nth_value";
 const SKIPS_NULLS: &str = "first_value lag last_value lead nth_value";
 
 fn function(it: &Function) -> ControlFlow<Error> {
@@ -310,8 +327,11 @@ fn function(it: &Function) -> ControlFlow<Error> {
             !has_more && (!treats_nulls || is_in(SKIPS_NULLS, &name))
         }
         // Without `OVER`, the planner asks an aggregate whether it can skip nulls.
-        Some(name) => (!is_distinct || is_in(DISTINCT, name)) && !(treats_nulls && over.is_some()),
-        None => !(is_distinct || is_ordered || treats_nulls || filter.is_some() || over.is_some()),
+        Some(name) if name != "grouping" => {
+            let heeds = is_in(DISTINCT, name) || !is_distinct && (!is_ordered || is_in(ORDERED, name));
+            heeds && !(treats_nulls && over.is_some())
+        }
+        _ => !(is_distinct || is_ordered || treats_nulls || filter.is_some() || over.is_some()),
     };
     require(is_honoured && *parameters == FunctionArguments::None, it)?;
     match over {
