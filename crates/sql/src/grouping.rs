@@ -5,7 +5,9 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, SelectItem, SetExpr, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, GroupByExpr, SelectItem, SetExpr, VisitMut, VisitorMut,
+};
 
 pub fn prepare(statement: &mut ast::Statement) {
     let _ = statement.visit(&mut Prepare);
@@ -20,7 +22,10 @@ impl VisitorMut for Prepare {
     /// place of the one that chooses the rows, unless something stands between the two.
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
         if let SetExpr::Query(inner) = &mut *query.body
-            && inner.body.as_select().is_some_and(|it| matches!(it.distinct, Some(ast::Distinct::On(_))))
+            && inner
+                .body
+                .as_select()
+                .is_some_and(|it| matches!(it.distinct, Some(ast::Distinct::On(_))))
         {
             let none = Expr::value(ast::Value::Number("0".to_owned(), false));
             let offset = Some(ast::Offset { value: none, rows: ast::OffsetRows::None });

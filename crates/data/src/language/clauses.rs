@@ -10,9 +10,9 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     self, Cte, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
     FunctionArgumentList, FunctionArguments, GroupByExpr, Join, JoinConstraint, JoinOperator,
-    NamedWindowExpr, Query, Select, SelectFlavor, SelectItem, SetExpr, Statement, UpdateTableFromKind, TableAlias, TableFactor,
-    TableWithJoins, Visit, Visitor, WildcardAdditionalOptions, WindowFrameBound, WindowSpec,
-    WindowType,
+    NamedWindowExpr, Query, Select, SelectFlavor, SelectItem, SetExpr, Statement, TableAlias,
+    TableFactor, TableWithJoins, UpdateTableFromKind, Visit, Visitor, WildcardAdditionalOptions,
+    WindowFrameBound, WindowSpec, WindowType,
 };
 use ledgerline_format::{Error, Result};
 
@@ -34,7 +34,8 @@ impl Visitor for Honoured {
         match it {
             Statement::Delete(delete) => delete.using.iter().flatten().try_for_each(joins),
             Statement::Update(ast::Update {
-                from: Some(UpdateTableFromKind::BeforeSet(from) | UpdateTableFromKind::AfterSet(from)),
+                from:
+                    Some(UpdateTableFromKind::BeforeSet(from) | UpdateTableFromKind::AfterSet(from)),
                 ..
             }) => from.iter().try_for_each(joins),
             _ => ControlFlow::Continue(()),
@@ -59,7 +60,9 @@ impl Visitor for Honoured {
             Expr::Function(call) => function(call),
             Expr::Trim { trim_characters: Some(sets), .. } => require(sets.len() == 1, it),
             Expr::Like { escape_char: Some(escape), .. }
-            | Expr::ILike { escape_char: Some(escape), .. } => require(escape.to_string() == r"'\'", it),
+            | Expr::ILike { escape_char: Some(escape), .. } => {
+                require(escape.to_string() == r"'\'", it)
+            }
             Expr::SimilarTo { escape_char, .. } => require(escape_char.is_none(), it),
             _ => ControlFlow::Continue(()),
         }
@@ -328,7 +331,8 @@ fn function(it: &Function) -> ControlFlow<Error> {
         }
         // Without `OVER`, the planner asks an aggregate whether it can skip nulls.
         Some(name) if name != "grouping" => {
-            let heeds = is_in(DISTINCT, name) || !is_distinct && (!is_ordered || is_in(ORDERED, name));
+            let heeds =
+                is_in(DISTINCT, name) || !is_distinct && (!is_ordered || is_in(ORDERED, name));
             heeds && !(treats_nulls && over.is_some())
         }
         _ => !(is_distinct || is_ordered || treats_nulls || filter.is_some() || over.is_some()),
