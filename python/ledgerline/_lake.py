@@ -16,7 +16,7 @@ from ._records import Commit, Isolation, Pin
 from ._reports import ImportReport, VacuumReport, VerifyReport
 from ._table import Table
 from ._transaction import Transaction
-from .errors import InvalidInputError
+from .errors import InvalidInputError, UnavailableError
 
 _PATIENCE_AT_CLOSE = timedelta(seconds=3)
 _lakes: weakref.WeakSet[Lake] = weakref.WeakSet()
@@ -65,6 +65,7 @@ class Lake:
         self._opened = os.getpid(), _native.Lake(uri, *options)
         self.uri = self._opened[1].uri()
         """Where it lies, with a trailing slash."""
+        self._had_tables, self._is_reopened = False, False
         _lakes.add(self)
 
     def create_table(
@@ -204,8 +205,8 @@ class Lake:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def __reduce__(self) -> tuple[type[Lake], tuple[Any, ...]]:
-        return Lake, self._to_reopen()
+    def __reduce__(self) -> tuple[type[Lake], tuple[Any, ...], dict[str, bool]]:
+        return Lake, self._to_reopen(), {"_had_tables": self._had_tables, "_is_reopened": True}
 
     def __repr__(self) -> str:
         return f"<Lake {self.uri!r}>"
@@ -214,6 +215,12 @@ class Lake:
     def _handle(self) -> _native.Lake:
         if self._opened[0] != os.getpid():
             self._opened = os.getpid(), _native.Lake(*self._to_reopen())
+            self._is_reopened = True
+        if self._is_reopened and self._had_tables:
+            # Opened anew, it would take an empty mount point for a lake with nothing in it.
+            place = self._opened[1].address()
+            if place.startswith("/") and not os.path.isdir(f"{place}lake"):
+                raise UnavailableError(f"the lake's folder {place} was unmounted or emptied")
         return self._opened[1]
 
     def _to_reopen(self) -> tuple[Any, ...]:

@@ -2,6 +2,7 @@
 
 import io
 import os
+import pickle
 import threading
 from datetime import timedelta
 
@@ -104,12 +105,13 @@ def test_a_writer_waits_for_its_volume(tmp_path):
     table.append(rows(1))
     point.rename(volume)
     point.mkdir()
-    for call in table.version, table.vacuum, lambda: table.append(rows(2)):
+    sent = pickle.loads(pickle.dumps(table))
+    for call in sent.version, table.version, table.vacuum, lambda: table.append(rows(2)):
         with pytest.raises(ll.UnavailableError, match="unmounted"):
             call()
     assert not list(point.iterdir())
     volume.rename(point)
-    assert table.version() == 1
+    assert table.version() == sent.version() == 1
 
 
 def test_a_first_table_needs_no_right_to_delete(uri):
