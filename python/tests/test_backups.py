@@ -25,7 +25,7 @@ def lose(folder, pattern):
         shutil.rmtree(file) if file.is_dir() else file.unlink()
 
 
-@pytest.mark.parametrize(("lost", "naming"), [("tables/*", "tables/"), ("lake", "lake/log/")])
+@pytest.mark.parametrize(("lost", "naming"), [("tables/*", "tables/"), ("lake/log", "lake/log/")])
 def test_a_whole_log_is_missing(lake, table, folder, lost, naming):
     table.append(rows(1))
     lake.close()

@@ -48,6 +48,25 @@ async fn a_new_process_neither_reads_up_to_a_gap_nor_writes_into_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_does_one_that_has_been_away() {
+    for (lost, away) in [(1, MINUTE / 6), (9, MINUTE * 2)] {
+        let world = World::new(1);
+        let (table, _) = table_of(&world, 0).await;
+        let (reader, writer, other) = (world.process(), world.process(), world.process());
+        writer.append(table).await.unwrap();
+        let last = reader.logs.log(table).refresh().await.unwrap().state.position;
+        for _ in 0..lost + 2 {
+            other.append(table).await.unwrap();
+        }
+        other.writer.close().await;
+        lose(&world, table.into(), last + 1..last + 1 + lost).await;
+        sleep(away).await;
+        assert!(is_corrupt(reader.files(table, Target::Latest).await), "{lost} lost");
+        assert!(writer.append(table).await.is_err(), "{lost} lost");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_hint_shows_that_the_last_segments_are_lost() {
     let world = World::new(1);
     let (table, last) = table_of(&world, 20).await;
@@ -65,7 +84,6 @@ async fn cleanup_changes_nothing_behind_a_gap_and_verify_names_it() {
         let world = World::new(1);
         let cleaner = world.process();
         let (table, last) = table_of(&world, 2).await;
-        // It has read the log before, and so does not look past the end as a newcomer does.
         cleaner.logs.log(table).refresh().await.unwrap();
         cleaner.faulty.set(|faults| faults.listing = listing);
         let writer = world.process();

@@ -27,6 +27,8 @@ const FAR: u64 = 32;
 const WORTH_A_ROOT: u64 = 16;
 /// A log may have become busy in this time, so the hint is worth a request.
 const STALE: Duration = Duration::from_secs(2);
+/// A process that has not looked for this long looks past the end as a newcomer does.
+const LONG_AWAY: Duration = Duration::from_secs(60);
 /// Commits older than the newest checkpoint are kept within these limits, for conflict checks.
 const SPARE_COMMITS: usize = 4096;
 const SPARE_TIME: Duration = Duration::from_secs(30);
@@ -107,7 +109,7 @@ pub(super) struct Probed {
 }
 
 /// Whether to look past an empty position. A segment that the store has lost would pass for the
-/// head and hide every later commit, so a process looks when it first opens a log.
+/// head and hide every later commit, so a process looks unless it has only just read the log.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Gaps {
     Detect,
@@ -163,10 +165,13 @@ impl Log {
                 return self.walk(head, expected + 2, Gaps::Ignore).await;
             }
             let width = if expected > NEAR { 0 } else { expected + 2 };
-            let probe = self.probe(head.state.position + 1, width, Gaps::Ignore);
+            let probe = self.probe(head.state.position + 1, width, Gaps::Detect);
             let (hint, probed) = futures::try_join!(self.hint(), probe)?;
             let (head, ended) = self.extend(head, probed)?;
-            let head = if ended { head } else { self.walk_by(head, hint, Gaps::Ignore).await? };
+            let head = if ended { head } else { self.walk_by(head, hint, Gaps::Detect).await? };
+            if staleness >= LONG_AWAY {
+                self.check_no_gap(&head).await?;
+            }
             self.check_reaches(&head, hint).await.map(|()| head)
         };
         match result.await {
