@@ -8,4 +8,4 @@
 
 **Test.** `crates/cleanup/tests/gaps.rs`.
 
-**Cost.** The first read of a log that is not being written just then, and any after a minute without one, takes up to 43 more gets, in one more round. Each vacuum of a log takes as many, and from 1 to 17 listings. Readers still never list, so a reader misses a gap that runs more than 44 positions past the last checkpoint if the hint is lost too. A process that has read the log within the minute goes by the hint and one more position, and within two seconds by neither. Nothing can show the loss of the very last segments, if no hint tells of them.
+**Cost.** The first read of a log that is not being written just then, and any after a minute without one, takes up to 43 more gets, in one more round. Each vacuum of a log takes as many, and from 1 to 17 listings. Readers still never list, so a reader misses a gap that runs more than 44 positions past the last checkpoint if the hint is lost too. A process that has read the log within the minute goes by the hint and one more position, and within two seconds by neither. A committer that has been idle for a minute reads before it claims; a warmer one may still win a lost position. Nothing can show the loss of the very last segments, if no hint tells of them.

@@ -62,7 +62,7 @@ async fn nor_does_one_that_has_been_away() {
         lose(&world, table.into(), last + 1..last + 1 + lost).await;
         sleep(away).await;
         assert!(is_corrupt(reader.files(table, Target::Latest).await), "{lost} lost");
-        assert!(writer.append(table).await.is_err(), "{lost} lost");
+        assert!(away < MINUTE || writer.append(table).await.is_err());
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Position, Record, Segment, State, Write};
+use ledgerline_log::LONG_AWAY;
 use tokio::time::Instant;
 
 use crate::machine::{Machine, Number, is_trimmed};
@@ -166,7 +167,9 @@ impl Tactics {
             let patience = self.write_time() * if self.wrote(&tip.state) { 6 } else { 1 };
             return if self.staleness() > patience { Move::Read } else { Move::Wait };
         }
-        let may_be_behind = self.is_shared || self.has_heard_of_more();
+        // A position that the store has lost would be won, and only a read looks beyond it.
+        let may_be_behind =
+            self.is_shared || self.has_heard_of_more() || self.staleness() >= LONG_AWAY;
         let reads_first = is_wanted && may_be_behind && self.staleness() >= self.write_time();
         if reads_first { Move::Read } else { Move::Claim }
     }

@@ -28,7 +28,7 @@ const WORTH_A_ROOT: u64 = 16;
 /// A log may have become busy in this time, so the hint is worth a request.
 const STALE: Duration = Duration::from_secs(2);
 /// A process that has not looked for this long looks past the end as a newcomer does.
-const LONG_AWAY: Duration = Duration::from_secs(60);
+pub const LONG_AWAY: Duration = Duration::from_secs(60);
 /// Commits older than the newest checkpoint are kept within these limits, for conflict checks.
 const SPARE_COMMITS: usize = 4096;
 const SPARE_TIME: Duration = Duration::from_secs(30);

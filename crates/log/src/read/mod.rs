@@ -18,8 +18,8 @@ use ledgerline_format::{Error, Result};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use floors::Floors;
-pub use head::Head;
 pub(crate) use head::Need;
+pub use head::{Head, LONG_AWAY};
 pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};
