@@ -126,6 +126,8 @@ def _to_arrow(rows: Any) -> Any:
 def _checked(table: Any, columns: Iterable[Any]) -> Any:
     """The table, if pyarrow has changed none of the Python values that it was made from."""
     for name, array, values in zip(table.column_names, table.columns, columns, strict=False):
+        if _is(getattr(values, "dtype", None), "pandas", "CategoricalDtype"):
+            _to_arrow({name: values.dtype.categories.to_series()})
         has_objects = str(getattr(values, "dtype", "object")) == "object"
         if has_objects and not hasattr(values, "type") and _may_be_changed(array.type):
             _check_values(name, array.combine_chunks(), list(values))

@@ -88,6 +88,23 @@ def test_a_value_is_not_made_like_the_first_in_its_column(lake, kind, values):
     assert stored(lake) == []
 
 
+def test_nor_is_a_category(lake):
+    table = table_of(lake, pa.timestamp("us"))
+    with pytest.raises(ll.InvalidInputError, match="mixes"):
+        table.append(pd.DataFrame({"v": pd.Series([DAY, TEN], dtype="category")}))
+    table.append(pd.DataFrame({"v": pd.Series([TEN, None], dtype="category")}))
+    assert stored(lake) == [TEN, None]
+
+
+def test_a_time_that_no_file_of_the_table_could_hold_is_refused(lake, tmp_path):
+    rows = pa.table({"v": pa.array([2**62], pa.timestamp("ms"))})
+    pq.write_table(rows, tmp_path / "far")
+    table = table_of(lake, pa.timestamp("ms"))
+    for write in lambda: table.append(rows), lambda: lake.import_files("t", tmp_path / "far"):
+        with pytest.raises(ll.InvalidInputError, match="overflow"):
+            write()
+
+
 def test_the_gaps_in_a_frame_are_of_no_kind(lake):
     column = pd.Series([DAY, None, np.nan, pd.NaT], dtype=object)
     table_of(lake, pa.date32()).append(pd.DataFrame({"v": column}))

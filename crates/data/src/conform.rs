@@ -185,6 +185,10 @@ impl Conform<'_> {
             (Origin::User | Origin::Import(..), DataType::Decimal128(precision, _)) => {
                 fitted.as_primitive::<Decimal128Type>().validate_decimal_precision(*precision)
             }
+            // Or else no compaction could store them.
+            (Origin::Import(..), DataType::Timestamp(..)) => {
+                cast(&fitted, &Form::Stored.data_type(&field.kind)).map(drop)
+            }
             _ => Ok(()),
         };
         checked.map_err(|error| invalid(format!("in {:?}: {error}", field.name)))?;
