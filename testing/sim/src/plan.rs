@@ -14,10 +14,13 @@ use crate::dice::Dice;
 pub const FIRST_WIDE_SEED: u64 = 1 << 32;
 /// Seeds from here on add changes by key and their resolvers instead.
 pub const FIRST_KEYED_SEED: u64 = 1 << 33;
+/// Seeds from here on also add engines' commits, which reach two catalogs.
+pub const FIRST_ENGINE_SEED: u64 = 1 << 40;
 
 /// One thing that a writer may do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {
+    Engine,
     Append,
     Stream,
     Upsert,
@@ -227,6 +230,9 @@ impl Plan {
         if is_keyed {
             plan.work.extend(vec![Work::ByKey; dice.one_of([2, 8, 20])]);
             plan.resolvers = ways(dice.one_of([0, 1, 2, 3]));
+        }
+        if seed >= FIRST_ENGINE_SEED {
+            plan.work.extend(vec![Work::Engine; dice.one_of([4, 20])]);
         }
         plan.hazards.expiries = dice.one_of([0.0, 0.0, 0.0, 0.01, 0.05]);
         if age.is_none() && dice.chance(0.14) {

@@ -1,6 +1,7 @@
 //! The clients. They use only public interfaces, and write down what they are told.
 
 mod by_key;
+mod catalog;
 mod compactor;
 mod definer;
 mod draft;

@@ -19,6 +19,7 @@ impl Client {
             let work = self.world.dice.pick(&self.world.plan.work).unwrap_or(Work::Append);
             let result = match work {
                 Work::Stream => self.stream(&mut stream).await,
+                Work::Engine => self.commit_for_engine().await,
                 Work::Name => self.change_names().await,
                 Work::Pin => self.pin_or_unpin().await,
                 Work::Claim => self.claim_new_name().await,
