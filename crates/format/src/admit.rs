@@ -298,7 +298,7 @@ fn check_bookkeeping(state: &State, tail: &Tail, action: &Action) -> Result<(), 
             let is_newer = state.table.streams.get(name).is_none_or(|stream| *epoch > stream.epoch);
             require(is_newer, Refusal::Conflict(state.table.mark.version, Reason::Epoch))
         }
-        // Once it is answered, the state must tell for good whether the key is saved.
+        // A state that shows the bar must tell for good whether the key is saved.
         Action::Bar(key) => {
             let is_barred = |change: &Change| change.new_names().any(|it| it.origin == key.origin);
             if let Some((entry, _)) = queued_changes(state).find(|(_, change)| is_barred(change)) {
