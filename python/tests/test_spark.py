@@ -106,6 +106,10 @@ def check_statements(spark, lake):
         with pytest.raises(EngineError, match="cannot be replaced"):
             spark.sql(f"REPLACE TABLE lake.default.made {replacement}")
     assert ids(table.scan()) == [8]
+    for statement in ["TRUNCATE TABLE", "DELETE FROM"]:
+        table.append({"id": [9]})
+        spark.sql(f"{statement} lake.default.made")
+        assert ids(table.scan()) == []
     spark.sql("DROP TABLE lake.default.made")
 
 

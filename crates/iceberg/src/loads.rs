@@ -2,8 +2,8 @@
 //!
 //! The folder of an engine's files names the load that it wrote by, but not what it read. Spark
 //! loads a table once to write to it, again to read it, and once more to commit. So each client is
-//! given an id, which it sends back, and the first load at which it saw each version is noted. The
-//! notes are in the cache, so that every server has them.
+//! given an id, which it sends back, and its loads of each version are noted. The notes
+//! are in the cache, so that every server has them.
 
 use std::collections::BTreeMap;
 
@@ -33,10 +33,19 @@ impl Client {
     }
 }
 
-/// The newest versions that a client has been shown, each with the time of the first such load.
-/// That is None if the load has turned out to be made only for a commit.
+/// The newest versions that a client has been shown.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Loads(BTreeMap<Version, Option<Time>>);
+pub struct Loads(BTreeMap<Version, Shown>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Shown {
+    /// By the load with this time, and no other.
+    Once(Time),
+    /// A client that is shown a version again goes on writing to the folder of the first load.
+    Again,
+    /// Once, by a load that has turned out to be made only for a commit.
+    ToCommit,
+}
 
 impl Framed for Loads {
     const KIND: u8 = b'e';
@@ -47,12 +56,11 @@ impl Loads {
         self.0.contains_key(&version)
     }
 
-    /// The newest version that the client can have read before `load`, if that is known.
-    pub fn before(&self, load: Load) -> Option<Version> {
-        if self.0.get(&load.version)?.is_some_and(|first| first != load.time) {
-            return Some(load.version);
-        }
-        self.0.range(..load.version).rev().find_map(|(version, first)| first.map(|_| *version))
+    /// The newest version that the client can have read before it made `moved`, if that is known.
+    pub fn before(&self, moved: Load) -> Option<Version> {
+        let mut loads = self.0.range(..=moved.version).rev();
+        let read = loads.find(|(_, shown)| **shown != Shown::ToCommit);
+        read.map(|(version, _)| *version).filter(|_| self.has(moved.version))
     }
 }
 
@@ -67,7 +75,8 @@ impl Catalog {
             return Ok(());
         };
         let note = |loads: &mut Loads| {
-            loads.0.entry(load.version).or_default().get_or_insert(load.time);
+            let shown = loads.0.entry(load.version).or_insert(Shown::ToCommit);
+            *shown = if *shown == Shown::ToCommit { Shown::Once(load.time) } else { Shown::Again };
             if loads.0.len() > VERSIONS_NOTED {
                 loads.0.pop_first();
             }
@@ -79,7 +88,9 @@ impl Catalog {
     /// that one, which must not count against its next attempt.
     pub async fn loads(&self, client: Client, table: TableId, moved: Load) -> Result<Loads> {
         let discount = |loads: &mut Loads| {
-            loads.0.entry(moved.version).and_modify(|it| _ = it.take_if(|at| *at == moved.time));
+            if loads.0.get(&moved.version) == Some(&Shown::Once(moved.time)) {
+                loads.0.insert(moved.version, Shown::ToCommit);
+            }
         };
         self.edit_loads(client, table, discount).await
     }
