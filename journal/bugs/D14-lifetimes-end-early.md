@@ -8,6 +8,6 @@
 
 **Test.** `crates/cleanup/tests/lifetimes.rs` and `python/tests/test_clocks.py`. The simulation now judges retention by the true time of landing, and has a whole store that is minutes behind. The mutants are `r13-*`.
 
-**Cost.** A vacuum that expires versions reads about 40 more segments. Segments and named pins gain an optional field. A copy of a lake has new dates, so its history stays for one more retention. A pause *and* a slow date on the very same segment still cost the shorter of the two.
+**Cost.** A vacuum that expires versions reads about 40 more segments. Segments and named pins gain an optional field. A copy of a lake has new dates, so its history stays for one more retention. If a node that is behind dates a segment that was paused for even longer, nothing shows it, and retention still loses that node's error.
 
 **Tried.** Letting the cleaner's own first sight start the retention needs no other witness, but then no first vacuum would delete anything. It was not built.

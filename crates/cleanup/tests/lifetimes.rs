@@ -76,6 +76,27 @@ async fn a_store_that_was_behind_shortens_no_retention() {
     assert_eq!(cleaner.vacuum(table).await.versions_expired, 0);
     sleep(MINUTE * 2).await;
     assert_eq!(cleaner.vacuum(table).await.versions_expired, 40);
+
+    // Nor does it hide a pause.
+    stall_segments(&writer, "tables/", MINUTE * 6);
+    writer.compact(table).await.unwrap();
+    assert_eq!(cleaner.vacuum(table).await.versions_expired, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_far_behind_does_not_hide_a_pause() {
+    let world = World::new(1);
+    let (writer, cleaner) = (world.process(), world.process());
+    let table = writer.create("t", MINUTE * 5, DAY).await;
+    writer.append(table).await.unwrap();
+    stall_segments(&writer, "tables/", MINUTE * 6);
+    writer.compact(table).await.unwrap();
+    let last = writer.logs.log(table).refresh().await.unwrap().state.position;
+    let misdated = layout::segment(table.into(), last);
+    cleaner.faulty.script(move |_, key| (key == misdated).then_some(Fault::Misdated(-600)));
+    assert_eq!(cleaner.vacuum(table).await.data_files, 0);
+    sleep(MINUTE * 6).await;
+    assert_eq!(cleaner.vacuum(table).await.data_files, 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -47,10 +47,16 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// It had landed by this time, and so had all before it, though its committer paused or one
+    /// It had landed by this time, and so had all before it, though its committer paused and one
     /// clock was wrong (R13).
     pub fn landed_by(&self) -> Time {
-        self.time.max(self.latest.unwrap_or_default()).max(self.stored)
+        const ROUNDING_AND_SKEW: Duration = Duration::from_secs(4);
+        if self.stored + ROUNDING_AND_SKEW < self.time {
+            // The node that dated it was behind, and would hide a pause. A later segment must tell.
+            return Time::MAX;
+        }
+        let doubt = self.latest.map_or(Duration::ZERO, |latest| latest.since(self.time));
+        self.time.max(self.stored) + doubt
     }
 }
 

@@ -194,6 +194,14 @@ impl Ledger {
         })
     }
 
+    /// Begins a segment, for a committer whose clock says `time`.
+    pub fn dated(&self, time: Time) -> Self {
+        self.step(&("date", time), |next| {
+            let (position, time) = (next.state.position + 1, time.max(next.state.time));
+            next.state.begin(&crate::work::empty_segment(position, time));
+        })
+    }
+
     /// Puts a verdict into the lake's state, as if from before the history that is checked.
     pub fn presuppose(&self, verdict: &Verdict) -> Self {
         self.step(&("presuppose", verdict), |next| {

@@ -1,6 +1,6 @@
 //! Models of Ledgerline's protocol, each searched exhaustively at a small size.
 //!
-//! One model of everything would never finish, so there are seven. `log` shows that positions in
+//! One model of everything would never finish, so there are eight. `log` shows that positions in
 //! a bucket behave as one sequence with atomic appends. The others take that as given, and run
 //! the shipped rules of `ledgerline-format` on it. `docs/model.md` says what each leaves out.
 
@@ -11,6 +11,7 @@ mod ledger;
 mod log;
 mod merges;
 mod order;
+mod past;
 mod requests;
 mod rules;
 mod search;

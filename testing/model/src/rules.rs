@@ -10,14 +10,14 @@ use serde::Serialize;
 
 macro_rules! rules {
     ($($group:ident { $($(#[doc = $doc:literal])+ $rule:ident,)* })*) => {
-        /// One clause of R1 to R12, or of the conflict check.
+        /// One clause of R1 to R14, or of the conflict check.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
         pub enum Rule {
             $($($(#[doc = $doc])+ $rule,)*)*
         }
 
         impl Rule {
-            /// Which of R1 to R12 it belongs to, or P3 for the conflict check.
+            /// Which of R1 to R14 it belongs to, or P3 for the conflict check.
             pub fn group(self) -> &'static str {
                 match self {
                     $($(Self::$rule)|* => stringify!($group),)*
@@ -191,6 +191,12 @@ rules! {
         RestoreResolves,
         /// A restore marks as dead the rows that were superseded at its target.
         RestoreMarksSuperseded,
+    }
+    R14 {
+        /// A reader takes a head as final only for the times up to which it is closed.
+        ReadOnlyClosedTimes,
+        /// A log is not closed past anything that waits in its queue.
+        QueueKeepsTimeOpen,
     }
     P3 {
         /// A late write checks each stretch that it missed.

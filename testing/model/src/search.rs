@@ -24,7 +24,7 @@ pub enum Promise {
     Kept,
     /// A snapshot holds no commit without those that its writer had made before.
     Ordered,
-    /// The names at a past time stay as they were.
+    /// The names and versions at a past time stay as they were.
     Repeatable,
     /// No part holds up its table for ever: cycles are broken, and an abort takes effect.
     Progress,

@@ -14,6 +14,7 @@ use crate::keys::Keys;
 use crate::log::{Log, Size};
 use crate::merges::Merges;
 use crate::order::{Script, Snapshots};
+use crate::past::Past;
 use crate::requests::{Requests, Sent};
 use crate::rules::{Rule, Rules};
 use crate::search::{Order, Report, search};
@@ -36,6 +37,7 @@ enum Setup {
     Keys { commits: u64 },
     Merges { rivals: &'static [Work], late: &'static [Work] },
     Order(&'static [Script]),
+    Past { ticks: i64 },
     Requests(&'static [Sent]),
     Transactions(Cast),
 }
@@ -75,6 +77,7 @@ impl Case {
             }
             Setup::Keys { commits } => search(Keys { commits, rules }, self.branches, order),
             Setup::Order(writers) => search(Snapshots { writers, rules }, self.branches, order),
+            Setup::Past { ticks } => search(Past { ticks, rules }, self.branches, order),
             Setup::Requests(sent) => search(Requests::new(sent, rules), self.branches, order),
             Setup::Transactions(cast) => search(Transactions { cast, rules }, self.branches, order),
         }

@@ -1,4 +1,4 @@
-//! The searches of [`crate::order`].
+//! The searches of [`crate::order`] and [`crate::past`].
 
 use super::{Case, Setup};
 
@@ -14,5 +14,11 @@ pub const CASES: &[Case] = &[
         is_short: true,
         setup: Setup::Order(&[&[&[0], &[1, 2], &[0]], &[&[2], &[1]]]),
         branches: &["a commit is past the cut", "a fourth round is needed"],
+    },
+    Case {
+        name: "past/stalls",
+        is_short: true,
+        setup: Setup::Past { ticks: 3 },
+        branches: &["a stalled segment loses its position", "a time after the last commit is read"],
     },
 ];

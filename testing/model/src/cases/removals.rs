@@ -84,6 +84,7 @@ impl Rule {
             | Self::ReadUntilNoNews => ("order/appends", Ordered),
             Self::CutAtNewestCommit => ("order/appends", Fresh),
             Self::NamesOfThatTime => ("transactions/names", Repeatable),
+            Self::ReadOnlyClosedTimes | Self::QueueKeepsTimeOpen => ("past/stalls", Repeatable),
             Self::RereadTable => ("transactions/forgetting", Fresh),
         };
         (search, Some(promise))
