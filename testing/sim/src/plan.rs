@@ -143,6 +143,8 @@ pub struct Hazards {
 pub enum WrongClock {
     /// One of the store's three nodes, which dates the objects that it takes.
     Node,
+    /// All its nodes, which are behind by little enough to be believed.
+    Store,
     /// One reply of the store in five.
     Reply,
     /// Every reply of the store to one process.
@@ -160,7 +162,9 @@ impl Hazards {
     /// How far the whole store may seem to be behind, if that is little enough to be believed.
     pub fn believed_lag(&self) -> Duration {
         match self.wrong_clock {
-            Some((WrongClock::Replies, error @ -900..0)) => seconds(error.unsigned_abs()),
+            Some((WrongClock::Replies | WrongClock::Store, error @ -900..0)) => {
+                seconds(error.unsigned_abs())
+            }
             _ => Duration::ZERO,
         }
     }
@@ -244,13 +248,14 @@ impl Plan {
 
     /// The whole store is never a few minutes ahead, which misdates every log that it touches.
     fn add_wrong_clock(&mut self, dice: &Dice) {
-        use WrongClock::{Machine, Node, Replies, Reply};
+        use WrongClock::{Machine, Node, Replies, Reply, Store};
         const YEAR: i64 = 365 * 86_400;
         let clock = dice.one_of([Node, Reply, Replies, Machine]);
-        let error = match (clock, dice.one_of([20, 600, 7200, YEAR]) * dice.one_of([1, -1])) {
-            (Replies, error @ 0..900) => -error,
-            (_, error) => error,
-        };
+        let (clock, error) =
+            match (clock, dice.one_of([20, 600, 7200, YEAR]) * dice.one_of([1, -1])) {
+                (Replies, error @ 0..900) => (Store, -error),
+                other => other,
+            };
         self.hazards.wrong_clock = Some((clock, error));
         if clock != Machine {
             self.hazards.skew = self.hazards.skew.min(millis(300));

@@ -47,11 +47,17 @@ pub fn aftermath(world: &World) -> Duration {
 }
 
 fn upset_clocks(world: &World) {
-    if let Some((WrongClock::Node, seconds)) = world.plan.hazards.wrong_clock {
+    if let Some((clock @ (WrongClock::Node | WrongClock::Store), seconds)) =
+        world.plan.hazards.wrong_clock
+    {
         let span = world.fault_span();
         world.trace(format_args!("a node of the store is {seconds} s ahead, for {span:?}"));
         world.count("fault: a node's clock wrong");
         world.store.node_error.set(seconds, span);
+        if clock == WrongClock::Store {
+            world.count("fault: the whole store behind");
+            world.store.others_error.set(seconds, span);
+        }
     }
     world.living().iter().for_each(|process| process.risk_wrong_clock());
 }

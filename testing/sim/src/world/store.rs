@@ -37,6 +37,8 @@ pub struct Store {
     past: Mutex<Past>,
     /// That of the one node in three that may have a wrong clock.
     pub node_error: ClockError,
+    /// That of the other two.
+    pub others_error: ClockError,
     /// Microseconds by which each object that it took is dated ahead.
     misdated: Mutex<BTreeMap<String, i64>>,
 }
@@ -45,8 +47,8 @@ impl Store {
     pub fn new(env: Env, rounds_times: bool) -> Self {
         let (exact, unit) = (env.clone(), if rounds_times { 1_000_000 } else { 1 });
         let objects = Memory::new(Env::seeded(0, move || Time(exact.now().0 / unit * unit)));
-        let (past, node_error, misdated) = Default::default();
-        Self { env, objects, past, node_error, misdated }
+        let (past, node_error, others_error, misdated) = Default::default();
+        Self { env, objects, past, node_error, others_error, misdated }
     }
 
     pub fn past(&self) -> MutexGuard<'_, Past> {
@@ -64,9 +66,9 @@ impl Store {
     }
 
     fn wrote(&self, key: &str, first: Bytes) {
-        if xxh3_64(key.as_bytes()).is_multiple_of(3) {
-            self.misdated.lock().insert(key.to_owned(), self.node_error.micros());
-        }
+        let is_on_node = xxh3_64(key.as_bytes()).is_multiple_of(3);
+        let error = if is_on_node { &self.node_error } else { &self.others_error };
+        self.misdated.lock().insert(key.to_owned(), error.micros());
         let life = Life { first, written: self.env.now(), deleted: None, reborn: false };
         let mut past = self.past();
         let life = past.lives.entry(key.to_owned()).or_insert(life);
