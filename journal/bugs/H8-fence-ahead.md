@@ -9,3 +9,5 @@
 **Test.** `a_fence_that_was_chosen_while_every_clock_was_ahead_shuts_no_table`, `test_a_folder_takes_writes_after_a_fast_clock_that_nothing_could_tell`.
 
 **Cost.** Until that date such a process dates its commits ahead in every table, and their history stays that much longer. A process that had not yet read the fence has one write refused.
+
+**Tried.** At first a fence counted only if it was 2 s past the last one heard. One vacuum fences its tables milliseconds apart, so the second table stayed shut about half the time.

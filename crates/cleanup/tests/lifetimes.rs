@@ -190,13 +190,16 @@ async fn a_fence_that_was_chosen_while_every_clock_was_ahead_shuts_no_table() {
     let world = World::new(1);
     let process = world.process();
     let tables = [process.create("a", HOUR, HOUR).await, process.create("b", HOUR, HOUR).await];
-    let (log, stamp) = (process.logs.log(tables[0]), process.logs.objects().now() + DAY * 30);
-    let fence = Action::Fence(Fence { stamp, revision: Some(0), ..Fence::default() });
-    process.writer.record(log.id(), fence).await.unwrap().unwrap();
+    // One run fences each table a moment after the last.
+    let stamp = process.logs.objects().now() + DAY * 30;
+    for (table, stamp) in tables.into_iter().zip([stamp, stamp.next()]) {
+        let fence = Action::Fence(Fence { stamp, revision: Some(0), ..Fence::default() });
+        world.process().writer.record(table.into(), fence).await.unwrap().unwrap();
+    }
 
     let writer = world.process();
-    writer.logs.view(tables[0], Target::Latest).await.unwrap();
-    for table in tables {
+    for table in tables.into_iter().chain([process.create("unfenced", HOUR, HOUR).await]) {
+        writer.logs.view(table, Target::Latest).await.unwrap();
         writer.append(table).await.unwrap();
         let staged = writer.upload(table).await.unwrap();
         vacuum_table(&writer.writer, table, Options::default()).await.unwrap();

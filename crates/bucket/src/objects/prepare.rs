@@ -121,7 +121,7 @@ impl Objects {
         self.now_by_clock().max(fence)
     }
 
-    fn now_by_clock(&self) -> Time {
+    pub(super) fn now_by_clock(&self) -> Time {
         self.clock.lock().map_or_else(|| self.env.now(), |clock| clock.now())
     }
 

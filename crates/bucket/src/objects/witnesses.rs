@@ -40,7 +40,7 @@ impl Objects {
     /// A log has this fence. Should it be ahead, it was chosen while every witness was wrong. Time
     /// then stands at the fence until it catches up, or nothing could be written before that.
     pub fn hear_of_fence(&self, stamp: Time) {
-        if stamp > self.now() + ERROR {
+        if stamp > self.now_by_clock() + ERROR {
             let mut witnesses = self.witnesses.lock();
             witnesses.fence = witnesses.fence.max(stamp);
         }
