@@ -7,6 +7,6 @@
 **Fix.** Key sets must go under any clock. A refusal by bounds needs the two spans of keys to meet. Retention is judged from the true time of landing. A machine may be 20 s or 10 minutes off, and the whole store, or every reply to one process, that far behind.
 In those last seeds, which are new, dates may be as early as the store is, and the order of snapshots is not judged ([B11](B11-order-between-processes.md)).
 
-**Test.** The mutants `erase-misdated-set-stays` and `r13-*`.
+**Test.** The mutants `erase-misdated-set-stays` and `r13-pause-counts`.
 
 **Cost.** None. Still not simulated: a steady clock that stands still, and a whole store that is minutes ahead. Scripted tests have both.
