@@ -20,5 +20,5 @@ Each has a test that failed first. The first three share a cause: we had one str
 passed through it whole. They do pass through it, but a library had changed them on the way.
 
 **Left as they are.** A time in a text file is cut to its column's unit. `create --from` guesses a text file's types, so `007` becomes 7.
-An update casts as SQL does, so a float too large for 32 bits becomes infinity. `overwrite` of a reader that has been read already empties the table,
+An update made infinity of a float too large for 32 bits ([since refused](bugs/A19-numbers-changed-by-sql.md)). `overwrite` of a reader that has been read already empties the table,
 as there is no telling it from no rows. `restore` undoes any of these.
