@@ -1,5 +1,7 @@
 # An imported file that was rewritten at the same length changed the past
 
+**Open.** Only for engines, which open an imported file themselves: `test_an_engine_is_not_shown_an_imported_file_that_was_rewritten` is expected to fail.
+
 **Showed.** An export ran again over its own files. Old versions then gave the new rows, and `verify` passed.
 
 **Cause.** The log kept only the length and the number of rows.

@@ -1,5 +1,7 @@
 # Two lost segments passed for the end of the log, and vacuum deleted the later commits' files
 
+**Open.** Only in part: cleanup and `verify` notice any gap, but two cases of readers and writers remain, under Cost. `python/tests/test_lost_segments.py` has them as expected failures.
+
 **Showed.** With two adjacent segments gone, a reader got an old version as the latest. Vacuum wrote its fence into the gap and took all later files for orphans, so putting the segments back no longer helped.
 
 **Cause.** A reader looked one position past a 404, `verify` seven, and cleanup no further than a reader.

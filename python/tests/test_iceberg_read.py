@@ -267,3 +267,15 @@ def test_an_engine_is_not_blamed_when_the_bucket_refuses_the_catalog(catalog, mo
     answers = requests.get(url, headers=headers), requests.post(url, json=commit, headers=headers)
     for answer in answers:
         assert (answer.status_code, "the bucket refused" in answer.text) == (503, True)
+
+
+@pytest.mark.xfail(reason="an engine opens an imported file itself, and knows nothing of its seal")
+def test_an_engine_is_not_shown_an_imported_file_that_was_rewritten(catalog, tmp_path):
+    (tmp_path / "old").mkdir()
+    pq.write_table(rows(1, 2, 3), tmp_path / "old/0.parquet", compression="none")
+    catalog.lake.import_files("t", tmp_path / "old")
+    catalog.restart("--allow-imports", tmp_path / "old")
+    catalog.load("t")
+    pq.write_table(rows(7, 8, 9), tmp_path / "old/0.parquet", compression="none")
+    with pytest.raises((RESTError, OSError)):
+        catalog.load("t").scan().to_arrow()
