@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use ledgerline::{Error, Isolation, Operation, ScanOptions, TableOptions, Token, VacuumOptions};
+use ledgerline::{
+    Error, Isolation, Lake, Operation, Options, ScanOptions, TableOptions, Token, VacuumOptions,
+};
 use ledgerline_bucket::Bucket;
 use tokio::time::sleep;
 
@@ -151,7 +153,11 @@ async fn a_version_that_no_table_remembers_is_not_made_up_for_a_replay() {
 #[tokio::test(start_paused = true)]
 async fn changes_whose_versions_have_expired_are_not_called_corrupt() {
     for is_pinned in [false, true] {
-        let table = World::new(1).table("t", &[&[(1, 1)]]).await;
+        // With no early checkpoint the log is not trimmed, so only data files are missing.
+        let world = World::new(1);
+        let lake = Lake::new(world.bucket.clone(), world.env.clone(), Options::default());
+        let table = lake.create_table("t", &schema(), &TableOptions::default()).await.unwrap();
+        table.append(rows(&[(1, 1)])).await.unwrap();
         if is_pinned {
             let snapshot = table.lake().snapshot(None, None).await.unwrap();
             snapshot.pin("audit", Duration::from_hours(24 * 900)).await.unwrap();
