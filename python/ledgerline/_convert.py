@@ -55,21 +55,18 @@ def lit(value: object) -> Literal:
     return Literal(value)
 
 
-def streams(rows: Any) -> Iterator[object]:
-    """Capsules of Arrow streams, and native sources.
+def stream(rows: Any) -> object:
+    """A native source, or else the capsule of an Arrow stream."""
+    source = getattr(rows, "_source", None)
+    return source if isinstance(source, _native.Source) else _capsule(rows)
 
-    Whatever is lazy is iterated here, so that its exceptions reach the caller as they are.
-    """
-    if isinstance(source := getattr(rows, "_source", None), _native.Source):
-        yield source
-    elif is_reader(rows):
-        yield from map(_capsule, rows)
-    elif hasattr(rows, "__arrow_c_stream__") or isinstance(rows, Mapping) or _is_row_list(rows):
-        yield _capsule(rows)
-    elif isinstance(rows, Iterable) and not isinstance(rows, str | bytes):
-        yield from map(_capsule, rows)
-    else:
-        raise _not_rows(rows)
+
+def has_parts(rows: object) -> bool:
+    """Whether it is an iterable of rows, each of which is a stream by itself."""
+    if hasattr(rows, "__arrow_c_stream__"):
+        return is_reader(rows)
+    is_whole = isinstance(rows, str | bytes | Mapping) or _is_row_list(rows)
+    return isinstance(rows, Iterable) and not is_whole
 
 
 def is_reader(rows: object) -> bool:

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, cast
 
 from . import _convert, _native
 from ._convert import Rows
-from ._feed import feed, mark_used
+from ._feed import begun, feed, spent
 from ._records import Pin, Settings
 
 if TYPE_CHECKING:
@@ -51,11 +51,15 @@ class Result:
         """An iterator of batches, which needs little memory however many there are."""
         import pyarrow
 
+        def note(readers: weakref.WeakSet[Any]) -> None:
+            if (it := itself()) is not None:
+                readers.add(it)
+
         def batches() -> Iterator[pyarrow.RecordBatch]:
+            note(begun)
             for capsule in iter(self._source.cursor().next, None):
                 yield from _reader(capsule)
-            if (spent := itself()) is not None:
-                mark_used(spent)
+            note(spent)
 
         reader = pyarrow.RecordBatchReader.from_batches(self.schema, batches())
         itself = weakref.ref(reader)

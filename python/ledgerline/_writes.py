@@ -122,7 +122,8 @@ class RowWrites(ABC, Generic[Outcome]):
     ) -> Outcome:
         """Replaces the rows that meet a SQL condition, or all. The new rows must meet it too."""
         to = self._writer(writer, sequence, epoch)
-        return self._outcome(feed(to.overwrite(_convert.optional_condition(where)), rows))
+        call = to.overwrite(_convert.optional_condition(where))
+        return self._outcome(feed(call, rows, needs_all=True))
 
     @abstractmethod
     def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer: ...

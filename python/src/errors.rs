@@ -35,11 +35,24 @@ pub fn raise(error: Error) -> PyErr {
     }
 }
 
+/// Stands for the id of a script that was stopped between its writes, as no commit speaks for it.
+const UNFINISHED: &str = "unfinished-script";
+
+/// Reads what an exception gave as its `commit_id`.
+pub fn commit_id(text: &str) -> Result<CommitId, Error> {
+    if text == UNFINISHED {
+        let problem = "the script was stopped part of the way: resolve each of `commit_ids`";
+        return Err(Error::Indeterminate(problem.to_owned()));
+    }
+    text.parse()
+}
+
 /// Tells the exception that interrupted a call which commits `resolve` has to settle.
-pub fn interrupted(py: Python<'_>, error: PyErr, sent: &[CommitId]) -> PyErr {
+pub fn interrupted(py: Python<'_>, error: PyErr, sent: &[CommitId], has_more: bool) -> PyErr {
     let (value, ids) = (error.value(py), Vec::from_iter(sent.iter().map(CommitId::to_string)));
     // A signal's handler may raise anything, and that must arrive even if it takes no attributes.
-    let _ = value.setattr("commit_id", ids.first());
+    let _ =
+        value.setattr("commit_id", ids.first().map(|id| if has_more { UNFINISHED } else { id }));
     let _ = value.setattr("commit_ids", &ids);
     if !ids.is_empty() {
         let note = format!("a commit may be saved: ask lake.resolve about {}", ids.join(", "));

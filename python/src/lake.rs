@@ -9,7 +9,7 @@ use ledgerline_sql::Session;
 use pyo3::prelude::*;
 
 use crate::capsule::{Capsule, import_schema};
-use crate::errors::raise;
+use crate::errors::{commit_id, raise};
 use crate::read::{Source, View};
 use crate::runtime::{Local, Threads, run, wait};
 use crate::sql::sql;
@@ -107,7 +107,7 @@ impl Lake {
     }
 
     fn resolve(&self, py: Python<'_>, id: &str) -> PyResult<Option<Commit>> {
-        Ok(run(py, self.lake.get()?.resolve(id.parse().map_err(raise)?))?.map(values::commit))
+        Ok(run(py, self.lake.get()?.resolve(commit_id(id).map_err(raise)?))?.map(values::commit))
     }
 
     fn transaction(&self, isolation: &str) -> PyResult<Transaction> {

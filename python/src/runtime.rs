@@ -70,7 +70,9 @@ pub fn wait<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> Py
         let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
         let ended = py.detach(|| runtime.block_on(slice));
         // Also when it has ended, or Python would raise the exception next, with no word of a commit.
-        py.check_signals().map_err(|error| sent.inspect(|ids| interrupted(py, error, ids)))?;
+        let has_more = sent.expects_more();
+        let explain = |error| sent.inspect(|ids| interrupted(py, error, ids, has_more));
+        py.check_signals().map_err(explain)?;
         if let Ok(result) = ended {
             return Ok(result);
         }

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 MANY = ", ".join(map(str, range(100, 3000)))
+DEEP = "".join(f"kg > {n} AND (id = {100 + n} OR " for n in range(14)) + "id = 7" + ")" * 14
 CDC = (
     "WHEN MATCHED AND s.gone THEN DELETE WHEN MATCHED THEN UPDATE SET kg = 0 "
     "WHEN NOT MATCHED AND NOT s.gone THEN INSERT (id, depot) VALUES (s.id, s.depot)"
@@ -55,6 +56,7 @@ def forms(condition):
         ("id", "CASE id WHEN 7 THEN true WHEN 8 THEN false END"),
         ("id", "id IN (1, 7)"),
         pytest.param("id", f"id IN (7, {MANY})", id="many"),
+        pytest.param("id", DEEP, id="deep"),
         ("id", "id = 7 AND kg > 5"),
         ("id", "id = 7 OR kg < 0"),
         ("id", "id IN (7, 8, 20, 21) AND id IN (7, 9, 22, 23)"),
@@ -62,6 +64,7 @@ def forms(condition):
         ("id, depot", "id IN (1, 5, 6, 7) AND depot IN ('oslo', 'rome')"),
         ("id, depot", "(id = 7 AND depot = 'oslo') OR (id = 8 AND depot = 'rome')"),
         ("id, depot", "(id, depot) = (7, 'oslo')"),
+        ("id, depot", "{'a': id, 'b': depot} = {'a': 7, 'b': 'oslo'}"),
         ("id, depot", "(id, depot) IN ((7, 'oslo'), (8, 'rome'), (9, 'rome'), (10, 'rome'))"),
     ],
 )
@@ -91,6 +94,11 @@ def test_a_condition_claims_the_keys_that_it_names_and_no_others(key, condition)
         ("id", "DELETE FROM t USING s WHERE t.id = s.id OR t.id = s.id + 100"),
         ("id", "DELETE FROM t USING s WHERE t.id IN (s.id, s.id + 100)"),
         (
+            "id",
+            "MERGE INTO t USING (SELECT 1 AS id) s ON t.id = s.id "
+            "WHEN NOT MATCHED BY SOURCE AND t.id = 7 THEN DELETE",
+        ),
+        (
             "id, depot",
             "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED AND t.depot = s.depot THEN DELETE",
         ),
@@ -105,6 +113,7 @@ def test_a_join_claims_the_keys_that_it_looks_for_and_no_others(key, sql):
     [
         ("id", "id = (SELECT max(id) FROM s)"),
         ("id", "id = ANY (SELECT id FROM s)"),
+        ("id", "id IN (VALUES (7), (9))"),
         ("id", "id IN (SELECT id FROM s) OR kg < 0"),
         ("id", "id = 7 OR id IN (SELECT id + 100 FROM s)"),
         ("id", "id = 100 OR EXISTS (SELECT 1 FROM s WHERE s.id = t.id)"),
@@ -179,3 +188,12 @@ def test_keys_that_are_too_many_to_list_are_claimed_as_a_range(lake, folder, num
 )
 def test_any_other_condition_counts_as_having_come_first(key, condition):
     assert not any(is_refused(key, write, 7) for write in forms(condition))
+
+
+def test_a_lookup_by_a_struct_matches_its_members_by_name():
+    lake = ll.open("memory://")
+    lake.sql("CREATE TABLE t (x BIGINT, y BIGINT, PRIMARY KEY (x, y))")
+    lake.sql("INSERT INTO t VALUES (1, 2), (2, 1)")
+    for other in "{'a': 1, 'b': 2}", "{'b': 2, 'a': 1}":
+        found = lake.table("t").scan(where="{'a': x, 'b': y} = " + other)
+        assert found.to_arrow().to_pylist() == [{"x": 1, "y": 2}]

@@ -58,6 +58,26 @@ def test_a_write_never_sees_a_line_without_its_order(shared_cluster, tmp_path, s
     assert (ids(lake.table("lines").scan()), ids(lake.table("orphans").scan())) == ([1, 2], [])
 
 
+def test_an_overwrite_sees_no_later_rows_in_its_target_than_in_its_query(shared_cluster, tmp_path):
+    lake = ll.open(f"s3://corvid/{tmp_path.name}")
+    create(lake)
+    lines = re.search(r"/tables/\w+/", lake.table("lines").scan().files()[0]).group()
+    ordered, once = [], threading.Lock()
+
+    def order_before_the_target_is_read(method, path, forward):
+        if lines in path and "/log/" in path:
+            with once:
+                if not ordered:
+                    ordered.append(order(lake, 2))
+        return forward()
+
+    upstream = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
+    with gateway(upstream, order_before_the_target_is_read) as url:
+        slow = ll.open(lake.uri, storage_options={"aws_endpoint": url})
+        slow.sql("INSERT OVERWRITE lines SELECT * FROM orders")
+    assert ids(lake.table("lines").scan()) == [1, 2]
+
+
 def test_a_table_that_is_read_later_joins_one_that_was_read_before(lake):
     create(lake)
     with lake.transaction() as transaction:
@@ -92,6 +112,36 @@ def test_a_write_from_tables_that_were_read_apart_is_refused_if_they_are_no_snap
         skewed.sql(f"DELETE {ORPHANS}")
     sound.sql(f"DELETE {ORPHANS}")
     sound.commit()
+    assert ids(lake.table("lines").scan()) == [1, 2]
+
+
+def test_upkeep_between_two_reads_refuses_nothing(lake):
+    create(lake)
+    order(lake, 2)
+    with lake.transaction() as transaction:
+        seen = transaction.table("orders").version()
+        lake.table("orders").compact(effort="full")
+        assert lake.table("orders").version() > seen
+        lake.table("lines").append(rows(0))
+        transaction.table("lines").scan().count()
+        transaction.sql(f"DELETE {ORPHANS}")
+    assert ids(lake.table("lines").scan()) == [1, 2]
+
+
+def test_a_script_that_uses_busy_tables_apart_and_then_together_is_saved(shared_cluster, tmp_path):
+    lake = ll.open(f"s3://corvid/{tmp_path.name}")
+    create(lake)
+    ordered, once = [], threading.Lock()
+
+    def order_during_the_update(method, path, forward):
+        with once:
+            if method == "PUT" and "/data/" in path and not ordered:
+                ordered.append(order(lake, 2))
+        return forward()
+
+    script = f"BEGIN; UPDATE orders SET kg = 0; UPDATE lines SET kg = 0; DELETE {ORPHANS}; COMMIT"
+    with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], order_during_the_update) as url:
+        ll.open(lake.uri, storage_options={"aws_endpoint": url}).sql(script)
     assert ids(lake.table("lines").scan()) == [1, 2]
 
 

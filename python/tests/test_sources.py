@@ -11,7 +11,7 @@ import time
 import ledgerline as ll
 import pyarrow as pa
 import pytest
-from conftest import SCHEMA, command, ids, rows
+from conftest import SCHEMA, command, ids, rows, wait_until
 from gateway import gateway
 
 
@@ -81,14 +81,21 @@ def test_the_source_of_apply_may_write_while_the_clock_is_being_read(shared_clus
     assert (lake.table("parcels").scan().count(), ids(lake.table("audit").scan())) == (71, [1])
 
 
-def test_a_program_may_end_while_a_daemon_thread_is_making_rows():
-    python("""
-        import ledgerline as ll, pyarrow as pa, threading, time
+UNDER_PYARROW = pytest.param(
+    "pa.RecordBatchReader.from_batches(rows.schema, batches())",
+    marks=pytest.mark.xfail(reason="pyarrow aborts if Python ends a thread beneath its reader"),
+)
+
+
+@pytest.mark.parametrize("source", ["batches()", UNDER_PYARROW], ids=["generator", "reader"])
+def test_a_program_may_end_while_a_daemon_thread_is_making_rows(source):
+    program = """
+        import ledgerline as ll, pyarrow as pa, sys, threading, time
         rows, feeding = pa.table({"x": [1]}), threading.Event()
         table = ll.open("memory://").create_table("t", rows.schema)
 
         def batches():
-            yield rows
+            yield from rows.to_batches()
             feeding.set()
             while True:
                 time.sleep(0.01)
@@ -97,9 +104,10 @@ def test_a_program_may_end_while_a_daemon_thread_is_making_rows():
             def __del__(self, sleep=time.sleep):
                 sleep(0.5)
 
-        threading.Thread(target=lambda: table.append(batches()), daemon=True).start()
+        threading.Thread(target=lambda: table.append(eval(sys.argv[1])), daemon=True).start()
         feeding.wait()
-        time.module_state = SlowToGo()""")
+        time.module_state = SlowToGo()"""
+    python(program, source)
 
 
 def test_a_child_may_be_forked_during_the_first_query():
@@ -153,6 +161,27 @@ def test_a_source_that_is_spent_is_refused(table, write):
         with pytest.raises(ll.InvalidInputError, match="read already"):
             getattr(table, write)(spent)
     assert table.version() == 1
+
+
+def test_a_reader_among_other_rows_is_refused_too_if_it_is_spent(table):
+    table.append(rows(1))
+    reader = table.scan().to_batches()
+    reader.read_all()
+    with pytest.raises(ll.InvalidInputError, match="read already"):
+        table.overwrite([reader, rows(2)])
+    table.overwrite([table.scan().to_batches(), table.scan(where="id > 5"), rows(2)])
+    assert ids(table.scan()) == [1, 2]
+
+
+def test_the_rest_of_a_reader_may_be_added_but_overwrites_nothing(lake, table):
+    table.append(rows(1))
+    table.append(rows(2))
+    reader, copy = table.scan().to_batches(), lake.create_table("copy", SCHEMA)
+    copy.append(reader.read_next_batch())
+    with pytest.raises(ll.InvalidInputError, match="read already"):
+        table.overwrite(reader)
+    copy.append(reader)
+    assert ids(table.scan()) == ids(copy.scan()) == [1, 2]
 
 
 def test_a_write_that_failed_is_not_made_again_with_what_is_left_of_its_source(table):
@@ -219,3 +248,28 @@ def test_ctrl_c_in_a_write_gives_the_id_to_resolve(shared_cluster, tmp_path, way
             child.kill()
     assert (lake.resolve(said["commit_id"]) is not None) == is_saved
     assert ids(table.scan()) == [1] * is_saved
+
+
+def test_ctrl_c_while_rows_are_made_says_that_nothing_was_saved(table):
+    def source():
+        yield rows(1)
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt) as stopped:
+        table.append(source())
+    assert (stopped.value.commit_id, stopped.value.commit_ids, table.version()) == (None, [], 0)
+
+
+def test_ctrl_c_between_a_scripts_writes_gives_no_id_that_would_pass_for_both(lake, folder, table):
+    insert = "INSERT INTO shipments (id) VALUES (1)"
+    endless = "SELECT count(*) FROM generate_series(1, 1000000000000) WHERE value % 7 = 1"
+    run = [sys.executable, "-c", INTERRUPTED, folder, f"lake.sql('{insert}; {endless}; {insert}')"]
+    with subprocess.Popen(run, stderr=subprocess.PIPE) as child:
+        try:
+            wait_until(lambda: table.version() == 1)
+            child.send_signal(signal.SIGINT)
+            said = json.loads(child.communicate(timeout=60)[1].splitlines()[-1])
+        finally:
+            child.kill()
+    with pytest.raises(ll.IndeterminateError, match="part of the way"):
+        lake.resolve(said["commit_id"])

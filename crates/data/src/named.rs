@@ -16,12 +16,14 @@ use itertools::Itertools;
 use ledgerline_format::{Field, Value};
 
 use crate::keys::KeyHasher;
-use crate::prune::{DEEPEST, column_of, constant_for};
+use crate::prune::{column_of, constant_for};
 use crate::value::{for_each, value_at};
 use crate::{Shape, arrow_type};
 
 /// Lists of values that are joined by `AND` multiply. No product is longer than this.
 const MOST_COMBINATIONS: usize = 1 << 20;
+/// Deeper than the parser lets a condition nest.
+const DEEPEST: usize = 128;
 
 /// What a condition says of one column of the key. Each kind says more than those before it.
 #[derive(Clone, Debug)]
@@ -271,33 +273,37 @@ fn uncast(mut expr: &Expr) -> &Expr {
     expr
 }
 
-/// The members of a tuple that is written out.
-fn members(expr: &Expr) -> Option<&[Expr]> {
-    let Expr::ScalarFunction(tuple) = uncast(expr) else { return None };
-    (tuple.name() == "struct").then_some(&tuple.args)
+/// The members of a tuple or a struct that is written out, with their names.
+fn members(expr: &Expr) -> Option<Vec<(String, &Expr)>> {
+    let Expr::ScalarFunction(call) = uncast(expr) else { return None };
+    let named =
+        |(name, member): (&Expr, _)| Some((name.as_literal()?.try_as_str()??.to_owned(), member));
+    match call.name() {
+        "struct" => Some((0..).map(|at| format!("c{at}")).zip(&call.args).collect()),
+        "named_struct" => call.args.iter().tuples().map(named).collect(),
+        _ => None,
+    }
 }
 
 /// Pairs the members of two tuples, or else the expressions themselves.
 fn pairs<'e>(column: &'e Expr, value: &Expr) -> Vec<(&'e Expr, Expr)> {
     let Some(columns) = members(column) else { return vec![(column, value.clone())] };
-    // A cast matches members by name, so they must have the names of their places.
-    let name = |at: usize| format!("c{at}");
-    let values = match (value, members(value)) {
-        (_, Some(values)) => values.to_vec(),
-        (Expr::Literal(ScalarValue::Struct(tuple), _), _) => {
-            let member = |array: Option<&ArrayRef>| {
-                let value = array.and_then(|array| ScalarValue::try_from_array(array, 0).ok());
-                lit(value.unwrap_or(ScalarValue::Null))
-            };
-            let is_in_place =
-                tuple.fields().iter().enumerate().all(|(at, it)| *it.name() == name(at));
-            (0..columns.len())
-                .map(|at| member(tuple.columns().get(at).filter(|_| is_in_place)))
-                .collect()
+    // A cast matches members by name, so those with the same names must be in the same places.
+    let names = Vec::from_iter(columns.iter().map(|(name, _)| name));
+    let values: Vec<_> = match (value, members(value)) {
+        (_, Some(values)) if values.iter().map(|(name, _)| name).eq(names.iter().copied()) => {
+            values.into_iter().map(|(_, value)| value.clone()).collect()
         }
-        _ => (0..columns.len()).map(|at| get_field(value.clone(), name(at))).collect(),
+        (Expr::Literal(ScalarValue::Struct(tuple), _), _) => {
+            let member = |array: &ArrayRef| {
+                lit(ScalarValue::try_from_array(array, 0).unwrap_or(ScalarValue::Null))
+            };
+            let is_in_place = tuple.fields().iter().map(|it| it.name()).eq(names.iter().copied());
+            tuple.columns().iter().filter(|_| is_in_place).map(member).collect()
+        }
+        _ => names.iter().map(|name| get_field(value.clone(), name.as_str())).collect(),
     };
-    columns.iter().zip(values).flat_map(|(column, value)| pairs(column, &value)).collect()
+    columns.iter().zip(values).flat_map(|((_, column), value)| pairs(column, &value)).collect()
 }
 
 /// The operands of a chain of one operator, which may be too long to recurse through.

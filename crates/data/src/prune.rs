@@ -14,7 +14,7 @@ use crate::{Shape, partition, widens};
 
 /// A filter may go into the log, and is tested against every file, so it must stay small.
 const MOST_TERMS: usize = 1024;
-pub const DEEPEST: usize = 24;
+const DEEPEST: usize = 24;
 
 /// A filter that every row for which `expr` is true meets. `expr`'s types must be settled.
 pub fn filter_for(shape: &Shape, expr: &Expr) -> Filter {

@@ -94,14 +94,25 @@ impl Transaction {
     /// what it read, or if something is `to_write` from them, a conflict.
     pub async fn views(&self, names: &[String], to_write: bool) -> Result<Vec<TableView>> {
         let tables = try_join_all(names.iter().map(|name| self.table(name))).await?;
-        let (cut, mut held) = (self.cut.get(&self.lake).await?, drafts_of(&tables).await?);
-        let mut drafts = Vec::from_iter(held.iter_mut().map(|draft| &mut **draft));
-        let conflict = Box::pin(together::read_together(cut, &mut drafts)).await?;
-        drop(held);
-        match conflict {
+        match self.fix_versions(&tables).await? {
             Some(conflict) if to_write => Err(conflict),
             _ => try_join_all(tables.iter().map(TransactionTable::view)).await,
         }
+    }
+
+    /// Chooses the versions of these tables now, so that [`Self::views`] finds them one snapshot
+    /// even if they are used apart meanwhile. This is no read of them. A missing one is passed over.
+    pub async fn expect(&self, names: &[String]) -> Result<()> {
+        let cut = self.cut.get(&self.lake).await?;
+        let found = names.iter().filter_map(|name| self.lake.table_in(cut, name).ok());
+        let tables = found.map(|table| self.join(&table)).collect::<Result<Vec<_>>>()?;
+        self.fix_versions(&tables).await.map(drop)
+    }
+
+    async fn fix_versions(&self, tables: &[TransactionTable]) -> Result<Option<Error>> {
+        let (cut, mut held) = (self.cut.get(&self.lake).await?, drafts_of(tables).await?);
+        let mut drafts = Vec::from_iter(held.iter_mut().map(|draft| &mut **draft));
+        Box::pin(together::read_together(cut, &mut drafts)).await
     }
 
     /// Saves every write or none, and ends the transaction either way.

@@ -44,7 +44,8 @@ pub async fn apply(change: Change, table: &TransactionTable, engine: &Engine) ->
         reads_all |= !keys.all(|(name, value)| change.joins_on(name, value));
     }
     let answer = engine.answer(plan.clone())?;
-    let named_keys = match !key.is_empty() && change.may_pass_over_a_key() {
+    let named_keys = match !key.is_empty() && change.may_pass_over_a_key(&view.shape().key_names())
+    {
         true => claims::named_keys(&plan, view.shape(), engine).await?,
         false => Named::Keys(Vec::new()),
     };
@@ -156,11 +157,17 @@ fn split(batch: &RecordBatch, old: &[String], new: &[String]) -> Result<Edit> {
 
 impl Change {
     /// Whether it would change the row of a key, yet may leave no trace of a key that has none.
-    fn may_pass_over_a_key(&self) -> bool {
+    fn may_pass_over_a_key(&self, key: &[String]) -> bool {
         let on = |side| self.branches.iter().filter(move |branch| branch.side == side);
         let inserts_all = on(Side::SourceOnly).all(Branch::writes)
             && on(Side::SourceOnly).any(|branch| branch.condition.is_none());
-        !inserts_all && on(Side::Both).any(|branch| !matches!(branch.action, Action::Nothing))
+        let acts = |branch: &&Branch| !matches!(branch.action, Action::Nothing);
+        let may_name_a_key = |condition: &ast::Expr| {
+            let text = condition.to_string().to_lowercase();
+            key.iter().all(|name| text.contains(&name.to_lowercase()))
+        };
+        !inserts_all && on(Side::Both).any(|branch| acts(&branch))
+            || on(Side::TargetOnly).filter(acts).flat_map(|it| &it.condition).any(may_name_a_key)
     }
 
     fn is_on(&self, side: Side) -> Expr {

@@ -3,7 +3,8 @@
 //! Nearly every error means "nothing was saved", and invites its caller to make the call again. Once
 //! one statement of a script is saved, that is false of the script, whatever then goes wrong.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::mem::replace;
 
 use ledgerline::{Error, Result, Sent};
 
@@ -15,11 +16,13 @@ use crate::{Answer, Session, Statement, parse};
 pub struct Script {
     statements: VecDeque<Statement>,
     has_written: bool,
+    /// Whether the open transaction has been told which tables its writes will read together.
+    has_looked_ahead: bool,
 }
 
 impl From<Vec<Statement>> for Script {
     fn from(statements: Vec<Statement>) -> Self {
-        Self { statements: statements.into(), has_written: false }
+        Self { statements: statements.into(), has_written: false, has_looked_ahead: false }
     }
 }
 
@@ -42,6 +45,7 @@ impl Script {
 
     /// Runs the next statement, if there is one.
     pub async fn run_next(&mut self, session: &mut Session) -> Result<Option<Answer>> {
+        self.look_ahead(session).await;
         let Some(next) = self.statements.pop_front() else { return Ok(None) };
         let (writes, is_commit) = (may_write(&next), matches!(next.kind, Kind::Commit));
         // A write that has yet to be sent counts too, once another has gone before it.
@@ -53,6 +57,22 @@ impl Script {
         } else {
             answer
         }))
+    }
+
+    /// A write is refused if its tables were first used apart and changed in between, as busy ones
+    /// always have. So those that a transaction's writes will read together are fixed at its start.
+    async fn look_ahead(&mut self, session: &Session) {
+        let has_looked = replace(&mut self.has_looked_ahead, session.transaction().is_some());
+        let Some(transaction) = session.transaction().filter(|_| !has_looked) else { return };
+        let is_part = |it: &&Statement| !matches!(it.kind, Kind::Commit | Kind::Rollback);
+        let rest = self.statements.iter().take_while(is_part);
+        let writes = rest.filter(|statement| may_write(statement));
+        let names = BTreeSet::from_iter(writes.filter_map(|it| it.wanted.together()).flatten());
+        let names = Vec::from_iter(names.into_iter().cloned());
+        if !names.is_empty() {
+            // Each statement still checks its own tables, and meets any error for itself.
+            let _ = transaction.expect(&names).await;
+        }
     }
 
     fn explain(&self, error: Error, session: &Session) -> Error {

@@ -73,6 +73,11 @@ impl Session {
         matches!(self.scope, Scope::Transaction(_)) && !self.has_begun()
     }
 
+    /// The transaction that its statements are part of, whoever began it.
+    pub(crate) fn transaction(&self) -> Option<&Transaction> {
+        if let Scope::Transaction(transaction) = &self.scope { Some(transaction) } else { None }
+    }
+
     /// Runs one statement. A write is made, or in a transaction staged, before this returns.
     pub async fn run(&mut self, statement: Statement) -> Result<Answer> {
         let mut work = pin!(self.run_in_place(statement));

@@ -42,6 +42,12 @@ impl Wanted {
         if let ControlFlow::Break(error) = statement.visit(&mut wanted) {
             return Err(error);
         }
+        // An overwrite takes away the rows that it sees, so it must see no later ones than its query.
+        if let ast::Statement::Insert(ast::Insert { overwrite: true, table, .. }) = statement
+            && let ast::TableObject::TableName(name) = table
+        {
+            wanted.current.insert(plain_name(name)?);
+        }
         let reading = match statement {
             ast::Statement::CreateTable(create) => create.query.clone().map(ast::Statement::Query),
             ast::Statement::Insert(insert) => insert.source.clone().map(ast::Statement::Query),
@@ -60,12 +66,17 @@ impl Wanted {
         Ok(wanted)
     }
 
+    /// The tables that must be one snapshot, if they are several.
+    pub fn together(&self) -> Option<&BTreeSet<String>> {
+        Some(&self.current).filter(|names| names.len() > 1)
+    }
+
     /// The transaction for a write that stands alone.
     pub async fn transaction(&self, lake: &Lake) -> Result<Transaction> {
-        if self.current.len() < 2 {
+        let Some(names) = self.together() else {
             return Ok(lake.transaction(Isolation::default()));
-        }
-        let names = Vec::from_iter(self.current.iter().cloned());
+        };
+        let names = Vec::from_iter(names.iter().cloned());
         lake.snapshot(Some(&names), None).await?.transaction(Isolation::default()).await
     }
 

@@ -67,9 +67,22 @@ pub fn uncast_values(plan: LogicalPlan) -> Result<LogicalPlan> {
         if let LogicalPlan::Values(values) = &mut plan {
             (0..values.schema.fields().len()).try_for_each(|at| uncast_column(values, at))?;
         }
-        Ok(Transformed::yes(plan))
+        plan.map_subqueries(select_from_list).map(|plan| Transformed::yes(plan.data))
     });
     Ok(uncast?.data)
+}
+
+/// DataFusion takes the cells of `x IN (VALUES ...)` for its columns, unless it is selected from.
+fn select_from_list(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    match plan {
+        LogicalPlan::Subquery(inner) if matches!(*inner.subquery, LogicalPlan::Values(_)) => {
+            let columns = inner.subquery.schema().columns().into_iter().map(Expr::Column);
+            let list = LogicalPlanBuilder::new_from_arc(inner.subquery.clone());
+            let selected = list.project(columns)?.build()?;
+            Ok(Transformed::yes(LogicalPlan::Subquery(inner.with_plan(selected.into()))))
+        }
+        other => Ok(Transformed::no(other)),
+    }
 }
 
 fn uncast_column(Values { schema, values }: &mut Values, at: usize) -> Result<()> {

@@ -307,6 +307,13 @@ impl Protocol for Keys {
             return remarks
                 .reach_if(by_resolve && matches!(job, Job::Resolve(_)), "a resolver loses");
         }
+        if let Job::Restore { saw, .. } = job {
+            let mut missed = world.table.commits[..=before].iter().skip(saw as usize + 1);
+            let may_survive = |Commit { change, .. }: &Commit| {
+                change.operation == Operation::Append || change.add.is_empty()
+            };
+            remarks.require(Promise::Conflicts, missed.all(may_survive));
+        }
         let (before, after) = (&world.versions[before], &world.versions[before + 1]);
         let saw_all = draft.change.by_key.is_none()
             || draft.basis.is_none()

@@ -1,8 +1,10 @@
 //! Several of a transaction's tables as one snapshot, for a statement that reads them all.
 
+use std::pin::pin;
+
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use ledgerline_format::{Mark, Result, TableId, Time};
+use ledgerline_format::{Commit, Mark, Result, TableId, Time, Version};
 
 use crate::{Cut, Target, View};
 
@@ -11,7 +13,7 @@ use crate::{Cut, Target, View};
 pub struct Together {
     /// Of the tables that were wanted.
     pub views: Vec<View>,
-    /// For each table that was read before, the first commit that it lacks.
+    /// For each table that was read before, the first commit that it lacks, apart from upkeep.
     pub missed: Vec<Option<Mark>>,
 }
 
@@ -34,9 +36,15 @@ impl Cut {
             logs.view_in(&log, head, Target::AsOf(time), self.lake.state.position).await
         };
         let next_after = async |table: TableId, mark: Mark| -> Result<Option<Mark>> {
-            let next = mark.version.saturating_add(1);
-            let commits = logs.log(table).commits(&heads[&table], next..=next).try_concat().await?;
-            Ok(commits.first().map(|commit| commit.mark))
+            let later = mark.version.saturating_add(1)..=Version::MAX;
+            let mut batches = pin!(logs.log(table).commits(&heads[&table], later));
+            while let Some(commits) = batches.try_next().await? {
+                let counts = |commit: &&Commit| !commit.change.operation.keeps_rows();
+                if let Some(commit) = commits.iter().find(counts) {
+                    return Ok(Some(commit.mark));
+                }
+            }
+            Ok(None)
         };
 
         let mut views = try_join_all(wanted.iter().map(|table| view_at(*table, newest))).await?;
