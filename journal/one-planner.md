@@ -64,6 +64,6 @@ After those, 47,500 cases of other seeds, through all eleven ways, gave 343 refu
 
 Nearly all refusals are the year 9999 meeting nanoseconds, or deliberate mistakes that DuckDB never evaluated. PyIceberg's filters are not SQL's for nulls, so it is given no `NOT`, and deletes by one comparison only.
 
-## Left as it is
+## Mended later
 
-A condition of 1,000 `OR`s of pairs, or a chain of 1,000 `UNION ALL`s, crashes a debug build, the first by overflowing the stack inside DataFusion, as it did before. Panics are caught, but that is not one.
+A condition of 1,000 `OR`s of pairs, or a chain of 1,000 `UNION ALL`s, overflowed the stack of a debug build. Since `cecc9a1` statements are limited in size, and get a stack to match.

@@ -176,7 +176,7 @@ pub enum Victim {
     /// Every relay.
     Relays,
     /// The process of the writer that is sweeping the hottest table's inbox.
-    Sweeper,
+    Leader,
     /// A writer's process, in the middle of a transaction on the hottest table.
     Transaction,
     /// One node of the store.

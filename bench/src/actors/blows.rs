@@ -15,7 +15,7 @@ use crate::record::{Began, Record, Struck};
 use crate::stage::signal;
 use crate::workload::{Blow, Fault, Victim};
 
-/// Long enough to tell the hottest table's sweeper by how much it sweeps.
+/// Long enough to tell the hottest table's leader by how much it commits for others.
 const WATCH_S: f64 = 0.3;
 /// How far into a transaction it has usually placed a part and has no verdict yet. A share of the
 /// last one's time, since that is ten times longer with no relay.
@@ -59,12 +59,12 @@ impl Blows {
         Self { process: process.clone(), waiting: Arc::new(Mutex::new(mine)), last_transaction }
     }
 
-    pub async fn strike_sweeper(&self, lakes: &[Lake]) -> Result<()> {
+    pub async fn strike_leader(&self, lakes: &[Lake]) -> Result<()> {
         let (plan, share) = (&self.process.plan, self.process.past.tables.share(0));
         let swept = || {
             lakes.iter().map(|lake| lake.router().inbox().stats().taken.load(Relaxed)).sum::<u64>()
         };
-        for fault in self.process.faults(&[Victim::Sweeper]) {
+        for fault in self.process.faults(&[Victim::Leader]) {
             plan.sleep_until(fault.at_s - WATCH_S).await;
             let before = swept();
             plan.sleep_until(fault.at_s).await;

@@ -50,7 +50,7 @@ pub async fn streams(process: &Arc<Process>) -> Result<()> {
     let writers = writers.collect::<Result<Vec<_>>>()?;
     let lakes: Vec<_> = writers.iter().map(|(writer, _)| writer.lake.clone()).collect();
     let streams = writers.into_iter().map(|(writer, schedule)| writer.stream(schedule));
-    let played = async { tokio::try_join!(together(streams), blows.strike_sweeper(&lakes)) };
+    let played = async { tokio::try_join!(together(streams), blows.strike_leader(&lakes)) };
     tokio::select! {
         biased;
         () = watch_memory(process, lakes.len()) => return Ok(()),
