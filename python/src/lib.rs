@@ -3,6 +3,7 @@
 mod capsule;
 mod errors;
 mod feed;
+mod interrupt;
 mod lake;
 mod read;
 mod runtime;

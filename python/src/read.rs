@@ -5,13 +5,15 @@ use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 use arrow::ipc::reader::read_footer_length;
 use arrow::ipc::root_as_footer;
-use futures::{StreamExt, TryStreamExt};
-use ledgerline::{Batches, Changes, Scan, TableView};
+use futures::{StreamExt, TryStreamExt, future, stream};
+use ledgerline::{Batches, Changes, Scan, TableView, from_datafusion};
+use ledgerline_data::memory::Gauge;
 use pyo3::prelude::*;
 
 use crate::capsule::{Capsule, export_schema, export_stream};
 use crate::errors::{invalid, raise};
 use crate::feed::Feed;
+use crate::interrupt::Interrupts;
 use crate::runtime::{Local, Threads, run};
 use crate::sql::Answer;
 use crate::values::json;
@@ -132,8 +134,16 @@ impl Source {
     fn stream<'py>(&self, py: Python<'py>) -> PyResult<Capsule<'py>> {
         let (runtime, mut batches) =
             (&Threads::get(py)?.runtime, Local::new(self.batches()?.fuse()));
-        let next =
-            move || batches.get_mut().and_then(|it| runtime.block_on(it.try_next())).transpose();
+        let mut interrupts = Interrupts::new(py)?;
+        let next = move || {
+            let _for_destructors = runtime.enter();
+            let read = batches.get_mut().and_then(|rows| {
+                let read = interrupts.wait(runtime, rows.try_next());
+                // The work stops at once, though the library may keep the stream.
+                read.inspect_err(|error| *rows = stream::repeat(Err(error.clone())).boxed().fuse())
+            });
+            read.transpose()
+        };
         let batches = std::iter::from_fn(next)
             .map(|batch| batch.map_err(|error| ArrowError::ExternalError(error.into())));
         export_stream(py, RecordBatchIterator::new(batches, self.schema.clone()))
@@ -141,7 +151,11 @@ impl Source {
 
     /// A stream of rows that have all been read already, so that it cannot fail.
     fn collect<'py>(&self, py: Python<'py>) -> PyResult<Capsule<'py>> {
-        in_memory(py, run(py, self.batches()?.try_collect())?, &self.schema)
+        let mut gauge = Gauge::for_copies(0);
+        let batches = self.batches()?.and_then(|batch| {
+            future::ready(gauge.add(&batch).map(|()| batch).map_err(|it| from_datafusion(&it)))
+        });
+        in_memory(py, run(py, batches.try_collect())?, &self.schema)
     }
 
     fn cursor(&self) -> PyResult<Cursor> {

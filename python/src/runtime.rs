@@ -15,7 +15,7 @@ use crate::errors::{interrupted, raise};
 
 /// Workers only wait on the network: encoding and decoding get threads of their own, as needed.
 const DEFAULT_WORKERS: usize = 2;
-const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
+pub const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The threads of one process. A forked child has none of its parent's, so it makes its own.
 pub struct Threads {
@@ -51,11 +51,8 @@ impl Threads {
         if let Some(runtime) = self.queries.get() {
             return Ok(runtime.handle().clone());
         }
-        let runtime = Builder::new_multi_thread()
-            .thread_name("ledgerline-sql")
-            .thread_stack_size(ledgerline_sql::STACK_BYTES)
-            .enable_all()
-            .build()?;
+        let runtime =
+            ledgerline_sql::threads().thread_name("ledgerline-sql").enable_all().build()?;
         Ok(self.queries.get_or_init(|| runtime).handle().clone())
     }
 }

@@ -11,7 +11,7 @@ use arrow::error::ArrowError;
 use arrow::{csv, ipc, json};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Error, Result, Rows};
-use ledgerline_data::{Guess, as_text, from_text, read_local};
+use ledgerline_data::{Guess, as_text, decode, from_text, read_local};
 
 use crate::Progress;
 use crate::quotes::CheckedQuotes;
@@ -75,7 +75,7 @@ fn open(path: &Path, table: &Schema) -> Result<Reader, ArrowError> {
     let file = File::open(path)?;
     let named = match kind(path)? {
         Kind::Parquet => return Ok(Box::new(read_local(file, BATCH_ROWS)?)),
-        Kind::Arrow => return Ok(Box::new(ipc::reader::FileReader::try_new_buffered(file, None)?)),
+        Kind::Arrow => return arrow_file(file),
         Kind::Csv => csv_format().infer_schema(csv_bytes(path)?, Some(0))?.0,
         Kind::Json => table.clone(),
     };
@@ -94,6 +94,19 @@ fn open(path: &Path, table: &Schema) -> Result<Reader, ArrowError> {
         RecordBatch::try_new(typed.clone(), columns.collect::<Result<_, _>>()?)
     });
     Ok(Box::new(RecordBatchIterator::new(batches, schema)))
+}
+
+/// Arrow's reader trusts the lengths that a file gives, and panics if they are wrong.
+fn arrow_file(file: File) -> Result<Reader, ArrowError> {
+    let damaged = |error| match error {
+        Error::Corrupt { problem, .. } => ArrowError::IpcError(problem),
+        error => ArrowError::ExternalError(error.into()),
+    };
+    let open = || ipc::reader::FileReader::try_new_buffered(file, None);
+    let mut reader = decode("", open).map_err(damaged)?;
+    let schema = reader.schema();
+    let next = move || decode("", || reader.next().transpose()).map_err(damaged).transpose();
+    Ok(Box::new(RecordBatchIterator::new(std::iter::from_fn(next), schema)))
 }
 
 /// A text file's rows, with its numbers and times still as they are written.

@@ -40,16 +40,14 @@ struct Arguments {
 pub fn main() -> ExitCode {
     let Arguments { mut context, command } = Arguments::parse();
     logging::start(command.log_filter(), context.json);
+    hush_damaged_files();
     if command.acts_for_others() {
         context.distrust_imports();
     }
     let runtime = match command {
         // A store node starts its own threads.
         commands::Command::Store(_) => Builder::new_current_thread().enable_all().build(),
-        commands::Command::Sql(_) => Builder::new_multi_thread()
-            .thread_stack_size(ledgerline_sql::STACK_BYTES)
-            .enable_all()
-            .build(),
+        commands::Command::Sql(_) => ledgerline_sql::threads().enable_all().build(),
         _ => Builder::new_multi_thread().enable_all().build(),
     };
     let result = runtime.map_err(Into::into).and_then(|runtime| {
@@ -66,6 +64,16 @@ pub fn main() -> ExitCode {
         result
     });
     result.map_or_else(|failure| failure.report(context.json).into(), |()| ExitCode::SUCCESS)
+}
+
+/// A decoder's panic is reported as the error that it becomes, and not as a crash too.
+fn hush_damaged_files() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !ledgerline_data::is_decoding() {
+            report(panic);
+        }
+    }));
 }
 
 /// Has Ctrl-C say which commits are in doubt. It is a task apart, as the command may be computing.

@@ -18,17 +18,17 @@ use parquet::basic::{Encoding, Type};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::page_index::PageIndexBuilder;
-use parquet::file::metadata::{
-    FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
-};
+use parquet::file::metadata::{FileMetaData, FooterTail, ParquetMetaData, RowGroupMetaData};
 use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 
 use crate::conform::{Conform, Origin};
 use crate::int96::{Fit, int96_as_microseconds, rounded_leaves};
+use crate::nesting::decode_metadata;
 use crate::pages::Pages;
 use crate::seal::Guard;
 use crate::types::Form;
+use crate::width::rows_at_once;
 use crate::work::{compute, decode};
 use crate::{Shape, WriteOptions, checksums, invalid, stats};
 
@@ -42,6 +42,7 @@ const PAGE_GAP_BYTES: u64 = 32 << 10;
 const REQUEST_BYTES: u64 = 16 << 20;
 /// Bounds the memory that checking a file takes.
 const COLUMNS_AT_ONCE: usize = 4;
+const CHECKED_ROWS: usize = 1024;
 
 pub const WRONG_ROWS: &str = "a row group has the wrong number of rows";
 
@@ -177,7 +178,7 @@ impl Footer {
         }
         let metadata = decode(&source.key, || {
             let thrift = &footer[..footer_bytes - FOOTER_SIZE];
-            arrow_metadata(ParquetMetaDataReader::decode_metadata(thrift)?)
+            arrow_metadata(decode_metadata(thrift)?)
         })?;
         let tail = Fetched { length, parts: vec![(length - tail.len() as u64, tail)] };
         Ok(Self { source, metadata, tail, has_checksums, guard })
@@ -317,8 +318,11 @@ impl Footer {
     ) -> Result<()> {
         let decoded = decode(&self.source.key, || {
             let columns = ProjectionMask::roots(self.metadata.parquet_schema(), roots);
+            let row_group = self.metadata.metadata().row_group(group);
+            let batch_rows = rows_at_once(&Arc::new(fetched.clone()), row_group, &columns);
             let builder =
-                ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, self.metadata.clone());
+                ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, self.metadata.clone())
+                    .with_batch_size(batch_rows.min(CHECKED_ROWS));
             let batches = builder.with_row_groups(vec![group]).with_projection(columns).build()?;
             batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64, ParquetError>>()
         })?;

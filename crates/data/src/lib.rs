@@ -20,7 +20,9 @@ mod int96;
 mod keys;
 pub mod language;
 mod local;
+pub mod memory;
 mod named;
+mod nesting;
 mod pages;
 mod partition;
 mod portable;
@@ -32,6 +34,7 @@ mod stats;
 mod text;
 mod types;
 mod value;
+mod width;
 mod work;
 mod write;
 
@@ -53,6 +56,7 @@ pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};
 pub use stats::batch_bounds;
 pub use text::{as_text, from_text};
 pub use types::{arrow_type, widens};
+pub use work::{decode, is_decoding};
 pub use write::{Folder, WriteOptions, Writer, slices};
 
 use ledgerline_format::Error;

@@ -7,14 +7,19 @@ use std::sync::Arc;
 use arrow::array::{RecordBatchIterator, RecordBatchReader};
 use arrow::error::ArrowError;
 use ledgerline_format::Error;
+use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 use parquet::errors::ParquetError;
-use parquet::file::metadata::ParquetMetaDataReader;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{FooterTail, ParquetMetaData};
+use parquet::file::reader::{ChunkReader, Length};
 
 use crate::footer::{WRONG_ROWS, arrow_metadata};
 use crate::int96::{Fit, rounded_leaves};
+use crate::nesting::decode_metadata;
+use crate::width::rows_at_once;
 use crate::work::decode;
 
 /// Gives every row that the file's row groups list, or an error.
@@ -27,9 +32,13 @@ pub fn read_local(
         error => ArrowError::ExternalError(error.into()),
     };
     let open = || {
-        let metadata = arrow_metadata(ParquetMetaDataReader::new().parse_and_finish(&file)?)?;
+        let metadata = arrow_metadata(footer(&file)?)?;
         let metadata = with_nanoseconds_kept(metadata, &file)?;
         let rows = metadata.metadata().file_metadata().num_rows();
+        let (shared, all) = (Arc::new(file.try_clone()?), ProjectionMask::all());
+        let groups = metadata.metadata().row_groups().iter();
+        let batch_rows =
+            groups.map(|it| rows_at_once(&shared, it, &all)).fold(batch_rows, usize::min);
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
         builder.with_batch_size(batch_rows).build().map(|decoder| (decoder, rows))
     };
@@ -45,6 +54,14 @@ pub fn read_local(
         Ok(batch)
     };
     Ok(RecordBatchIterator::new(from_fn(move || next().transpose()), schema))
+}
+
+fn footer(file: &File) -> Result<ParquetMetaData, ParquetError> {
+    let cut_short = || ParquetError::EOF("it does not end as a Parquet file does".to_owned());
+    let end = file.len().checked_sub(FOOTER_SIZE as u64).ok_or_else(cut_short)?;
+    let length = FooterTail::try_from(&file.get_bytes(end, FOOTER_SIZE)?[..])?.metadata_length();
+    let start = end.checked_sub(length as u64).ok_or_else(cut_short)?;
+    decode_metadata(&file.get_bytes(start, length)?)
 }
 
 /// Reads 96-bit times as nanoseconds if any has some.

@@ -25,6 +25,7 @@ use crate::footer::{Chunk, Fetched, Footer, Source, WRONG_ROWS};
 use crate::ids::members;
 use crate::shape::{ROW_ID_FIELD, plain_schema};
 use crate::types::Form;
+use crate::width::rows_at_once;
 use crate::work::{Task, compute, decode, parallelism};
 use crate::{Keys, Predicate, ROW_ID, Shape, Superseded, expr, invalid};
 
@@ -325,11 +326,9 @@ impl Group {
             true => (0, PACED_ROWS),
             false => (bytes.max(rows.saturating_mul(roots.len() as u64)), BATCH_ROWS),
         };
-        // Wide rows come in shorter batches, which keeps a column of text within 32-bit offsets.
-        let batch_rows = most_rows.min((rows.saturating_mul(8 << 20) / bytes.max(1)) as usize);
         let begin = move || {
             self.open.footer.check(&chunks, &fetched)?;
-            let decoder = self.decoder(fetched, metadata, batch_rows.max(1))?;
+            let decoder = self.decoder(fetched, metadata, most_rows)?;
             self.burst(decoder)
         };
         let (first, rest) = compute(effort, begin).await?;
@@ -346,15 +345,17 @@ impl Group {
         &self,
         fetched: Fetched,
         metadata: ArrowReaderMetadata,
-        batch_rows: usize,
+        most_rows: usize,
     ) -> Result<ParquetRecordBatchReader> {
         let OpenFile { footer, roots, .. } = &*self.open;
         decode(&footer.source.key, || {
             let columns = ProjectionMask::roots(metadata.parquet_schema(), roots.iter().copied());
+            let group = metadata.metadata().row_group(self.index);
+            let batch_rows = rows_at_once(&Arc::new(fetched.clone()), group, &columns);
             let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, metadata)
                 .with_row_groups(vec![self.index])
                 .with_projection(columns)
-                .with_batch_size(batch_rows);
+                .with_batch_size(batch_rows.min(most_rows));
             let Some(picked) = &self.picked else { return builder.build() };
             let rows = picked.iter().map(|row| *row as usize..*row as usize + 1);
             let all = (self.ids.end - self.ids.start) as usize;

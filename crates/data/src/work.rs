@@ -1,5 +1,6 @@
 //! Running work beside the caller.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -53,12 +54,24 @@ pub async fn compute<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.map_err(stopped)?
 }
 
-/// Decodes part of the file at `key`. Parquet's decoders may panic on damaged input.
+thread_local! {
+    static IS_DECODING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a panic of this thread would only mean that a file is damaged, and become an error.
+pub fn is_decoding() -> bool {
+    IS_DECODING.get()
+}
+
+/// Decodes part of the file at `key`. Decoders may panic on damaged input.
 pub fn decode<T, E: std::fmt::Display>(
     key: &str,
     work: impl FnOnce() -> Result<T, E>,
 ) -> Result<T> {
-    match catch_unwind(AssertUnwindSafe(work)) {
+    let before = IS_DECODING.replace(true);
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    IS_DECODING.set(before);
+    match outcome {
         Ok(result) => result.map_err(|error| Error::corrupt(key, error)),
         Err(_) => Err(Error::corrupt(key, "it cannot be decoded")),
     }

@@ -9,17 +9,20 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use datafusion::error::{DataFusionError, Result};
+use datafusion::error::Result;
 use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
 use futures::stream::{self, BoxStream, StreamExt};
 
 const READ_BYTES: usize = 128 << 10;
+/// Left to itself, a sort that has spilled takes all the memory to merge all its runs at once.
+const RUNS_MERGED_AT_ONCE: usize = 8;
 
 /// A runtime that spills to such files, in the temporary folder.
 pub fn unnamed_files() -> RuntimeEnvBuilder {
     let disk = DiskManagerBuilder::default().with_temp_file_factory(Arc::new(Factory));
+    let disk = disk.with_max_spill_merge_fan_in(RUNS_MERGED_AT_ONCE);
     RuntimeEnvBuilder::new().with_disk_manager_builder(disk)
 }
 
@@ -40,14 +43,12 @@ impl SpillFile for Unnamed {
     }
 
     fn read_stream(&self) -> Result<BoxStream<'static, Result<Bytes>>> {
+        // Read in place, as it was written: with memory short, another thread may not be had.
         let next = |(file, offset): (Arc<File>, u64)| async move {
-            let read = tokio::task::spawn_blocking(move || {
-                let mut bytes = vec![0; READ_BYTES];
-                let count = file.read_at(&mut bytes, offset)?;
-                bytes.truncate(count);
-                Ok((count > 0).then(|| (bytes.into(), (file, offset + count as u64))))
-            });
-            read.await.map_err(|error| DataFusionError::External(error.into()))?
+            let mut bytes = vec![0; READ_BYTES];
+            let count = file.read_at(&mut bytes, offset)?;
+            bytes.truncate(count);
+            Ok((count > 0).then(|| (bytes.into(), (file, offset + count as u64))))
         };
         Ok(stream::try_unfold((self.0.clone(), 0), next).fuse().boxed())
     }

@@ -7,10 +7,12 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::prelude::DataFrame;
 use futures::FutureExt;
+use futures::future::poll_fn;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Result};
 use ledgerline_data::language::unwound;
 
+use crate::running::run;
 use crate::script::after_writes;
 use crate::stack::with_room;
 use crate::{failed, invalid};
@@ -70,7 +72,11 @@ impl Answer {
         let Some(frame) = with_room(|| self.query.as_deref().cloned()) else {
             return stream::iter(self.report.clone().map(Ok)).boxed();
         };
-        let batches = self.guard(stream::once(frame.execute_stream()).try_flatten());
+        let start =
+            async move { run(frame.create_physical_plan().await?, frame.task_ctx().into()) };
+        let mut start = start.boxed();
+        let start = poll_fn(move |context| with_room(|| start.poll_unpin(context)));
+        let batches = self.guard(stream::once(start).try_flatten());
         if self.follows_writes { batches.map_err(after_writes).boxed() } else { batches }
     }
 
@@ -80,9 +86,6 @@ impl Answer {
         batches: impl Stream<Item = datafusion::error::Result<RecordBatch>> + Send + 'static,
     ) -> Batches {
         let schema = self.schema.clone();
-        let mut batches = batches.boxed();
-        let batches =
-            stream::poll_fn(move |context| with_room(|| batches.poll_next_unpin(context)));
         let batches = AssertUnwindSafe(batches).catch_unwind().map(|it| it.map_err(unwound)?);
         batches.map(move |batch| conform(&batch.map_err(failed)?, &schema)).boxed()
     }

@@ -9,7 +9,7 @@ use datafusion::catalog::{MemoryCatalogProviderList, TableProvider};
 use datafusion::common::{DFSchema, TableReference};
 use datafusion::execution::{FunctionRegistry, SessionStateBuilder};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, cast, ident};
-use datafusion::physical_plan::{PhysicalExpr, SendableRecordBatchStream, execute_stream};
+use datafusion::physical_plan::{PhysicalExpr, SendableRecordBatchStream};
 use datafusion::prelude::{DataFrame, SQLOptions, SessionContext};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableWithJoins};
@@ -17,22 +17,28 @@ use datafusion::sql::sqlparser::parser::Parser;
 use futures::{FutureExt, TryStreamExt};
 use ledgerline::{Result, Time};
 use ledgerline_data::language::{Ledgerline, session, unwound};
+use ledgerline_data::memory::Memory;
 
 use crate::ambiguity::BareNames;
 use crate::replaced::Replaced;
+use crate::running::run;
 use crate::settle::settle;
+use crate::stack::threads_within;
 use crate::sum::ExactSum;
 use crate::tables::quoted;
 use crate::using::{self, UsingPlanner};
 use crate::values::uncast_values;
-use crate::{Answer, failed, grouping, invalid, named};
+use crate::{Answer, failed, grouping, invalid, named, spill};
 
 pub struct Engine(SessionContext);
 
 impl Engine {
     pub fn new() -> Result<Self> {
+        let (limit, config) = (Memory::now().limit, session().config().clone());
+        let threads = config.target_partitions().min(threads_within(limit));
         let mut state = SessionStateBuilder::new_from_existing(session().clone())
-            .with_config(session().config().clone())
+            .with_config(config.with_target_partitions(threads))
+            .with_runtime_env(spill::runtime(limit).map_err(failed)?)
             .with_catalog_list(Arc::new(MemoryCatalogProviderList::new()))
             .with_relation_planners(vec![Arc::new(UsingPlanner)])
             .build();
@@ -77,7 +83,7 @@ impl Engine {
     pub async fn run_optimized(&self, plan: &LogicalPlan) -> Result<SendableRecordBatchStream> {
         let state = self.0.state();
         let plan = state.query_planner().create_physical_plan(plan, &state).await;
-        plan.and_then(|plan| execute_stream(plan, state.task_ctx())).map_err(failed)
+        plan.and_then(|plan| run(plan, state.task_ctx())).map_err(failed)
     }
 
     /// An expression from an optimized plan, ready to be evaluated.

@@ -2,19 +2,27 @@
 //!
 //! DataFusion runs it once for each use. That is left so if it must give the same rows each time,
 //! since each use can then skip files. Any other that is used twice is run once, and kept in memory.
+//! So is one that reads many tables: if each of a run uses the one before twice, the plan doubles.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{
     LogicalPlan, MaterializedCte, MaterializedCtePlan, MaterializedCteScan, Volatility,
 };
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::materialized_cte::MaterializedCteExec;
+use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use datafusion::sql::sqlparser::ast::{
     self, CteAsMaterialized, ObjectName, Query, Visit, VisitMut, Visitor, VisitorMut,
 };
 use ledgerline_data::language::session;
+
+/// The most tables that a named subquery may come to read, and still be planned for each use.
+const MOST_REPEATED: usize = 8;
 
 pub fn prepare(statement: &mut ast::Statement) {
     let _ = VisitMut::visit(statement, &mut Prepare::default());
@@ -32,10 +40,30 @@ pub fn retyped(named: &MaterializedCte) -> Result<LogicalPlan> {
     Ok(retyped?.data)
 }
 
+/// A scalar subquery may read a kept one that has scalar subqueries of its own. DataFusion would run
+/// them all at once, so here each waits for those before it.
+pub fn subqueries_in_turn(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+    if !plan.exists(|node| Ok(node.is::<MaterializedCteExec>()))? {
+        return Ok(plan);
+    }
+    let in_turn = plan.transform_up(|node| {
+        let Some(all) = node.downcast_ref::<ScalarSubqueryExec>() else {
+            return Ok(Transformed::no(node));
+        };
+        let plan = all.subqueries().iter().rfold(all.input().clone(), |rest, first| {
+            Arc::new(ScalarSubqueryExec::new(rest, vec![first.clone()], all.results().clone()))
+        });
+        Ok(Transformed::yes(plan))
+    });
+    Ok(in_turn?.data)
+}
+
 #[derive(Default)]
 struct Prepare {
     /// The named subqueries so far whose rows may differ from run to run.
     unsteady: BTreeSet<String>,
+    /// How many tables each use of one adds to the plan.
+    reads: BTreeMap<String, usize>,
 }
 
 impl VisitorMut for Prepare {
@@ -43,16 +71,26 @@ impl VisitorMut for Prepare {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
         let Some(with) = &query.with else { return ControlFlow::Continue(()) };
-        let (all, mut kept) = (Survey::of(query), Vec::new());
+        let (all, mut kept, mut large) = (Survey::of(query), Vec::new(), Vec::new());
         for (at, named) in with.cte_tables.iter().enumerate() {
             let (name, own) = (&named.alias.name.value, Survey::of(&named.query));
+            let is_repeated = all.uses(name) > own.uses(name) + 1;
+            let reads = own.tables.iter().map(|table| self.reads.get(table).unwrap_or(&1));
+            let mut reads = reads.sum::<usize>().max(1);
+            if is_repeated && reads > MOST_REPEATED {
+                large.push(at);
+                reads = 1;
+            }
+            self.reads.insert(name.clone(), reads);
             if own.may_vary || own.tables.iter().any(|table| self.unsteady.contains(table)) {
                 self.unsteady.insert(name.clone());
-                kept.extend((all.uses(name) > own.uses(name) + 1).then_some(at));
+                kept.extend(is_repeated.then_some(at));
             }
         }
         for (at, named) in query.with.iter_mut().flat_map(|it| &mut it.cte_tables).enumerate() {
-            if kept.contains(&at) {
+            if large.contains(&at) {
+                named.materialized = Some(CteAsMaterialized::Materialized);
+            } else if kept.contains(&at) {
                 named.materialized.get_or_insert(CteAsMaterialized::Materialized);
             }
         }

@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use ledgerline::{Isolation, Result};
-use ledgerline_data::language::{Ledgerline, tidy};
+use ledgerline_data::language::{Ledgerline, tidy, with_parser};
 
 use crate::alter::Alter;
 use crate::change::Change;
@@ -39,11 +39,10 @@ pub(crate) enum Kind {
 
 /// Parses statements that are separated by semicolons.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
-    with_room(|| parse_all(text))
+    with_room(|| with_parser(text, parse_all)).map_err(invalid)?
 }
 
-fn parse_all(text: &str) -> Result<Vec<Statement>> {
-    let mut parser = Parser::new(&Ledgerline).try_with_sql(text).map_err(invalid)?;
+fn parse_all(mut parser: Parser<'_>) -> Result<Vec<Statement>> {
     let mut statements = Vec::new();
     loop {
         while parser.consume_token(&Token::SemiColon) {}

@@ -8,7 +8,9 @@ mod arithmetic;
 mod casts;
 mod checked;
 mod clauses;
+mod depth;
 mod dialect;
+mod doubling;
 mod floats;
 mod kernel;
 mod once;
@@ -18,6 +20,7 @@ mod peers;
 mod planner;
 mod pushdown;
 mod quantified;
+mod sizes;
 mod spans;
 mod times;
 mod zeros;
@@ -29,7 +32,9 @@ use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 pub use casts::{assigned, check_unasked};
+pub use depth::with_parser;
 pub use dialect::Ledgerline;
+pub use doubling::typed_in_steps;
 pub use floats::{one_nan, with_one_nan};
 pub use order::sort_key;
 pub use parse::{parse, tidy};
@@ -76,7 +81,7 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         check_unasked(from, &to)?;
     }
     let expr = zeros::settle(order::settle(expr, schema)?, schema)?;
-    floats::settle(once::settle(expr)?, schema)
+    floats::settle(sizes::settle(once::settle(expr)?)?, schema)
 }
 
 /// DataFusion's own coercion, of the topmost operation only.

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use ledgerline_format::Result;
 
-use super::{Ledgerline, clauses, quantified, session, unwound};
+use super::{clauses, doubling, quantified, session, unwound, with_parser};
 use crate::{Shape, invalid};
 
 const DEEPEST: usize = 128;
@@ -20,17 +20,21 @@ const MOST_RELATIONS: usize = 500;
 /// Parses and plans an expression over a table's columns, whose names are case-sensitive.
 pub fn parse(shape: &Shape, sql: &str) -> Result<Expr> {
     let bad = |problem| invalid(format!("cannot read the expression `{sql:.200}`: {problem}"));
-    let mut parser = Parser::new(&Ledgerline).try_with_sql(sql).map_err(|e| bad(e.to_string()))?;
-    let mut expr = parser.parse_expr().map_err(|error| bad(error.to_string()))?;
-    tidy(&mut expr).map_err(|error| bad(error.to_string()))?;
-    if parser.peek_token() != Token::EOF {
-        return Err(bad(format!("{} is unexpected", parser.peek_token())));
-    }
     let schema = DFSchema::try_from(shape.schema().clone()).map_err(invalid)?;
+    let planned = with_parser(sql, |parser| plan(parser, &schema));
+    planned.map_err(|error| error.to_string()).flatten().map_err(bad)
+}
+
+fn plan(mut parser: Parser<'_>, schema: &DFSchema) -> Result<Expr, String> {
+    let mut expr = parser.parse_expr().map_err(|error| error.to_string())?;
+    tidy(&mut expr).map_err(|error| error.to_string())?;
+    if parser.peek_token() != Token::EOF {
+        return Err(format!("{} is unexpected", parser.peek_token()));
+    }
     let expr = ast::ExprWithAlias { expr, alias: None };
-    let plan = || session().create_logical_expr_from_sql_expr(expr, &schema);
+    let plan = || session().create_logical_expr_from_sql_expr(expr, schema);
     let planned = catch_unwind(AssertUnwindSafe(plan)).map_err(unwound).flatten();
-    planned.map_err(|error| bad(error.strip_backtrace()))
+    planned.map_err(|error| error.strip_backtrace())
 }
 
 /// Readies freshly parsed SQL for planning, or refuses it as too deep or for a clause that would
@@ -43,7 +47,9 @@ pub fn tidy(sql: &mut (impl Visit + VisitMut)) -> Result<usize> {
     } else if !tidy.cut_off.is_empty() {
         format!("it nests more than {DEEPEST} deep")
     } else {
-        return clauses::check(sql).map(|()| tidy.connectives);
+        return clauses::check(sql)
+            .and_then(|()| doubling::prepare(sql))
+            .map(|()| tidy.connectives);
     };
     // Even dropping it whole could overflow the stack.
     while !(tidy.cut_off.is_empty() && tidy.cut_off_queries.is_empty()) {

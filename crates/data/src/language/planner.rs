@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{DFSchema, DataFusionError, Result, plan_err};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::logical_expr::planner::{
-    ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr, TypePlanner,
+    ExprPlanner, PlannerResult, RawBinaryExpr, RawDictionaryExpr, RawScalarExpr, TypePlanner,
 };
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
 use datafusion::optimizer::{Optimizer, OptimizerRule};
@@ -16,11 +16,12 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 
-use super::arithmetic;
 use super::casts::timestamp;
+use super::doubling::TypedInSteps;
 use super::kernel::Kernel;
-use super::pushdown::CarefulPushDown;
+use super::pushdown::{CarefulLimits, CarefulPushDown};
 use super::quantified::Unsettled;
+use super::{arithmetic, depth};
 
 /// Functions, rules and settings, without any table. A process that uses no SQL never makes it.
 pub fn session() -> &'static SessionState {
@@ -32,6 +33,8 @@ pub fn session() -> &'static SessionState {
         options.sql_parser.map_string_types_to_utf8view = false;
         options.sql_parser.enable_subquery_sort_elimination = false;
         options.execution.time_zone = "+00:00".parse().ok();
+        // It sets memory aside for the whole limit, however few rows there are.
+        options.optimizer.enable_topk_aggregation = false;
         let mut planners = SessionStateDefaults::default_expr_planners();
         planners.insert(0, Arc::new(Hooks));
         let mut functions = SessionStateDefaults::default_scalar_functions();
@@ -50,12 +53,12 @@ pub fn session() -> &'static SessionState {
 }
 
 fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let careful = Arc::new(CarefulPushDown::default());
-    let ours = |rule: Arc<dyn OptimizerRule + Send + Sync>| match rule.name() == careful.name() {
-        true => careful.clone() as _,
-        false => rule,
-    };
-    Optimizer::new().rules.into_iter().map(ours).collect()
+    type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+    let careful: [Rule; _] =
+        [Arc::new(CarefulPushDown::default()), Arc::new(CarefulLimits::default())];
+    let ours =
+        |rule: Rule| careful.iter().find(|it| it.name() == rule.name()).cloned().unwrap_or(rule);
+    Optimizer::new().rules.into_iter().map(ours).chain([Arc::new(TypedInSteps) as _]).collect()
 }
 
 /// Conditions are not moved a second time. No scan of ours would take one at that stage.
@@ -81,6 +84,7 @@ impl TypePlanner for Hooks {
     /// Nanoseconds, which are DataFusion's default, reach only from 1677 to 2262, and few engines
     /// read them.
     fn plan_type_field(&self, kind: &ast::DataType) -> Result<Option<FieldRef>> {
+        depth::check_written(kind)?;
         let planned = |kind| Ok(Some(Field::new("", kind, true).into()));
         let (digits, zone) = match kind {
             ast::DataType::Timestamp(digits, zone) => (digits, zone),
@@ -113,13 +117,33 @@ impl ExprPlanner for Hooks {
     fn plan_scalar(
         &self,
         call: RawScalarExpr,
-        _: &DFSchema,
+        schema: &DFSchema,
     ) -> Result<PlannerResult<RawScalarExpr>> {
+        depth::check_columns(schema)?;
+        if matches!(call.func.name(), "arrow_cast" | "arrow_try_cast") {
+            call.args.iter().skip(1).try_for_each(depth::check_spelt)?;
+        }
         if call.func.name() != "now" {
             return Ok(PlannerResult::Original(call));
         }
         let now = call.func.call(call.args);
         Ok(PlannerResult::Planned(cast(now, timestamp(TimeUnit::Microsecond, true))))
+    }
+
+    fn plan_array_literal(
+        &self,
+        items: Vec<Expr>,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<Vec<Expr>>> {
+        depth::check_columns(schema).map(|()| PlannerResult::Original(items))
+    }
+
+    fn plan_dictionary_literal(
+        &self,
+        raw: RawDictionaryExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawDictionaryExpr>> {
+        depth::check_columns(schema).map(|()| PlannerResult::Original(raw))
     }
 
     fn plan_binary_op(

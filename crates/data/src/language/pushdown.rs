@@ -1,13 +1,19 @@
-//! DataFusion's rule that moves conditions towards the tables, kept from where it goes wrong.
+//! DataFusion's rules that move conditions and limits towards the tables, kept from where they go
+//! wrong.
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
+use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+/// Below a projection, a column's name gives way to its value. If each of a run of projections
+/// names a column twice, an expression doubles at each. It may grow by this many terms.
+const MOST_GROWTH: usize = 256;
 
 #[derive(Debug, Default)]
 pub struct CarefulPushDown(PushDownFilter);
@@ -55,10 +61,74 @@ fn may_pass(condition: &Expr, plan: &LogicalPlan) -> bool {
             false
         }
         // These do not give one row for one, so a draw below them is not a draw for each of theirs.
+        LogicalPlan::Aggregate(it)
+            if growth(condition, &it.schema, &it.group_expr) > MOST_GROWTH =>
+        {
+            false
+        }
         LogicalPlan::Aggregate(_)
         | LogicalPlan::Distinct(_)
         | LogicalPlan::Join(_)
         | LogicalPlan::Unnest(_) => !condition.is_volatile(),
+        LogicalPlan::Projection(it) => growth(condition, &it.schema, &it.expr) <= MOST_GROWTH,
         _ => true,
+    }
+}
+
+/// How many terms would be written out a second time, or more often, below a step whose first
+/// columns have these values.
+fn growth(condition: &Expr, schema: &DFSchema, values: &[Expr]) -> usize {
+    let growth = condition.column_refs_counts().into_iter().filter_map(|(column, uses)| {
+        let value = values.get(schema.maybe_index_of_column(column)?)?;
+        Some((uses - 1) * count(value, |it| !matches!(it, Expr::Alias(_) | Expr::Column(_))))
+    });
+    growth.sum()
+}
+
+fn count(expr: &Expr, counts: impl Fn(&Expr) -> bool) -> usize {
+    let mut found = 0;
+    let _ = expr.apply(|part| {
+        found += usize::from(counts(part));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    found
+}
+
+#[derive(Debug, Default)]
+pub struct CarefulLimits(PushDownLimit);
+
+impl OptimizerRule for CarefulLimits {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.0.apply_order()
+    }
+
+    /// In search of a join, the rule writes a sort's keys out in the terms of each step below it.
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let (mut step, mut is_sorted, mut copies) = (&plan, false, 1_usize);
+        loop {
+            step = match step {
+                LogicalPlan::Limit(limit) if !is_sorted => &limit.input,
+                LogicalPlan::Sort(sort) => {
+                    is_sorted = true;
+                    &sort.input
+                }
+                LogicalPlan::SubqueryAlias(alias) if is_sorted => &alias.input,
+                LogicalPlan::Projection(Projection { expr, input, .. }) if is_sorted => {
+                    let uses = expr.iter().map(|it| count(it, |it| matches!(it, Expr::Column(_))));
+                    copies = copies.saturating_mul(uses.fold(1, usize::max));
+                    input
+                }
+                _ if copies > MOST_GROWTH => return Ok(Transformed::no(plan)),
+                _ => return self.0.rewrite(plan, config),
+            };
+        }
     }
 }

@@ -10,7 +10,7 @@ use ledgerline::datafusion::sql::sqlparser::ast::{
 };
 use ledgerline::datafusion::sql::sqlparser::parser::Parser;
 use ledgerline::datafusion::sql::sqlparser::tokenizer::Token;
-use ledgerline_data::language::{Ledgerline, tidy};
+use ledgerline_data::language::{tidy, with_parser};
 use ledgerline_data::{Predicate, Shape, parse};
 use ledgerline_format::Filter;
 
@@ -46,11 +46,13 @@ pub fn of(conditions: &[&String], shape: &Shape, now: Time) -> Result<Vec<Filter
 
 fn read(condition: &str) -> Result<Expr> {
     let bad = |problem| invalid(format!("cannot read {REPLACES}: {problem}"));
-    let mut parser = Parser::new(&Ledgerline).try_with_sql(condition).map_err(bad)?;
-    let mut expr = parser.parse_expr().map_err(bad)?;
-    tidy(&mut expr)?;
-    parser.expect_token(&Token::EOF).map_err(bad)?;
-    Ok(expr)
+    let read = |mut parser: Parser<'_>| {
+        let mut expr = parser.parse_expr().map_err(bad)?;
+        tidy(&mut expr)?;
+        parser.expect_token(&Token::EOF).map_err(bad)?;
+        Ok(expr)
+    };
+    with_parser(condition, read).map_err(bad)?
 }
 
 /// A condition of plain parts that is true of every row of which `expr` is.

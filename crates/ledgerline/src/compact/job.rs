@@ -114,7 +114,10 @@ impl<'a> Job<'a> {
         let read = || self.view.read(reader.clone(), plan.clone());
         let mut batches = match settings.sort_by.as_slice() {
             [] => read(),
-            columns => sort::sorted(read, schema, columns, settings.sort_memory_bytes).await?,
+            columns => {
+                sort::sorted(read, schema, columns, &settings.sort_memory, self.groups.len())
+                    .await?
+            }
         };
         let folder = table.lake().folder(table.id()).await?;
         let mut writer = Writer::new(folder, shape.clone(), options)?;

@@ -20,6 +20,11 @@ impl Lengths {
         }
     }
 
+    /// The length of the longest row.
+    pub fn longest(&self) -> usize {
+        1 << self.0.iter().rposition(|seen| *seen > 0).unwrap_or_default()
+    }
+
     /// How many rows fit in `bytes`, even if they are the longest. The very longest is not counted,
     /// as it must be in some batch however short they are.
     pub fn most_rows_in(&self, mut bytes: usize) -> usize {

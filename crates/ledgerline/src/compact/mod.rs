@@ -125,7 +125,7 @@ impl AddAssign for CompactReport {
 struct Settings {
     target_bytes: u64,
     sort_by: Vec<String>,
-    sort_memory_bytes: usize,
+    sort_memory: sort::Memory,
 }
 
 impl Settings {
@@ -143,7 +143,11 @@ impl Settings {
             let names = names.map(str::trim).filter(|name| shape.column(name).is_ok());
             sort_by = names.map(str::to_owned).collect();
         }
-        Ok(Self { target_bytes, sort_by, sort_memory_bytes: options.sort_memory_bytes })
+        Ok(Self {
+            target_bytes,
+            sort_by,
+            sort_memory: sort::Memory::new(options.sort_memory_bytes),
+        })
     }
 }
 

@@ -15,6 +15,7 @@ use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{Batches, ROW_ID_COLUMN};
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::lengths::Lengths;
 use crate::{Result, from_datafusion, invalid, to_datafusion};
@@ -22,6 +23,31 @@ use crate::{Result, from_datafusion, invalid, to_datafusion};
 const BATCH_ROWS: usize = 4096;
 /// The sorter must hold a few batches at once, so one may take this share of its memory.
 const BATCHES_IN_MEMORY: usize = 16;
+
+const MOST_SORTS: usize = 8;
+/// With less than this, a sort would spend its time merging what it has spilled.
+const LEAST_SHARE_BYTES: usize = 64 << 20;
+
+/// What all the sorts of one compaction may hold together.
+pub struct Memory {
+    shares: usize,
+    share_bytes: usize,
+    free: Arc<Semaphore>,
+}
+
+impl Memory {
+    pub fn new(bytes: usize) -> Self {
+        let shares = (bytes / LEAST_SHARE_BYTES).clamp(1, MOST_SORTS);
+        Self { shares, share_bytes: bytes / shares, free: Semaphore::new(shares).into() }
+    }
+
+    /// Waits for the part that falls to one of so many sorts, and says how many bytes that is.
+    async fn take(&self, sorts: usize) -> Result<(OwnedSemaphorePermit, usize)> {
+        let shares = (self.shares / sorts.max(1)).max(1);
+        let taken = self.free.clone().acquire_many_owned(shares as u32).await.map_err(invalid)?;
+        Ok((taken, shares * self.share_bytes))
+    }
+}
 
 /// Rows that can be read once.
 struct Input {
@@ -50,20 +76,26 @@ impl PartitionStream for Input {
 ///
 /// The sorter fixes the rows of a batch before it has seen any, and the longest may end up together.
 /// So if too many turn out long, it starts again with shorter batches, and a new call of `read`.
+/// It is one of `sorts` that share the memory, but for long rows it waits until it has all of it.
 pub async fn sorted(
     read: impl Fn() -> Batches,
     schema: SchemaRef,
     columns: &[String],
-    memory_bytes: usize,
+    memory: &Memory,
+    mut sorts: usize,
 ) -> Result<Batches> {
     let mut batch_rows = BATCH_ROWS;
     loop {
+        let (taken, memory_bytes) = memory.take(sorts).await?;
         let (fitting, mut lengths) = (Arc::new(AtomicUsize::new(usize::MAX)), Lengths::new());
         let found = fitting.clone();
         let measured = read().map(move |batch| {
             let batch = batch?;
             lengths.add(&batch);
-            found.store(lengths.most_rows_in(memory_bytes / BATCHES_IN_MEMORY), Relaxed);
+            let batch_bytes = memory_bytes / BATCHES_IN_MEMORY;
+            let needs_all = sorts > 1 && lengths.longest() > batch_bytes;
+            let most = if needs_all { batch_rows - 1 } else { usize::MAX };
+            found.store(lengths.most_rows_in(batch_bytes).min(most), Relaxed);
             match found.load(Relaxed) >= batch_rows {
                 true => Ok(batch),
                 false => Err(invalid("the rows are too long for the sorter's batches")),
@@ -74,8 +106,15 @@ pub async fn sorted(
         // Nothing comes out until every row has gone in.
         let first = batches.next().await;
         match fitting.load(Relaxed) {
-            rows if rows < batch_rows => batch_rows = rows.div_ceil(4),
-            _ => return Ok(stream::iter(first).chain(batches).boxed()),
+            rows if rows < batch_rows => (batch_rows, sorts) = (rows.div_ceil(4), 1),
+            _ => {
+                let batches = stream::iter(first).chain(batches);
+                return Ok(batches
+                    .inspect(move |_| {
+                        let _held = &taken;
+                    })
+                    .boxed());
+            }
         }
     }
 }

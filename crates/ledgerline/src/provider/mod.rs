@@ -39,7 +39,10 @@ pub fn to_datafusion(error: Error) -> DataFusionError {
 pub fn from_datafusion(error: &DataFusionError) -> Error {
     let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |e| e.source());
     let ours = causes.find_map(|cause| cause.downcast_ref::<Error>().cloned());
-    ours.unwrap_or_else(|| invalid(error.strip_backtrace()))
+    ours.unwrap_or_else(|| match error.find_root() {
+        DataFusionError::ResourcesExhausted(_) => invalid(ledgerline_data::memory::TOO_LITTLE),
+        _ => invalid(error.strip_backtrace()),
+    })
 }
 
 #[async_trait]

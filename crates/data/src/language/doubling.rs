@@ -1,0 +1,178 @@
+//! Forms that take DataFusion twice as long to plan with each level that they nest.
+
+use std::ops::ControlFlow;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
+use ledgerline_format::Error;
+
+use super::kernel::Kernel;
+use super::session;
+use crate::invalid;
+
+/// So many calls, casts or `CASE`s, one within the other, are left as they are.
+const MOST_NESTED: usize = 4;
+/// The subquery of `ANY` or `ALL` is planned up to three times.
+const MOST_QUANTIFIERS: usize = 5;
+/// A subquery within an expression is checked twice.
+const MOST_SUBQUERIES: usize = 16;
+/// A `CUBE` has a grouping set for every choice of its keys.
+const MOST_CUBE_KEYS: usize = 12;
+
+/// Respells what can be planned faster in another form, and refuses what would have no end.
+pub fn prepare(sql: &mut impl VisitMut) -> Result<(), Error> {
+    sql.visit(&mut Prepare::default()).break_value().map_or(Ok(()), Err)
+}
+
+#[derive(Default)]
+struct Prepare {
+    /// For each open `CASE`, how deep others nest within it.
+    cases: Vec<usize>,
+    quantifiers: usize,
+    queries: usize,
+    calls: usize,
+}
+
+impl VisitorMut for Prepare {
+    type Break = Error;
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
+        self.quantifiers += usize::from(is_quantifier(expr));
+        self.queries += usize::from(is_subquery(expr));
+        if let ast::Expr::Function(call) = expr {
+            self.calls += 1;
+            // A call by another name, such as `ifnull`, is labelled with all its text once more.
+            let known = session().scalar_functions().get(&call.name.to_string().to_lowercase());
+            if let Some(function) = known.filter(|_| self.calls > MOST_NESTED) {
+                call.name = ast::Ident::new(function.name()).into();
+            }
+        }
+        let problem = match expr {
+            _ if self.queries > MOST_SUBQUERIES => {
+                format!("subqueries in expressions nest more than {MOST_SUBQUERIES} deep")
+            }
+            _ if self.quantifiers > MOST_QUANTIFIERS => {
+                format!("subqueries of ANY and ALL nest more than {MOST_QUANTIFIERS} deep")
+            }
+            ast::Expr::Cube(keys) if keys.len() > MOST_CUBE_KEYS => {
+                format!("a CUBE has more than {MOST_CUBE_KEYS} keys")
+            }
+            _ => {
+                self.cases.extend(matches!(expr, ast::Expr::Case { .. }).then_some(0));
+                return ControlFlow::Continue(());
+            }
+        };
+        ControlFlow::Break(invalid(problem))
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
+        self.quantifiers -= usize::from(is_quantifier(expr));
+        self.queries -= usize::from(is_subquery(expr));
+        self.calls -= usize::from(matches!(expr, ast::Expr::Function(_)));
+        let ast::Expr::Case { operand, .. } = expr else { return ControlFlow::Continue(()) };
+        let within = self.cases.pop().unwrap_or_default();
+        if let Some(outer) = self.cases.last_mut() {
+            *outer = (within + 1).max(*outer);
+        }
+        // Without an operand, each condition is searched twice for whether the result may be null.
+        if within >= MOST_NESTED {
+            operand.get_or_insert_with(|| ast::Expr::value(ast::Value::Boolean(true)).into());
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn is_subquery(expr: &ast::Expr) -> bool {
+    matches!(expr, ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. })
+}
+
+fn is_quantifier(expr: &ast::Expr) -> bool {
+    matches!(expr, ast::Expr::AnyOp { .. } | ast::Expr::AllOp { .. })
+}
+
+/// Breaks up long runs of casts and `CASE`s. To find its type, each asks the one within it twice,
+/// whereas a function knows its own.
+pub fn typed_in_steps(expr: Expr) -> Result<Transformed<Expr>> {
+    expr.transform_up(|expr| {
+        Ok(match asks_twice(&expr) && nested(&expr)? > MOST_NESTED {
+            true => Transformed::yes(expr.map_children(step)?.data),
+            false => Transformed::no(expr),
+        })
+    })
+}
+
+fn step(operand: Expr) -> Result<Transformed<Expr>> {
+    Ok(match nested(&operand)? {
+        0 => Transformed::no(operand),
+        _ => Transformed::yes(Same.of([operand])),
+    })
+}
+
+fn asks_twice(expr: &Expr) -> bool {
+    matches!(expr, Expr::Cast(_) | Expr::TryCast(_) | Expr::Case(_))
+}
+
+fn nested(expr: &Expr) -> Result<usize> {
+    let mut deepest = 0;
+    if !matches!(expr, Expr::ScalarFunction(_)) {
+        expr.apply_children(|operand| {
+            deepest = deepest.max(nested(operand)?);
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
+    Ok(deepest + usize::from(asks_twice(expr)))
+}
+
+/// Does so in a whole plan, once the optimiser has merged its steps.
+#[derive(Debug)]
+pub struct TypedInSteps;
+
+impl OptimizerRule for TypedInSteps {
+    fn name(&self) -> &str {
+        "typed_in_steps"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        _: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let names = NamePreserver::new(&plan);
+        let rewrite = |expr: Expr| {
+            if !expr.exists(|it| Ok(asks_twice(it) && nested(it)? > MOST_NESTED))? {
+                return Ok(Transformed::no(expr));
+            }
+            let name = names.save(&expr);
+            Ok(typed_in_steps(expr)?.update_data(|expr| name.restore(expr)))
+        };
+        plan.map_expressions(|expr| match expr {
+            Expr::GroupingSet(_) => expr.map_children(rewrite),
+            _ => rewrite(expr),
+        })
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Same;
+
+impl Kernel for Same {
+    const NAME: &str = "same";
+
+    fn gives(&self, given: &[DataType]) -> DataType {
+        given[0].clone()
+    }
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        Ok(arguments[0].clone())
+    }
+}

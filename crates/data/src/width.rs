@@ -1,0 +1,82 @@
+//! How many rows of a row group to decode at once.
+//!
+//! The length of its pages does not tell: a value that repeats is stored once, however long it is.
+
+use std::sync::Arc;
+
+use parquet::arrow::ProjectionMask;
+use parquet::basic::{Encoding, Type};
+use parquet::column::page::{Page, PageReader};
+use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
+use parquet::file::reader::ChunkReader;
+use parquet::file::serialized_reader::SerializedPageReader;
+
+/// What a batch takes on average. This also keeps a column of text within 32-bit offsets.
+const USUAL_BYTES: u64 = 8 << 20;
+/// What it takes if its rows all have the longest of the values that repeat.
+const MOST_BYTES: u64 = 64 << 20;
+
+/// At least one.
+pub fn rows_at_once(
+    file: &Arc<impl ChunkReader + 'static>,
+    group: &RowGroupMetaData,
+    wanted: &ProjectionMask,
+) -> usize {
+    let (mut usual, mut most) = (0_u64, 0_u64);
+    let columns = group.columns().iter().enumerate();
+    for (_, column) in columns.filter(|(leaf, _)| wanted.leaf_included(*leaf)) {
+        let values = column.num_values().unsigned_abs();
+        let text = column.unencoded_byte_array_data_bytes().map(i64::unsigned_abs);
+        let fixed = values.saturating_mul(fixed_bytes(column));
+        let stored = column.uncompressed_size().unsigned_abs();
+        usual = usual.saturating_add(stored.max(fixed.saturating_add(text.unwrap_or_default())));
+        if column.column_type() == Type::BYTE_ARRAY && text.is_none_or(|it| it > USUAL_BYTES) {
+            // A page that cannot be read is for the decoder to report.
+            let longest = longest_repeated(file, column, text.is_none()).unwrap_or_default();
+            most = most.saturating_add(values.saturating_mul(longest));
+        }
+    }
+    let rows = group.num_rows().unsigned_abs().max(1);
+    let within = |budget: u64, bytes: u64| budget / bytes.div_ceil(rows).max(1);
+    within(USUAL_BYTES, usual).min(within(MOST_BYTES, most)).max(1) as usize
+}
+
+fn fixed_bytes(column: &ColumnChunkMetaData) -> u64 {
+    match column.column_type() {
+        Type::BOOLEAN => 1,
+        Type::INT32 | Type::FLOAT | Type::BYTE_ARRAY => 4,
+        Type::INT64 | Type::DOUBLE | Type::INT96 => 8,
+        Type::FIXED_LEN_BYTE_ARRAY => column.column_descr().type_length().unsigned_abs().into(),
+    }
+}
+
+/// The longest value of a column's dictionary. Where each value may begin as the one before does,
+/// and the file does not say what they come to, it is the longest page.
+fn longest_repeated(
+    file: &Arc<impl ChunkReader + 'static>,
+    column: &ColumnChunkMetaData,
+    is_unmeasured: bool,
+) -> Option<u64> {
+    let has = |encoding| column.encodings().any(|it| it == encoding);
+    let shares_prefixes = is_unmeasured && has(Encoding::DELTA_BYTE_ARRAY);
+    if !(shares_prefixes || has(Encoding::RLE_DICTIONARY) || has(Encoding::PLAIN_DICTIONARY)) {
+        return None;
+    }
+    let (mut pages, mut longest) =
+        (SerializedPageReader::new(file.clone(), column, 0, None).ok()?, 0);
+    while let Ok(Some(page)) = pages.get_next_page() {
+        if let Page::DictionaryPage { buf, .. } = &page {
+            let mut rest = &buf[..];
+            while let Some((length, after)) = rest.split_first_chunk() {
+                let (value, after) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+                (longest, rest) = (longest.max(value.len()), after);
+            }
+        } else if page.encoding() == Encoding::DELTA_BYTE_ARRAY {
+            longest = longest.max(page.buffer().len());
+        }
+        if !shares_prefixes {
+            break;
+        }
+    }
+    Some(longest as u64)
+}

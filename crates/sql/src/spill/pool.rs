@@ -1,0 +1,84 @@
+//! The memory that the sorts, groups and joins of all this process's statements hold.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use datafusion::common::{Result, resources_err};
+use datafusion::execution::memory_pool::{
+    MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation,
+};
+use datafusion::execution::runtime_env::RuntimeEnv;
+use ledgerline_data::memory::{self, STEP_BYTES};
+
+static HELD: AtomicUsize = AtomicUsize::new(0);
+static SPILLERS: AtomicUsize = AtomicUsize::new(0);
+
+/// Where a statement reserves memory and spills, in a process that may have so many bytes.
+pub fn runtime(limit: u64) -> Result<Arc<RuntimeEnv>> {
+    let pool = Pool { size: usize::try_from(limit / 2).unwrap_or(usize::MAX) };
+    ledgerline::spill::unnamed_files().with_memory_pool(Arc::new(pool)).build_arc()
+}
+
+/// An operator that can spill is served until the pool is half full. From then on it gets only its
+/// share, so that one which came late still finds room. One that cannot spill could only fail, so
+/// it gets whatever the process can really be given.
+#[derive(Debug)]
+struct Pool {
+    size: usize,
+}
+
+impl fmt::Display for Pool {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl MemoryPool for Pool {
+    fn name(&self) -> &str {
+        "process"
+    }
+
+    fn register(&self, consumer: &MemoryConsumer) {
+        SPILLERS.fetch_add(consumer.can_spill().into(), Relaxed);
+    }
+
+    fn unregister(&self, consumer: &MemoryConsumer) {
+        SPILLERS.fetch_sub(consumer.can_spill().into(), Relaxed);
+    }
+
+    fn grow(&self, _: &MemoryReservation, more: usize) {
+        HELD.fetch_add(more, Relaxed);
+    }
+
+    fn shrink(&self, _: &MemoryReservation, less: usize) {
+        HELD.fetch_sub(less, Relaxed);
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
+        let (held, step) = (reservation.size(), STEP_BYTES as usize);
+        let wanted = held.saturating_add(more);
+        // With its first batch, it has nothing to spill.
+        let may_spill = reservation.consumer().can_spill() && held > 0 && wanted > step;
+        let is_greedy = wanted > self.size / 2 / SPILLERS.load(Relaxed).max(1);
+        let most = if is_greedy { self.size / 2 } else { self.size };
+        if may_spill && HELD.load(Relaxed).saturating_add(more) > most {
+            return resources_err!("{}", reservation.consumer().name());
+        }
+        // The program around us takes memory too. To spill its rows, an operator may copy them.
+        if wanted / step > held / step {
+            memory::check(if may_spill { wanted } else { more.max(step) } as u64)?;
+        }
+        self.grow(reservation, more);
+        Ok(())
+    }
+
+    fn reserved(&self) -> usize {
+        HELD.load(Relaxed)
+    }
+
+    fn memory_limit(&self) -> MemoryLimit {
+        MemoryLimit::Finite(self.size)
+    }
+}

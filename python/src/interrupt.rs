@@ -1,0 +1,138 @@
+//! Ctrl-C, for a stream that another library pulls. No Python code runs meanwhile to notice it.
+//!
+//! On the main thread the signals' handlers are run, as in any other call. Python's other threads
+//! are not interrupted, as they never are. A library's own threads must not wait for the GIL, which
+//! their caller may hold, so for them a handler in front of Python's counts the presses.
+#![allow(unsafe_code, reason = "signal handlers are C's")]
+
+use std::ffi::{c_int, c_void};
+use std::pin::pin;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
+use std::{mem, ptr};
+
+use ledgerline::{Error, Result};
+use pyo3::exceptions::PyKeyboardInterrupt;
+use pyo3::ffi;
+use pyo3::prelude::*;
+use tokio::runtime::Runtime;
+
+use crate::runtime::SIGNAL_INTERVAL;
+
+/// A press while the stream lay unread for this long was meant for something else.
+const IDLE: Duration = Duration::from_secs(1);
+
+static PRESSES: AtomicU64 = AtomicU64::new(0);
+/// The address of the handler that was there before.
+static BEHIND: AtomicUsize = AtomicUsize::new(0);
+
+pub struct Interrupts {
+    main_thread: usize,
+    /// None if the program has a handler of its own, which may not mean to stop anything.
+    presses: Option<u64>,
+    /// None until the stream is first pulled.
+    rested: Option<Instant>,
+    checked: Instant,
+}
+
+impl Interrupts {
+    pub fn new(py: Python<'_>) -> PyResult<Self> {
+        let signal = py.import("signal")?;
+        let handler = signal.call_method1("getsignal", (libc::SIGINT,))?;
+        let main_thread = py.import("threading")?.call_method0("main_thread")?.getattr("ident")?;
+        let is_usual = handler.is(signal.getattr("default_int_handler")?);
+        let presses = is_usual.then(count_presses);
+        Ok(Self {
+            main_thread: main_thread.extract()?,
+            presses,
+            rested: None,
+            checked: Instant::now(),
+        })
+    }
+
+    /// Waits for `work`, on any thread.
+    pub fn wait<T>(
+        &mut self,
+        runtime: &Runtime,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if self.rested.is_none_or(|since| since.elapsed() > IDLE) {
+            self.presses = self.presses.map(|_| PRESSES.load(SeqCst));
+        }
+        let mut work = pin!(work);
+        while !self.is_interrupted() {
+            let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
+            if let Ok(result) = runtime.block_on(slice) {
+                self.rested = Some(Instant::now());
+                return result;
+            }
+        }
+        Err(Error::Unavailable("the read was interrupted".to_owned()))
+    }
+
+    fn is_interrupted(&mut self) -> bool {
+        if self.checked.elapsed() < SIGNAL_INTERVAL {
+            return false;
+        }
+        self.checked = Instant::now();
+        // SAFETY: any thread may call either, without the GIL.
+        let (thread, state) =
+            unsafe { (libc::pthread_self(), ffi::PyGILState_GetThisThreadState()) };
+        if thread as usize == self.main_thread {
+            let check = |py: Python<'_>| py.check_signals().map_err(|it| raise_later(py, it));
+            return Python::try_attach(check).is_some_and(|checked| checked.is_err());
+        }
+        state.is_null() && self.presses.is_some_and(|seen| seen != PRESSES.load(SeqCst))
+    }
+}
+
+/// A stream's error is only text, so the exception is raised anew once Python runs again.
+fn raise_later(py: Python<'_>, error: PyErr) {
+    extern "C" fn raise(error: *mut c_void) -> c_int {
+        // SAFETY: it is the box from below, and Python makes this call once.
+        let error = unsafe { Box::from_raw(error.cast::<PyErr>()) };
+        Python::attach(|py| error.restore(py));
+        -1
+    }
+    // SAFETY: both only leave a note for the interpreter.
+    unsafe {
+        // Libraries look for this one themselves.
+        if error.is_instance_of::<PyKeyboardInterrupt>(py) {
+            ffi::PyErr_SetInterrupt();
+        } else {
+            ffi::Py_AddPendingCall(Some(raise), Box::into_raw(Box::new(error)).cast());
+        }
+    }
+}
+
+/// Puts [`on_press`] in front of the present handler, and gives the count so far.
+fn count_presses() -> u64 {
+    let ours = on_press as *const () as usize;
+    // SAFETY: zeros are a valid action. The GIL is held, so no other thread is here.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        libc::sigaction(libc::SIGINT, ptr::null(), &raw mut action);
+        if ![ours, libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction) {
+            BEHIND.store(action.sa_sigaction, SeqCst);
+            (action.sa_sigaction, action.sa_flags) = (ours, action.sa_flags | libc::SA_SIGINFO);
+            libc::sigaction(libc::SIGINT, &raw const action, ptr::null_mut());
+        }
+    }
+    PRESSES.load(SeqCst)
+}
+
+extern "C" fn on_press(signal: c_int, about: *mut libc::siginfo_t, context: *mut c_void) {
+    type Handler = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
+    static IS_PASSING_ON: AtomicBool = AtomicBool::new(false);
+    PRESSES.fetch_add(1, SeqCst);
+    // SAFETY: both are fit for a signal. A handler of one argument ignores the other two.
+    unsafe {
+        // Another library may have put itself in front of this, and then this in front of that.
+        if IS_PASSING_ON.swap(true, SeqCst) {
+            return ffi::PyErr_SetInterrupt();
+        }
+        mem::transmute::<usize, Handler>(BEHIND.load(SeqCst))(signal, about, context);
+    }
+    IS_PASSING_ON.store(false, SeqCst);
+}

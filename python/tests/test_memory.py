@@ -1,0 +1,81 @@
+"""What needs more memory than the process may have spills or is refused, and the process lives."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from child import answer, output
+from conftest import command
+
+# 800 MB, of which the process may hold 600.
+NOTES = "(SELECT value AS id, repeat('x', 2000) || value AS note FROM range(400000))"
+ROOM = 600
+ROWS = 400_000
+
+
+def test_a_large_number_takes_no_memory():
+    assert answer("SELECT DISTINCT s FROM t ORDER BY s LIMIT 2147483647") == "a"
+    digest = "SELECT approx_percentile_cont(kg, 0.5, {}) FROM t"
+    assert answer(digest.format(200)) == "1.0"
+    assert "centroids" in answer(digest.format(99999999999))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT repeat('x', 2000000000)",
+        "SELECT lpad(s, 2000000000) FROM t, range(100)",
+        "SELECT array_repeat(kg, 2000000000) FROM t",
+        f"SELECT * FROM {NOTES}",
+        f"SELECT max(note), max(n) FROM (SELECT note, count(*) OVER () AS n FROM {NOTES})",
+    ],
+    ids=["repeat", "lpad", "array_repeat", "result", "window"],
+)
+def test_what_cannot_spill_is_refused(sql):
+    assert "more memory" in answer(sql, ROOM)
+
+
+def test_a_sort_spills():
+    program = f"""
+        allow({ROOM + 400})
+        last = None
+        for batch in lake.sql(sys.argv[1]).to_batches():
+            ids = batch["id"].to_pylist()
+            assert ids == list(range(ids[0], ids[0] - len(ids), -1)) and last in (None, ids[0] + 1)
+            last = ids[-1]
+        print(last)
+    """
+    assert output(program, f"SELECT * FROM {NOTES} ORDER BY id DESC") == "0"
+
+
+def test_a_join_spills():
+    join = f"{NOTES} a FULL JOIN {NOTES} b ON a.id = b.id + 1"
+    sql = f"SELECT count(*), count(a.note), count(b.note), sum(a.id - b.id) FROM {join}"
+    assert answer(sql, ROOM + 400) == f"{ROWS + 1} {ROWS} {ROWS} {ROWS - 1}"
+
+
+@pytest.mark.parametrize("skew", [0, 1_000_000])
+def test_long_repeated_text_is_read_in_short_batches(lake, tmp_path, skew):
+    picks = pa.array([0] * 5000 + [1] * skew, pa.int32())
+    notes = pa.DictionaryArray.from_arrays(picks, ["x" * 40_000, ""])
+    pq.write_table(pa.table({"note": notes}), tmp_path / "old.parquet", store_schema=False)
+    lake.import_files("t", str(tmp_path / "old.parquet"))
+    batches = [(it.num_rows, it.nbytes) for it in lake.table("t").scan().to_batches()]
+    assert sum(rows for rows, _ in batches) == len(picks)
+    assert max(size for _, size in batches) < 70 << 20
+
+
+def test_the_sorts_of_a_compaction_share_their_memory(lake, folder):
+    notes = pa.array(["x" * 20_000]).take([0] * 3000)
+    rows = pa.table({"id": range(3000, 0, -1), "note": notes})
+    schema = rows.schema.append(pa.field("day", pa.int64()))
+    table = lake.create_table("t", schema, partition_by=["day"])
+    for day in range(16):
+        table.append(rows.append_column("day", pa.array([day] * len(rows))))
+    # A child's peak starts at its parent's size, so the parent is a small one.
+    program = """
+        import subprocess
+        subprocess.run(sys.argv[1:], check=True, capture_output=True)
+        print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10)
+    """
+    peak = output(program, command(), "--lake", folder, "compact", "t", "--sort-by", "id")
+    assert int(peak) < 800
