@@ -10,7 +10,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
 .PHONY: build demo bench bench-peers bench-lineitem bench-scale tpch $(BENCH) test lint test-rust test-python test-engines engines browser faketime develop format clean
 .PHONY: test-checks check-store check-lake check-zombies check-sequences check-unsafe check-bundle
-.PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling
+.PHONY: check-faces check-trim check-corvid check-newcomers check-crowds check-meddling check-edges check-gateway
 .NOTPARALLEL:
 
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
@@ -116,6 +116,14 @@ check-meddling: build
 	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
 	.venv/bin/python -m testing.checks lake --keepers 2 --cold 2 --couriers 2 --historians 2 --doubters 4 \
 		--sql 1 --movers 1 --engines 1 --bulk 3000 --maintainers 1 --retention 45 --seconds 240 --faults meddling $(ARGS)
+
+check-edges: build
+	.venv/bin/pip install --quiet --constraint python/requirements-dev.txt pyiceberg
+	.venv/bin/python -m testing.checks lake --nodes 3 --changers 4 --directors 1 --engines 2 --careless --maintainers 1 --retention 90 \
+		--seconds 120 --faults lost_answers,kill_server,kill_client,late_puts,lost_replies,corrupt_disk_and_kill_all $(ARGS)
+
+check-gateway: build
+	.venv/bin/python -m testing.checks lake --nodes 3 --changers 2 --cold 2 --faults no_route,redirects $(ARGS)
 
 check-crowds: build
 	.venv/bin/python -m testing.checks lake --nodes 3 --crowd 375 --stragglers 2 --streams 100 --rate 200 --sustain \

@@ -43,7 +43,13 @@ def send(target, tag, step, **token):
         case ["drop", lane, earlier]:
             return target.delete(rows.of_append(earlier, lane))
         case ["put", low, count, n]:
-            return target.upsert(rows.keyed(tag, low, count, n))
+            return target.upsert(rows.keyed(tag, low, count, n), **token)
+        case ["apply", low, count, n]:
+            return target.apply(rows.applied(tag, low, count, n), deleted="gone", **token)
+        case ["remove", low, count]:
+            return target.delete(keys={"id": np.arange(low, low + count)}, **token)
+        case ["clobber", lane, earlier]:
+            return target.upsert(rows.appended(earlier, lane, 1) | {"tag": [tag]}, **token)
         case ["bump", low, count]:
             return target.update({"n": "n + 1", "tag": str(tag)}, where=rows.in_range(low, count))
         case ["delete", low, count]:
@@ -104,10 +110,13 @@ class Client:
             self.note("failed", what=what, began=began, **facts, **failure(error))
             sleep(0.1)
 
-    def write(self, name, step, tag=None, stale=False, **token):
+    def write(self, name, step, tag=None, stale=False, since=None, **token):
         """One step as one commit. Gives the outcome: saved, refused or unknown."""
         tag, table = tag or new_tag(), self.table(name)
         facts = {"tag": tag, "steps": {name: [step]}, "token": token, "stale": stale}
+        if since is not None:
+            facts |= {"saw": {name: since}, "since": since}
+            token = token | {"since": since}
         return self._attempt(lambda: {name: send(table, tag, step, **token)}, now(), facts)
 
     def stage_and_commit(self, name, step, work):
@@ -252,6 +261,7 @@ def _by_version(changes):
         found[int(version)] = {
             "added": new[:4].tolist(),
             "removed": old[:4].tolist(),
+            "removed ids": [int(removed["id"].min()), int(removed["id"].max())] if len(old) else [],
             "only added": np.setdiff1d(new, old, assume_unique=True)[:4].tolist(),
             "change": rows.minus(rows.digest(added), rows.digest(removed)),
         }

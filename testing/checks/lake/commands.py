@@ -15,7 +15,8 @@ from .. import record
 from ..rig import faults
 from ..rig.cluster import Cluster
 from ..rig.process import FAKETIME, Process, wait_until
-from . import crowds, load, sequences, tables, zombies
+from . import crowds, load, sequences, tables, upkeep, zombies
+from .marks import Marks
 from .verify import faces_that_saved, verify
 
 HUNG_SECONDS = 600
@@ -26,6 +27,7 @@ def add_commands(command):
     set_up, finish = command("lake-setup", run_set_up), command("lake-finish", run_finish)
     shared.add_rig(whole, faults.STORE + faults.LAKE + faults.SERVERS, store_skew=2)
     whole.epilog = f"More faults, for all of which `meddling` stands: {', '.join(faults.MEDDLING)}"
+    whole.epilog += f". And these: {', '.join(faults.GATEWAY + faults.RESTARTS)}"
     whole.add_argument("--relays", type=int, default=2)
     whole.add_argument("--maintainers", type=int, default=0)
     whole.add_argument("--stragglers", type=int, default=0, help="readers' processes on slow links")
@@ -82,6 +84,7 @@ def _clients(options, start, recorder):
     """The clients; the zombies; and the auditors, whom the rig never kills or freezes."""
     demands = {"rate": load.offered(options), "sustain": options.sustain}
     demands |= {"faces": load.faces(options), "notes": load.notes(options)}
+    demands |= {"scenes": load.played(options)}
     recorder.note("load", site=options.site, **demands)
     clients = start("client", options.processes) + start("engine", options.engines)
     clients += start("crowd", bool(options.crowd))
@@ -133,6 +136,17 @@ def _fault_names(options):
     return names.replace(",", " ").split()
 
 
+def _notes_are_late(options, folder):
+    """Gives a test of whether a maintainer might soon expire a version that nobody has noted."""
+    marks, start, names = Marks(folder), time.monotonic(), upkeep.audited(options)
+
+    def late():
+        noted = max(start, min(marks.read(name)[1] for name in names))
+        return time.monotonic() - noted > options.retention * 2 / 3
+
+    return late
+
+
 def _under_faults(options, cluster, recorder):
     with ExitStack() as stack:
         (relays, servers), sites = _servers(options, cluster), ["east", "west"]
@@ -147,6 +161,8 @@ def _under_faults(options, cluster, recorder):
         start = _starter(options, cluster.keys, cluster.folder, slow, stack)
         clients += start("straggler", options.stragglers)
         dealer = faults.Faults(cluster, recorder, options, relays, clients, sites, servers)
+        maintainers = [server for server in servers if server.name.startswith("maintainer")]
+        dealer.hold_while(maintainers, _notes_are_late(options, cluster.folder))
         if options.sql or options.engines:  # slow starters, whom early faults would miss
             wanted = set(load.faces(options))
             wait_until(lambda: wanted <= faces_that_saved(record.load([cluster.folder])), 300)
@@ -164,7 +180,7 @@ def _under_faults(options, cluster, recorder):
 def run_whole(options):
     """Starts a store, servers and clients, deals them faults, and checks the record."""
     load.settle(options)
-    meddled = any(name in faults.MEDDLING for name in _fault_names(options))
+    meddled = any(name in faults.MEDDLING + faults.GATEWAY for name in _fault_names(options))
     options.clocks = "wrong_client_clock" in _fault_names(options)
     if options.leap and not FAKETIME:
         raise SystemExit("--leap needs libfaketime")

@@ -6,6 +6,8 @@ import random
 import secrets
 import threading
 from contextlib import nullcontext, suppress
+from dataclasses import dataclass
+from urllib.parse import parse_qs, urlsplit
 
 import ledgerline as ll
 import pyarrow as pa
@@ -29,12 +31,32 @@ def _transact(lake, old, new, _):
             tx.table(name).append(row(2))
 
 
+@dataclass
+class Upload:
+    """A Parquet file, alone in its folder."""
+
+    folder: str
+    hidden: bool = False  # whether a listing of the folder has left it out
+
+    @property
+    def uri(self):
+        return f"{self.folder}/rows.parquet"
+
+    def notice(self, path, body):
+        key = urlsplit(self.uri).path.lstrip("/")
+        [prefix] = parse_qs(urlsplit(path).query).get("prefix", [""])
+        if prefix.rstrip("/") == key.rpartition("/")[0] and b"<ListBucketResult" in body:
+            self.hidden |= key.encode() not in body
+
+
 def _import(lake, _, new, file):
-    """Imports the file's folder, or the file by name if listings lag and do not show it yet."""
+    """Imports the file's folder, or the file by name if a lagging listing did not show it."""
     try:
-        lake.import_files(new, file.rpartition("/")[0])
+        lake.import_files(new, file.folder)
     except ll.NotFoundError:
-        lake.import_files(new, file)
+        if not file.hidden:
+            raise
+        lake.import_files(new, file.uri)
 
 
 # Each takes a lake, the name of a table, a free name, and a Parquet file.
@@ -76,8 +98,8 @@ class Doubter(Actor):
     def __init__(self, place, recorder, options, number):
         super().__init__(place, recorder, options, number)
         self._place, self._recorder = place, recorder
-        self._gated, self._lock = gated(place, self._passing), threading.Lock()
-        self._allowed, self._puts = None, set()
+        self._gated, self._lock = gated(place, self._passing, self._answered), threading.Lock()
+        self._allowed, self._puts, self._file = None, set(), None
         grid = list(itertools.product(range(1, MOMENTS + 1), CALLS))
         share = grid[number :: options.doubters] or grid
         self._cases = itertools.cycle(random.sample(share, len(share)))
@@ -89,6 +111,10 @@ class Doubter(Actor):
             if self._allowed is not None and len(self._puts) >= self._allowed:
                 raise Shut
 
+    def _answered(self, path, body):
+        if file := self._file:
+            file.notice(path, body)
+
     def turn(self):
         slow = random.random() < 0.25
         with suppress(ll.ExpiredError) if slow else nullcontext():  # its spans are brief
@@ -98,7 +124,7 @@ class Doubter(Actor):
         old = f"race-{secrets.token_hex(6)}"
         new = f"{old}-new"
         self._prepare(old, BRIEF if slow else LONG)
-        file = self._upload(old) if call == "import" else None
+        file = self._file = self._upload(old) if call == "import" else None
         via = random.choice(["direct", "inbox"])
         with Client(self._gated, self._recorder, via, TIMEOUT).lake as lake:
             error = self._cut_off(moment, lambda: CALLS[call](lake, old, new, file))
@@ -124,8 +150,8 @@ class Doubter(Actor):
 
     def _upload(self, name):
         pq.write_table(pa.Table.from_pylist(row(1), SCHEMA), body := io.BytesIO())
-        file = f"{self._place.uri}-imports/{name}/rows.parquet"
-        path = file.removeprefix("s3:/")
+        file = Upload(f"{self._place.uri}-imports/{name}")
+        path = file.uri.removeprefix("s3:/")
         if (status := self._place.s3().request("PUT", path, body.getvalue())[0]) != 200:
             raise ll.UnavailableError(f"the file to import got {status}")
         return file

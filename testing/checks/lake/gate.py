@@ -15,13 +15,17 @@ class Shut(Exception):
 
 
 class Gate(ThreadingHTTPServer):
-    """Calls `passing(when, method, path)` "before" and "after" each request."""
+    """Calls `passing(when, method, path)` "before" and "after" each request.
+
+    It also calls `answered(path, body)` with each of the store's replies.
+    """
 
     request_queue_size = 256
 
-    def __init__(self, endpoints, passing):
+    def __init__(self, endpoints, passing, answered=None):
         super().__init__(("127.0.0.1", 0), _Forward)
         self.upstream = [urlsplit(endpoint).netloc for endpoint in endpoints.split(",")]
+        self.answered = answered or (lambda path, body: None)
         self.passing, self.url = passing, f"http://127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -29,9 +33,9 @@ class Gate(ThreadingHTTPServer):
         """The store, or a client that had given up, closed the connection."""
 
 
-def gated(place, passing):
+def gated(place, passing, answered=None):
     """The same place, with a gate before each of the store's nodes."""
-    gates = [Gate(endpoint, passing) for endpoint in place.endpoints.split(",")]
+    gates = [Gate(endpoint, passing, answered) for endpoint in place.endpoints.split(",")]
     return replace(place, endpoints=",".join(gate.url for gate in gates))
 
 
@@ -61,6 +65,7 @@ class _Forward(BaseHTTPRequestHandler):
         reply = store.getresponse()
         body = reply.read()
         store.close()
+        self.server.answered(self.path, body)
         self.server.passing("after", self.command, self.path)
         return reply.status, reply.headers, body
 

@@ -62,6 +62,7 @@ class History:
         self.pin_ends = {event["pin"]: event["until"] for event in self.events["pinning"]}
         for event in self.events["unpinning"]:
             self.pin_ends[event["pin"]] = min(event["at"], self.pin_ends[event["pin"]])
+        self._nameless = {}
         self._pair_attempts()
         self._place_writes()
         self._time_acknowledgements()
@@ -129,6 +130,8 @@ class History:
             for table, [(verb, *details), *_] in write.steps.items():
                 if verb in ("drop", "restore"):
                     untagged[table, verb, details[-1]].append(write)
+                elif verb == "remove":
+                    untagged[table, verb].append(write)
         for attempt, table, commit in self.acks:
             self._place(attempt["tag"], table, commit["version"])
         for table, entries in self.entries.items():
@@ -143,12 +146,38 @@ class History:
             if any(tag in self.writes and self.writes[tag].rewrites_files() for tag in new):
                 return new
             gone = [] if entry["added"] else entry["removed"]
-            return entry["added"] + [w.tag for tag in gone for w in untagged[table, "drop", tag]]
+            drops = [w.tag for tag in gone for w in untagged[table, "drop", tag]]
+            return entry["added"] + drops or self._remover(table, entry, untagged[table, "remove"])
         if self.placed[table][entry["version"]]:
             return []
         # Restores of one version are alike, so any that may have been saved will do.
         alike = untagged[table, "restore", entry["restored"]]
         return [w.tag for w in alike if not w.versions and "unknown" in w.outcomes()][:1]
+
+    def _remover(self, table, entry, removes):
+        """A delete by key leaves no tag. If its sender was never told, its keys and time tell."""
+        if self.placed[table][entry["version"]] or entry["operation"] in ("compact", "resolve"):
+            return []
+
+        def fits(write):
+            [[_, low, count]] = write.steps[table]
+            within = all(low <= key < low + count for key in entry.get("removed ids", []))
+            return within and not write.versions and "unknown" in write.outcomes()
+
+        def distance(write):
+            return abs(write.attempts[0]["at"] - entry["time"])
+
+        return [write.tag for write in sorted(filter(fits, removes), key=distance)[:1]]
+
+    def unnoted(self, table, write):
+        """Whether the write may be in a version that expired before anyone noted whose it was."""
+        if table not in self._nameless:
+            versions, placed = range(1, self.last.get(table, 0) + 1), self.placed[table]
+            self._nameless[table] = [
+                v for v in versions if v not in self.entries[table] and not placed.get(v)
+            ]
+        after = self.acknowledged[table].before(write.attempts[0]["began"])
+        return any(version > after for version in self._nameless[table])
 
     def _place(self, tag, table, version):
         self.placed[table][version].add(tag)

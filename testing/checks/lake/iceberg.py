@@ -1,7 +1,7 @@
 """Clients that reach the same tables through the Iceberg REST catalog, with PyIceberg."""
 
 import random
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 
 import ledgerline as ll
@@ -9,6 +9,7 @@ import pyarrow as pa
 import requests
 from pyiceberg import exceptions as theirs
 from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.manifest import ManifestEntryStatus
 from pyiceberg.table import CommitTableRequest, TableIdentifier
 
 from ..record import now
@@ -68,6 +69,7 @@ class Catalog(RestCatalog):
 
 class EngineClient(Client):
     face = "iceberg"
+    careless = False  # DuckDB deletes what it uploaded after any error, even if that was saved
 
     def __init__(self, place, recorder, via, timeout, read_only, role):
         super().__init__(place, recorder, via, timeout, read_only, role)
@@ -137,7 +139,15 @@ class EngineClient(Client):
         path, body = f"namespaces/default/tables/{next(iter(drafts))}", changes[0]
         if changes[1:]:
             path, body = "transactions/commit", f'{{"table-changes": [{",".join(changes)}]}}'
-        attempt = self._sending(began, facts)
+        uploads = list(_uploads(drafts.values())) if self.careless else []
+        if not self._post(path, body, self._sending(began, facts)) and uploads:
+            for io, upload in uploads:
+                with suppress(OSError):
+                    io.delete(upload)
+            self.note("tidied", files=len(uploads))
+
+    def _post(self, path, body, attempt):
+        """Gives nothing unless the commit is known to be saved."""
         try:
             reply = self._catalog._session.post(self._catalog.url(path), body.encode())
         except requests.RequestException as error:
@@ -146,6 +156,22 @@ class EngineClient(Client):
         if reply.ok:
             return self._saved(attempt, {})
         self.note("reply", attempt=attempt, message=reply.text[:400], **_outcome(reply))
+
+
+def _uploads(drafts):
+    """The data files that the drafts add."""
+    for draft in drafts:
+        io = draft._table.io
+        for snapshot in [
+            update.snapshot for update in draft._updates if hasattr(update, "snapshot")
+        ]:
+            with translated():
+                own = [
+                    m for m in snapshot.manifests(io) if m.added_snapshot_id == snapshot.snapshot_id
+                ]
+                entries = [entry for manifest in own for entry in manifest.fetch_manifest_entry(io)]
+            added = [entry for entry in entries if entry.status == ManifestEntryStatus.ADDED]
+            yield from ((io, entry.data_file.file_path) for entry in added)
 
 
 def _outcome(reply):
@@ -165,6 +191,7 @@ class EngineWriter(Actor):
     def __init__(self, place, recorder, options, number):
         super().__init__(place, recorder, options, number)
         self._native, self._unfilled = Client(place, recorder), set(CALM)
+        self.client.careless = options.careless
 
     def turn(self):
         self.client.connect()

@@ -61,7 +61,7 @@ class Vacuum:
                 self._recorder.note("fault", name="zombie across a change", where=path)
 
 
-def _await(condition):
+def wait_for(condition):
     deadline = now() + PATIENCE
     while not condition() and now() < deadline:
         sleep(0.1)
@@ -121,11 +121,11 @@ class Keeper(Actor):
             for vacuum, moment in zip(self._vacuums, moments, strict=True):
                 vacuum.start(table, moment)
                 stack.callback(vacuum.kill)
-            _await(lambda: all(vacuum.frozen or vacuum.over() for vacuum in self._vacuums))
+            wait_for(lambda: all(vacuum.frozen or vacuum.over() for vacuum in self._vacuums))
             yield
             for vacuum in self._vacuums:
                 vacuum.process.thaw()
-            _await(lambda: all(vacuum.over() for vacuum in self._vacuums))
+            wait_for(lambda: all(vacuum.over() for vacuum in self._vacuums))
 
     def _ask(self, table, since, span, expected, scan, first=lambda: None):
         """Asks for something that `span` protects from the time `since` on."""

@@ -2,6 +2,7 @@
 
 from . import (
     actors,
+    by_key,
     crowds,
     doubters,
     historians,
@@ -11,6 +12,7 @@ from . import (
     newcomers,
     ordering,
     readers,
+    scenes,
     sql,
     upkeep,
     zombies,
@@ -48,6 +50,8 @@ SIZES = {
     "couriers": (0, 0, "writers to one table after another; twice as many take snapshots"),
     "historians": (0, 0, "readers of the past of tables that they rename, swap and drop"),
     "doubters": (0, 0, "callers who lose the store at each step of each kind of call"),
+    "changers": (0, 0, "writers and readers by key, some of whose writes give `since`"),
+    "directors": (0, 0, "clients that play each of the scenes, in which a request is held up"),
     "crowd": (0, 0, "readers in one process of one thread, each with its own handle"),
     "crowd_reads": (20, 20, "their reads a second"),
     "engines": (0, 0, "writers through the Iceberg catalog, and as many readers"),
@@ -75,6 +79,7 @@ def add_flags(parser):
         explained = f"{meaning}: {small}, or {full} in full"
         flag(f"--{name.replace('_', '-')}", type=type(small), help=explained)
     flag("--multi-table", type=float, default=0.05, help="the share of commits in transactions")
+    flag("--careless", action="store_true", help="engines delete their files after any error")
     flag("--zombies", type=int, default=0, help="processes that freeze at each step of a call")
     flag("--calls", default=",".join(zombies.CALLS), help=f"theirs; also {zombies.MORE_CALLS}")
     flag("--zombie-cases", type=int, default=10**6, help="try only so many calls and steps")
@@ -113,7 +118,13 @@ def faces(options):
 def notes(options):
     """The kinds of event without which this site's part of a run shows nothing."""
     counts = {"sought": options.keepers, "reread": options.historians, "outcome": options.doubters}
+    counts |= {"got": options.changers, "tidied": options.engines * options.careless}
     return [kind for kind, count in counts.items() if _mine(options, count)]
+
+
+def played(options):
+    """Likewise, the scenes."""
+    return [kind.scene for kind in scenes.DIRECTORS if _mine(options, options.directors)]
 
 
 def keeps_notes(options):
@@ -153,6 +164,8 @@ def cast(options, kind):
     counts |= {keepers.Keeper: options.keepers, keepers.ColdStream: options.cold}
     counts |= {ordering.Courier: options.couriers, ordering.Surveyor: 2 * options.couriers}
     counts |= {historians.Historian: options.historians, doubters.Doubter: options.doubters}
+    counts |= {by_key.Changer: options.changers}
+    counts |= dict.fromkeys(scenes.DIRECTORS, options.directors)
     everyone = [(who, number) for who, count in counts.items() for number in _mine(options, count)]
     cleaners = options.cleaners // min(2, int(options.share.split("/")[1])) * keeps_notes(options)
     cold = options.cold * keeps_notes(options)

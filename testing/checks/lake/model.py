@@ -7,13 +7,14 @@ import numpy as np
 
 from . import rows
 
-TAG, N, TOUCHED = range(3)
+TAG, N, TOUCHED, CLAIMED = range(4)
 
 
 class Model:
     def __init__(self):
-        # For each key: its row's tag (0 if it has none), its n, and the last version to touch it.
-        self._keys = np.zeros((3, 0), np.int64)
+        # For each key: its row's tag (0 if it has none), its n, and the last versions to touch it
+        # and to claim it. A delete by key claims even the keys that have no row.
+        self._keys = np.zeros((4, 0), np.int64)
         self._undo = []
         self._restored = 0
         self._appends = {}
@@ -28,8 +29,11 @@ class Model:
         """Whether a step prepared at version `saw` should have lost to a later commit."""
         if step[0] in ("append", "drop", "restore"):
             return False
+        if step[0] == "clobber":
+            return True
         verb, low, count = step[:3]
-        touched = (self._range(low, count)[TOUCHED] > saw) | (self._restored > saw)
+        last = CLAIMED if verb in ("put", "apply", "remove") else TOUCHED
+        touched = (self._range(low, count)[last] > saw) | (self._restored > saw)
         if verb in ("bump", "add", "delete"):
             touched &= self._at(saw, low, count)[TAG] != 0
         return bool(touched.any())
@@ -44,6 +48,12 @@ class Model:
                 self._lanes[lane] = rows.minus(self._lanes[lane], dropped)
             case ["put", low, count, n]:
                 self._set(version, low, np.full(count, True), tag, n)
+            case ["apply", low, count, n]:
+                self.apply(version, tag, ["remove", low, count], saw)
+                self._set(version, low, rows.kept_by_apply(count), tag, n)
+            case ["remove", low, count]:
+                self._set(version, low, self._range(low, count)[TAG] != 0, 0, 0)
+                self._range(low, count)[CLAIMED] = version
             case ["bump", low, count]:
                 self.apply(version, tag, ["add", low, count, 1], saw)
             case ["add", low, count, amount]:
@@ -73,7 +83,7 @@ class Model:
     def _set(self, version, low, chosen, tag, n):
         keys, before = self._range(low, len(chosen)), self._digest(low, len(chosen))
         self._undo.append((version, low, keys[:TOUCHED].copy()))
-        for row, value in ((TAG, tag), (N, n), (TOUCHED, version)):
+        for row, value in ((TAG, tag), (N, n), (TOUCHED, version), (CLAIMED, version)):
             np.copyto(keys[row], value, where=chosen)
         change = rows.minus(self._digest(low, len(chosen)), before)
         self._lanes[0] = rows.plus(self._lanes[0], change)

@@ -8,6 +8,9 @@ that are changed by key, and lanes 1 and up hold appended ones. A write is a lis
     ["delete", low, count]           ["overwrite", low, count]  leaves the range's first half
     ["add", low, count, amount]      adds an amount to their n
     ["restore", version]             ["read", low, count]       a serializable transaction's read
+    ["apply", low, count, n]         upserts keys, but deletes every second one
+    ["remove", low, count]           deletes by key, and reads nothing
+    ["clobber", lane, tag]           upserts a key of an append, with a `since` from before it
 """
 
 import numpy as np
@@ -24,6 +27,17 @@ def keyed(tag, low, count, n):
 def appended(tag, lane, count):
     first = (lane << 40) + (tag % (1 << 20) << 20)
     return _rows(np.arange(first, first + count), tag, np.arange(count), lane)
+
+
+def applied(tag, low, count, n):
+    """Each key comes twice, and its first row says the opposite of its last."""
+    first, last = keyed(tag, low, count, n + 1), keyed(tag, low, count, n)
+    first["gone"], last["gone"] = kept_by_apply(count), ~kept_by_apply(count)
+    return {column: np.concatenate([first[column], last[column]]) for column in last}
+
+
+def kept_by_apply(count):
+    return np.arange(count) % 2 == 0
 
 
 def _rows(ids, tag, n, lane):

@@ -16,6 +16,11 @@ PASSING_ERRORS = {"UnavailableError", "CommitUnknownError"}
 UNPINNERS = {"unpin", "repinner", "shuffler", "keeper"}  # `unpin` takes several steps
 
 
+def _lacking(history, write):
+    """The tables that surely lack the write. A version that nobody noted leaves a run undecided."""
+    return [t for t in write.steps if t not in write.versions and not history.unnoted(t, write)]
+
+
 def saved(history):
     """Each acknowledged commit is in its table for good, and each version holds one commit."""
     if history.last and (lost := history.tables.keys() - history.last.keys()):
@@ -24,7 +29,7 @@ def saved(history):
         if commit["version"] > history.last.get(table, commit["version"]):
             yield f"{table} ends at {history.last[table]}, before {history.writes[attempt['tag']]}"
     for write in history.writes.values():
-        if "saved" in write.outcomes() and not write.versions:
+        if "saved" in write.outcomes() and not write.versions and _lacking(history, write):
             yield f"no version holds {write}"
     for table, versions in history.placed.items():
         for version, tags in versions.items():
@@ -118,7 +123,7 @@ def exact(history):
 
 
 def conflicts(history):
-    """Of two commits that conflict, one loses. Plain appends conflict with nothing."""
+    """Of two commits that conflict, one loses. Appends and lone changes by key never do."""
     yield from (evidence for kind, evidence in history.replayed if kind == "conflicts")
     for table, count in Counter(event["table"] for event in history.events["created"]).items():
         if count > 1:
@@ -128,6 +133,9 @@ def conflicts(history):
         lost = attempt["reply"].get("error") == "ConflictError"
         if lost and verbs == {"append"} and not attempt["token"]:
             yield f"an append lost a conflict: {history.writes[attempt['tag']]}"
+        lone = attempt.get("face", "python") == "python" and "saw" not in attempt
+        if lost and lone and verbs <= {"put", "apply", "remove"}:
+            yield f"a change by key that read nothing lost: {history.writes[attempt['tag']]}"
 
 
 def serializable(history):
@@ -168,7 +176,8 @@ def all_or_none(history):
     """A transaction is in all its tables or none: in the end, and in every snapshot."""
     pairs = defaultdict(list)
     for write in history.writes.values():
-        if write.versions and set(write.versions) != set(write.steps):
+        strays = write.versions.keys() - write.steps.keys()
+        if write.versions and (strays or _lacking(history, write)):
             yield f"only part was saved of {write}"
         for one in write.versions:
             for other in write.versions.keys() - {one}:
@@ -294,7 +303,8 @@ def kept(history):
             took = reply["at"] - attempt["began"] + history.slack
             for table, [step, *_] in attempt["steps"].items():
                 limits = history.tables[table]
-                too_old = step[0] == "restore" and _may_expire(history, table, step[1], reply["at"])
+                needed = step[1] if step[0] == "restore" else attempt.get("since")
+                too_old = needed is not None and _may_expire(history, table, needed, reply["at"])
                 if too_old or took >= min(limits["grace"], limits["retention"]):
                     break
             else:
@@ -367,6 +377,13 @@ def truthful(history):
             yield f"`resolve` gave no answer: {event}, of {history.writes[attempt['tag']]}"
 
 
+def foreseen(history):
+    """A client that has tables to itself, and holds up requests there, finds what it must."""
+    for event in history.events["scene"]:
+        if event["found"] not in event["allowed"]:
+            yield str(event)
+
+
 def unrobbed(history):
     """What a caller gives to an impostor is of no use at a real relay. Anyone may ping one."""
     for event in history.events["meddled"]:
@@ -387,7 +404,7 @@ def timely(history):
 CHECKERS = [
     saved, receipts, once, named_writers, exact, conflicts, serializable, statements, lifecycles,
     all_or_none, bank, fresh, times, kept, sound, sustained, timely, ordered, repeatable, unexpired,
-    dated, writable, truthful, unrobbed,
+    dated, writable, truthful, foreseen, unrobbed,
 ]  # fmt: skip
 
 
@@ -409,6 +426,9 @@ def _doubts(history, trimmed):
     for kind in {kind for load in history.events["load"] for kind in load.get("notes", [])}:
         if not history.events[kind]:
             yield f"the load was to note a `{kind}`, and never got that far"
+    wanted = {scene for load in history.events["load"] for scene in load.get("scenes", [])}
+    for scene in wanted - {event["scene"] for event in history.events["scene"]}:
+        yield f"the scene `{scene}` was never played to its end"
     meddled = history.events["meddled"]
     for mode in {e["mode"] for e in meddled} - {e["mode"] for e in meddled if e["counts"]}:
         yield f"the meddlers' `{mode}` met no request"
@@ -427,6 +447,9 @@ def _figures(history):
         figures[
             " ".join(filter(None, ["writes", reply["outcome"], how or reply.get("error")]))
         ] += 1
+        if attempt.get("role") == "Changer":
+            kind = "with since" if "since" in attempt else "alone"
+            figures[f"changes by key {kind}: {reply.get('error', reply['outcome'])}"] += 1
         figures[f"saved via {attempt['via']}"] += reply["outcome"] == "saved"
         figures[f"saved in {attempt.get('face', 'python')}"] += reply["outcome"] == "saved"
     for write in history.writes.values():
@@ -452,6 +475,9 @@ def _figures(history):
         figures.update({f"meddled: {what}": count for what, count in event["counts"].items()})
     for event in history.events["outcome"]:
         figures[f"doubts: {event.get('error', 'no error')}, {event['told']}"] += 1
+    figures.update(f"scenes: {event['scene']}" for event in history.events["scene"])
+    figures["reads by key"] = len(history.events["got"])
+    figures["uploads that engines deleted"] = sum(e["files"] for e in history.events["tidied"])
     figures["past states read again"] = len(history.events["reread"])
     figures["things sought after frozen cleaners"] = len(history.events["sought"])
     figures["verified"] = len(history.events["verified"])

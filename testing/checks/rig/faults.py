@@ -29,6 +29,8 @@ MEDDLING = [
     *CLOCKS, "wrong_reply", "store_requests_twice", "calls_twice", "denials", "denials_everywhere",
     "impostor",
 ]  # fmt: skip
+GATEWAY = ["no_route", "redirects", "lost_answers"]
+RESTARTS = ["corrupt_disk_and_kill_all"]
 LEAP_SECONDS = 570
 DRAIN_SECONDS = 60  # three times what docs/operations.md asks for
 
@@ -40,6 +42,7 @@ class Faults:
         self.recorder, self.options = recorder, options
         self.random = random.Random(options.seed)
         self.servers, self._frozen = list(servers), {}
+        self._held, self._must_hold = [], None
         self._errors = defaultdict(lambda: itertools.cycle(meddling.WRONG_BY))
 
     def run(self, names, seconds):
@@ -58,7 +61,17 @@ class Faults:
                 break
             self.recorder.note("healed", thaw=max(self._frozen.values(), default=0) - monotonic())
 
+    def hold_while(self, processes, condition):
+        """Has the processes frozen whenever the condition holds, until the faults are over."""
+        self._held, self._must_hold = processes, condition
+
+    def _hold(self):
+        for process in self._held if self._held and self._must_hold() else []:
+            process.freeze()
+            self._frozen[process] = max(self._frozen.get(process, 0), monotonic() + 1)
+
     def thaw_all(self):
+        self._held = []
         while self._frozen:
             self._wait(0.1)
 
@@ -90,6 +103,7 @@ class Faults:
         end = monotonic() + (seconds or self.random.uniform(0.5, 1.5) * self.options.spell)
         while monotonic() < end:
             time.sleep(0.05)
+            self._hold()
             for process in [process for process, due in self._frozen.items() if due < monotonic()]:
                 del self._frozen[process]
                 process.thaw()
@@ -195,6 +209,22 @@ class Faults:
 
         self._restart([node], flip_bytes)
         self._wait(7)  # two scrubs, so that the next fault does not hit a second replica
+
+    def corrupt_disk_and_kill_all(self):
+        """Nobody is up to help the node that finds its objects damaged."""
+        _, disk = self._pick()
+
+        def flip_last_bytes():
+            for path in (disk.data / "objects").rglob("*"):
+                if path.is_file() and path.stat().st_size:
+                    with path.open("r+b") as file:
+                        file.seek(-1, os.SEEK_END)
+                        [last] = file.read()
+                        file.seek(-1, os.SEEK_END)
+                        file.write(bytes([last ^ 1]))
+
+        self._restart(self.nodes, flip_last_bytes)
+        self._wait(7)
 
     def full_disk(self):
         disks = list(self.cluster.disks.values())
@@ -374,6 +404,19 @@ class Faults:
     def denials_everywhere(self):
         with meddling.denials_everywhere(self.recorder, self._meddlers(self.nodes)):
             self._wait()
+
+    def no_route(self):
+        with meddling.no_route(self.recorder, self._meddlers(self.nodes)):
+            self._wait()
+
+    def redirects(self):
+        with meddling.redirects(self.recorder, self._meddlers(self.nodes)):
+            self._wait()
+
+    def lost_answers(self):
+        """Relays and catalogs do what they are asked, and their callers never hear of it."""
+        with meddling.lost_answers(self.recorder, self._meddlers(self.relays + self.servers)):
+            self._wait(3 * self.options.spell)
 
     def impostor(self):
         relay = self.random.choice(self.relays)

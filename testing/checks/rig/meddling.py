@@ -75,6 +75,18 @@ def denials_everywhere(recorder, meddlers):
         yield
 
 
+def no_route(recorder, meddlers):
+    return _meddling(recorder, meddlers, "astray", amount=0.3)
+
+
+def redirects(recorder, meddlers):
+    return _meddling(recorder, meddlers, "redirect", amount=0.3)
+
+
+def lost_answers(recorder, meddlers):
+    return _meddling(recorder, meddlers, "mute", amount=0.7)
+
+
 def wrong_reply(recorder, meddler, seconds, key="/probes/"):
     """docs/format.md names the keys by which a process reads the store's clock."""
     return _meddling(recorder, [meddler], "misdate", amount=seconds, key=key)

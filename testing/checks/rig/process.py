@@ -58,10 +58,12 @@ class Process:
         return wait_until(lambda: self.exit_code() is not None, patience)
 
     def freeze(self):
-        self._child.send_signal(signal.SIGSTOP)
+        if self._child:
+            self._child.send_signal(signal.SIGSTOP)
 
     def thaw(self):
-        self._child.send_signal(signal.SIGCONT)
+        if self._child:
+            self._child.send_signal(signal.SIGCONT)
 
     def skew(self, seconds):
         set_clock(self.clock, seconds - self.behind)

@@ -37,6 +37,7 @@ class Record:
         self.find("send", tag=NAMED)["token"] = {"writer": "w", "sequence": 4}
         self.events.remove(self.find("reply", attempt=UNHEARD))
         self.send(21, LOSER, {"a": [["put", 0, 1, 99]]})
+        self.find("send", tag=LOSER)["saw"] = {"a": 1}
         self.note("reply", 22, attempt=LOSER, outcome="refused", error="ConflictError")
         self.note("claim", 46, began=45, writer="w", sequence=4)
         read = {"table": "a", "version": 2, "part": None, "digest": after["a"], "count": 1}
@@ -96,6 +97,43 @@ def refuse_append(error):
         record.note("reply", 71, attempt=9, outcome="refused", error=error)
 
     return doctor
+
+
+def refuse_by_key(step, **facts):
+    def doctor(record):
+        record.send(70, 9, {"b": [step]})
+        record.find("send", tag=9).update(facts)
+        record.note("reply", 71, attempt=9, outcome="refused", error="ConflictError")
+
+    return doctor
+
+
+def remove_unheard(low, count, then_since=None):
+    """The account is deleted by key, and nobody is told. Then a neighbour's key is upserted."""
+
+    def doctor(record):
+        record.send(70, 9, {"b": [["remove", low, count]]})
+        facts = {"id": 9, "time": 70.5, "operation": "delete", "added": [], "removed": [TRANSFER]}
+        facts |= {
+            "removed ids": [0, 0],
+            "change": rows.minus(rows.EMPTY, digest((0, TRANSFER, 13))),
+        }
+        record.note("version", 800, table="b", version=3, **facts)
+        record.find("snapshot", how="last")["versions"]["b"] = 4 if then_since else 3
+        if then_since:
+            record.commit(80, 10, b=(4, ["put", 1, 1, 5], digest((1, 10, 5))))
+            record.find("send", tag=10)["saw"] = {"b": then_since}
+
+    return doctor
+
+
+def clobber(record):
+    record.commit(70, 9, a=(6, ["clobber", 1, APPEND], rows.EMPTY))
+    record.find("snapshot", how="last")["versions"]["a"] = 6
+
+
+def scene(found):
+    return lambda record: record.note("scene", 5, scene="erasure", found=found, allowed=[[]])
 
 
 def watch_each_other(saw):
@@ -316,6 +354,7 @@ DOCTORED = {
     "once": {
         "applied twice": change("version", {"version": 5}, added=[NAMED]),
         "refused, yet applied": change("reply", {"attempt": APPEND}, outcome="refused"),
+        "other keys are deleted": remove_unheard(1, 2),
         "rows from nowhere": change("version", {"version": 5}, added=[99]),
         "rolled back, yet saved": change("send", {"tag": APPEND}, doomed=True),
         "only an engine may write old rows again": rewrite("python"),
@@ -338,6 +377,10 @@ DOCTORED = {
     "conflicts": {
         "a lost update": overtake,
         "an append loses": refuse_append("ConflictError"),
+        "a lone upsert loses": refuse_by_key(["put", 0, 1, 1]),
+        "a lone delete by key loses": refuse_by_key(["remove", 0, 1]),
+        "`since` misses a delete of a key with no row": remove_unheard(0, 2, then_since=2),
+        "`since` misses an append": clobber,
         "created twice": lambda record: [record.note("created", 5, table="t") for _ in range(2)],
     },
     "serializable": {"write skew": watch_each_other(saw=0)},
@@ -444,6 +487,7 @@ DOCTORED = {
         "resolve forgets too soon": tell("IndeterminateError", [1]),
         "forgotten, and half there": tell("IndeterminateError", [], forgettable=True),
     },
+    "foreseen": {"an erased value stays": scene(["file"])},
     "unrobbed": {"a pass serves a thief": meddle({"stolen credentials accepted at /commit": 1})},
 }
 
@@ -453,6 +497,9 @@ HONEST = {
     "an old batch has expired": replay(at=700, next_batch=True),
     "a part without the name has expired": replay_transfer(at=700, unnamed=["a"]),
     "the next batch came with the name": replay_after_a_transaction(unnamed=["b"]),
+    "an upsert with `since` loses": refuse_by_key(["put", 0, 1, 1], saw={"b": 1}),
+    "a delete by key with no reply": remove_unheard(0, 2, then_since=3),
+    "an erased value is gone": scene([]),
     "one saw the other": watch_each_other(saw=1),
     "an engine's rewrite": rewrite("iceberg"),
     "a snapshot with both writes": follow(0.01, {"a": 3, "b": 3}),
@@ -500,6 +547,9 @@ def test_a_run_that_missed_its_aim_does_not_pass():
     record.note("load", 5, site="here", rate=1, sustain=False, notes=["sought"])
     assert verify(record.events).show() == 2
     record = Record()
+    record.note("load", 5, site="here", rate=1, sustain=False, scenes=["erasure"])
+    assert verify(record.events).show() == 2
+    record = Record()
     meddle({})(record)
     assert verify(record.events).show() == 2
 
@@ -515,6 +565,16 @@ def test_a_doctored_record_is_caught(checker, case):
     record = Record()
     DOCTORED[checker][case](record)
     assert checker in dict(verify(record.events).violations)
+
+
+@pytest.mark.parametrize(("unnoted", "began", "code"), [(5, 50, 2), (3, 50, 1), (5, 10, 2)])
+def test_a_write_is_called_lost_unless_it_may_be_in_a_gap(unnoted, began, code):
+    """Its writer was told "saved" and no version, and no noted version has its rows."""
+    record = Record()
+    record.send(began, 9, {"a": [["append", 1, 2]]})
+    record.note("reply", 60, attempt=9, outcome="saved", commits={}, replayed=False)
+    record.events.remove(record.find("version", table="a", version=unnoted))
+    assert verify(record.events).show() == code
 
 
 def test_a_gap_in_the_record_does_not_pass():

@@ -9,6 +9,9 @@
 //	honest    passes everything on
 //	twice     sends a share X of requests twice: in a row, giving the second reply; side by side; or up to 8 s apart
 //	deny      answers 400 or 403 in the server's place. A share X of writes land, and lose their replies
+//	astray    answers a share X with an empty 404, as a gateway with no route does
+//	redirect  sends a share X to an error page of its own, which answers 200
+//	mute      passes everything on, and loses the replies to a share X of POSTs
 //	misdate   moves the times in one reply about a key that contains ?key= by X seconds
 //	impostor  takes the server's place, and answers with what the server last said to such a request
 //	thief     is honest, but first tries the credentials that callers gave to the impostor
@@ -34,6 +37,7 @@ import (
 )
 
 const (
+	errorPage  = "/_sorry"
 	latestCopy = 8 * time.Second
 	patience   = 10 * time.Second // for requests that no caller waits for
 	mostPaths  = 64               // whose last exchange is remembered
@@ -227,6 +231,18 @@ func (m *meddler) answer(ctx context.Context, call request) *reply {
 	order := m.order
 	m.lock.Unlock()
 	switch {
+	case call.path == errorPage:
+		return &reply{http.StatusOK, http.Header{"Content-Type": {"text/html"}}, []byte("<html>Sorry</html>")}
+	case order.mode == "astray" && rand.Float64() < order.amount:
+		m.count("answered with an empty 404")
+		return &reply{status: http.StatusNotFound}
+	case order.mode == "redirect" && rand.Float64() < order.amount:
+		m.count("redirected")
+		return &reply{status: http.StatusSeeOther, header: http.Header{"Location": {errorPage}}}
+	case order.mode == "mute" && call.method == "POST" && rand.Float64() < order.amount:
+		m.count("done and not answered")
+		m.send(ctx, call)
+		return nil
 	case order.mode == "twice" && rand.Float64() < order.amount:
 		return m.twice(ctx, call)
 	case order.mode == "deny":

@@ -1,0 +1,46 @@
+"""Changes by key that read nothing, and reads by key, among everyone else's writes."""
+
+import random
+
+import numpy as np
+
+from ..record import now
+from .actors import Actor
+from .client import new_tag
+from .tables import COUNTERS, HOT, YARDS
+
+
+class Changer(Actor):
+    """Half of its keys are among the first few, so that changes often meet."""
+
+    pace = 0.25
+
+    def turn(self):
+        if random.random() < 0.1:
+            return self.clobber(random.choice(HOT))
+        name = random.choice(HOT + HOT + YARDS)
+        keys = self.options.merge_keys if name in HOT and random.random() < 0.5 else 12
+        low, count = COUNTERS + random.randrange(4 * keys), int(min(keys, 2000) ** random.random())
+        step = [random.choice(["put", "apply"]), low, count, random.randrange(100)]
+        step = ["remove", low, count] if random.random() < 0.25 else step
+        since = self._recent(name, 8) if random.random() < 0.3 else None
+        self.client.write(name, step, since=since)
+        self.get(name, {"low": low, "count": count + 2})
+
+    def _recent(self, name, versions):
+        return max(1, self.client.table(name).version() - random.randrange(versions))
+
+    def clobber(self, name):
+        """A stale upsert of an appended key. A large append does not list its keys."""
+        since, tag, (_, lane, count) = self.client.table(name).version(), new_tag(), self.append()
+        if self.client.write(name, ["append", lane, random.choice([count, 3000])], tag) == "saved":
+            self.client.write(name, ["clobber", lane, tag], since=since)
+
+    def get(self, name, part):
+        keys = {"id": np.random.permutation(part["count"]) + part["low"]}
+        facts = {"asked": self._recent(name, 50)} if random.random() < 0.5 else {}
+        with self.client.doing("read", table=name, **facts):
+            began, view = now(), self.client.table(name).at(facts.get("asked"))
+            how = "version" if facts else "latest"
+            self.client.read(name, lambda where: view.get(keys), part, began, how=how, **facts)
+            self.client.note("got", table=name)
