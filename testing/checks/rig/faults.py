@@ -215,13 +215,15 @@ class Faults:
         _, disk = self._pick()
 
         def flip_last_bytes():
-            for path in (disk.data / "objects").rglob("*"):
-                if path.is_file() and path.stat().st_size:
-                    with path.open("r+b") as file:
-                        file.seek(-1, os.SEEK_END)
-                        [last] = file.read()
-                        file.seek(-1, os.SEEK_END)
-                        file.write(bytes([last ^ 1]))
+            paths = (disk.data / "data" / "objects").rglob("*")
+            if not (files := [path for path in paths if path.is_file() and path.stat().st_size]):
+                raise RuntimeError(f"{disk.data} has no objects to damage")
+            for path in files:
+                with path.open("r+b") as file:
+                    file.seek(-1, os.SEEK_END)
+                    [last] = file.read()
+                    file.seek(-1, os.SEEK_END)
+                    file.write(bytes([last ^ 1]))
 
         self._restart(self.nodes, flip_last_bytes)
         self._wait(7)
