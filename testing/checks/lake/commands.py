@@ -131,6 +131,16 @@ def _await_zombies(undead, options, recorder):
             recorder.note("trouble", checker=checker, evidence=zombie.last_words())
 
 
+def _await_notes(options, folder):
+    """Some turns take longer than a short run's faults, and a run without one shows nothing."""
+    wanted = {*load.notes(options), *load.played(options)}
+
+    def noted():
+        return {event.get("scene", event["event"]) for event in record.load([folder])}
+
+    wait_until(lambda: not wanted or wanted <= noted(), 300)
+
+
 def _fault_names(options):
     names = options.faults.replace("meddling", ",".join(faults.MEDDLING))
     return names.replace(",", " ").split()
@@ -172,6 +182,7 @@ def _under_faults(options, cluster, recorder):
         dealer.run(_fault_names(options), options.seconds)
         dealer.thaw_all()
         _await_zombies(undead, options, recorder)
+        _await_notes(options, cluster.folder)
         time.sleep(2 * options.calm)
         recorder.note("load ended")
         _note_crashes(clients + auditors + relays + servers, recorder)
