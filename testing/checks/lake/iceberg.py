@@ -1,6 +1,7 @@
 """Clients that reach the same tables through the Iceberg REST catalog, with PyIceberg."""
 
 import random
+import re
 from contextlib import contextmanager, suppress
 from functools import partial
 
@@ -22,6 +23,8 @@ from .tables import BANKS, BUSY, COUNTERS, YARDS
 TIMEOUT = 30
 CALM = ["stream4", "stream5"]  # PyIceberg is slow, and elsewhere its rewrites nearly always lose
 BULKY = "stream2"
+# The protocol has no error for these. Whether they were due is for the checker `kept` to say.
+EXPIRED = re.compile("has expired|the lifetime of the pin .* is over")
 
 
 @contextmanager
@@ -36,7 +39,7 @@ def translated():
     except theirs.NoSuchTableError as error:
         raise ll.NotFoundError(str(error)) from error
     except theirs.BadRequestError as error:
-        if "has expired" in str(error):
+        if EXPIRED.search(str(error)):
             raise ll.ExpiredError(str(error)) from error
         raise
 

@@ -1,9 +1,11 @@
 """Each checker must pass an honest record, and catch a doctored one."""
 
+import ledgerline as ll
 import numpy as np
 import pytest
+from pyiceberg.exceptions import BadRequestError
 
-from testing.checks.lake import rows
+from testing.checks.lake import iceberg, rows
 from testing.checks.lake.verify import CHECKERS, verify
 from testing.checks.lake.verify_time import APART, CLOSE
 
@@ -575,6 +577,13 @@ def test_a_write_is_called_lost_unless_it_may_be_in_a_gap(unnoted, began, code):
     record.note("reply", 60, attempt=9, outcome="saved", commits={}, replayed=False)
     record.events.remove(record.find("version", table="a", version=unnoted))
     assert verify(record.events).show() == code
+
+
+def test_an_engine_is_told_of_a_lapsed_pin_as_of_any_other_expiry():
+    with pytest.raises(ll.ExpiredError), iceberg.translated():
+        raise BadRequestError('BadRequestException: the lifetime of the pin "p" is over')
+    with pytest.raises(BadRequestError), iceberg.translated():
+        raise BadRequestError("BadRequestException: anything else")
 
 
 def test_a_gap_in_the_record_does_not_pass():
