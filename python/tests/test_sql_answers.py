@@ -60,6 +60,7 @@ def check(lake, script):
         "SELECT id, rank() OVER (ORDER BY -kg), count(*) OVER (PARTITION BY kg) FROM parcels",
         "SELECT a.id, b.id FROM parcels a JOIN parcels b ON a.kg - a.kg = b.kg",
         "SELECT '-nan'::DOUBLE < 0",
+        "SELECT id, kg > '-nan', kg IN ('-nan', '1'), coalesce(kg, '-nan') < 0 FROM parcels",
     ],
 )
 def test_there_is_one_nan_and_it_is_greatest(lake, script):
@@ -72,6 +73,7 @@ def test_there_is_one_nan_and_it_is_greatest(lake, script):
         "SELECT id, nullif(kg, 0), CASE kg WHEN 0 THEN 1 END, array_has([0e0], kg) FROM parcels",
         "SELECT count(DISTINCT kg), count(DISTINCT id) FROM parcels",
         "SELECT kg FROM parcels EXCEPT ALL SELECT 0e0",
+        "SELECT id, 1 / greatest(kg, -kg), 1 / least(kg, -kg) FROM parcels",
         "SELECT id FROM parcels WHERE kg = 0 ORDER BY kg, id LIMIT 1",
     ],
 )
@@ -197,6 +199,11 @@ def test_values_keep_their_own_types_and_may_hold_subqueries(lake, insert):
             "quote it",
         ),
         ("UPDATE parcels SET zip = CASE WHEN id = 1 THEN 00456 ELSE 00789 END", "quote it"),
+        ("INSERT INTO parcels (zip) VALUES (coalesce(NULL, 00456))", "quote it"),
+        ("UPDATE parcels SET zip = (SELECT nullif(00456, 0))", "quote it"),
+        ("CREATE TABLE zips (zips TEXT[]) AS VALUES ([00456])", "quote it"),
+        ("CREATE TABLE hours (opens TIME) AS VALUES ('1234')", "without a unit"),
+        ("UPDATE bids SET seen = seen + '6'::INTERVAL", "without a unit"),
         ("UPDATE parcels SET kg = kg * 1e300", "too large"),
         ("UPDATE parcels SET light = kg * 1e30", "too large"),
         ("INSERT INTO parcels (light) VALUES (1e300)", "too large"),
@@ -208,6 +215,103 @@ def test_values_keep_their_own_types_and_may_hold_subqueries(lake, insert):
 def test_a_value_that_would_be_changed_is_not_stored(lake, statement, problem):
     with pytest.raises(ll.InvalidInputError, match=problem):
         lake.sql(statement).to_arrow()
+
+
+@pytest.mark.parametrize(
+    ("kind", "values"),
+    [
+        ("INT", "(7.5), (-6.5), (0.49), (7.5e0), (6.5e0), (NULL)"),
+        ("INT[]", "([1.5, NULL, 2.7]), (NULL)"),
+        ("STRUCT(a INT, b TEXT)", "({'b': 'x', 'a': 9.5})"),
+        ("TIMESTAMP(0)", "('2027-01-01 23:59:59.5'), (TIMESTAMP '1969-01-01 10:00:00.2')"),
+        ("TIMESTAMP(3)", "('2027-01-01 10:00:00.1239'), (TIMESTAMP '1969-01-01 10:00:00.0005')"),
+        ("TIMESTAMP", "('1969-01-01 10:00:00.1234561'::TIMESTAMP(9))"),
+    ],
+)
+def test_a_value_is_rounded_to_its_column(lake, kind, values):
+    lake.sql(f"CREATE TABLE t (v {kind.replace('(a INT, b TEXT)', '<a INT, b TEXT>')})")
+    oracle = duckdb.connect().execute(f"CREATE TABLE t (v {kind})")
+    for row in values.replace("), (", ")\n(").splitlines():
+        lake.sql(f"INSERT INTO t VALUES {row}")
+        oracle.execute(f"INSERT INTO t VALUES {row}")
+    assert rows(lake.table("t").scan().to_arrow()) == rows(oracle.table("t").to_arrow_table())
+
+
+def test_every_way_of_storing_rounds(lake):
+    check(
+        lake,
+        """UPDATE loads SET kg = kg * 1.19;
+           MERGE INTO loads USING (SELECT 5 AS id, 2.6e0 AS kg UNION ALL SELECT 6, 7.7e0) s
+           ON loads.id = s.id WHEN MATCHED THEN UPDATE SET kg = s.kg
+           WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.kg, s.kg);
+           INSERT INTO loads SELECT 7, avg(depot), 0 FROM bids WHERE kg > 5;
+           SELECT * FROM loads""",
+    )
+    lake.table("loads").update({"kg": "id * 0.9"})
+    assert lake.table("loads").scan(where="kg = id").count() == 5
+
+
+@pytest.mark.parametrize(
+    ("kind", "fits", "does_not"),
+    [
+        (pa.time32("s"), "'10:00:01'", "'10:00:00.7'"),
+        (pa.duration("s"), "TIMESTAMP '2027-01-02' - TIMESTAMP '2027-01-01'", None),
+    ],
+)
+def test_a_time_of_day_or_a_duration_is_not_cut(lake, kind, fits, does_not):
+    lake.create_table("t", pa.schema([("v", kind)]))
+    does_not = does_not or fits.replace("02'", "02 00:00:00.7'")
+    with pytest.raises(ll.InvalidInputError, match="exactly"):
+        lake.sql(f"INSERT INTO t VALUES ({does_not})")
+    assert lake.sql(f"INSERT INTO t VALUES ({fits}); SELECT * FROM t WHERE v = {fits}").count() == 1
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT median(kg) FROM parcels WHERE id IN (4, 6)",
+        "SELECT median(kg::REAL) FROM parcels, bids b (a, b, c) WHERE id = 2",
+        "SELECT id % 3, median(kg), median(DISTINCT id % 4) FROM parcels GROUP BY 1",
+        "SELECT id, median(kg) OVER (ORDER BY id ROWS 1 PRECEDING) FROM parcels",
+        "SELECT percentile_cont(0.1234567) WITHIN GROUP (ORDER BY kg * 1e0 DESC) FROM loads",
+        "SELECT median(kg) FROM parcels WHERE id = 8",
+    ],
+)
+def test_a_percentile_lies_between_its_neighbours(lake, query):
+    check(lake, query)
+
+
+@pytest.mark.parametrize("operator", ["~", "!~", "SIMILAR TO", "NOT SIMILAR TO"])
+@pytest.mark.parametrize("pattern", ["'0'", "'1.'", "'1|30'", "'.*'", "''", "'^10'", "id || '0'"])
+def test_a_regular_expression_matches_the_whole_text(lake, operator, pattern):
+    check(lake, f"SELECT id, kg::TEXT {operator} ({pattern}) FROM loads")
+
+
+@pytest.mark.parametrize(
+    "rows_of", ["DISTINCT depot FROM bids {}", "depot FROM bids {} GROUP BY 1"]
+)
+def test_a_lateral_subquery_gives_each_group_once(lake, rows_of):
+    query = f"SELECT id, b.depot FROM loads, LATERAL (SELECT {rows_of}) b"
+    check(lake, query.format("WHERE bids.seen::DATE = DATE '2026-12-31' + loads.id"))
+    with pytest.raises(ll.InvalidInputError, match="only by ="):
+        check(lake, query.format("WHERE bids.kg <= loads.kg"))
+
+
+def test_a_frame_is_listed_in_its_own_order(lake):
+    rising = "SELECT * FROM loads ORDER BY id LIMIT 9"
+    check(
+        lake, f"SELECT id, array_agg(id) OVER (ORDER BY id DESC ROWS 1 PRECEDING) FROM ({rising})"
+    )
+    check(lake, f"SELECT id, string_agg(id::TEXT, ',') OVER (ORDER BY id DESC) FROM ({rising})")
+
+
+def test_trunc_keeps_every_digit_of_an_integer(lake):
+    check(lake, "SELECT trunc(9007199254740993)::TEXT, trunc(9007199254740993, -1)::BIGINT")
+
+
+def test_a_list_loses_both_zeros(lake):
+    found = lake.sql("SELECT array_remove_all([0e0, -0e0, 1e0], 0e0) AS v").to_arrow()
+    assert found["v"].to_pylist() == [[1.0]]
 
 
 def test_an_update_stores_infinity_only_for_infinity(lake):
@@ -327,6 +431,12 @@ def test_numbers_and_times_convert_over_their_whole_range(lake):
         "SELECT * FROM loads POSITIONAL JOIN bids",
         "SELECT * FROM (VALUES (1.5)) v (n INT)",
         "SELECT * REPLACE (1 AS KG) FROM loads",
+        "SELECT * REPLACE (1 AS seen) FROM loads WHERE id IN (SELECT depot AS seen FROM bids)",
+        "SELECT loads.* REPLACE (1 AS seen) FROM loads JOIN bids USING (depot)",
+        "SELECT * REPLACE (1 AS kg, 2 AS kg) FROM loads",
+        "SELECT * EXCLUDE (kg) REPLACE (1 AS kg) FROM loads",
+        "SELECT 'abc' SIMILAR TO 'a%'",
+        "SELECT lag(kg, NULL) OVER (ORDER BY id) FROM loads",
         "SELECT CAST(1 AS FLOAT(10, 2))",
         "SELECT any_value(kg ORDER BY id DESC) FROM loads",
         "SELECT 'a' LIKE '%' ESCAPE '%'",
@@ -356,6 +466,10 @@ def test_no_clause_is_passed_over(lake, statement):
     [
         "SELECT id FROM (SELECT id FROM loads ORDER BY id DESC) LIMIT 2",
         "SELECT DISTINCT ON (1) depot, id FROM loads ORDER BY depot, id",
+        "SELECT id, lag(kg, 1, 1.5) OVER (ORDER BY id), lead(kg, 9, NULL) OVER () FROM loads",
+        "WITH unused AS (SELECT * REPLACE (1 AS kg) FROM loads) SELECT 1",
+        "SELECT l.* REPLACE (0 AS kg) FROM loads l JOIN bids USING (depot) WHERE id = 1 OR id = 3",
+        "SELECT * REPLACE (depot + 1 AS depot) FROM loads FULL JOIN bids USING (depot, kg)",
         "SELECT id, lag(abs(kg) IGNORE NULLS) OVER (ORDER BY id) FROM loads",
         "SELECT * REPLACE (kg + 1 AS kg), 1.123456789::FLOAT(53) FROM loads",
         "SELECT var_pop(DISTINCT depot), 1::FLOAT(53) + 1e-12 > 1, 0.1::FLOAT(30) FROM loads",

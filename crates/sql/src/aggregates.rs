@@ -8,8 +8,10 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, WindowFunctionDefinition};
 
 use crate::extreme::Extreme;
+use crate::forwards::Forwards;
 use crate::mean::MeanDuration;
 use crate::moving::Moving;
+use crate::percentile::Percentile;
 
 /// How the names begin of the aggregates that keep running totals.
 const TOTALS: [&str; 7] = ["sum", "avg", "var", "stddev", "covar", "corr", "regr_"];
@@ -20,10 +22,11 @@ pub fn replace(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         return Ok(expr);
     }
     let gives = expr.get_type(schema)?;
-    let (function, has_frame) = match &mut expr {
-        Expr::AggregateFunction(call) => (&mut call.func, false),
+    let mut unordered = Vec::new();
+    let (function, order, has_frame) = match &mut expr {
+        Expr::AggregateFunction(call) => (&mut call.func, &mut call.params.order_by, false),
         Expr::WindowFunction(call) => match &mut call.fun {
-            WindowFunctionDefinition::AggregateUDF(function) => (function, true),
+            WindowFunctionDefinition::AggregateUDF(function) => (function, &mut unordered, true),
             WindowFunctionDefinition::WindowUDF(_) => return Ok(expr),
         },
         _ => return Ok(expr),
@@ -31,6 +34,15 @@ pub fn replace(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let cannot_subtract = match function.name() {
         "avg" if matches!(gives, DataType::Duration(_)) => {
             *function = Arc::new(MeanDuration::default().into());
+            false
+        }
+        "array_agg" | "string_agg" if has_frame => {
+            *function = Arc::new(Forwards(function.clone()).into());
+            false
+        }
+        "median" | "percentile_cont" if gives.is_floating() => {
+            let is_descending = std::mem::take(order).first().is_some_and(|sort| !sort.asc);
+            *function = Arc::new(Percentile::new(is_descending).into());
             false
         }
         name @ ("min" | "max") if gives.is_nested() => {

@@ -12,7 +12,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Cast, Distinct, Expr, ExprSchemable, FetchType, Filter, LogicalPlan,
     LogicalPlanBuilder, Operator, SkipType, binary_expr, ident, lit, scalar_subquery, when,
@@ -68,6 +68,31 @@ pub fn check_lateral(plan: &LogicalPlan) -> Result<()> {
         _ if has_total(plan)? => refuse(),
         _ => Ok(()),
     }
+}
+
+/// DataFusion also groups by whatever is compared with the outer row. That leaves one of each
+/// group for an outer row only if it is compared for equality.
+pub fn check_distinct(plan: &LogicalPlan) -> Result<()> {
+    let is_key = |inner: &Expr, outer: &Expr| {
+        matches!(inner, Expr::Column(_) | Expr::Cast(_)) && !outer.any_column_refs()
+    };
+    let is_loose = |term: &Expr| match term {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
+            if is_key(left, right) || is_key(right, left) =>
+        {
+            false
+        }
+        _ => term.contains_outer() && term.any_column_refs(),
+    };
+    let compares = |node: &LogicalPlan| {
+        Ok(node.expressions().iter().flat_map(split_conjunction).any(is_loose))
+    };
+    let groups =
+        |node: &LogicalPlan| matches!(node, LogicalPlan::Distinct(_) | LogicalPlan::Aggregate(_));
+    if plan.exists(|node| Ok(groups(node) && node.exists(compares)?))? {
+        return plan_err!("under LATERAL, groups and DISTINCT can meet the outer row only by =");
+    }
+    Ok(())
 }
 
 fn has_total(plan: &LogicalPlan) -> Result<bool> {

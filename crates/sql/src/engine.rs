@@ -20,7 +20,6 @@ use ledgerline_data::language::{Ledgerline, session, unwound};
 use ledgerline_data::memory::Memory;
 
 use crate::ambiguity::BareNames;
-use crate::replaced::Replaced;
 use crate::running::run;
 use crate::settle::settle;
 use crate::stack::threads_within;
@@ -28,7 +27,7 @@ use crate::sum::ExactSum;
 use crate::tables::quoted;
 use crate::using::{self, UsingPlanner};
 use crate::values::uncast_values;
-use crate::{Answer, failed, grouping, invalid, named, spill};
+use crate::{Answer, failed, grouping, invalid, named, replaced, spill};
 
 pub struct Engine(SessionContext);
 
@@ -52,17 +51,14 @@ impl Engine {
 
     /// A plan that may be built upon. Its types are not final until [`Self::answer`] settles it.
     pub async fn plan(&self, mut statement: ast::Statement) -> Result<LogicalPlan> {
+        replaced::prepare(&mut statement)?;
         named::prepare(&mut statement);
         grouping::prepare(&mut statement);
         using::prepare(&mut statement);
         let (state, bare) = (self.0.state(), BareNames::of(&statement));
-        let replaced = Replaced::of(&statement);
         let plan = AssertUnwindSafe(state.statement_to_plan(Parsed::Statement(statement.into())));
         let plan = plan.catch_unwind().await.map_err(unwound).flatten();
-        plan.and_then(|plan| {
-            bare.check(&plan).and(replaced.check(&plan)).and_then(|()| uncast_values(plan))
-        })
-        .map_err(failed)
+        plan.and_then(|plan| bare.check(&plan).and_then(|()| uncast_values(plan))).map_err(failed)
     }
 
     /// Its rows are computed when they are read. It refuses a plan with any effect of its own.

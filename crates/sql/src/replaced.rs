@@ -3,46 +3,67 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::sqlparser::ast::{self, SelectItem, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::BinaryOperator::{And, Or};
+use datafusion::sql::sqlparser::ast::SelectItemQualifiedWildcardKind::ObjectName;
+use datafusion::sql::sqlparser::ast::{
+    self, ExcludeSelectItem, Expr, SelectItem, Value, VisitMut, VisitorMut,
+};
+use ledgerline::{Error, Result};
 
-/// The columns that a statement replaces. A plan no longer shows that.
-#[derive(Default)]
-pub struct Replaced(BTreeSet<String>);
+use crate::invalid;
 
-impl Replaced {
-    pub fn of(statement: &ast::Statement) -> Self {
-        let mut replaced = Self::default();
-        let _ = statement.visit(&mut replaced);
-        replaced
-    }
-
-    /// Refuses the statement's plan unless each of them is one that some step both reads and gives.
-    pub fn check(mut self, plan: &LogicalPlan) -> Result<()> {
-        plan.apply_with_subqueries(|step| {
-            let has =
-                |it: &LogicalPlan, name: &str| it.schema().has_column_with_unqualified_name(name);
-            self.0
-                .retain(|name| !(has(step, name) && step.inputs().iter().any(|it| has(it, name))));
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-        self.0.first().map_or(Ok(()), |name| plan_err!("there is no column {name:?} to replace"))
-    }
+/// Has the planner look for each such column, in a condition that always holds.
+pub fn prepare(statement: &mut ast::Statement) -> Result<()> {
+    statement.visit(&mut Prepare).break_value().map_or(Ok(()), Err)
 }
 
-impl Visitor for Replaced {
-    type Break = ();
+struct Prepare;
 
-    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+impl VisitorMut for Prepare {
+    type Break = Error;
+
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
         for item in &select.projection {
-            if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = item
-            {
-                let items = options.opt_replace.iter().flat_map(|replace| &replace.items);
-                self.0.extend(items.map(|item| item.column_name.value.clone()));
+            let (table, options) = match item {
+                SelectItem::Wildcard(options) => (&[][..], options),
+                SelectItem::QualifiedWildcard(ObjectName(table), options) => {
+                    (&table.0[..], options)
+                }
+                _ => continue,
+            };
+            let mut taken = left_out(options);
+            for replaced in options.opt_replace.iter().flat_map(|it| &it.items) {
+                let name = &replaced.column_name;
+                if !taken.insert(name.value.clone()) {
+                    return ControlFlow::Break(invalid(format!("`{item}` names {name} twice")));
+                }
+                let path = table.iter().filter_map(|part| part.as_ident()).chain([name]);
+                let column = match table {
+                    [] => Expr::Identifier(name.clone()),
+                    _ => Expr::CompoundIdentifier(path.cloned().collect()),
+                };
+                let join =
+                    |a: Expr, op, b: Expr| Expr::BinaryOp { left: a.into(), op, right: b.into() };
+                let holds =
+                    join(Expr::IsNull(column.into()), Or, Expr::value(Value::Boolean(true)));
+                select.selection = Some(match select.selection.take() {
+                    Some(condition) => join(condition, And, holds),
+                    None => holds,
+                });
             }
         }
         ControlFlow::Continue(())
     }
+}
+
+fn left_out(options: &ast::WildcardAdditionalOptions) -> BTreeSet<String> {
+    let excluded = match &options.opt_exclude {
+        Some(ExcludeSelectItem::Single(one)) => std::slice::from_ref(one),
+        Some(ExcludeSelectItem::Multiple(all)) => all,
+        None => &[],
+    };
+    let excluded = excluded.iter().filter_map(|name| name.0.last()?.as_ident());
+    let excepted = options.opt_except.iter();
+    let excepted = excepted.flat_map(|it| it.additional_elements.iter().chain([&it.first_element]));
+    excluded.chain(excepted).map(|name| name.value.clone()).collect()
 }

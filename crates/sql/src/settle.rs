@@ -56,6 +56,7 @@ impl<'a> Outer<'a> {
         if let LogicalPlan::Subquery(lateral) = &mut plan {
             lateral.subquery = correlated::unsorted((*lateral.subquery).clone())?.into();
             correlated::check_lateral(&lateral.subquery)?;
+            correlated::check_distinct(&lateral.subquery)?;
         }
         let plan = correlated::name_draws(with_sort_keys(plan, &schema)?)?;
         set_operations::count_duplicates(correlated::name_keys(plan)?)

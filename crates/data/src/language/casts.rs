@@ -1,14 +1,14 @@
-//! Casts: those that are written, those that an assignment implies, and those that are refused.
+//! Casts: those that are written, those that are implied, and those that are refused.
 
-use arrow::datatypes::DataType::{Duration, Interval, Struct, Timestamp};
-use arrow::datatypes::{DataType, Field, TimeUnit};
+use arrow::datatypes::DataType::{Duration, Interval, Struct, Time32, Time64, Timestamp};
+use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast, lit, try_cast};
 
 use super::floats::{ToFloat, may_overflow};
 use super::kernel::Kernel;
-use super::spans::{Months, to_duration};
+use super::spans::{Months, WithUnits, to_duration};
 use crate::conform::{self, item_of};
 
 /// A timestamp in UTC, or in no zone.
@@ -70,6 +70,9 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     }
     match (&from, to) {
         (Interval(_), Duration(unit)) => **value = to_duration(value, *unit, Months::Refused),
+        (_, Duration(_) | Interval(_) | Time32(_) | Time64(_)) if from.is_string() => {
+            **value = WithUnits { is_lenient }.of([std::mem::take(&mut **value)]);
+        }
         _ if from.is_decimal() && to.is_floating() => convert(value, &from, to)?,
         _ => {
             if let Some(utc) = in_utc(to).filter(|_| reads_in_zone(&from, to)) {
@@ -78,33 +81,6 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
     }
     Ok(expr)
-}
-
-/// The value that `SET` stores in a column, before it is settled.
-///
-/// A constant number is no text. It is text that lacks its quotes, as in `zip = 00456`.
-pub fn assigned(value: Expr, column: &Field, schema: &DFSchema) -> Result<Expr> {
-    let is_number = value.get_type(schema).is_ok_and(|kind| kind.is_numeric());
-    if column.data_type().is_string() && is_number && is_constant(&value) {
-        return plan_err!("{:?} holds text, and this is a number: quote it", column.name());
-    }
-    Ok(cast(value, column.data_type().clone()))
-}
-
-/// Whether a value, or each that it chooses among, is written out.
-fn is_constant(value: &Expr) -> bool {
-    match value {
-        Expr::Case(case) => {
-            let branches = case.when_then_expr.iter().map(|(_, then)| then);
-            branches.chain(&case.else_expr).all(|branch| is_constant(branch))
-        }
-        _ => {
-            use Expr::{Column, ScalarFunction, ScalarSubquery};
-            let varies =
-                |it: &Expr| Ok(matches!(it, Column(_) | ScalarSubquery(_) | ScalarFunction(_)));
-            value.exists(varies).is_ok_and(|varies| !varies)
-        }
-    }
 }
 
 /// Casts a value in place. A decimal literal becomes the float that it spells, which DataFusion's
@@ -149,7 +125,7 @@ fn is_number_and_time(number: &DataType, time: &DataType) -> bool {
 }
 
 /// Whether a cast does something to a value, or to any part of a list or a struct.
-fn within(from: &DataType, to: &DataType, does: &dyn Fn(&DataType, &DataType) -> bool) -> bool {
+pub fn within(from: &DataType, to: &DataType, does: &dyn Fn(&DataType, &DataType) -> bool) -> bool {
     let in_a_part = match (from, to, item_of(from).zip(item_of(to))) {
         (.., Some((from, to))) => within(from.data_type(), to.data_type(), does),
         (Struct(from), Struct(to), _) => from.iter().zip(to).any(|(by_place, to)| {

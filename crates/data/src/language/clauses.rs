@@ -63,7 +63,10 @@ impl Visitor for Honoured {
             | Expr::ILike { escape_char: Some(escape), .. } => {
                 require(escape.to_string() == r"'\'", it)
             }
-            Expr::SimilarTo { escape_char, .. } => require(escape_char.is_none(), it),
+            // See `patterns`.
+            Expr::SimilarTo { .. } => ControlFlow::Break(invalid(
+                "SIMILAR TO takes a regular expression: for %, _ or ESCAPE, use LIKE or ~",
+            )),
             _ => ControlFlow::Continue(()),
         }
     }

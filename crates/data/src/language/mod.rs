@@ -16,22 +16,24 @@ mod kernel;
 mod once;
 mod order;
 mod parse;
+mod patterns;
 mod peers;
 mod planner;
 mod pushdown;
 mod quantified;
 mod sizes;
 mod spans;
+mod stored;
 mod times;
 mod zeros;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion, TreeNodeRewriter};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
-pub use casts::{assigned, check_unasked};
+pub use casts::check_unasked;
 pub use depth::with_parser;
 pub use dialect::Ledgerline;
 pub use doubling::typed_in_steps;
@@ -41,6 +43,7 @@ pub use parse::{parse, tidy};
 pub use peers::{Purpose, unify};
 pub use planner::{session, unwound};
 pub use spans::check_key;
+pub use stored::assigned;
 
 use self::kernel::Kernel;
 
@@ -55,15 +58,29 @@ pub fn settle(expr: Expr, schema: &DFSchema) -> Result<Expr> {
 pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let mut expr = casts::operands_in_utc(expr, schema)?;
     match &mut expr {
+        Expr::ScalarFunction(call) if call.name() == stored::Unsettled::NAME => {
+            return stored::settle(call.args.remove(0), call.func.return_type(&[])?, schema);
+        }
         Expr::ScalarFunction(call) if call.name() == quantified::Unsettled::NAME => {
             return quantified::settle(std::mem::take(&mut call.args), schema);
+        }
+        // DataFusion would make a float of it, with too few digits.
+        Expr::ScalarFunction(call) if call.name() == "trunc" && !call.args.is_empty() => {
+            if let kind @ (DataType::Int64 | DataType::UInt64) = call.args[0].get_type(schema)? {
+                casts::convert(&mut call.args[0], &kind, &DataType::Decimal128(20, 0))?;
+            }
         }
         Expr::ScalarFunction(call) => {
             if let Some(ours) = times::call(call.name(), &call.args, schema)? {
                 return Ok(ours);
             }
         }
-        Expr::WindowFunction(call) => times::frame(&mut call.params, schema)?,
+        Expr::WindowFunction(call) => {
+            times::frame(&mut call.params, schema)?;
+            if matches!(call.fun.name(), "lag" | "lead") {
+                shift(&mut call.params.args, schema)?;
+            }
+        }
         _ => {}
     }
     let expr = match expr {
@@ -82,6 +99,20 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     }
     let expr = zeros::settle(order::settle(expr, schema)?, schema)?;
     floats::settle(sizes::settle(once::settle(expr)?)?, schema)
+}
+
+/// DataFusion's `lag` and `lead` take a null offset for 0, and cut their default to fit.
+fn shift(arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
+    if arguments.get(1).map(|offset| offset.get_type(schema)).transpose()? == Some(DataType::Null) {
+        return plan_err!("the offset of lag or lead cannot be null");
+    }
+    if let [value, _, default] = arguments
+        && let kind = value.get_type(schema)?
+        && kind.is_integer()
+    {
+        *default = stored::settle(std::mem::take(default), kind, schema)?;
+    }
+    Ok(())
 }
 
 /// DataFusion's own coercion, of the topmost operation only.

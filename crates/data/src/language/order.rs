@@ -30,6 +30,8 @@ pub fn sort_key(value: &mut Expr, schema: &DFSchema) -> Result<()> {
 /// For an operation whose operands have come to one type.
 pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let is_nested = |value: &Expr| value.get_type(schema).is_ok_and(|kind| kind.is_nested());
+    let has_key =
+        |it: &Expr| is_nested(it) || it.get_type(schema).is_ok_and(|kind| kind.is_floating());
     let keys: Vec<_> = match &mut expr {
         Expr::BinaryExpr(BinaryExpr { left: value, op: Lt | LtEq | Gt | GtEq, .. })
         | Expr::Between(Between { expr: value, .. })
@@ -38,7 +40,7 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             return Ok(expr.map_children(|side| Ok(Transformed::yes(SortKey.of([side]))))?.data);
         }
         Expr::ScalarFunction(call)
-            if matches!(call.name(), "greatest" | "least") && call.args.iter().any(is_nested) =>
+            if matches!(call.name(), "greatest" | "least") && call.args.iter().any(has_key) =>
         {
             let is_greatest = call.name() == "greatest";
             return Ok(Extreme { is_greatest }.of(std::mem::take(&mut call.args)));
@@ -82,7 +84,7 @@ impl Kernel for SortKey {
     }
 }
 
-/// `greatest` or `least`, which pass over arguments that are null.
+/// `greatest` or `least`, which pass over nulls, and take the first of equals.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Extreme {
     is_greatest: bool,
@@ -100,7 +102,8 @@ impl Kernel for Extreme {
         let choice = |row| {
             let given = (0..arguments.len()).filter(|at| arguments[*at].is_valid(row));
             let key = |at: &usize| keys[*at].row(row);
-            let best = if self.is_greatest { given.max_by_key(key) } else { given.min_by_key(key) };
+            let best =
+                if self.is_greatest { given.rev().max_by_key(key) } else { given.min_by_key(key) };
             (best.unwrap_or(0), row)
         };
         let arrays = Vec::from_iter(arguments.iter().map(Arc::as_ref));

@@ -3,9 +3,9 @@
 use arrow::datatypes::DataType::{Date32, Duration, Interval, Time32, Time64, Timestamp};
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{DFSchema, Result, plan_err};
-use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, ExprSchemable};
+use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, ExprSchemable, cast};
 
-use super::casts::{convert, timestamp};
+use super::casts::{self, convert, timestamp};
 use super::spans::{Months, to_duration};
 
 /// Why values are brought to one type.
@@ -35,7 +35,7 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
     let has_duration = kinds.iter().any(|kind| matches!(kind, Duration(_)));
     let mut clocks = kinds.iter().filter(|kind| matches!(kind, Time32(_) | Time64(_)));
     let mixes_clocks = clocks.next().is_some_and(|first| clocks.any(|other| other != first));
-    for ((peer, _), kind) in peers.iter_mut().zip(&kinds) {
+    for ((peer, schema), kind) in peers.iter_mut().zip(&kinds) {
         match (kind, float, &time) {
             (_, Some(float), _) if kind.is_decimal() => convert(peer, kind, float)?,
             (Timestamp(..) | Date32, _, Some(time)) => convert(peer, kind, time)?,
@@ -51,6 +51,10 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
             // `coalesce(zip, 0)` would drop the zeros of every '00456'.
             _ if kind.is_string() && gives_number && peer.as_literal().is_none() => {
                 return plan_err!("text and a number have no common type: cast one of them");
+            }
+            // DataFusion's own cast would keep the sign of '-nan'.
+            (_, Some(float), _) if kind.is_string() => {
+                **peer = casts::settle(cast(std::mem::take(*peer), float.clone()), schema)?;
             }
             _ => {}
         }

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, Int64Array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array};
+use arrow::compute::nullif;
 use arrow::datatypes::{
     DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
 };
@@ -16,6 +17,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
+use super::kernel::Kernel;
 use crate::conform::cast;
 
 /// What an interval's months are worth.
@@ -58,6 +60,32 @@ pub fn check_keys(expr: &Expr, operands: &[DataType]) -> Result<()> {
         other => matches!(other, Expr::AggregateFunction(_) | Expr::WindowFunction(_)),
     };
     operands.iter().filter(|_| has_keys).try_for_each(check_key)
+}
+
+/// Text on its way to being a length or a time of day. Arrow would take a number without a unit
+/// for months, or for a count of ticks.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct WithUnits {
+    /// Whether such text gives null, as in `TRY_CAST`.
+    pub is_lenient: bool,
+}
+
+impl Kernel for WithUnits {
+    const NAME: &str = "with_units";
+
+    fn gives(&self, _: &[DataType]) -> DataType {
+        DataType::Utf8
+    }
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        let texts = cast(&arguments[0], &DataType::Utf8)?;
+        let is_bare =
+            |text: &str| text.split_whitespace().last().is_some_and(|it| it.parse::<f64>().is_ok());
+        match texts.as_string::<i32>().iter().flatten().find(|text| is_bare(text)) {
+            Some(text) if !self.is_lenient => exec_err!("{text:?} has a number without a unit"),
+            _ => Ok(nullif(&texts, &BooleanArray::from_unary(texts.as_string::<i32>(), is_bare))?),
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -19,7 +19,10 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                 return Ok(NullIf.of(std::mem::take(&mut call.args)));
             }
             "array_has" | "array_has_all" | "array_has_any" | "array_position"
-            | "array_positions" => call.args.iter_mut().collect(),
+            | "array_positions" | "array_remove" | "array_remove_n" | "array_remove_all"
+            | "array_replace" | "array_replace_n" | "array_replace_all" => {
+                call.args.iter_mut().collect()
+            }
             _ => Vec::new(),
         },
         Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
