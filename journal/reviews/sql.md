@@ -2,7 +2,7 @@
 
 **Attacked.** About 600 hand-written statements against DuckDB, for D9 to D11, D31, A1 and A19 to A28: correlated subqueries
 in deletes, updates and merges, tuples with nulls, frames, grouping sets, draws, named subqueries on keyed tables, and stored
-values. About 90 files and frames for D12, D22 and A16 to A18. A37 was not attacked.
+values. About 90 files and frames for D12, D22 and A16 to A18, and a few commands with a full output for A37.
 
 **Held.** No delete took a wrong row through a subquery, a tuple or a total. A correlation two levels deep, or by anything
 but `=` under an aggregate, is refused. Each value of a text file was kept or refused.
@@ -17,4 +17,4 @@ It no longer excuses a fraction that is cut when it is stored.
 
 **Left.** `(a, b) NOT IN (SELECT ...)` is true if a member differs beside a null, as in the standard; DuckDB has it unknown.
 Text with an offset is stored in a `DATE` or a `TIMESTAMP` as it is in UTC, which `docs/sql.md` lists.
-`arrow_cast` is Arrow's cast, so it may overflow to infinity, and `regr_avgx` of an infinity may be NaN.
+[`regr_avgx` of an infinity](../bugs/regression-mean-of-infinity.md) is open.

@@ -209,6 +209,7 @@ def test_values_keep_their_own_types_and_may_hold_subqueries(lake, insert):
         ("INSERT INTO parcels (light) VALUES (1e300)", "too large"),
         ("INSERT INTO parcels (light) VALUES ('1e300')", "too large"),
         ("INSERT INTO parcels (kg) VALUES (1e400)", "too large"),
+        ("UPDATE parcels SET light = arrow_cast(1e300, 'Float32')", "too large"),
         ("SELECT CAST([1, 1e300] AS REAL[])", "too large"),
     ],
 )
@@ -307,6 +308,11 @@ def test_a_frame_is_listed_in_its_own_order(lake):
 
 def test_trunc_keeps_every_digit_of_an_integer(lake):
     check(lake, "SELECT trunc(9007199254740993)::TEXT, trunc(9007199254740993, -1)::BIGINT")
+
+
+@pytest.mark.xfail(reason="journal/bugs/regression-mean-of-infinity.md", strict=True)
+def test_the_mean_of_a_regression_keeps_an_infinity(lake):
+    check(lake, "SELECT regr_avgx(kg, kg) FROM (VALUES ('-inf'::DOUBLE), (1e0)) v (kg)")
 
 
 def test_a_list_loses_both_zeros(lake):

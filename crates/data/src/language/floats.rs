@@ -35,6 +35,13 @@ pub fn settle(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::BinaryExpr(binary) => binary.op.is_numerical_operators(),
         Expr::Negative(_) => true,
+        Expr::ScalarFunction(call)
+            if call.name() == "arrow_cast"
+                && may_overflow(&call.args[0].get_type(schema)?, &expr.get_type(schema)?) =>
+        {
+            let cast = ToFloat { to: expr.get_type(schema)?, is_lenient: false };
+            return Ok(cast.of([call.args[0].clone()]));
+        }
         // These only pass their arguments on, and the planner looks for some of them by name.
         Expr::ScalarFunction(call) => {
             !matches!(call.name(), "struct" | "named_struct" | "make_array" | "coalesce")
