@@ -139,6 +139,8 @@ pub struct Seen {
     pub table: usize,
     pub version: u64,
     pub rows: u64,
+    /// In a plan, `rows` still counts those that changes by key took away from this version on.
+    pub unresolved_from: Option<u64>,
     /// Of the rows themselves, if it read them.
     pub digest: Option<Digest>,
 }

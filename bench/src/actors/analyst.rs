@@ -1,4 +1,5 @@
-//! Readers. A read opens a table by name and plans a scan of all of it: its files and dead rows.
+//! Readers. A read opens a table by name and plans a scan of all of it: its files, its dead rows,
+//! and the keys of its unresolved changes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -77,7 +78,8 @@ async fn read(
         let plans = try_join_all(views.iter().map(|view| view.plan(&all))).await?;
         let seen = tables.iter().zip(views).zip(plans).map(|((table, view), plan)| {
             let rows = plan.files.iter().map(|live| live.file.rows).sum::<u64>() - plan.dead.len();
-            Seen { table: *table, version: view.version(), rows, digest: None }
+            let unresolved_from = plan.superseded.map(|rows| rows.first_version());
+            Seen { table: *table, version: view.version(), rows, unresolved_from, digest: None }
         });
         Ok(seen.collect())
     };

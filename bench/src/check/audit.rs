@@ -42,6 +42,8 @@ struct Model<'a> {
     rows: Vec<u64>,
     /// Their digests, if the table is changed by key.
     digests: Vec<Digest>,
+    /// How many rows each version after `base` took away by key.
+    superseded: Vec<u64>,
     /// By time: each acknowledgement, with the highest version acknowledged so far.
     acknowledged: Vec<(f64, u64)>,
 }
@@ -156,6 +158,7 @@ impl<'a> Audit<'a> {
         });
         model.digests = [Digest::default()].into_iter().chain(sums).collect();
         model.rows = model.digests.iter().map(|digest| digest.rows).collect();
+        model.superseded.clone_from(&replayed.superseded);
         self.verdict.rows += model.rows.last().unwrap_or(&0);
         replayed.wrongs().for_each(|wrong| self.wrong(format!("t{table} has {wrong}")));
     }
@@ -230,7 +233,7 @@ impl<'a> Audit<'a> {
             Err(_) => return,
         };
         self.verdict.reads += 1;
-        for &Seen { table, version, rows, digest } in seen {
+        for &Seen { table, version, rows, unresolved_from, digest } in seen {
             let model = &self.tables[table];
             let earlier = model.acknowledged.partition_point(|(at, _)| *at < read.began - skew);
             let newest = model.acknowledged[..earlier].last().map_or(model.base, |(_, v)| *v);
@@ -243,6 +246,10 @@ impl<'a> Audit<'a> {
                 Some(since) => model.rows.get(since as usize).copied(),
                 None => Some(self.past.rows(version)),
             };
+            let unresolved = unresolved_from.into_iter().flat_map(|first| first..=version);
+            let taken =
+                |version: u64| model.superseded.get(version.checked_sub(model.base + 1)? as usize);
+            let due = due.map(|rows| rows + unresolved.filter_map(taken).sum::<u64>());
             let since = version.checked_sub(model.base);
             let due_digest = since.and_then(|since| model.digests.get(since as usize)).copied();
             if digest.is_some() && digest != due_digest {

@@ -22,6 +22,8 @@ const SEEN: u32 = u32::MAX - 1;
 pub struct Replayed {
     /// What each commit added to the digest of the table's rows.
     pub steps: Vec<Digest>,
+    /// How many rows each commit took away without looking for them.
+    pub superseded: Vec<u64>,
     /// For each way of being wrong: how many rows are, and the first of them.
     faults: BTreeMap<&'static str, (u64, String)>,
 }
@@ -49,7 +51,8 @@ pub struct Replay<'a> {
 impl<'a> Replay<'a> {
     pub fn new(keys: &'a Keys, commits: Vec<Option<(Tag, Lot)>>) -> Self {
         let steps = vec![Digest::default(); commits.len()];
-        let replayed = Replayed { steps, ..Replayed::default() };
+        let replayed =
+            Replayed { steps, superseded: vec![0; commits.len()], ..Replayed::default() };
         Self { keys, commits, slice: 0..0, writers: Vec::new(), replayed }
     }
 
@@ -69,6 +72,7 @@ impl<'a> Replay<'a> {
                 let writer = &mut self.writers[(number - self.slice.start) as usize];
                 if let Some(old) = tag_at(&self.commits, *writer) {
                     *step = *step - Digest::of_row(number, old);
+                    self.replayed.superseded[index] += u64::from(lot.key_seed.is_some());
                 }
                 *writer = ABSENT;
                 if write == Write::Upsert {

@@ -12,6 +12,7 @@
 
 mod anchor;
 mod directory;
+mod gaps;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::{self, ErrorKind, Write};
@@ -193,6 +194,7 @@ impl Disk {
         if self.open(folder).and_then(|chain| chain.last.kind(name)).is_ok() {
             return self.contested(key);
         }
+        self.refuse_gap(key)?;
         let draft = self.draft(bytes)?;
         match self.in_folder(folder, |to| draft.folder.hard_link(&draft.name, to, name)) {
             Ok((chain, ())) => self.finish(folder, &chain, draft).map(|()| Creation::Created),

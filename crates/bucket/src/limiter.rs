@@ -14,8 +14,21 @@ use tokio::time::{Instant, timeout_at};
 /// Enough to keep a thread busy, as a read mostly waits for the bucket.
 const READS_PER_THREAD: usize = 32;
 
-/// Its size depends on the runtime, which may not exist until the first read.
-type Places = OnceLock<Semaphore>;
+/// Each may use every core, and hold hundreds of megabytes.
+const SEARCHES: usize = 4;
+
+#[derive(Debug)]
+struct Places {
+    /// Its size depends on the runtime, which may not exist until the first read.
+    reads: OnceLock<Semaphore>,
+    searches: Semaphore,
+}
+
+impl Default for Places {
+    fn default() -> Self {
+        Self { reads: OnceLock::new(), searches: Semaphore::new(SEARCHES) }
+    }
+}
 
 /// Lets a few reads run at once, in the order that they came. Clones share their places.
 #[derive(Clone, Debug, Default)]
@@ -40,12 +53,17 @@ impl ReadLimiter {
     /// A place, unless there is none by the deadline.
     pub(crate) async fn enter(&self, deadline: Instant) -> Option<SemaphorePermit<'_>> {
         let threads = || Handle::current().metrics().num_workers();
-        let places = self.0.get_or_init(|| Semaphore::new(READS_PER_THREAD * threads()));
+        let places = self.0.reads.get_or_init(|| Semaphore::new(READS_PER_THREAD * threads()));
         timeout_at(deadline, places.acquire()).await.ok()?.ok()
     }
 
+    /// The same for a search of a table's keys.
+    pub(crate) async fn enter_search(&self, deadline: Instant) -> Option<SemaphorePermit<'_>> {
+        timeout_at(deadline, self.0.searches.acquire()).await.ok()?.ok()
+    }
+
     pub(crate) fn is_full(&self) -> bool {
-        self.0.get().is_some_and(|places| places.available_permits() == 0)
+        self.0.reads.get().is_some_and(|places| places.available_permits() == 0)
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_bucket::testing::{Fault, Faults, Faulty, Listing, Profile};
 use ledgerline_bucket::{Bucket, Claim, Env, Hedging, Memory, Objects, Policy};
-use ledgerline_format::Error;
+use ledgerline_format::{Error, LogId, TableId, layout};
 use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -138,5 +138,21 @@ async fn requests_that_nobody_polls_or_that_hang_hold_up_no_others() {
         }
         let other = tokio::time::timeout(Duration::from_secs(2), get("other")).await;
         assert!(matches!(other, Ok(Ok(None))), "{stall:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_work_on_a_log_is_ended_only_by_a_failure_there() {
+    let [ours, other] = [1, 2].map(|id| LogId::Table(TableId(id)));
+    for (failing, goes_on) in [(ours, false), (other, true), (LogId::Lake, true)] {
+        let ((bucket, objects), key) = (faulty(Faults::default()), layout::hint(failing));
+        bucket.script(|_, _| Some(Fault::Rejected));
+        let work = objects.in_time_at(ours, async {
+            sleep(SECOND).await;
+            objects.get(&key, None, Hedging::Idle).await.unwrap_err();
+            sleep(100 * SECOND).await;
+            Ok(())
+        });
+        assert_eq!(work.await.is_ok(), goes_on, "{key}");
     }
 }

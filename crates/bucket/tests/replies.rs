@@ -85,6 +85,17 @@ async fn no_reply_of_a_gateway_is_an_answer() {
 }
 
 #[tokio::test]
+async fn an_empty_page_that_is_kept_in_a_store_is_no_saved_put() {
+    const EMPTY: Headers =
+        &[("etag", "\"d41d8cd98f00b204e9800998ecf8427e\""), ("x-amz-request-id", "1"), DATE];
+    for bucket in stores(|_, _| reply(200, EMPTY, "")).await {
+        assert!(bucket.create("a", "x".into()).await.is_err());
+        assert!(bucket.put("a", "x".into()).await.is_err());
+        bucket.put("a", Bytes::new()).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn no_redirect_is_followed() {
     for status in [301, 302, 303, 307, 308] {
         let script = move |_: &Method, uri: &Uri| match uri.path() {
@@ -121,6 +132,50 @@ async fn the_words_of_each_store_are_believed() {
             assert!(bucket.get("a", None).await.unwrap().is_some());
         }
     }
+}
+
+/// Each as its provider's reference shows it.
+#[tokio::test]
+async fn so_are_their_whole_replies() {
+    const GOOGLE: Headers = &[
+        ("content-type", "text/html; charset=UTF-8"),
+        ("etag", "\"-CKicn4fknbUCEAE=\""),
+        ("x-goog-generation", "1"),
+    ];
+    const BATCH: Headers = &[("content-type", "multipart/mixed; boundary=b")];
+    let listing = "<?xml version='1.0' encoding='UTF-8'?><ListBucketResult \
+        xmlns='http://doc.s3.amazonaws.com/2006-03-01'><Name>b</Name><Prefix>f/</Prefix>\
+        <KeyCount>0</KeyCount><IsTruncated>false</IsTruncated></ListBucketResult>";
+    let part = |id, rest| {
+        format!(
+            "--b\r\nContent-Type: application/http\r\nContent-ID: <response-{id}>\r\n\r\n{rest}\r\n"
+        )
+    };
+    let missing =
+        "HTTP/1.1 404 Not Found\r\n\r\n{\"error\": {\"message\": \"No such object: b/b\"}}";
+    let batch = part(0, "HTTP/1.1 204 No Content\r\n\r\n") + &part(1, missing) + "--b--\r\n";
+    let script = move |method: &Method, _: &Uri| match *method {
+        Method::PUT => reply(200, GOOGLE, ""),
+        Method::GET => reply(200, &[], listing),
+        _ => reply(200, BATCH, &batch),
+    };
+    let [_, google, _] = stores(script).await;
+    assert_eq!(google.create("a", "x".into()).await, Ok(Creation::Created));
+    assert_eq!(google.list("f/", None).await.unwrap(), []);
+    google.delete(&["a".to_owned(), "b".to_owned()]).await.unwrap();
+
+    const AZURE: Headers = &[("etag", "\"0x8D\""), ("x-ms-request-id", "1")];
+    let listing = "\u{feff}<?xml version=\"1.0\" encoding=\"utf-8\"?><EnumerationResults \
+        ContainerName=\"b\"><Prefix>f/</Prefix><Blobs /><NextMarker /></EnumerationResults>";
+    let script = move |method: &Method, uri: &Uri| match *method {
+        Method::GET => reply(200, &AZURE[1..], listing),
+        // A block has no ETag.
+        _ if uri.query().is_some_and(|it| it.contains("blockid")) => reply(201, &AZURE[1..], ""),
+        _ => reply(201, AZURE, ""),
+    };
+    let [.., azure] = stores(script).await;
+    assert_eq!(azure.list("f/", None).await.unwrap(), []);
+    azure.put("a", vec![0; 17 << 20].into()).await.unwrap();
 }
 
 #[tokio::test]

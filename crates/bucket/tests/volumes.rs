@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use ledgerline_bucket::{Bucket, Failure, Folder};
+use ledgerline_format::{Floor, LogId, TableId, codec, layout};
 
 const KEY: &str = "tables/1/log/1";
 
@@ -82,4 +83,21 @@ async fn a_lake_whose_objects_were_all_deleted_goes_on() {
     bucket.create(KEY, "1".into()).await.unwrap();
     bucket.delete(&[KEY.to_owned()]).await.unwrap();
     assert_eq!(bucket.list("", None).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn a_log_that_was_taken_away_is_not_continued_unless_cleanup_did_that() {
+    let log = LogId::Table(TableId(1));
+    for case in ["rm -r tables/*", "rm -r tables/*/log", "rm tables/*/log/2/*"] {
+        let scratch = tempfile::tempdir().unwrap();
+        let bucket = Folder::new(scratch.path());
+        let claim =
+            async |position| bucket.create(&layout::segment(log, position), "x".into()).await;
+        claim(1).await.unwrap();
+        claim(2).await.unwrap();
+        shell(scratch.path(), case);
+        assert!(matches!(claim(3).await, Err(Failure::Away(_))), "{case}");
+        bucket.create(&layout::floor(log, 0), codec::encode(&Floor::Gone)).await.unwrap();
+        claim(3).await.unwrap();
+    }
 }

@@ -11,8 +11,9 @@ use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use arrow::util::display::array_value_to_string;
+use itertools::Itertools;
 use ledgerline_format::{
-    Bounds, ColumnId, Field, Filter, LiveFile, Result, RowId, Transform, Unresolved, Value,
+    Bounds, ColumnId, Field, Filter, LiveFile, Result, RowId, Transform, Unresolved, Value, Version,
 };
 use siphasher::sip128::{Hasher128, SipHasher13};
 
@@ -281,22 +282,23 @@ pub struct Superseded {
     /// For each key, the id below which its rows are gone.
     below: Vec<RowId>,
     highest: RowId,
+    first: Version,
 }
 
 impl Superseded {
     /// Those of these changes.
     pub fn new(changes: &[Unresolved]) -> Self {
-        let mut pairs = Vec::new();
-        for Unresolved { keys, below, .. } in changes {
-            pairs.extend(keys.as_slice().iter().map(|hash| (*hash, *below)));
-        }
-        pairs.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(b.1.cmp(&a.1)));
-        pairs.dedup_by_key(|(hash, _)| *hash);
-        let (hashes, below) = pairs.into_iter().unzip();
+        let (hashes, below) = last_of_each(changes);
         let bounds = Vec::from_iter(changes.iter().map(|change| change.bounds.clone()));
         let filter = Filter::within(&Bounds::at_most(MOST_RANGES, &bounds));
         let highest = changes.iter().map(|change| change.below).max().unwrap_or_default();
-        Self { keys: Arc::new(Keys::new(hashes, filter)), below, highest }
+        let first = changes.first().map_or(0, |change| change.version);
+        Self { keys: Arc::new(Keys::new(hashes, filter)), below, highest, first }
+    }
+
+    /// The version of the first of those changes.
+    pub fn first_version(&self) -> Version {
+        self.first
     }
 
     /// The keys of all those changes.
@@ -324,4 +326,29 @@ impl Superseded {
         let rows = key_hashes(shape, keys)?.into_iter().zip(ids);
         Ok(rows.map(|(hash, id)| !self.holds(hash, id.cast_unsigned())).collect())
     }
+}
+
+/// The keys of some changes, ascending, each with the highest `below` of those that have it.
+///
+/// Every reader of a busy table does this for a hundred thousand keys or more. Hashes are evenly
+/// spread, so dealing them out by their first bits leaves little to sort.
+fn last_of_each(changes: &[Unresolved]) -> (Vec<u128>, Vec<RowId>) {
+    let all =
+        || changes.iter().flat_map(|it| it.keys.as_slice().iter().map(|key| (*key, it.below)));
+    let count: usize = changes.iter().map(|change| change.keys.as_slice().len()).sum();
+    let bits = count.max(2).ilog2();
+    let pile = |hash: u128| (hash >> (128 - bits)) as usize;
+    let mut ends = vec![0; 1 << bits];
+    all().for_each(|(hash, _)| ends[pile(hash)] += 1);
+    ends.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
+    let mut pairs = vec![(0, 0); count];
+    all().for_each(|pair| {
+        let end = &mut ends[pile(pair.0)];
+        pairs[*end] = pair;
+        *end += 1;
+    });
+    for (start, end) in [0].iter().chain(&ends).tuple_windows() {
+        pairs[*start..*end].sort_unstable();
+    }
+    pairs.chunk_by(|a, b| a.0 == b.0).map(|same| same[same.len() - 1]).unzip()
 }

@@ -16,10 +16,12 @@ const INLINE_BYTES: u64 = 256 << 10;
 pub struct Task<T>(JoinHandle<Result<T>>);
 
 impl<T: Send + 'static> Task<T> {
+    /// Starts it.
     pub fn spawn(work: impl Future<Output = Result<T>> + Send + 'static) -> Self {
         Self(tokio::spawn(work))
     }
 
+    /// Whether it has ended.
     pub fn is_finished(&self) -> bool {
         self.0.is_finished()
     }

@@ -58,6 +58,16 @@ pub fn is_segment(key: &str) -> bool {
         && parts.nth(1) == Some("log")
 }
 
+/// The log and the position of a segment.
+pub fn segment_at(key: &str) -> Option<(LogId, Position)> {
+    let log = match key.strip_prefix("tables/") {
+        Some(rest) => TableId(u64::from_str_radix(rest.split('/').next()?, 16).ok()?).into(),
+        None => LogId::Lake,
+    };
+    let position = key.rsplit('/').next()?.parse().ok()?;
+    (segment(log, position) == key).then_some((log, position))
+}
+
 /// A floor. They count from 0.
 pub fn floor(log: LogId, number: u64) -> String {
     format!("{}/floor/{number}", home(log))

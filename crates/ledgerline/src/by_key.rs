@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Superseded, key_hashes, row_ids};
-use ledgerline_format::{Basis, Change, IdSet, RowId, backlog_weight};
+use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Superseded, Task, key_hashes, row_ids};
+use ledgerline_format::{Basis, Change, IdSet, RowId, Unresolved, backlog_weight};
 use ledgerline_keys::Found;
 use ledgerline_manifest::attach_ids;
 use tokio::sync::OnceCell;
@@ -39,28 +39,58 @@ impl TableView {
             .lake
             .logs()
             .objects()
-            .in_time(self.known.keys.get_or_try_init(load))
+            .in_time_at(self.table().id.into(), self.known.keys.get_or_try_init(load))
             .await
             .map(Some)
     }
 
     /// The ids of the rows that changes by key have taken away, and that are not marked dead yet.
+    ///
+    /// Finding them may take every key of the table, so only a few callers look at once. The
+    /// others wait their turn with nothing in hand.
     pub async fn superseded_rows(&self) -> Result<&IdSet> {
+        let objects = self.table().lake.logs().objects();
         let find = async || {
-            let Some(superseded) = self.superseded().await? else { return Ok(IdSet::new()) };
-            Ok(among(superseded, self.find_keys(superseded.keys()).await?))
+            if self.view.backlog() == 0 {
+                return Ok(IdSet::new());
+            }
+            let view = self.clone();
+            Task::spawn(async move {
+                let _turn = view.table().lake.logs().objects().turn_to_search().await?;
+                view.find_superseded().await
+            })
+            .await
         };
-        self.table().lake.logs().objects().in_time(self.known.rows.get_or_try_init(find)).await
+        objects.in_time_at(self.table().id.into(), self.known.rows.get_or_try_init(find)).await
+    }
+
+    /// The same at once, for a resolver: the longer that waits, the more readers have to do.
+    async fn find_superseded(&self) -> Result<IdSet> {
+        let Some(superseded) = self.superseded().await? else { return Ok(IdSet::new()) };
+        let committed = Self::new(self.table().clone(), self.view.clone());
+        let plan = committed.plan_marked(superseded.keys().filter()).await?;
+        committed.superseded_in(superseded, plan).await
     }
 
     /// Adds to a plan's dead rows the superseded rows of its files.
     pub(crate) async fn with_superseded(&self, mut plan: Plan) -> Result<Plan> {
         let Some(superseded) = self.superseded().await? else { return Ok(plan) };
-        let mut suspects = plan.clone();
-        suspects.files.retain(|live| superseded.may_be_in(live));
-        let found = self.scan_keys(superseded.keys(), suspects).await?;
-        *Arc::make_mut(&mut plan.dead) |= among(superseded, found);
-        Ok(plan)
+        let rows = self.superseded_in(superseded, plan.clone()).await?;
+        *Arc::make_mut(&mut plan.dead) |= rows;
+        Ok(Plan { superseded: None, ..plan })
+    }
+
+    async fn superseded_in(&self, superseded: &Superseded, mut plan: Plan) -> Result<IdSet> {
+        // An upsert's file need not be opened unless one of its keys has been changed again.
+        let changes = self.view.unresolved().await?;
+        plan.files.retain(|live| {
+            let is_gone = |key: &u128| superseded.holds(*key, live.first_row);
+            superseded.may_be_in(live)
+                && Unresolved::keys_of(&changes, live).is_none_or(|keys| keys.iter().any(is_gone))
+        });
+        drop(changes);
+        let found = self.scan_keys(superseded.keys(), plan).await?.into_iter();
+        Ok(found.filter(|(hash, id)| superseded.holds(*hash, *id)).map(|(_, id)| id).collect())
     }
 
     /// The ids of the rows that have these keys, whatever a transaction has done since.
@@ -81,7 +111,7 @@ impl TableView {
     pub(crate) async fn scan_keys(
         &self,
         keys: &Arc<Keys>,
-        Plan { files, dead }: Plan,
+        Plan { files, dead, .. }: Plan,
     ) -> Result<Vec<(u128, RowId)>> {
         let Found { entries, unindexed, .. } = self.look_up(keys.hashes(), files).await?;
         let live = entries.into_iter().filter(|entry| !dead.contains(entry.row));
@@ -90,7 +120,7 @@ impl TableView {
         let shape = self.shape();
         let columns = [shape.key_names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
         let reader = Reader::new(shape, &columns, None)?.with_keys(keys.clone());
-        let mut batches = self.read(reader, Plan { files: unindexed, dead });
+        let mut batches = self.read(reader, Plan { files: unindexed, dead, superseded: None });
         while let Some(batch) = batches.try_next().await? {
             found.extend(key_hashes(shape, &batch)?.into_iter().zip(row_ids(&batch)));
         }
@@ -102,7 +132,7 @@ impl TableView {
         self.definition().check_writable()?;
         let (table, version) = (Table { token: None, ..self.table().clone() }, self.version());
         let commit = async {
-            let rows = self.superseded_rows().await?.clone();
+            let rows = self.find_superseded().await?;
             let kill = attach_ids(table.lake.logs().objects(), table.id, rows).await?;
             let (operation, resolves) = (Operation::Resolve, Some(version));
             let change = Change { operation, kill, resolves, ..Change::default() };
@@ -114,10 +144,6 @@ impl TableView {
             Err(error) => Err(error),
         }
     }
-}
-
-fn among(superseded: &Superseded, rows: Vec<(u128, RowId)>) -> IdSet {
-    rows.into_iter().filter(|(hash, id)| superseded.holds(*hash, *id)).map(|(_, id)| id).collect()
 }
 
 impl Table {

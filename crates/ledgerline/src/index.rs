@@ -143,7 +143,7 @@ impl KeySource for TableView {
         }
         // With no dead rows, each file's rows all come, and in order.
         let mut next = (FileId::MAX, 0);
-        let batches = self.read_by_file(reader, Plan { files, dead: Arc::default() });
+        let batches = self.read_by_file(reader, Plan { files, ..Plan::default() });
         let entries = batches.and_then(move |(file, batch)| {
             let first = if next.0 == file { next.1 } else { 0 };
             next = (file, first + batch.num_rows() as u64);

@@ -115,7 +115,7 @@ impl Scan {
         self.view.files(&self.filter).await
     }
 
-    /// Those files with their dead rows.
+    /// Those files, with the rows to leave out of them.
     pub async fn plan(&self) -> Result<Plan> {
         self.view.plan(&self.filter).await
     }
@@ -128,15 +128,17 @@ impl Scan {
         }
         let Some(predicate) = &self.predicate else { return self.view.rows().await };
         let view = self.narrowed_view().await?;
-        let Plan { files, dead } = view.plan(&self.filter).await?;
-        let (whole, files): (Vec<_>, _) =
-            files.into_iter().partition(|live| predicate.covers(&live.file.bounds));
+        let Plan { files, dead, superseded } = view.plan(&self.filter).await?;
+        let (whole, files): (Vec<_>, _) = files.into_iter().partition(|live| {
+            predicate.covers(&live.file.bounds)
+                && !superseded.as_ref().is_some_and(|rows| rows.may_be_in(live))
+        });
         let (counted, stored): (Vec<_>, _) =
             whole.into_iter().partition(|live| dead.range_cardinality(live.row_range()) == 0);
         let known = counted.iter().map(|live| live.file.rows).sum::<u64>()
             + view.row_ids(&stored).await?.difference_len(&dead);
         let reader = Reader::new(self.view.shape(), &[], Some(predicate))?;
-        view.read(reader, Plan { files, dead }).try_fold(known, add).await
+        view.read(reader, Plan { files, dead, superseded }).try_fold(known, add).await
     }
 
     async fn narrowed_view(&self) -> Result<TableView> {
@@ -151,8 +153,8 @@ impl Scan {
         let scan = self.clone();
         let batches = async move {
             let view = scan.narrowed_view().await?;
-            let (reader, plan) = view.plan_to_read(&scan.filter, scan.reader).await?;
-            Result::<_>::Ok(view.read(reader, plan))
+            let plan = view.plan(&scan.filter).await?;
+            Result::<_>::Ok(view.read(scan.reader, plan))
         };
         stream::once(batches).try_flatten().boxed()
     }

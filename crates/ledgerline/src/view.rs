@@ -5,7 +5,8 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{
-    Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, gather_ids,
+    Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, Superseded,
+    gather_ids,
 };
 use ledgerline_format::{Filter, IdSet, Location, RowId, RowIds};
 use ledgerline_log::View;
@@ -30,13 +31,15 @@ impl Overlay {
 /// The filters of a serializable transaction's reads.
 pub(crate) type Reads = Arc<Mutex<Vec<Filter>>>;
 
-/// Files to read, and the dead rows among them.
+/// Files to read, and the rows to leave out of them.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     /// The files, oldest first.
     pub files: Vec<LiveFile>,
     /// Their dead rows, and perhaps others.
     pub dead: Arc<IdSet>,
+    /// The rows that changes by key have taken away besides, which only their keys tell.
+    pub superseded: Option<Arc<Superseded>>,
 }
 
 /// A table at one version. It never moves. It is also a DataFusion `TableProvider`.
@@ -105,26 +108,20 @@ impl TableView {
         Ok(files)
     }
 
-    /// Those files with their dead rows, the superseded ones included.
+    /// Those files, with the rows to leave out of them. Reads no data file.
     pub async fn plan(&self, filter: &Filter) -> Result<Plan> {
-        let (plan, _) = futures::try_join!(self.plan_marked(filter), self.superseded())?;
-        self.with_superseded(plan).await
+        let (plan, superseded) = futures::try_join!(self.plan_marked(filter), self.superseded())?;
+        Ok(Plan { superseded: superseded.cloned(), ..plan })
     }
 
-    /// The dead rows of some of its files, the superseded ones included.
+    /// Like [`Self::plan`], with the superseded rows among the dead. It has to look for them.
+    pub(crate) async fn plan_by_ids(&self, filter: &Filter) -> Result<Plan> {
+        self.with_superseded(self.plan(filter).await?).await
+    }
+
+    /// The same for some of its files.
     pub async fn plan_for(&self, files: Vec<LiveFile>) -> Result<Plan> {
         self.with_superseded(self.marked_in(files).await?).await
-    }
-
-    /// Gives the same rows as [`Self::plan`] without a first pass over the keys: the reader leaves
-    /// the superseded rows out as it goes.
-    pub(crate) async fn plan_to_read(
-        &self,
-        filter: &Filter,
-        reader: Reader,
-    ) -> Result<(Reader, Plan)> {
-        let (plan, superseded) = futures::try_join!(self.plan_marked(filter), self.superseded())?;
-        Ok((superseded.cloned().into_iter().fold(reader, Reader::without_superseded), plan))
     }
 
     /// Like [`Self::plan`], with only the rows that are marked dead.
@@ -136,14 +133,14 @@ impl TableView {
         let everywhere = [0..=u64::MAX];
         let (files, dead) =
             futures::try_join!(self.files(filter), self.view.dead_rows(&everywhere))?;
-        Ok(Plan { files, dead: Arc::new(dead | &self.overlay.killed) })
+        Ok(Plan { files, dead: Arc::new(dead | &self.overlay.killed), superseded: None })
     }
 
     /// Like [`Self::plan_for`], with only the rows that are marked dead.
     pub(crate) async fn marked_in(&self, files: Vec<LiveFile>) -> Result<Plan> {
         let ranges: Vec<_> = files.iter().map(LiveFile::row_range).collect();
         let dead = self.view.dead_rows(&ranges).await? | &self.overlay.killed;
-        Ok(Plan { files, dead: Arc::new(dead) })
+        Ok(Plan { files, dead: Arc::new(dead), superseded: None })
     }
 
     /// Streams a plan's live rows.
@@ -152,7 +149,9 @@ impl TableView {
     }
 
     /// Like [`Self::read`], and says which file each batch is from.
-    pub fn read_by_file(&self, reader: Reader, Plan { mut files, dead }: Plan) -> FileBatches {
+    pub fn read_by_file(&self, reader: Reader, plan: Plan) -> FileBatches {
+        let Plan { mut files, dead, superseded } = plan;
+        let reader = superseded.into_iter().fold(reader, Reader::without_superseded);
         files.retain(|live| match live.row_ids() {
             RowIds::Counted(ids) => dead.range_cardinality(ids) < live.file.rows,
             RowIds::Stored(_) => true,
@@ -206,15 +205,12 @@ impl TableView {
     /// How many live rows it holds. Reads no data file, unless a change by key is unresolved.
     pub(crate) async fn rows(&self) -> Result<u64> {
         if !self.overlay.removed.is_empty() {
-            let Plan { files, dead } = self.plan(&Filter::ALL).await?;
+            let Plan { files, dead, .. } = self.plan_by_ids(&Filter::ALL).await?;
             return Ok(self.row_ids(&files).await?.difference_len(&dead));
         }
-        let all = [0..=RowId::MAX];
-        let (totals, dead, superseded) = futures::try_join!(
-            self.view.totals(),
-            self.view.dead_rows(&all),
-            self.superseded_rows()
-        )?;
+        // First, so that a count holds little while it waits for its turn.
+        let (superseded, all) = (self.superseded_rows().await?, [0..=RowId::MAX]);
+        let (totals, dead) = futures::try_join!(self.view.totals(), self.view.dead_rows(&all))?;
         let own: u64 = self.overlay.added.iter().map(|live| live.file.rows).sum();
         Ok((totals.rows + own)
             .saturating_sub(dead.len() + superseded.len() + self.overlay.killed.len()))

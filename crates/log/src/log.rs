@@ -144,7 +144,7 @@ impl Log {
             let _turn = log.objects.turn_to_read(asked).await?;
             log.refresh_for(call, need, asked).await
         });
-        self.objects.in_time(read).await
+        self.objects.in_time_at(self.id, read).await
     }
 
     /// The shared head, if it was read since this call was made.

@@ -8,11 +8,14 @@ use std::collections::BTreeSet;
 use http::header::{CONTENT_TYPE, ETAG, LAST_MODIFIED};
 use http::response::Parts;
 use http::{HeaderMap, Method, StatusCode};
-use object_store::client::HttpRequest;
+use object_store::client::{HttpRequest, HttpRequestBody};
 
 /// Headers that only a store sends.
 const MARKS: [&str; 4] =
     ["x-amz-request-id", "x-ms-request-id", "x-guploader-uploadid", "x-goog-generation"];
+
+/// How the MD5, SHA-1 and SHA-256 of no bytes begin.
+const OF_NOTHING: [&str; 3] = ["d41d8cd98f00b204", "da39a3ee5e6b4b0d", "e3b0c44298fc1c14"];
 
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,13 +60,15 @@ impl Asked {
     }
 
     /// Whether a 2xx reply says that the request, whose body was `sent`, has been carried out.
-    pub fn is_answered(self, sent: &[u8], head: &Parts, body: &str) -> bool {
-        let sent = || String::from_utf8_lossy(sent);
+    pub fn is_answered(self, sent: &HttpRequestBody, head: &Parts, body: &str) -> bool {
+        let is_empty = sent.content_length() == 0;
+        let sent = || String::from_utf8_lossy(sent.as_bytes().map_or(&[], |bytes| bytes));
         match self {
             Self::Get | Self::Other => true,
             Self::Put => {
                 matches!(head.status, StatusCode::OK | StatusCode::CREATED)
                     && is_marked(&head.headers)
+                    && (is_empty || !is_of_nothing(&head.headers))
                     && body.trim().is_empty()
             }
             Self::Delete => {
@@ -95,11 +100,20 @@ impl Asked {
     }
 }
 
+/// Whether these are the headers of an empty object. A gateway may serve one from any bucket as its
+/// page, with all the marks of a store.
+fn is_of_nothing(headers: &HeaderMap) -> bool {
+    OF_NOTHING.iter().any(|digest| tag(headers).starts_with(digest))
+}
+
+fn tag(headers: &HeaderMap) -> &str {
+    headers.get(ETAG).and_then(|tag| tag.to_str().ok()).unwrap_or_default().trim_start_matches('"')
+}
+
 /// Whether a store made these headers. One with no header of its own at least has a digest for an
 /// ETag, where a web server has a time and a length.
 pub fn is_marked(headers: &HeaderMap) -> bool {
-    let tag = headers.get(ETAG).and_then(|tag| tag.to_str().ok()).unwrap_or_default();
-    let digits = tag.trim_start_matches('"').bytes().take_while(u8::is_ascii_hexdigit).count();
+    let digits = tag(headers).bytes().take_while(u8::is_ascii_hexdigit).count();
     digits >= 32 || MARKS.iter().any(|mark| headers.contains_key(*mark))
 }
 

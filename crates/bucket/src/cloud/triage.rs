@@ -37,7 +37,7 @@ pub struct Triage(pub Transport);
 impl HttpService for Triage {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let asked = Asked::by(&request);
-        let sent = request.body().as_bytes().cloned().unwrap_or_default();
+        let sent = request.body().clone();
         let (mut head, body) = self.0.send(request).await?;
         let (status, is_marked) = (head.status, proof::is_marked(&head.headers));
         if status.is_success() && asked == Asked::Get {

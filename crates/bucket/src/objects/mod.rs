@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep};
 
+use self::waiting::Failures;
 use self::witnesses::Witnesses;
 use crate::clock::Clock;
 use crate::race::{Budget, Plan, race};
@@ -81,7 +82,7 @@ pub struct Objects {
     reads: Arc<Latency>,
     writes: Arc<Latency>,
     last_answer: Arc<Mutex<Option<Instant>>>,
-    last_failure: Arc<watch::Sender<Option<(Instant, String)>>>,
+    failures: Arc<watch::Sender<Failures>>,
     budget: Arc<Budget>,
     thrifty_until: Arc<Mutex<Option<Instant>>>,
     places: Arc<Semaphore>,
@@ -103,7 +104,7 @@ impl Objects {
             reads: Latency::new(Duration::from_millis(30)),
             writes: Latency::new(Duration::from_millis(60)),
             last_answer: Arc::default(),
-            last_failure: Arc::new(watch::Sender::new(None)),
+            failures: Arc::default(),
             budget: Budget::new(),
             thrifty_until: Arc::default(),
             places: Arc::new(Semaphore::new(REQUESTS_AT_ONCE)),
@@ -124,11 +125,17 @@ impl Objects {
     /// Waits for the turn of a read that was asked for at `asked`. Hold it only on a task of its
     /// own, or a caller that stopped being polled would hold up other readers.
     pub async fn turn_to_read(&self, asked: Instant) -> Result<SemaphorePermit<'_>> {
-        let crowded = || Error::Unavailable("too many reads are waiting; try again".to_owned());
         self.limiter
             .enter(asked + self.policy.patience.min(LONGEST_QUEUE))
             .await
             .ok_or_else(crowded)
+    }
+
+    /// The same for a read that searches a table's keys. That may take seconds however well the
+    /// bucket answers, so a short timeout does not shorten the wait.
+    pub async fn turn_to_search(&self) -> Result<SemaphorePermit<'_>> {
+        let deadline = Instant::now() + self.policy.patience.max(LONGEST_QUEUE) * 2;
+        self.limiter.enter_search(deadline).await.ok_or_else(crowded)
     }
 
     /// The bucket itself.
@@ -186,7 +193,7 @@ impl Objects {
             let (bucket, key, range) = (self.bucket.clone(), key.to_owned(), range.clone());
             async move { bucket.get(&key, range).await }
         };
-        let found = self.race(self.plan(&self.reads, hedging, bytes), attempt).await?;
+        let found = self.race(key, self.plan(&self.reads, hedging, bytes), attempt).await?;
         Ok(found.inspect(|object| self.hear_of(object.modified)))
     }
 
@@ -216,7 +223,7 @@ impl Objects {
             let (bucket, key, bytes) = (self.bucket.clone(), key.to_owned(), bytes.clone());
             async move { bucket.put(&key, bytes).await }
         };
-        Ok(self.race(plan, attempt).await?)
+        Ok(self.race(key, plan, attempt).await?)
     }
 
     /// Puts if absent, and finds out who won. Nobody else may write the same `bytes`.
@@ -241,7 +248,7 @@ impl Objects {
                 }
             }
         };
-        Ok(self.race(plan, attempt).await?)
+        Ok(self.race(key, plan, attempt).await?)
     }
 
     /// Deletes objects.
@@ -251,7 +258,8 @@ impl Objects {
                 let (bucket, keys) = (self.bucket.clone(), keys.clone());
                 async move { bucket.delete(&keys).await }
             };
-            self.race(self.plan(&self.writes, Hedging::Idle, 64 << 20), attempt).await?;
+            let plan = self.plan(&self.writes, Hedging::Idle, 64 << 20);
+            self.race(&keys[0], plan, attempt).await?;
         }
         Ok(())
     }
@@ -266,7 +274,8 @@ impl Objects {
                 let (after, token) = (after.map(str::to_owned), token.clone());
                 async move { bucket.list_step(&prefix, after.as_deref(), token).await }
             };
-            match self.race(self.plan(&self.writes, Hedging::Idle, 16 << 20), attempt).await? {
+            let plan = self.plan(&self.writes, Hedging::Idle, 16 << 20);
+            match self.race(prefix, plan, attempt).await? {
                 ListStep::Page(page) => break page,
                 ListStep::Further(next) if tokens.insert(next.clone()) => token = Some(next),
                 ListStep::Further(_) => {
@@ -300,16 +309,16 @@ impl Objects {
                 }
             }
         };
-        Ok(self.race(plan, attempt).await?)
+        Ok(self.race(key, plan, attempt).await?)
     }
 
-    async fn race<T, F>(&self, plan: Plan, attempt: impl Fn() -> F) -> Result<T, Failure>
+    async fn race<T, F>(&self, key: &str, plan: Plan, attempt: impl Fn() -> F) -> Result<T, Failure>
     where
         T: Send + 'static,
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
         let answer = race(&self.env, plan, attempt).await;
-        let answer = answer.inspect_err(|failure| self.note_failure(failure.to_string()))?;
+        let answer = answer.inspect_err(|failure| self.note_failure(key, failure.to_string()))?;
         *self.last_answer.lock() = Some(Instant::now());
         self.hear_reply();
         Ok(answer)
@@ -342,6 +351,10 @@ impl Objects {
             latency: is_small.then(|| latency.clone()),
         }
     }
+}
+
+fn crowded() -> Error {
+    Error::Unavailable("too many reads are waiting; try again".to_owned())
 }
 
 fn overlapping(key: &str) -> Failure {

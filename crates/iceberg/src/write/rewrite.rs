@@ -31,12 +31,13 @@ pub async fn rewrite(
     let (table, version) = (now.table(), seen.basis);
     let read = table.view(Target::Version(version)).await?;
     // Rows that have died since it read them are killed again, which is what makes the conflict.
-    let Plan { files, dead } = read.plan_for(removed_files(parent, edit).await?).await?;
+    let Plan { files, dead, .. } = read.plan_for(removed_files(parent, edit).await?).await?;
     let mut rows = parent.row_ids(&files).await?;
     let unseen = unseen(parent, seen, &rows).await?;
     rows -= &unseen;
     let dead = Arc::new(unseen | &*dead);
-    let old_claims = keys(parent, Plan { files: files.clone(), dead: dead.clone() }).await?;
+    let old_claims =
+        keys(parent, Plan { files: files.clone(), dead: dead.clone(), superseded: None }).await?;
     let objects = table.lake().logs().objects();
     let (kill, keys) = try_join!(
         attach_ids(objects, table.id(), rows - &*dead),

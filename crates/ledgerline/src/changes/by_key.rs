@@ -64,7 +64,7 @@ impl Changes {
         let reader = self.reader(&shape.names())?.with_keys(keys.clone());
         let files = run.iter().flat_map(Commit::added).collect();
         let new = before.read_by_file(reader.clone(), Plan { files, ..Plan::default() });
-        let (reader, plan) = before.plan_to_read(keys.filter(), reader).await?;
+        let plan = before.plan(keys.filter()).await?;
         let (old, new): (Vec<_>, Vec<_>) =
             futures::try_join!(before.read(reader, plan).try_collect(), new.try_collect())?;
 

@@ -86,9 +86,13 @@ impl<'a> Job<'a> {
     /// Gives the new files, and the dead rows that were left out of them.
     async fn rewrite(&self) -> Result<(Vec<DataFile>, IdSet)> {
         // A superseded row stays until it is marked dead, since a resolver may be about to mark it.
-        let Plan { mut files, dead } = self.view.marked_in(self.groups.concat()).await?;
+        let Plan { mut files, dead, .. } = self.view.marked_in(self.groups.concat()).await?;
         files.retain(|live| dead.range_cardinality(live.row_range()) > 0);
-        let plans = self.groups.iter().map(|g| Plan { files: g.clone(), dead: dead.clone() });
+        let plans = self.groups.iter().map(|g| Plan {
+            files: g.clone(),
+            dead: dead.clone(),
+            superseded: None,
+        });
         let writes = Vec::from_iter(plans.map(|plan| self.write(plan)));
         let writes = stream::iter(writes).buffered(GROUPS_AT_ONCE).try_concat();
         let (add, ids) = futures::try_join!(writes, self.view.row_ids(&files))?;

@@ -106,7 +106,7 @@ impl Draft {
             self.appended = None;
         }
         let reader = Reader::new(view.shape(), &view.shape().names(), None)?;
-        let mut batches = view.read(reader, Plan { files, dead });
+        let mut batches = view.read(reader, Plan { files, dead, superseded: None });
         let mut writer = Stager::new(&self.table, Some(view.shape().clone())).await?.writer()?;
         while let Some(batch) = batches.try_next().await? {
             writer.write_shaped(&batch).await?;

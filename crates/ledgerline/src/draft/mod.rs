@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use ledgerline_data::Keys;
-use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet};
+use ledgerline_format::{Bounds, DataFile, FileName, Filter, IdSet, LogId};
 use ledgerline_log::{Cut, View};
 use tokio::sync::OnceCell;
 
@@ -34,7 +34,8 @@ pub struct SharedCut(Arc<OnceCell<Cut>>);
 
 impl SharedCut {
     pub async fn get(&self, lake: &Lake) -> Result<&Cut> {
-        lake.logs().objects().in_time(self.0.get_or_try_init(|| lake.logs().cut())).await
+        let cut = self.0.get_or_try_init(|| lake.logs().cut());
+        lake.logs().objects().in_time_at(LogId::Lake, cut).await
     }
 }
 

@@ -72,20 +72,20 @@ impl Removals {
     async fn add_matching(
         &mut self,
         predicate: Option<&Predicate>,
-        Plan { files, dead }: Plan,
+        plan: Plan,
     ) -> Result<Vec<LiveFile>> {
         let is_whole = |live: &LiveFile| predicate.is_none_or(|p| p.covers(&live.file.bounds));
         let whole_rows: u64 =
-            files.iter().filter(|live| is_whole(live)).map(|it| it.file.rows).sum();
+            plan.files.iter().filter(|live| is_whole(live)).map(|it| it.file.rows).sum();
         self.keys.take_if(|_| whole_rows > MOST_CLAIMS);
         let (whole, files): (Vec<_>, _) =
-            files.into_iter().partition(|live| self.keys.is_none() && is_whole(live));
+            plan.files.into_iter().partition(|live| self.keys.is_none() && is_whole(live));
         self.bounds.extend(whole.iter().map(|live| (live.id, live.file.bounds.clone())));
         let mut columns = predicate.map(Predicate::columns).unwrap_or_default();
         columns.extend(self.keys.iter().flat_map(|_| self.view.shape().key_names()));
         let columns = with_ids(columns.into_iter().unique().collect());
         let reader = Reader::new(self.view.shape(), &columns, predicate)?;
-        let mut batches = self.view.read_by_file(reader, Plan { files, dead });
+        let mut batches = self.view.read_by_file(reader, Plan { files, ..plan });
         while let Some((file, batch)) = batches.try_next().await? {
             self.add(file, &batch);
         }
@@ -111,8 +111,7 @@ pub async fn with_keys(
     view.note_read(keys.filter());
     let view = &view.narrowed(keys.hashes(), keys.filter()).await?;
     let reader = Reader::new(view.shape(), &with_ids(view.shape().key_names()), None)?;
-    let (reader, mut plan) =
-        view.plan_to_read(keys.filter(), reader.with_keys(keys.clone())).await?;
+    let (reader, mut plan) = (reader.with_keys(keys.clone()), view.plan(keys.filter()).await?);
     plan.files.retain(wanted);
     let mut removals = Removals { keys: None, ..Removals::among(view, &plan) };
     let mut batches = view.read_by_file(reader, plan);
@@ -302,5 +301,5 @@ impl Draft {
 async fn search(view: &TableView, predicate: Option<&Predicate>) -> Result<Plan> {
     let filter = filter_of(predicate);
     view.note_read(&filter);
-    view.plan(&filter).await
+    view.plan_by_ids(&filter).await
 }

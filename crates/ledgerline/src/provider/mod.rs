@@ -91,8 +91,8 @@ impl TableView {
         self.note_read(&filter);
         let reader = Reader::new(self.shape(), columns, None).map_err(to_datafusion)?;
         let view = self.narrowed_by(filters, &filter).await.map_err(to_datafusion)?;
-        let (reader, Plan { files, dead }) =
-            view.plan_to_read(&filter, reader).await.map_err(to_datafusion)?;
+        let Plan { files, dead, superseded } = view.plan(&filter).await.map_err(to_datafusion)?;
+        let reader = superseded.into_iter().fold(reader, Reader::without_superseded);
         let statistics = estimate(self.shape(), reader.schema(), &files).into();
         let hands = deal(files, session.config().target_partitions()).into();
         let reader = reader.skipping(filter).paced();
@@ -116,7 +116,7 @@ impl DataSource for Shares {
     fn open(&self, share: usize, _: Arc<TaskContext>) -> Outcome<SendableRecordBatchStream> {
         let hand =
             self.hands.get(share).ok_or_else(|| internal_datafusion_err!("no such share"))?;
-        let plan = Plan { files: hand.files.clone(), dead: self.dead.clone() };
+        let plan = Plan { files: hand.files.clone(), dead: self.dead.clone(), superseded: None };
         let reader = self.reader.clone().one_of(self.hands.len()).share(hand.share, hand.shares);
         let batches = self.view.read(reader, plan).map_err(to_datafusion);
         let batches = batches.map(|batch| with_one_nan(&batch?));

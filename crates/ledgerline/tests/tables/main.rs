@@ -7,6 +7,7 @@ mod basics;
 mod by_key;
 mod compaction;
 mod conflicts;
+mod crowds;
 mod erasure;
 mod import;
 mod index;
@@ -103,7 +104,7 @@ async fn rewrite(view: &TableView) -> (Change, Option<Basis>) {
     let (table, shape) = (view.table(), view.shape());
     let files = view.files(&Filter::ALL).await.unwrap();
     let dead = view.log_view().dead_rows(&[0..=u64::MAX]).await.unwrap().into();
-    let plan = Plan { files, dead };
+    let plan = Plan { files, dead, superseded: None };
     let remove = plan.files.iter().map(|live| live.id).collect();
     let dropped = view.row_ids(&plan.files).await.unwrap() & &*plan.dead;
     let columns = [shape.names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
