@@ -8,4 +8,4 @@
 
 **Test.** `test_threads_that_share_a_handle_do_not_take_turns_to_time_out`.
 
-**Cost.** A read of a log that has taken longer than the patience now fails if any other request of its handle fails meanwhile.
+**Cost.** A read of a log that has taken longer than the patience now fails if another request of its handle, for the same table, fails meanwhile. At first a failure for any table did that: see `long_work_on_a_log_is_ended_only_by_a_failure_there`.

@@ -1,9 +1,11 @@
 """A call keeps to its timeout in an outage, and a transfer that is moving is no outage."""
 
 import contextlib
+import fcntl
 import os
 import random
 import socket
+import termios
 import threading
 import time
 import urllib.parse
@@ -82,8 +84,8 @@ def shows_queues():
         port = listener.getsockname()[1]
         with socket.create_connection(("127.0.0.1", port)) as sender, contextlib.suppress(OSError):
             sender.send(bytes(16 << 20), socket.MSG_DONTWAIT)
-            lines = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
-            return any(it[2].endswith(f":{port:04X}") and int(it[4][:8], 16) for it in lines)
+            queued = fcntl.ioctl(sender, termios.TIOCOUTQ, bytes(4))
+            return any(queued) and Path("/proc/self/fd").exists()
     return False
 
 

@@ -148,7 +148,7 @@ async fn so_are_their_whole_replies() {
         <KeyCount>0</KeyCount><IsTruncated>false</IsTruncated></ListBucketResult>";
     let part = |id, rest| {
         format!(
-            "--b\r\nContent-Type: application/http\r\nContent-ID: <response-{id}>\r\n\r\n{rest}\r\n"
+            "--b\r\nContent-Type: application/http\r\nContent-ID: <response-b+{id}>\r\n\r\n{rest}\r\n"
         )
     };
     let missing =

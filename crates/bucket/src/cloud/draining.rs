@@ -4,7 +4,10 @@
 //! nothing to report. It does not give out its sockets, but Linux shows what each has yet to send.
 //! Elsewhere, and behind a proxy, nothing is seen.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::mem::ManuallyDrop;
+use std::net::TcpStream;
+use std::os::fd::{FromRawFd, RawFd};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -14,8 +17,8 @@ use crate::progress::Progress;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// The bytes that sockets have yet to deliver, by their inodes.
-type Queues = BTreeMap<u64, usize>;
+/// The bytes that sockets have yet to deliver.
+type Queues = BTreeMap<RawFd, usize>;
 
 /// Reports progress for an upload to `port`, of which `handed` bytes have gone to its socket. Never ends.
 ///
@@ -32,11 +35,10 @@ pub async fn watch(port: u16, handed: &AtomicUsize, progress: &Progress) -> ! {
         if candidates.as_ref().is_some_and(Queues::is_empty) {
             continue;
         }
-        let is_first = candidates.is_none();
-        let look = tokio::task::spawn_blocking(move || queues(port, is_first));
-        let mut queues = look.await.unwrap_or_default();
+        let among = candidates.as_ref().map(|known| known.keys().copied().collect());
+        let look = tokio::task::spawn_blocking(move || queues(port, among));
+        let queues = look.await.unwrap_or_default();
         if let Some(before) = &candidates {
-            queues.retain(|socket, _| before.contains_key(socket));
             let sent = queues.iter().map(|(socket, left)| before[socket].saturating_sub(*left));
             sent.max().into_iter().filter(|sent| *sent > 0).for_each(|sent| progress.note(sent));
         }
@@ -44,30 +46,26 @@ pub async fn watch(port: u16, handed: &AtomicUsize, progress: &Progress) -> ! {
     }
 }
 
-/// Those of the machine's connections to `port` that have a queue, or only this process's.
-fn queues(port: u16, only_ours: bool) -> Queues {
-    let tables = ["tcp", "tcp6"].map(|name| std::fs::read_to_string(format!("/proc/net/{name}")));
-    let lines = tables.iter().flatten().flat_map(|table| table.lines());
-    let mut queues = Queues::from_iter(lines.filter_map(|line| queue(line, port)));
-    if only_ours && !queues.is_empty() {
-        let ours = our_sockets();
-        queues.retain(|socket, _| ours.contains(socket));
-    }
-    queues
+/// Those that have a queue, of some sockets or else of all this process's connections to `port`.
+///
+/// Each is asked for itself. The kernel's table of all sockets takes seconds to read on a busy
+/// machine, and skips some when others come and go.
+fn queues(port: u16, among: Option<Vec<RawFd>>) -> Queues {
+    let descriptors = among.unwrap_or_else(|| {
+        let entries = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
+    });
+    descriptors.into_iter().filter_map(|socket| Some((socket, queue(socket, port)?))).collect()
 }
 
-fn queue(line: &str, port: u16) -> Option<(u64, usize)> {
-    let fields = Vec::from_iter(line.split_whitespace());
-    let [_, _, remote, _, lengths, _, _, _, _, inode, ..] = fields[..] else { return None };
-    let is_to_port = u16::from_str_radix(remote.split_once(':')?.1, 16).ok()? == port;
-    let left = usize::from_str_radix(lengths.split_once(':')?.0, 16).ok()?;
-    (is_to_port && left > 0).then_some((inode.parse().ok()?, left))
-}
-
-fn our_sockets() -> BTreeSet<u64> {
-    let socket = |entry: std::fs::DirEntry| {
-        let target = entry.path().read_link().ok()?;
-        target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
-    };
-    std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten().filter_map(socket).collect()
+#[allow(unsafe_code, reason = "the HTTP client does not lend its sockets")]
+fn queue(socket: RawFd, port: u16) -> Option<usize> {
+    // SAFETY: it is never closed, and only asked about. If its owner has closed it, or its number
+    // now means another file, the question fails or gets an answer that does no harm.
+    let peer = ManuallyDrop::new(unsafe { TcpStream::from_raw_fd(socket) }).peer_addr();
+    peer.ok().filter(|peer| peer.port() == port)?;
+    let mut left: libc::c_int = 0;
+    // SAFETY: this request writes one `int`, whatever it is made of.
+    let status = unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut left) };
+    usize::try_from(left).ok().filter(|left| status == 0 && *left > 0)
 }

@@ -81,3 +81,26 @@ async fn a_count_is_refused_once_it_has_waited_a_minute_for_its_turn() {
     assert!(served.into_iter().all(|rows| rows.unwrap() == 20));
     assert!(refused.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))));
 }
+
+/// Expected to fail: see `journal/bugs/H5-reads-under-upserts.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "small files wait for the index")]
+async fn a_maintainer_merges_small_files_while_it_builds_an_index() {
+    let world = World::new(1);
+    let table = upserted(&world).await;
+    for id in 0..200 {
+        table.upsert(rows(&[(id, 2)])).await.unwrap();
+    }
+    // An index of a large table takes as long to build.
+    world.bucket.script(|verb, key| {
+        let is_build = verb != Verb::Get && key.contains("/index/");
+        is_build.then_some(Fault::Stall(Duration::from_secs(25)))
+    });
+    let maintainer = world.lake().maintainer();
+    let files = async {
+        sleep(Duration::from_secs(20)).await;
+        let files = table.scan(ScanOptions::default()).await.unwrap().files().await.unwrap();
+        assert!(files.len() < 100, "small files wait for the index");
+    };
+    maintainer.run(files).await.unwrap();
+}
