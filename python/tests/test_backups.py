@@ -107,6 +107,8 @@ def test_an_imported_file_may_be_touched_but_not_rewritten(lake, folder, tmp_pat
         lake.table("t").scan().to_arrow()
     os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
     assert_fails(folder, "changed since")
+    with pytest.raises(ll.CorruptError, match="changed since"):
+        lake.table("t").scan().to_arrow()
 
 
 def test_a_flipped_bit_in_an_imported_file_is_found(lake, folder, tmp_path):

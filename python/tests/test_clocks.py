@@ -90,6 +90,18 @@ def test_vacuums_of_a_folder_under_a_fast_clock_end_nothing(folder, run_ahead, a
     lake.table("t").append(rows(4))
 
 
+@pytest.mark.xfail(reason="it looks like time passing: journal/bugs/D36-fast-clock-in-a-folder.md")
+@pytest.mark.parametrize("after", ["a restart", "another leap"])
+def test_nor_does_a_fast_clock_end_anything_after(folder, run_ahead, after):
+    with ll.open(folder) as lake:
+        lake.create_table("t", SCHEMA, retention=DAY).append(rows(1))
+    if after == "a restart":
+        (folder / "lake/probes/starts").unlink(missing_ok=True)
+    else:
+        run_ahead(30 * DAY, folder, "vacuum")
+    assert run_ahead(60 * DAY, folder, "vacuum")["versions_expired"] == 0
+
+
 def test_a_folder_takes_writes_after_a_fast_clock_that_nothing_could_tell(folder, run_ahead):
     with ll.open(folder) as lake:
         for name in "ab":

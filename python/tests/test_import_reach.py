@@ -1,11 +1,13 @@
 """Any writer can import any address, so readers do not open just any."""
 
+import os
 import subprocess
 
 import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
 from conftest import command, ids, rows
+from pyarrow.fs import S3FileSystem
 
 
 @pytest.fixture
@@ -38,6 +40,15 @@ def test_a_writer_cannot_make_a_reader_open_its_local_files(shared_cluster, file
         assert done.returncode != 0 and "--allow-imports" in done.stderr
     ll.open(uri).table("t").compact()
     assert writer.table("t").scan().files() == [str(file)]
+
+
+@pytest.mark.xfail(reason="a reader cannot know what its lake's writers may read in the bucket")
+def test_a_writer_cannot_make_a_reader_open_the_rest_of_its_bucket(shared_cluster):
+    endpoint = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
+    store = S3FileSystem(endpoint_override=endpoint, region="us-east-1")
+    pq.write_table(rows(1, 2), "corvid/private/rows.parquet", filesystem=store)
+    ll.open("s3://corvid/beside").import_files("t", "s3://corvid/private")
+    assert not is_read("s3://corvid/beside")
 
 
 @pytest.mark.parametrize(

@@ -105,6 +105,10 @@ impl Bucket for Folder {
         false
     }
 
+    fn is_folder(&self) -> bool {
+        true
+    }
+
     fn uptime(&self) -> Option<Uptime> {
         Uptime::of_this_machine()
     }
@@ -393,11 +397,13 @@ fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 /// Retention runs from when a segment landed. That is when it was linked, and its writer may have
-/// paused since it wrote the draft. Other files keep their dates when their links or modes change.
+/// paused since it wrote the draft. A lake's other files keep their dates when their links or modes
+/// change. An imported file does not, since whoever rewrites it may put its old date back.
 fn written(key: &str, metadata: &std::fs::Metadata) -> io::Result<Time> {
     let drafted = time(metadata.modified()?);
     let linked = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
-    Ok(if layout::is_segment(key) { drafted.max(Time(0) + linked) } else { drafted })
+    let is_own = layout::table_of(key).is_some() || key.split('/').next() == Some(HOME);
+    Ok(if layout::is_segment(key) || !is_own { drafted.max(Time(0) + linked) } else { drafted })
 }
 
 fn time(time: SystemTime) -> Time {

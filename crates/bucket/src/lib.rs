@@ -78,6 +78,11 @@ pub trait Bucket: Debug + Send + Sync + 'static {
         true
     }
 
+    /// Whether it is a folder, where to ask for a missing object costs next to nothing.
+    fn is_folder(&self) -> bool {
+        false
+    }
+
     /// The date on the store's last reply, rounded down to a second. Makes no request.
     fn date(&self) -> Option<Time> {
         None

@@ -3,14 +3,19 @@
 //! Its log is shut, as a purge would shut it, and only then does the lake free its name. So no
 //! process that still holds the table can commit to it under a name that has passed to another.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
     Definition, Error, Floor, IdSet, Position, Result, Segment, TableId, Time, codec, layout,
 };
-use ledgerline_log::Floors;
+use ledgerline_log::{Floors, Logs};
+use ledgerline_manifest::Shape;
 
 use crate::Options;
+use crate::agreement::verify_known;
 use crate::end::last_listed;
 use crate::sweep::Sweep;
 
@@ -18,12 +23,15 @@ use crate::sweep::Sweep;
 const DAMAGED: Position = 0;
 /// A committer that keeps ahead for longer reads the floors at its next checkpoint.
 const CLAIMS: u64 = 64;
+/// Between one look at a log that seems damaged and the next.
+const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(1)];
 
 /// Drops the table that has this name, also if its log cannot be read.
 pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
     let (logs, table) = (writer.logs(), writer.table_id(name).await?);
-    let is_gone = match logs.log(table).refresh().await {
-        Err(Error::Corrupt { .. }) => false,
+    let is_gone = match check_readable(logs, table).await {
+        // Damage to the lake's own log is no reason to shut a table's.
+        Err(Error::Corrupt { key, .. }) if layout::table_of(&key) == Some(table) => false,
         // An earlier call may have died half-way.
         Err(Error::NotFound(_)) => true,
         _ => return writer.drop_table(name).await,
@@ -50,16 +58,44 @@ pub async fn drop_table(writer: &Writer, name: &str) -> Result<()> {
     })
 }
 
+/// Fails if a cleaner could not read the table, whatever this process remembers of it. To shut a log
+/// cannot be undone, so damage counts only if it is found again and again.
+async fn check_readable(logs: &Logs, table: TableId) -> Result<()> {
+    let look = async || {
+        let logs = Logs::new(logs.objects().clone(), Shape::USUAL);
+        match logs.settled(&logs.log(table)).await?.state.table.definition {
+            Some(_) => Ok(()),
+            None => verify_known(&logs, table).await,
+        }
+    };
+    for pause in PAUSES {
+        match look().await {
+            Err(Error::Corrupt { .. }) => tokio::time::sleep(pause).await,
+            outcome => return outcome,
+        }
+    }
+    look().await
+}
+
 impl Sweep<'_> {
     /// Publishes the floor `gone`, and deletes nothing.
     async fn shut(&self) -> Result<()> {
         let log = self.log.id();
-        let last = last_listed(self.logs, &self.log, 0).await?;
+        let last = self.last_written().await?;
         // The log cannot say which positions are held, so they all stay occupied.
         let mut kept = IdSet::new();
         kept.insert_range(DAMAGED..=last.saturating_add(CLAIMS));
         self.objects.put(&layout::kept(log), codec::encode(&kept), Hedging::Normal).await?;
-        let floors = self.log.floors(Floors::default(), Hedging::Normal).await?;
+        // A floor that is itself damaged would hide any later one.
+        let mut mended = BTreeSet::new();
+        let floors = loop {
+            match self.log.floors(Floors::default(), Hedging::Normal).await {
+                Err(Error::Corrupt { key, .. }) if mended.insert(key.clone()) => {
+                    self.objects.put(&key, codec::encode(&Floor::Gone), Hedging::Normal).await?;
+                }
+                floors => break floors?,
+            }
+        };
         self.raise_floor(floors, Floor::Gone).await?;
         // A holder reads no floor until it loses a position (R1).
         for position in (last..).skip(1).take(CLAIMS as usize) {
@@ -70,6 +106,21 @@ impl Sweep<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The last position that is taken. A listing may lag far behind a busy log.
+    async fn last_written(&self) -> Result<Position> {
+        let (mut last, mut stride) = (last_listed(self.logs, &self.log, 0).await?, 1);
+        while stride > 0 {
+            let key = layout::segment(self.log.id(), last.saturating_add(stride));
+            match self.objects.get(&key, None, Hedging::Normal).await? {
+                Some(_) if last < Position::MAX - stride => {
+                    (last, stride) = (last + stride, stride.saturating_mul(2));
+                }
+                _ => stride /= 2,
+            }
+        }
+        Ok(last)
     }
 
     /// Whether a log that is gone was shut while damaged, and its files may yet be wanted. Its own

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_commit::Writer;
 use ledgerline_format::{
     Action, Checkpoint, Error, Fence, LogId, NamedPin, Record, Result, Ruling, Swept, TableId,
-    Time, Undecided,
+    Time, Undecided, layout,
 };
 use ledgerline_log::{Head, Log};
 
@@ -162,6 +162,10 @@ impl Sweep<'_> {
             .note_verdicts(&self.logs.log(table), |part| part.since < through)
             .await
         {
+            // Its log is lost. If that is put back, it may have parts that need these verdicts.
+            Ok(head) if head.state.position == 0 => {
+                Err(Error::missing(&layout::segment(table.into(), 1)))
+            }
             Ok(_) | Err(Error::NotFound(_)) => Ok(()),
             Err(error) => Err(error),
         };

@@ -10,6 +10,7 @@ use ledgerline_format::{
 };
 use ledgerline_log::{Head, View};
 
+use crate::agreement::verify_known;
 use crate::end::{check_end, check_end_of_lake};
 use crate::sweep::{Sweep, outrun};
 use crate::trim::Retained;
@@ -26,6 +27,7 @@ pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> 
     let mut sweep = Sweep::begin(writer, table.into(), options).await?;
     let head = writer.logs().settled(&sweep.log).await?;
     let Some(definition) = head.state.table.definition.clone() else {
+        verify_known(sweep.logs, table).await?;
         return Err(Error::NotFound(format!("there is no table with the id {table}")));
     };
     definition.check_writable()?;

@@ -5,9 +5,10 @@ mod common;
 
 use common::{FULL, HOUR, MINUTE, Process, World};
 use ledgerline_bucket::Bucket;
-use ledgerline_bucket::testing::Profile;
+use ledgerline_bucket::testing::{Listing, Profile};
 use ledgerline_cleanup::{drop_table, pin, unpin, vacuum_lake, vacuum_lake_log, verify_agreement};
 use ledgerline_format::{Error, TableId, layout};
+use ledgerline_log::Target;
 use tokio::time::sleep;
 
 async fn filled(process: &Process, name: &str) -> TableId {
@@ -68,4 +69,52 @@ async fn it_can_be_dropped_once_no_pin_holds_it_and_then_takes_no_commit() {
         assert_eq!(report.tables_purged, purged);
         assert_eq!(world.keys(table, "data/").await.is_empty(), purged == 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_stops_a_holder_however_far_the_listing_lags() {
+    let world = World::new(1);
+    let (holder, process) = (world.process(), world.process());
+    holder.faulty.set(|faults| faults.profile = Profile::S3);
+    process.faulty.set(|faults| faults.listing = Listing::Lagging(HOUR));
+    let table = filled(&holder, "t").await;
+    for _ in 0..105 {
+        holder.append(table).await.unwrap();
+    }
+    sleep(MINUTE / 60).await;
+    damage(&world, table).await;
+    drop_table(&process.writer, "t").await.unwrap();
+    assert!(holder.append(table).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_that_passes_does_not_cost_a_dropped_table_its_past() {
+    let world = World::new(1);
+    let table = filled(&world.process(), "t").await;
+    let key = layout::segment(table.into(), 1);
+    let sound = world.bucket.get(&key, None).await.unwrap().unwrap().bytes;
+    damage(&world, table).await;
+    let process = world.process();
+    let mend = async {
+        sleep(MINUTE / 120).await;
+        world.bucket.put(&key, sound).await.unwrap();
+    };
+    tokio::join!(drop_table(&process.writer, "t"), mend).0.unwrap();
+    assert_eq!(world.process().files(table, Target::Version(1)).await.unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_lake_keeps_the_verdicts_of_a_table_whose_log_is_lost() {
+    let world = World::new(1);
+    let process = world.process();
+    let lost = filled(&process, "lost").await;
+    for name in 0..70 {
+        process.create(&format!("t{name}"), MINUTE, MINUTE).await;
+    }
+    process.writer.close().await;
+    world.bucket.delete(&world.keys(lost, "").await).await.unwrap();
+    sleep(HOUR).await;
+    let outcome = vacuum_lake(&world.process().writer, FULL, |_, _| ()).await;
+    assert!(matches!(outcome, Err(Error::Corrupt { .. })), "{outcome:?}");
+    assert_eq!(world.process().logs.lake().refresh().await.unwrap().floors.count, 0);
 }

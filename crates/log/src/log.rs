@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::bases::Bases;
-use crate::read::{Floors, Head, Need, Observed, on_own_task, stopping};
+use crate::read::{Floors, Head, Need, Observed, long_away, on_own_task, stopping};
 
 /// A process that skims a log a third time within this span does better to follow it. Twice is no
 /// sign of that: it takes one look to open a table and another to read it.
@@ -105,6 +105,7 @@ impl Log {
         let is_quiet = |head: &Arc<Head>| self.objects.now().since(head.state.time) > LIVELY;
         // A crowd does better to share one refresh.
         if let Some(head) = self.cached().filter(is_quiet)
+            && self.staleness() < long_away(&self.objects)
             && let Ok(_alone) = self.rechecking.try_lock()
             && let Ok(None) = self.segment(head.state.position + 1, Hedging::Prompt).await
             && !self.floors(head.floors, Hedging::Prompt).await?.cover(head.state.position)

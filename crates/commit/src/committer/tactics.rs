@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Position, Record, Segment, State, Write};
-use ledgerline_log::LONG_AWAY;
+use ledgerline_log::long_away;
 use tokio::time::Instant;
 
 use crate::machine::{Machine, Number, is_trimmed};
@@ -69,6 +69,9 @@ pub struct Tactics {
     position: Position,
     moved: Instant,
     checked: Instant,
+    /// Whether it has read the log for the claim that it is about to make. Once must be enough, or
+    /// a slow process would never get to claim.
+    has_looked: bool,
     /// Whether its last read of the log found the work of others.
     is_shared: bool,
     /// Whether its last claim was made so soon after a look at the log that losing means a race.
@@ -99,6 +102,7 @@ impl Tactics {
             position: 0,
             moved: now,
             checked: now,
+            has_looked: false,
             is_shared: false,
             was_tip_fresh: false,
             losses: 0,
@@ -168,8 +172,10 @@ impl Tactics {
             return if self.staleness() > patience { Move::Read } else { Move::Wait };
         }
         // A position that the store has lost would be won, and only a read looks beyond it.
-        let may_be_behind =
-            self.is_shared || self.has_heard_of_more() || self.staleness() >= LONG_AWAY;
+        if is_wanted && !self.has_looked && self.staleness() >= long_away(&self.objects) {
+            return Move::Read;
+        }
+        let may_be_behind = self.is_shared || self.has_heard_of_more();
         let reads_first = is_wanted && may_be_behind && self.staleness() >= self.write_time();
         if reads_first { Move::Read } else { Move::Claim }
     }
@@ -228,6 +234,7 @@ impl Tactics {
 
     /// How to send this segment, which is about to be put.
     pub(super) fn claiming(&mut self, segment: &Segment) -> Hedging {
+        self.has_looked = false;
         // Before its first claim, a process has usually read the log and then uploaded its files.
         let fresh_for = self.write_time() * if self.has_won() { 1 } else { 4 };
         self.was_tip_fresh = self.staleness() < fresh_for;
@@ -265,6 +272,7 @@ impl Tactics {
 
     pub(super) fn obey(&mut self, orders: Orders, has_requests: bool, is_closing: bool) {
         (self.orders, self.has_requests, self.is_closing) = (orders, has_requests, is_closing);
+        self.has_looked &= has_requests || orders.must_write;
     }
 
     /// The log ended at `state`, `age` ago.
@@ -283,6 +291,7 @@ impl Tactics {
     pub(super) fn read(&mut self, state: &State) -> bool {
         let is_stuck = state.position == self.position;
         self.saw(state, Duration::ZERO);
+        self.has_looked = true;
         is_stuck && self.has_heard_of_more()
     }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use ledgerline_bucket::Hedging;
+use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Hint, Position, Result};
 
 use super::Head;
@@ -17,6 +17,12 @@ use crate::Log;
 const JUST_NOW: Duration = Duration::from_millis(250);
 /// The same for a log with a summary, which is rewritten every few positions while it is busy.
 const STILL_BUSY: Duration = Duration::from_secs(2);
+
+/// A process that has not read a log for this long looks past its end, as a newcomer does. One that
+/// has can be misled only by segments that were both written and lost since.
+pub fn long_away(objects: &Objects) -> Duration {
+    if objects.bucket().is_folder() { Duration::from_millis(25) } else { Duration::from_secs(60) }
+}
 
 impl Log {
     /// The last position that the hint, or a segment near `head`, shows to have been written.

@@ -12,6 +12,7 @@ use ledgerline_format::{
     Checkpoint, Error, Floor, Hint, Position, Result, SCRUB_AGE, Segment, State, Tail, Time, layout,
 };
 
+use super::end::long_away;
 use super::floors::{Floors, Restarts};
 use crate::Log;
 
@@ -27,8 +28,6 @@ const FAR: u64 = 32;
 const WORTH_A_ROOT: u64 = 16;
 /// A log may have become busy in this time, so the hint is worth a request.
 const STALE: Duration = Duration::from_secs(2);
-/// A process that has not looked for this long looks past the end as a newcomer does.
-pub const LONG_AWAY: Duration = Duration::from_secs(60);
 /// Commits older than the newest checkpoint are kept within these limits, for conflict checks.
 const SPARE_COMMITS: usize = 4096;
 const SPARE_TIME: Duration = Duration::from_secs(30);
@@ -160,8 +159,9 @@ impl Log {
     ) -> Result<Head> {
         let floors = head.floors;
         let expected = head.positions_in(staleness, self.objects.now());
+        let was_away = staleness >= long_away(&self.objects);
         let result = async {
-            if staleness < STALE && expected <= NEAR {
+            if !was_away && staleness < STALE && expected <= NEAR {
                 return self.walk(head, expected + 2, Gaps::Ignore).await;
             }
             let width = if expected > NEAR { 0 } else { expected + 2 };
@@ -169,7 +169,7 @@ impl Log {
             let (hint, probed) = futures::try_join!(self.hint(), probe)?;
             let (head, ended) = self.extend(head, probed)?;
             let head = if ended { head } else { self.walk_by(head, hint, Gaps::Detect).await? };
-            if staleness >= LONG_AWAY {
+            if was_away {
                 self.check_no_gap(&head).await?;
             }
             self.check_reaches(&head, hint).await.map(|()| head)

@@ -17,9 +17,10 @@ mod view;
 use ledgerline_format::{Error, Result};
 use tokio_util::task::AbortOnDropHandle;
 
+pub use end::long_away;
 pub use floors::Floors;
 pub(crate) use head::Need;
-pub use head::{Head, LONG_AWAY};
+pub use head::Head;
 pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};

@@ -28,11 +28,9 @@ impl Evidence<'_> {
 /// of for longer than clocks can differ.
 pub fn snapshots(evidence: &Evidence) -> Finding {
     let Evidence { truth, history, plan, .. } = evidence;
-    // A store that is believed while it is minutes behind puts committers that far apart, which P7
-    // does not survive: see `journal/bugs/B11-order-between-processes.md`.
-    if !plan.hazards.believed_lag().is_zero() {
-        return Ok(());
-    }
+    // A store that is believed while it is minutes behind puts committers that much further
+    // apart: see `journal/bugs/B11-order-between-processes.md`.
+    let apart = CLOCKS_APART + plan.hazards.believed_lag();
     for read @ Read { began, .. } in evidence.reads_by(Way::Snapshot) {
         let held = BTreeMap::from_iter(read.seen().map(|(table, it)| (table, it.mark.version)));
         let is_lacking = |it: &&Observation| held.get(&it.table).is_some_and(|at| *at < it.version);
@@ -44,7 +42,7 @@ pub fn snapshots(evidence: &Evidence) -> Finding {
             let write = &history.writes[number];
             let came_before = |it: &&&Observation| {
                 it.process == write.process && it.moment < write.began
-                    || it.time + CLOCKS_APART < write.sent
+                    || it.time + apart < write.sent
             };
             let earlier = lacking.iter().find(came_before);
             require!(earlier.is_none(), "read {began} holds write {number} without {earlier:x?}");
