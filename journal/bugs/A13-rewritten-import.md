@@ -10,4 +10,4 @@
 
 **Test.** `test_an_imported_file_may_be_touched_but_not_rewritten`.
 
-**Cost.** An import reads each file once more, and waits a second and reads again for a long one that has only just been uploaded. A long file with a new date is read whole by every scan that opens it, until it is compacted. Files imported earlier have no seal. An engine that opens an imported file itself checks nothing, and only `verify` notices a long file rewritten with its old date and end.
+**Cost.** An import reads each file once more, and waits a second and reads again for a long one that has only just been uploaded. A long file with a new date is read whole by every scan that opens it, until it is compacted. Files imported earlier have no seal. An engine that opens an imported file itself checks nothing. A local file's date also moves when its owner, mode or links do.

@@ -1,5 +1,7 @@
 # In a folder, one vacuum under a fast clock expired history and pins
 
+**Open.** Only after a restart under the wrong clock, or a second leap: `test_nor_does_a_fast_clock_end_anything_after` is expected to fail.
+
 **Showed.** With the clock a month ahead, one `vacuum` deleted every old version, released every pin and purged dropped tables.
 
 **Cause.** Cleanup waits for two witnesses, but a folder's files are dated by the machine's own clock.

@@ -1,5 +1,7 @@
 # By default any reader opened whatever address a writer had "imported", local paths too
 
+**Open.** Only within the lake's own bucket, where a reader with more rights than the writers must still set `allow_imports`: `test_a_writer_cannot_make_a_reader_open_the_rest_of_its_bucket` is expected to fail.
+
 **Showed.** A writer of a lake in a bucket imported a local path. A job on another machine then opened its own file of that name, and by compacting or copying put its rows in the lake.
 
 **Cause.** Only servers had a default other than "anywhere".
