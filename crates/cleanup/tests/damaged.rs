@@ -5,7 +5,7 @@ mod common;
 
 use common::{FULL, HOUR, MINUTE, Process, World};
 use ledgerline_bucket::Bucket;
-use ledgerline_bucket::testing::{Listing, Profile};
+use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
 use ledgerline_cleanup::{drop_table, pin, unpin, vacuum_lake, vacuum_lake_log, verify_agreement};
 use ledgerline_format::{Error, TableId, layout};
 use ledgerline_log::Target;
@@ -117,4 +117,18 @@ async fn the_lake_keeps_the_verdicts_of_a_table_whose_log_is_lost() {
     let outcome = vacuum_lake(&world.process().writer, FULL, |_, _| ()).await;
     assert!(matches!(outcome, Err(Error::Corrupt { .. })), "{outcome:?}");
     assert_eq!(world.process().logs.lake().refresh().await.unwrap().floors.count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_whose_verdict_is_late_is_not_called_a_failure() {
+    let world = World::new(1);
+    let table = filled(&world.process(), "t").await;
+    damage(&world, table).await;
+    let process = world.process();
+    process.faulty.script(|verb, key| {
+        (verb == Verb::Create && key.starts_with("lake/log/")).then_some(Fault::Late(HOUR))
+    });
+    let outcome = drop_table(&process.writer, "t").await;
+    assert!(matches!(outcome, Err(Error::Indeterminate(_))), "{outcome:?}");
+    drop_table(&world.process().writer, "t").await.unwrap();
 }

@@ -5,12 +5,13 @@
 //! *closes* that time: the stalled commit loses its position, and is dated again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_format::{Action, Error, LogId, Result, TableId, Time};
 use ledgerline_log::{Target, View};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::Writer;
 
@@ -18,8 +19,6 @@ use crate::Writer;
 const SKEW: Duration = Duration::from_secs(4);
 /// A caller who asks for a time this recent by its own clock means the present.
 const PRESENT: Duration = Duration::from_secs(60);
-/// A process that may not write finds out again after this long.
-const DENIED_FOR: Duration = Duration::from_secs(300);
 /// Each read after the second needs a change of names to have landed meanwhile.
 const MOST_READS: usize = 6;
 const MOST_RECORDS: usize = 16;
@@ -88,15 +87,17 @@ impl Writer {
 
     /// False if that cannot be done: the time has yet to come, or this process may only read.
     async fn close_all(&self, logs: BTreeSet<LogId>, time: Time) -> Result<bool> {
-        if self.0.denied.lock().is_some_and(|at| at.elapsed() < DENIED_FOR) {
+        // A denial may pass. But one that has lasted once is not waited out again.
+        if self.0.was_denied.load(Relaxed) && self.objects().refuses_a_write().await {
             return Ok(false);
         }
+        self.0.was_denied.store(false, Relaxed);
         let closes = Vec::from_iter(logs.into_iter().map(|log| self.close_log(log, time)));
         let closes = stream::iter(closes).buffer_unordered(LOGS_AT_ONCE);
         match closes.try_collect::<Vec<bool>>().await {
             Ok(closed) => Ok(!closed.contains(&false)),
             Err(Error::Denied(_)) => {
-                *self.0.denied.lock() = Some(Instant::now());
+                self.0.was_denied.store(true, Relaxed);
                 Ok(false)
             }
             Err(Error::Unsupported(_)) => Ok(false),

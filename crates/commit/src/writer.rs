@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use ledgerline_bucket::{Latency, Objects};
@@ -10,7 +10,6 @@ use ledgerline_format::{Answer, FileName, LogId, Request, Result, TableId};
 use ledgerline_log::Logs;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -67,8 +66,8 @@ pub(crate) struct Shared {
     pub clients: Clients,
     pub turns: Turns,
     pub workers: Workers,
-    /// When the bucket last refused it a write that it made only in order to read.
-    pub denied: Mutex<Option<Instant>>,
+    /// Whether the bucket refused the last write that it made only in order to read.
+    pub was_denied: AtomicBool,
     process: u64,
     logs: Logs,
     route: Arc<dyn Route>,
@@ -88,7 +87,7 @@ impl Writer {
             clients: Clients::default(),
             turns: Turns::default(),
             workers: Workers::default(),
-            denied: Mutex::default(),
+            was_denied: AtomicBool::default(),
             process: logs.objects().env().random(),
             logs,
             route,

@@ -17,6 +17,6 @@ mod read;
 pub use log::{Base, Log};
 pub use logs::Logs;
 pub use read::{
-    Cut, Description, Floors, Head, Observed, Reach, Replay, Run, Target, View,
-    check_name, long_away, trimmed,
+    Cut, Description, Floors, Head, Observed, Reach, Replay, Run, Target, View, check_name,
+    long_away, trimmed,
 };

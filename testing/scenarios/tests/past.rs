@@ -70,6 +70,27 @@ async fn no_stalled_write_changes_a_time_that_has_been_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_closes_times_again_as_soon_as_a_denial_has_passed() {
+    let world = World::new(Profile::S3, 1);
+    let (writer, reader) = (world.process(Via::Direct), world.process(Via::Direct));
+    let tables = [writer.create("a").await];
+    sleep(SECOND * 5).await;
+    reader.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
+    read(&reader, tables[0], world.env().now(), 2).await;
+    reader.bucket.script(|_, _| None);
+
+    stall(&writer, Verb::Create, "tables/");
+    let early = async {
+        sleep(SECOND * 10).await;
+        let then = world.env().now() - SECOND * 5;
+        (then, read(&reader, tables[0], then, 2).await)
+    };
+    let (saved, (then, first)) = tokio::join!(writer.append(&tables), early);
+    saved.unwrap();
+    assert_eq!(first, read(&world.process(Via::Direct), tables[0], then, 2).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_first_read_of_a_quiet_tables_time_writes_and_none_has_to() {
     let world = World::new(Profile::S3, 1);
     let table = world.process(Via::Direct).create("a").await;

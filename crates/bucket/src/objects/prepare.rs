@@ -6,11 +6,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use ledgerline_format::{Error, FileName, Result, Time, layout};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::{Hedging, Objects};
-use crate::Creation;
+use super::{Hedging, LASTING_REFUSAL, Objects};
 use crate::clock::{Clock, ERROR, MOST_SKEW, Reading};
+use crate::{Creation, Failure};
 
 /// Of the 16 probes, so that a few slow ones hold nobody up.
 const PROBES_AWAITED: usize = 12;
@@ -82,6 +82,13 @@ impl Objects {
         // Another writer's probe may have replaced ours, so the window ends only now.
         let modified = probe.ok_or_else(|| Error::missing(&key))?.modified;
         Ok(Reading::new(sent, self.env.now(), modified))
+    }
+
+    /// Whether one harmless write is refused outright. It is not tried again.
+    pub async fn refuses_a_write(&self) -> bool {
+        let key = layout::probe(self.env.random());
+        let put = timeout(LASTING_REFUSAL, self.bucket.put(&key, Bytes::new()));
+        matches!(put.await, Ok(Err(Failure::Rejected(_))))
     }
 
     /// Must pass before this process claims anything. Free after the first time.

@@ -19,8 +19,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use end::long_away;
 pub use floors::Floors;
-pub(crate) use head::Need;
 pub use head::Head;
+pub(crate) use head::Need;
 pub use names::{Description, check_name};
 pub use observed::Observed;
 pub use replay::{Replay, Run};
