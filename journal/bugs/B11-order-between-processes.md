@@ -9,7 +9,7 @@ A snapshot at the second commit's time has it and lacks the first. The window is
 
 **Fix.** None. A job that reads the table which it follows is ordered after it, whatever the clocks say within 10 s.
 
-**Test.** `test_a_snapshot_holds_what_another_process_had_committed_before`, which is expected to fail. The simulation leaves order unjudged in the seeds whose whole store is minutes behind: seed 8589934627 broke it there.
+**Test.** `test_a_snapshot_holds_what_another_process_had_committed_before`, which is expected to fail. In the seeds whose whole store is minutes behind, the simulation allows that much more between processes.
 
 **Cost.** None.
 

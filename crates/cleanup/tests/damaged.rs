@@ -7,8 +7,10 @@ use common::{FULL, HOUR, MINUTE, Process, World};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
 use ledgerline_cleanup::{drop_table, pin, unpin, vacuum_lake, vacuum_lake_log, verify_agreement};
+use ledgerline_commit::{Options, Writer};
 use ledgerline_format::{Error, TableId, layout};
 use ledgerline_log::Target;
+use ledgerline_relay::{Router, Via};
 use tokio::time::sleep;
 
 async fn filled(process: &Process, name: &str) -> TableId {
@@ -126,9 +128,11 @@ async fn a_drop_whose_verdict_is_late_is_not_called_a_failure() {
     damage(&world, table).await;
     let process = world.process();
     process.faulty.script(|verb, key| {
-        (verb == Verb::Create && key.starts_with("lake/log/")).then_some(Fault::Late(HOUR))
+        (verb == Verb::Create && key.starts_with("lake/log/")).then_some(Fault::Stall(HOUR))
     });
-    let outcome = drop_table(&process.writer, "t").await;
+    let router = Router::new(process.logs.objects().clone(), Via::Direct, None);
+    let options = Options { timeout: MINUTE, checkpoint_every: 6, is_server: false };
+    let outcome = drop_table(&Writer::new(process.logs.clone(), router, options), "t").await;
     assert!(matches!(outcome, Err(Error::Indeterminate(_))), "{outcome:?}");
     drop_table(&world.process().writer, "t").await.unwrap();
 }
