@@ -8,6 +8,7 @@
 half of the limit, and joins are split on disk (`sql/src/spill`). The others are refused only when the memory is really running out, so what fitted
 before still does. Scans, joins and `to_arrow` look at it every 16 MiB, since not every operator asks the pool. A thread's stack counts in full under
 some limits, so the threads are fitted to the limit too.
+The margin is at most half of what is free when a statement starts, since the allocator keeps what an earlier one freed.
 
 **Test.** `test_memory.py`: `a_sort_spills`, `a_join_spills`, `what_cannot_spill_is_refused`.
 

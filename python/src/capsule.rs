@@ -14,6 +14,8 @@ use crate::errors::invalid;
 
 const SCHEMA: &CStr = c"arrow_schema";
 const STREAM: &CStr = c"arrow_array_stream";
+/// More than a table may hold, even of maps, which take two levels each.
+const DEEPEST: usize = 80;
 
 pub type Capsule<'py> = Bound<'py, PyCapsule>;
 
@@ -24,15 +26,35 @@ where
 {
     let pointer = capsule.pointer_checked(Some(SCHEMA))?.cast::<FFI_ArrowSchema>();
     // SAFETY: a capsule of this name holds an ArrowSchema for as long as it lives.
-    T::try_from(unsafe { pointer.as_ref() }).map_err(invalid)
+    let schema = unsafe { pointer.as_ref() };
+    check_depth(schema).and_then(|()| T::try_from(schema).map_err(invalid))
 }
 
 /// Moves a stream out of its capsule.
 pub fn import_stream(capsule: &Capsule<'_>) -> PyResult<RecordBatchStreamReader> {
     let pointer = capsule.pointer_checked(Some(STREAM))?.cast::<FFI_ArrowArrayStream>();
     // SAFETY: a capsule of this name holds an ArrowArrayStream, which is left marked as released.
-    let stream = unsafe { FFI_ArrowArrayStream::from_raw(pointer.as_ptr()) };
+    let mut stream = unsafe { FFI_ArrowArrayStream::from_raw(pointer.as_ptr()) };
+    if let Some(get_schema) = stream.release().and(stream.get_schema()) {
+        let mut schema = FFI_ArrowSchema::empty();
+        // SAFETY: the stream is not released. If the call fails, the reader says why.
+        if unsafe { get_schema(&raw mut stream, &raw mut schema) } == 0 {
+            check_depth(&schema)?;
+        }
+    }
     RecordBatchStreamReader::try_new(stream).map_err(invalid)
+}
+
+/// Arrow reads a schema by recursion.
+fn check_depth(schema: &FFI_ArrowSchema) -> PyResult<()> {
+    let mut unseen = vec![(schema, 0)];
+    while let Some((field, depth)) = unseen.pop() {
+        if depth > DEEPEST {
+            return Err(invalid(format!("a type nests more than {DEEPEST} deep")));
+        }
+        unseen.extend(field.children().chain(field.dictionary()).map(|it| (it, depth + 1)));
+    }
+    Ok(())
 }
 
 pub fn export_schema<'py>(

@@ -7,7 +7,7 @@ use arrow::ipc::reader::read_footer_length;
 use arrow::ipc::root_as_footer;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use ledgerline::{Batches, Changes, Scan, TableView, from_datafusion};
-use ledgerline_data::memory::Gauge;
+use ledgerline_data::memory::Allowance;
 use pyo3::prelude::*;
 
 use crate::capsule::{Capsule, export_schema, export_stream};
@@ -151,7 +151,7 @@ impl Source {
 
     /// A stream of rows that have all been read already, so that it cannot fail.
     fn collect<'py>(&self, py: Python<'py>) -> PyResult<Capsule<'py>> {
-        let mut gauge = Gauge::for_copies(0);
+        let mut gauge = Allowance::now().gauge(0);
         let batches = self.batches()?.and_then(|batch| {
             future::ready(gauge.add(&batch).map(|()| batch).map_err(|it| from_datafusion(&it)))
         });

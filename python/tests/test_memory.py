@@ -27,11 +27,25 @@ def test_a_large_number_takes_no_memory():
         "SELECT array_repeat(kg, 2000000000) FROM t",
         f"SELECT * FROM {NOTES}",
         f"SELECT max(note), max(n) FROM (SELECT note, count(*) OVER () AS n FROM {NOTES})",
+        "WITH s0 AS (SELECT s FROM t)"
+        + "".join(f", s{n + 1} AS (SELECT s || s AS s FROM s{n})" for n in range(40))
+        + " SELECT s = 'a' FROM s40",
     ],
-    ids=["repeat", "lpad", "array_repeat", "result", "window"],
+    ids=["repeat", "lpad", "array_repeat", "result", "window", "doubled text"],
 )
 def test_what_cannot_spill_is_refused(sql):
     assert "more memory" in answer(sql, ROOM)
+
+
+def test_a_statement_is_refused_if_the_program_has_taken_the_memory():
+    assert "more memory" in answer("SELECT 1", 100)
+
+
+def test_statements_go_on_after_one_was_refused():
+    long, short = (f"SELECT length({it}) FROM {NOTES}" for it in ("string_agg(note, '')", "max(note)"))
+    lines = output("allow(900); [*map(answer, sys.argv[1:])]", long, short).splitlines()
+    assert "more memory" in lines[0]
+    assert lines[1:] == ["2005"]
 
 
 def test_a_sort_spills():

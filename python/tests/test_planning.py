@@ -111,3 +111,28 @@ def test_a_damaged_arrow_file_is_an_error_of_the_command(folder, tmp_path):
         assert "panicked" not in done.stderr
         assert done.returncode == 0 or "cannot read" in done.stderr
     assert table.scan().count() < 3 * len(places)
+
+
+def test_deep_json_is_an_error_of_the_command(lake, folder, tmp_path):
+    table, path = lake.create_table("t", pa.schema([("a", pa.string())])), tmp_path / "a.jsonl"
+    path.write_text('{"a": ' + "[" * 200_000 + "]" * 200_000 + "}")
+    assert "nests" in append(folder, path).stderr
+    path.write_text('{"a": "\\"' + "[" * 200 + '"}')
+    append(folder, path).check_returncode()
+    assert table.scan().count() == 1
+
+
+@pytest.mark.parametrize("call", ["lake.create_table('u', schema)", "lake.table('t').append(rows)"])
+def test_a_deep_arrow_type_is_refused(call):
+    program = f"""
+        kind = pa.int8()
+        for _ in range(1500):
+            kind = pa.list_(kind)
+        schema = pa.schema([("kg", kind)])
+        rows = pa.table([pa.nulls(1, kind)], schema)
+        try:
+            {call}
+        except ll.InvalidInputError as error:
+            print(error)
+    """
+    assert "nests more than" in output(program)

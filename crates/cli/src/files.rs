@@ -14,6 +14,7 @@ use ledgerline::{Error, Result, Rows};
 use ledgerline_data::{Guess, as_text, decode, from_text, read_local};
 
 use crate::Progress;
+use crate::brackets::CheckedBrackets;
 use crate::quotes::CheckedQuotes;
 
 const BATCH_ROWS: usize = 8192;
@@ -118,7 +119,7 @@ fn texts(path: &Path, columns: &Schema) -> Result<Reader, ArrowError> {
     }
     let builder = json::ReaderBuilder::new(schema).with_strict_mode(true);
     let builder = builder.with_coerce_primitive(true).with_batch_size(BATCH_ROWS);
-    Ok(Box::new(builder.build(BufReader::new(File::open(path)?))?))
+    Ok(Box::new(builder.build(BufReader::new(CheckedBrackets::new(File::open(path)?)))?))
 }
 
 fn csv_format() -> csv::reader::Format {

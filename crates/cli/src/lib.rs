@@ -2,6 +2,7 @@
 //!
 //! The Python package shares its [`Progress`] bar and its logging.
 
+mod brackets;
 mod commands;
 mod context;
 mod export;

@@ -17,53 +17,87 @@ pub const STEP_BYTES: u64 = 16 << 20;
 /// For a system that does not say how much it has.
 const USUAL_MACHINE: u64 = 16 << 30;
 const LARGEST_MARGIN: u64 = 512 << 20;
+/// DataFusion's usual batch.
+const BATCH_ROWS: u64 = 8192;
+/// What the next step may make of a batch.
+const GROWTH: u64 = 3;
 
 /// The tightest of the machine's, the container's and the process's limits.
 #[derive(Clone, Copy, Debug)]
-pub struct Memory {
-    /// The most that the process could ever have.
-    pub limit: u64,
-    /// What it could still be given, less a margin for the work that never asks.
-    pub spare: u64,
+struct Memory {
+    limit: u64,
+    free: u64,
 }
 
 impl Memory {
-    /// As it stands.
-    pub fn now() -> Self {
+    fn now() -> Self {
         let tighter = |one: Self, other: Self| Self {
             limit: one.limit.min(other.limit),
-            spare: one.spare.min(other.spare),
+            free: one.free.min(other.free),
         };
         let all = machine().into_iter().chain(containers()).chain(process());
         all.reduce(tighter).unwrap_or(Self::of(USUAL_MACHINE, 0))
     }
 
     fn of(limit: u64, used: u64) -> Self {
-        Self { limit, spare: limit.saturating_sub(used + (limit / 8).min(LARGEST_MARGIN)) }
+        Self { limit, free: limit.saturating_sub(used) }
     }
 }
 
-/// Fails unless so many more bytes can be had.
-pub fn check(bytes: u64) -> Result<()> {
-    match bytes < STEP_BYTES || bytes <= Memory::now().spare {
-        true => Ok(()),
-        false => resources_err!("{TOO_LITTLE}"),
+/// What one piece of work may take: all that is free, but for a margin for what never asks.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    at_start: Memory,
+}
+
+impl Allowance {
+    /// For work that starts now.
+    pub fn now() -> Self {
+        Self { at_start: Memory::now() }
     }
+
+    /// The most that the process could ever have.
+    pub fn limit(self) -> u64 {
+        self.at_start.limit
+    }
+
+    /// Fails unless so many more bytes can be had.
+    pub fn check(self, bytes: u64) -> Result<()> {
+        self.check_within(Memory::now().free, bytes)
+    }
+
+    fn check_within(self, free: u64, bytes: u64) -> Result<()> {
+        // The allocator keeps what earlier work freed, so a process that looks full may still work.
+        let margin = (self.limit() / 8).min(LARGEST_MARGIN).min(self.at_start.free / 2);
+        if bytes <= free.saturating_sub(margin) { Ok(()) } else { resources_err!("{TOO_LITTLE}") }
+    }
+
+    /// Watches rows that pass, and wants room for so many copies of them all.
+    pub fn gauge(self, copies: u64) -> Gauge {
+        Gauge { allowance: self, copies, passed: 0 }
+    }
+}
+
+/// Fails unless so many bytes can be had at once.
+pub fn check(bytes: u64) -> Result<()> {
+    if bytes < STEP_BYTES { Ok(()) } else { Allowance::now().check(bytes) }
+}
+
+/// Fails unless so many bytes can be set aside, as for a stack. Only the process's own limits count
+/// what is never touched.
+pub fn check_untouched(bytes: u64) -> Result<()> {
+    if process().all(|it| bytes <= it.free) { Ok(()) } else { resources_err!("{TOO_LITTLE}") }
 }
 
 /// Counts the rows that pass, and checks at every step that there is memory for another.
 #[derive(Debug)]
 pub struct Gauge {
+    allowance: Allowance,
     copies: u64,
     passed: u64,
 }
 
 impl Gauge {
-    /// One that also wants room for so many copies of all the rows.
-    pub fn for_copies(copies: u64) -> Self {
-        Self { copies, passed: 0 }
-    }
-
     /// Fails if the memory is running out.
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
         let sizes = batch.columns().iter().flat_map(|it| it.to_data().get_slice_memory_size());
@@ -72,7 +106,12 @@ impl Gauge {
         if self.passed / STEP_BYTES == before / STEP_BYTES {
             return Ok(());
         }
-        check(bytes.max(STEP_BYTES) + self.passed * self.copies)
+        // Operators gather a full batch of rows and then copy it, which counts if they are long.
+        let free = Memory::now().free;
+        let taken = self.allowance.at_start.free.saturating_sub(free).min(self.passed);
+        let gathered = (bytes / batch.num_rows().max(1) as u64 * BATCH_ROWS).min(taken);
+        let wanted = (bytes * GROWTH).max(gathered).max(STEP_BYTES) + self.passed * self.copies;
+        self.allowance.check_within(free, wanted)
     }
 }
 

@@ -17,7 +17,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use futures::{FutureExt, TryStreamExt};
 use ledgerline::{Result, Time};
 use ledgerline_data::language::{Ledgerline, session, unwound};
-use ledgerline_data::memory::Memory;
+use ledgerline_data::memory::Allowance;
 
 use crate::ambiguity::BareNames;
 use crate::running::run;
@@ -33,11 +33,11 @@ pub struct Engine(SessionContext);
 
 impl Engine {
     pub fn new() -> Result<Self> {
-        let (limit, config) = (Memory::now().limit, session().config().clone());
-        let threads = config.target_partitions().min(threads_within(limit));
+        let (memory, config) = (Allowance::now(), session().config().clone());
+        let threads = config.target_partitions().min(threads_within(memory.limit()));
         let mut state = SessionStateBuilder::new_from_existing(session().clone())
-            .with_config(config.with_target_partitions(threads))
-            .with_runtime_env(spill::runtime(limit).map_err(failed)?)
+            .with_config(config.with_target_partitions(threads).with_extension(Arc::new(memory)))
+            .with_runtime_env(spill::runtime(memory).map_err(failed)?)
             .with_catalog_list(Arc::new(MemoryCatalogProviderList::new()))
             .with_relation_planners(vec![Arc::new(UsingPlanner)])
             .build();

@@ -1,7 +1,8 @@
 //! Runs a plan so that it stops when its rows are no longer wanted, or when memory runs out.
 //!
 //! Dropping a stream ends a task only when that next waits, and a join may compute for hours
-//! without waiting. So scans and joins look at a flag with each batch, and so do joins' conditions.
+//! without waiting. So whatever makes rows or values looks at a flag with each batch, and so do
+//! joins' conditions.
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -27,7 +28,7 @@ use datafusion::physical_plan::{
 };
 use futures::future::poll_fn;
 use futures::{StreamExt, stream};
-use ledgerline_data::memory::Gauge;
+use ledgerline_data::memory::Allowance;
 
 use crate::named;
 use crate::spill::spilling;
@@ -84,9 +85,10 @@ impl Stop {
             let filter = join.filter().map(|filter| self.in_filter(filter));
             node = join.builder().with_filter(filter).build_exec()?;
         }
-        let makes_rows = node.children().len() != 1 || node.name() == "UnnestExec";
+        let makes_values =
+            node.children().len() != 1 || matches!(node.name(), "UnnestExec" | "ProjectionExec");
         let node = spilling(&node).unwrap_or(node);
-        Ok(Transformed::yes(if makes_rows { watched(node, false) } else { node }))
+        Ok(Transformed::yes(if makes_values { watched(node, false) } else { node }))
     }
 
     fn in_filter(&self, filter: &JoinFilter) -> JoinFilter {
@@ -137,7 +139,8 @@ impl ExecutionPlan for Watched {
     fn execute(&self, part: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let copies =
             if self.is_copied { self.properties().partitioning.partition_count() } else { 0 };
-        let (stop, mut gauge) = (self.stop.clone(), Gauge::for_copies(copies as u64));
+        let memory = context.session_config().get_extension().map_or_else(Allowance::now, |it| *it);
+        let (stop, mut gauge) = (self.stop.clone(), memory.gauge(copies as u64));
         let rows = self.input.execute(part, context)?.map(move |batch| {
             let batch = stop.check().and(batch)?;
             gauge.add(&batch).map(|()| batch)

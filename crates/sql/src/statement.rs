@@ -7,14 +7,15 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use ledgerline::{Isolation, Result};
 use ledgerline_data::language::{Ledgerline, tidy, with_parser};
+use ledgerline_data::memory;
 
 use crate::alter::Alter;
 use crate::change::Change;
 use crate::create::Create;
 use crate::insert::Insert;
-use crate::stack::{MOST_CONNECTIVES, with_room};
+use crate::stack::{MOST_CONNECTIVES, STACK_BYTES, with_room};
 use crate::tables::Wanted;
-use crate::{invalid, refuse, unsupported};
+use crate::{failed, invalid, refuse, unsupported};
 
 /// One parsed statement.
 #[derive(Debug)]
@@ -39,6 +40,7 @@ pub(crate) enum Kind {
 
 /// Parses statements that are separated by semicolons.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    memory::check_untouched(STACK_BYTES as u64).map_err(failed)?;
     with_room(|| with_parser(text, parse_all)).map_err(invalid)?
 }
 

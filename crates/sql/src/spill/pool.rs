@@ -10,14 +10,14 @@ use datafusion::execution::memory_pool::{
     MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation,
 };
 use datafusion::execution::runtime_env::RuntimeEnv;
-use ledgerline_data::memory::{self, STEP_BYTES};
+use ledgerline_data::memory::{Allowance, STEP_BYTES};
 
 static HELD: AtomicUsize = AtomicUsize::new(0);
 static SPILLERS: AtomicUsize = AtomicUsize::new(0);
 
-/// Where a statement reserves memory and spills, in a process that may have so many bytes.
-pub fn runtime(limit: u64) -> Result<Arc<RuntimeEnv>> {
-    let pool = Pool { size: usize::try_from(limit / 2).unwrap_or(usize::MAX) };
+/// Where a statement reserves memory and spills.
+pub fn runtime(memory: Allowance) -> Result<Arc<RuntimeEnv>> {
+    let pool = Pool { memory, size: usize::try_from(memory.limit() / 2).unwrap_or(usize::MAX) };
     ledgerline::spill::unnamed_files().with_memory_pool(Arc::new(pool)).build_arc()
 }
 
@@ -26,6 +26,7 @@ pub fn runtime(limit: u64) -> Result<Arc<RuntimeEnv>> {
 /// it gets whatever the process can really be given.
 #[derive(Debug)]
 struct Pool {
+    memory: Allowance,
     size: usize,
 }
 
@@ -68,7 +69,7 @@ impl MemoryPool for Pool {
         }
         // The program around us takes memory too. To spill its rows, an operator may copy them.
         if wanted / step > held / step {
-            memory::check(if may_spill { wanted } else { more.max(step) } as u64)?;
+            self.memory.check(if may_spill { wanted } else { more.max(step) } as u64)?;
         }
         self.grow(reservation, more);
         Ok(())
