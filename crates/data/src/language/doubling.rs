@@ -32,11 +32,25 @@ pub fn prepare(sql: &mut impl VisitMut) -> Result<(), Error> {
 
 #[derive(Default)]
 struct Prepare {
-    /// For each open `CASE`, how deep others nest within it.
-    cases: Vec<usize>,
+    cases: Open,
+    renamed: Open,
     quantifiers: usize,
     queries: usize,
-    calls: usize,
+}
+
+/// For each open expression of one kind, how deep others nest within it. Going by what is within,
+/// and not around, respells an expression alike in `SELECT` and in `GROUP BY`.
+#[derive(Default)]
+struct Open(Vec<usize>);
+
+impl Open {
+    fn close(&mut self) -> usize {
+        let within = self.0.pop().unwrap_or_default();
+        if let Some(outer) = self.0.last_mut() {
+            *outer = (within + 1).max(*outer);
+        }
+        within
+    }
 }
 
 impl VisitorMut for Prepare {
@@ -45,14 +59,7 @@ impl VisitorMut for Prepare {
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
         self.quantifiers += usize::from(is_quantifier(expr));
         self.queries += usize::from(is_subquery(expr));
-        if let ast::Expr::Function(call) = expr {
-            self.calls += 1;
-            // A call by another name, such as `ifnull`, is labelled with all its text once more.
-            let known = session().scalar_functions().get(&call.name.to_string().to_lowercase());
-            if let Some(function) = known.filter(|_| self.calls > MOST_NESTED) {
-                call.name = ast::Ident::new(function.name()).into();
-            }
-        }
+        self.renamed.0.extend(own_name(expr).map(|_| 0));
         let problem = match expr {
             _ if self.queries > MOST_SUBQUERIES => {
                 format!("subqueries in expressions nest more than {MOST_SUBQUERIES} deep")
@@ -64,7 +71,7 @@ impl VisitorMut for Prepare {
                 format!("a CUBE has more than {MOST_CUBE_KEYS} keys")
             }
             _ => {
-                self.cases.extend(matches!(expr, ast::Expr::Case { .. }).then_some(0));
+                self.cases.0.extend(matches!(expr, ast::Expr::Case { .. }).then_some(0));
                 return ControlFlow::Continue(());
             }
         };
@@ -74,18 +81,37 @@ impl VisitorMut for Prepare {
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
         self.quantifiers -= usize::from(is_quantifier(expr));
         self.queries -= usize::from(is_subquery(expr));
-        self.calls -= usize::from(matches!(expr, ast::Expr::Function(_)));
-        let ast::Expr::Case { operand, .. } = expr else { return ControlFlow::Continue(()) };
-        let within = self.cases.pop().unwrap_or_default();
-        if let Some(outer) = self.cases.last_mut() {
-            *outer = (within + 1).max(*outer);
+        // A call by another name, such as `ifnull`, is labelled with all its text once more.
+        if let Some(name) = own_name(expr).filter(|_| self.renamed.close() >= MOST_NESTED)
+            && let ast::Expr::Function(call) = expr
+        {
+            call.name = ast::Ident::new(name).into();
         }
+        let ast::Expr::Case { operand, conditions, .. } = expr else {
+            return ControlFlow::Continue(());
+        };
         // Without an operand, each condition is searched twice for whether the result may be null.
-        if within >= MOST_NESTED {
-            operand.get_or_insert_with(|| ast::Expr::value(ast::Value::Boolean(true)).into());
+        if self.cases.close() >= MOST_NESTED && operand.is_none() {
+            let truth = || ast::Expr::value(ast::Value::Boolean(true));
+            *operand = Some(truth().into());
+            for ast::CaseWhen { condition, .. } in conditions {
+                *condition = ast::Expr::Cast {
+                    kind: ast::CastKind::Cast,
+                    expr: std::mem::replace(condition, truth()).into(),
+                    data_type: ast::DataType::Boolean,
+                    format: None,
+                };
+            }
         }
         ControlFlow::Continue(())
     }
+}
+
+/// That of a function which is called by another.
+fn own_name(expr: &ast::Expr) -> Option<&'static str> {
+    let ast::Expr::Function(call) = expr else { return None };
+    let given = call.name.to_string().to_lowercase();
+    Some(session().scalar_functions().get(&given)?.name()).filter(|name| *name != given)
 }
 
 fn is_subquery(expr: &ast::Expr) -> bool {
