@@ -42,7 +42,9 @@ def test_a_statement_is_refused_if_the_program_has_taken_the_memory():
 
 
 def test_statements_go_on_after_one_was_refused():
-    long, short = (f"SELECT length({it}) FROM {NOTES}" for it in ("string_agg(note, '')", "max(note)"))
+    long, short = (
+        f"SELECT length({it}) FROM {NOTES}" for it in ("string_agg(note, '')", "max(note)")
+    )
     lines = output("allow(900); [*map(answer, sys.argv[1:])]", long, short).splitlines()
     assert "more memory" in lines[0]
     assert lines[1:] == ["2005"]

@@ -31,7 +31,10 @@ SHORT = {
     ),
     "coalesce in where": (nest("coalesce({} + 1, 0)") + " = 23", "1 True a"),
     "another name": (f"SELECT {nest('ifnull({}, 0)', levels=30)} FROM t", "1"),
-    "a key within calls": (f"SELECT {nest('abs({})', 'length(s)', 6)} FROM t GROUP BY length(s)", "1"),
+    "a key within calls": (
+        f"SELECT {nest('abs({})', 'length(s)', 6)} FROM t GROUP BY length(s)",
+        "1",
+    ),
     "between": (f"SELECT {nest('({} BETWEEN b AND b)', 'b')} FROM t", "True"),
     "casts": (f"SELECT {nest('({} IN (1, 2))::INT')} FROM t", "1"),
     "case": (f"SELECT {nest('CASE WHEN {} > 0 THEN kg END', levels=30)} FROM t", "1"),
