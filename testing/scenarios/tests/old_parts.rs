@@ -115,3 +115,26 @@ async fn an_abort_that_the_lake_has_no_verdict_for_is_not_sent_again_at_once() {
     }
     assert_eq!(process.writer.stats().aborts.load(Relaxed), 2);
 }
+
+/// A snapshot reads on from a head to which it has applied verdicts, and asks only about later parts.
+#[tokio::test(start_paused = true)]
+async fn the_head_that_is_read_for_a_lapsed_part_keeps_the_verdicts_before_it() {
+    let world = World::new(Profile::default(), 1);
+    let process = world.process(Via::Direct);
+    let (logs, table) = (&process.logs, process.create("a").await);
+    let (decided, lapsed) = (txn(logs, 1), txn(logs, 2));
+    plant_part(logs, table.into(), decided, 1).await;
+    let (id, action) = (txn(logs, 3).request, Action::Change(process.staged(table).await.into()));
+    plant(logs, table.into(), |_| Record::Accepted { id, action, part: None, time: None }).await;
+    plant_abort(logs, decided).await;
+    plant_part(logs, table.into(), lapsed, 1).await;
+    pass_generations(logs, 3).await;
+
+    let log = logs.log(table);
+    let mut state = log.refresh().await.unwrap().state.clone();
+    let later = Vec::from_iter(state.undecided().filter(|part| part.txn == lapsed));
+    for verdict in logs.verdicts_on(&log, &later, false).await.unwrap() {
+        state.note(&verdict, &mut Vec::new());
+    }
+    assert_eq!(state.table.mark.version, 1);
+}

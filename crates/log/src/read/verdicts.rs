@@ -75,8 +75,8 @@ impl Logs {
 
     /// The verdicts that `lake` gives these parts of `log`.
     ///
-    /// If a head comes back too, the verdicts hold only from there on: a part that had no verdict
-    /// left in the lake log is either noted by then, or aborted (R4).
+    /// If a head comes back too, the verdicts are for its parts, and hold only from there on: a part
+    /// that had no verdict left in the lake log is either noted by then, or aborted (R4).
     pub(crate) async fn verdicts(
         &self,
         log: &Log,
@@ -90,29 +90,36 @@ impl Logs {
             whole = Some(self.lake().refresh().await?);
         }
         let lake = whole.as_deref().unwrap_or(lake);
-        let (mut verdicts, mut lapsed) = (Vec::new(), Vec::new());
-        for &part in parts {
-            match lake.state.catalog.answer(part) {
-                None => {}
-                Some(Answer::Decided(verdict)) => verdicts.push(verdict),
-                Some(_) => match self.old_verdict(part, lake).await? {
-                    Some(verdict) => verdicts.push(verdict),
-                    None => lapsed.push(part),
-                },
+        let (mut verdicts, mut lapsed, mut later) = (Vec::new(), Vec::new(), None);
+        let (mut asked, mut answered) = (parts.to_vec(), 0);
+        while answered < asked.len() {
+            let lapsed_before = lapsed.len();
+            for &part in &asked[answered..] {
+                match lake.state.catalog.answer(part) {
+                    None => {}
+                    Some(Answer::Decided(verdict)) => verdicts.push(verdict),
+                    Some(_) => match self.old_verdict(part, lake).await? {
+                        Some(verdict) => verdicts.push(verdict),
+                        None => lapsed.push(part),
+                    },
+                }
+            }
+            answered = asked.len();
+            if lapsed.len() > lapsed_before {
+                // The caller's own head may have had verdicts applied that this one lacks.
+                let undecided = later.insert(log.refresh().await?).state.undecided();
+                asked.extend(Vec::from_iter(undecided.filter(|part| !asked.contains(part))));
             }
         }
-        if lapsed.is_empty() {
-            return Ok((verdicts, None));
-        }
-        let later = log.refresh().await?;
         let position = lake.state.position;
-        let unnoted = later.state.undecided().filter(|part| lapsed.contains(part));
+        let undecided = later.iter().flat_map(|head| head.state.undecided());
+        let unnoted = undecided.filter(|part| lapsed.contains(part));
         verdicts.extend(unnoted.map(|part| Verdict {
             txn: part.txn,
             position,
             ruling: Ruling::Abort,
         }));
-        Ok((verdicts, Some(later)))
+        Ok((verdicts, later))
     }
 
     /// Searches the only stretch of the lake log that could hold a forgotten verdict.
