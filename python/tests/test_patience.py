@@ -49,6 +49,22 @@ def test_threads_that_share_a_handle_do_not_take_turns_to_time_out(uri, call):
     assert time.monotonic() - began < 30, "one after another, they take a minute"
 
 
+def test_opening_a_table_in_an_outage_does_not_time_out_twice(uri):
+    """Once for the name's label, and again for the lake's log."""
+    ll.open(uri).create_table("t", SCHEMA)
+    over, asked = threading.Event(), set()
+
+    def hang(_, path, __):
+        asked.add(path)
+        over.wait(60)
+
+    with gateway(store(), hang) as url:
+        with pytest.raises(ll.UnavailableError):
+            ll.open(uri, {"endpoint": url}, timeout=1).table("t")
+        over.set()
+    assert len(asked) <= 1, asked
+
+
 @contextlib.contextmanager
 def slow_link(bytes_per_second):
     """Gives a URL of the store, and a list of the lengths of all that was carried."""

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_format::{Definition, Result, TableId};
+use ledgerline_format::{Definition, Error, Result, TableId};
 use ledgerline_log::{Description, check_name};
 
 use crate::Writer;
@@ -13,12 +13,17 @@ impl Writer {
     /// The table that has this name now.
     pub async fn table_id(&self, name: &str) -> Result<TableId> {
         check_name(name)?;
-        if let Ok(Some(table)) = self.logs().guess_table(name).await
-            && self.describe(table).await.is_ok_and(|it| it.name.as_deref() == Some(name))
-        {
-            return Ok(table);
+        match self.confirmed_guess(name).await {
+            Ok(Some(table)) => Ok(table),
+            // The lake log would take a second timeout to say the same.
+            Err(error @ Error::Unavailable(_)) => Err(error),
+            _ => self.logs().lake().refresh().await?.state.catalog.table(name),
         }
-        self.logs().lake().refresh().await?.state.catalog.table(name)
+    }
+
+    async fn confirmed_guess(&self, name: &str) -> Result<Option<TableId>> {
+        let Some(table) = self.logs().guess_table(name).await? else { return Ok(None) };
+        Ok((self.describe(table).await?.name.as_deref() == Some(name)).then_some(table))
     }
 
     /// A table's definition as last seen, read afresh only if it has never been seen.
