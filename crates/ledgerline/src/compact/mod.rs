@@ -58,7 +58,8 @@ pub struct CompactOptions {
     /// Rewrites every partition in the order of these columns. In the background it orders only
     /// what is rewritten anyway, as the table's `sort-by` property always does.
     pub sort_by: Vec<String>,
-    /// A sort that needs more memory than this spills to the temporary folder.
+    /// A sort that needs more memory than this spills to the temporary folder. It does take room
+    /// for a few of its longest rows, whatever this says.
     pub sort_memory_bytes: usize,
     /// How much to rewrite.
     pub effort: Effort,

@@ -23,6 +23,8 @@ use crate::{Result, from_datafusion, invalid, to_datafusion};
 const BATCH_ROWS: usize = 4096;
 /// The sorter must hold a few batches at once, so one may take this share of its memory.
 const BATCHES_IN_MEMORY: usize = 16;
+/// Nor can it merge in less memory than this many of the longest row, so it then takes that much.
+const ROWS_IN_MEMORY: usize = 8;
 
 const MOST_SORTS: usize = 8;
 /// With less than this, a sort would spend its time merging what it has spilled.
@@ -84,17 +86,21 @@ pub async fn sorted(
     memory: &Memory,
     mut sorts: usize,
 ) -> Result<Batches> {
-    let mut batch_rows = BATCH_ROWS;
+    let (mut batch_rows, least_bytes) = (BATCH_ROWS, Arc::new(AtomicUsize::new(0)));
     loop {
         let (taken, memory_bytes) = memory.take(sorts).await?;
+        let memory_bytes = memory_bytes.max(least_bytes.load(Relaxed));
         let (fitting, mut lengths) = (Arc::new(AtomicUsize::new(usize::MAX)), Lengths::new());
-        let found = fitting.clone();
+        let (found, needed) = (fitting.clone(), least_bytes.clone());
         let measured = read().map(move |batch| {
             let batch = batch?;
             lengths.add(&batch);
             let batch_bytes = memory_bytes / BATCHES_IN_MEMORY;
+            let least_bytes = lengths.longest().saturating_mul(ROWS_IN_MEMORY);
+            needed.fetch_max(least_bytes, Relaxed);
             let needs_all = sorts > 1 && lengths.longest() > batch_bytes;
-            let most = if needs_all { batch_rows - 1 } else { usize::MAX };
+            let most =
+                if needs_all || least_bytes > memory_bytes { batch_rows - 1 } else { usize::MAX };
             found.store(lengths.most_rows_in(batch_bytes).min(most), Relaxed);
             match found.load(Relaxed) >= batch_rows {
                 true => Ok(batch),
@@ -106,7 +112,7 @@ pub async fn sorted(
         // Nothing comes out until every row has gone in.
         let first = batches.next().await;
         match fitting.load(Relaxed) {
-            rows if rows < batch_rows => (batch_rows, sorts) = (rows.div_ceil(4), 1),
+            rows if rows < batch_rows => (batch_rows, sorts) = (rows.div_ceil(4).max(1), 1),
             _ => {
                 let batches = stream::iter(first).chain(batches);
                 return Ok(batches

@@ -42,6 +42,11 @@ async fn long_rows_are_sorted_in_little_memory() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_are_rows_that_would_each_fill_half_of_it() {
+    sorts_in_8_mib(|texts| texts, 20, 4_000_000).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn so_are_rows_whose_length_is_within_a_list() {
     let in_list = |texts: ArrayRef| {
         let item = Arc::new(Field::new("item", DataType::Utf8, true));
