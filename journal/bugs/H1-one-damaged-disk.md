@@ -8,4 +8,4 @@
 
 **Test.** `one_damaged_disk_does_not_stop_a_cluster_that_lost_power`, `a_later_node_that_has_lost_its_map_too_is_copied_afresh`, and against going too far, `a_damaged_folder_is_kept_while_another_is_empty`.
 
-**Cost.** A damaged disk and an old one in the same shard used to stop it, and may now lose writes as two old ones do. The damaged folder is kept.
+**Cost.** A damaged disk beside an old one in the same shard needed [a rule of its own](damaged-disk-beside-an-old-one.md).

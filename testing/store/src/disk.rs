@@ -51,7 +51,7 @@ impl Disk {
     }
 
     pub fn create_keyspace(&self, shard: ShardId, generation: Generation) -> Result<Arc<Keyspace>> {
-        let path = self.path_of(shard, generation);
+        let path = path_of(&self.folder, shard, generation);
         let keyspace = Arc::new(Keyspace::open(&path, self.cache.clone(), self.files.clone())?);
         sync_folder(&self.folder.join(KEYSPACES))?;
         self.keyspaces.lock().insert((shard, generation), keyspace.clone());
@@ -62,8 +62,7 @@ impl Disk {
         let open = self.keyspaces.lock().get(&(shard, generation)).cloned();
         match open {
             Some(keyspace) => Ok(keyspace),
-            // Without this file the engine would start afresh, and then clear away the old ones.
-            None if self.path_of(shard, generation).join("current").exists() => {
+            None if lists_files(&path_of(&self.folder, shard, generation)) => {
                 self.create_keyspace(shard, generation)
             }
             None => Err(Error::Corrupt),
@@ -83,21 +82,14 @@ impl Disk {
         self.close_keyspace(shard, generation).inspect(|keyspace| keyspace.doom());
     }
 
-    /// The copies of a shard that the folder holds, whether or not the log knows of them.
-    pub fn generations(&self, shard: ShardId) -> Result<Vec<Generation>> {
-        let entries = fs::read_dir(self.folder.join(KEYSPACES))?.collect::<Result<Vec<_>, _>>()?;
-        let parse = |entry: fs::DirEntry| {
-            let name = entry.file_name().into_string().ok()?;
-            Generation::from_str_radix(name.strip_prefix(&format!("{shard}-"))?, 16).ok()
-        };
-        Ok(entries.into_iter().filter_map(parse).collect())
-    }
-
     /// Drops what a crash left of half-received or replaced copies.
     pub fn keep_only(&self, used: &[(ShardId, Generation)]) -> Result<()> {
         for entry in fs::read_dir(self.folder.join(KEYSPACES))? {
             let path = entry?.path();
-            if !used.iter().any(|(shard, generation)| self.path_of(*shard, *generation) == path) {
+            if !used
+                .iter()
+                .any(|(shard, generation)| path_of(&self.folder, *shard, *generation) == path)
+            {
                 fs::remove_dir_all(path).ok();
             }
         }
@@ -113,10 +105,37 @@ impl Disk {
         let fields = json.strip_prefix(b"{").unwrap_or_default();
         replace_file(&self.folder.join("map.json"), &[head_of(fields).as_bytes(), fields].concat())
     }
+}
 
-    fn path_of(&self, shard: ShardId, generation: Generation) -> PathBuf {
-        self.folder.join(KEYSPACES).join(format!("{shard}-{generation:x}"))
-    }
+fn path_of(folder: &Path, shard: ShardId, generation: Generation) -> PathBuf {
+    folder.join(KEYSPACES).join(format!("{shard}-{generation:x}"))
+}
+
+/// Without its list the engine would start afresh, and then clear away the old files.
+fn lists_files(keyspace: &Path) -> bool {
+    keyspace.join("current").exists()
+}
+
+/// The copies of a shard that the folder holds, whether or not the log knows of them.
+pub fn generations(folder: &Path, shard: ShardId) -> Result<Vec<Generation>> {
+    let entries = fs::read_dir(folder.join(KEYSPACES))?.collect::<Result<Vec<_>, _>>()?;
+    let parse = |entry: fs::DirEntry| {
+        let name = entry.file_name().into_string().ok()?;
+        Generation::from_str_radix(name.strip_prefix(&format!("{shard}-"))?, 16).ok()
+    };
+    Ok(entries.into_iter().filter_map(parse).collect())
+}
+
+/// Opens one of those by itself, in a folder that does not open as a whole.
+pub fn keyspace_as_found(
+    folder: &Path,
+    shard: ShardId,
+    generation: Generation,
+) -> Result<Keyspace> {
+    let path = Some(path_of(folder, shard, generation)).filter(|path| lists_files(path));
+    let (cache, files) =
+        (Cache::with_capacity_bytes(CACHE_BYTES), DescriptorTable::new(OPEN_FILES));
+    Keyspace::open(&path.ok_or(Error::Corrupt)?, cache.into(), files.into())
 }
 
 /// The free and the total bytes of a folder's file system.

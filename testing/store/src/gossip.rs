@@ -39,12 +39,12 @@ pub async fn broadcast(node: &Node) {
     join_all(others(node).into_iter().map(|other| exchange(node, other))).await;
 }
 
-/// Leaves both nodes with the same map, and returns whether the other has room on its disk.
-pub async fn exchange(node: &Node, other: NodeId) -> Option<bool> {
+/// Leaves both nodes with the same map, and returns how many bytes the other has room for.
+pub async fn exchange(node: &Node, other: NodeId) -> Option<u64> {
     let call =
         async |request| timeout(PATIENCE, node.peers.call(other, request)).await.ok().flatten();
     let digest = node.map().digest();
-    let Response::Hello { has_room, map } = call(Request::Hello { digest }).await? else {
+    let Response::Hello { room, map } = call(Request::Hello { digest }).await? else {
         return None;
     };
     if let Some(theirs) = map {
@@ -53,7 +53,7 @@ pub async fn exchange(node: &Node, other: NodeId) -> Option<bool> {
         call(Request::Merge(merged)).await?;
     }
     node.has_gossiped.store(true, Relaxed);
-    Some(has_room)
+    Some(room)
 }
 
 fn others(node: &Node) -> Vec<NodeId> {

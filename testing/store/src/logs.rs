@@ -30,22 +30,14 @@ pub struct Logs {
 
 impl Logs {
     pub fn open(data: &Path) -> Result<Self> {
-        let config = Config {
-            dir: data.join("log").to_string_lossy().into_owned(),
-            batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize::mb(16),
-            purge_threshold: ReadableSize::mb(32),
-            enable_log_recycle: false,
-            ..Default::default()
-        };
         forget_cached_pages(&data.join("log"))?;
-        let found = batches_in(&Engine::open_with_file_system(config.clone(), Arc::new(Uncut))?)?;
+        let found = batches_in(&as_found(data)?)?;
         let mut options = File::options();
         let note = options.read(true).write(true).create(true).open(data.join("synced"))?;
         if let Some(synced) = noted(&note).filter(|synced| *synced > found) {
             return Err(Error::ShortLog { found, synced });
         }
-        Ok(Self { engine: Engine::open(config)?, batches: found.into(), note })
+        Ok(Self { engine: Engine::open(config(data))?, batches: found.into(), note })
     }
 
     /// Whether nothing was ever written.
@@ -75,6 +67,22 @@ impl std::ops::Deref for Logs {
 
     fn deref(&self) -> &Engine {
         &self.engine
+    }
+}
+
+/// As much of the logs as can be read, with their files left as they are.
+pub fn as_found(data: &Path) -> Result<Engine<impl FileSystem + use<>>> {
+    Ok(Engine::open_with_file_system(config(data), Arc::new(Uncut))?)
+}
+
+fn config(data: &Path) -> Config {
+    Config {
+        dir: data.join("log").to_string_lossy().into_owned(),
+        batch_compression_threshold: ReadableSize(0),
+        target_file_size: ReadableSize::mb(16),
+        purge_threshold: ReadableSize::mb(32),
+        enable_log_recycle: false,
+        ..Default::default()
     }
 }
 

@@ -113,7 +113,7 @@ impl Node {
             Request::Hello { digest } => {
                 let map = self.map();
                 let map = (map.digest() != digest).then(|| Box::new(map.clone()));
-                Response::Hello { has_room: !self.is_disk_full(), map }
+                Response::Hello { room: self.room.load(Relaxed), map }
             }
             Request::Merge(map) => {
                 self.change_map(|own| own.merge(*map));

@@ -87,7 +87,8 @@ pub enum Response {
     Standing(Standing),
     /// The map comes along if the digests differ.
     Hello {
-        has_room: bool,
+        /// The bytes that its disk has beyond the reserve.
+        room: u64,
         map: Option<Box<Map>>,
     },
     Demand(Demand),

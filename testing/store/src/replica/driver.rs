@@ -80,7 +80,9 @@ impl Driver {
             disk.close_keyspace(shard, generation);
             machine.is_ok_and(|machine| Mark::of(machine.applied()).has_past())
         };
-        if !disk.log.is_new() || disk.generations(shard)?.into_iter().any(has_past) {
+        if !disk.log.is_new()
+            || crate::disk::generations(&disk.folder, shard)?.into_iter().any(has_past)
+        {
             return Err(Error::Corrupt);
         }
         if members.contains(self.node.id) {
@@ -211,6 +213,11 @@ impl Driver {
     fn tick(&mut self) -> Result<()> {
         self.ticks += 1;
         self.members.values_mut().for_each(|member| member.tick(self.ticks));
+        if self.ticks.is_multiple_of(10) {
+            for member in self.members.values_mut() {
+                member.raft.mut_store().note_commit(&mut self.outbox.write.batch)?;
+            }
+        }
         self.touched.extend(self.members.keys());
         if self.ticks % 20 != 1 {
             return Ok(());

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
-use raft_engine::{Command, LogBatch, MessageExt};
+use raft_engine::env::FileSystem;
+use raft_engine::{Command, Engine, LogBatch, MessageExt};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
@@ -57,6 +58,13 @@ impl Record {
     }
 }
 
+/// The last entry that these logs show to be committed.
+pub fn committed_in(logs: &Engine<impl FileSystem>, shard: ShardId) -> Result<Mark> {
+    let Record { commit, base, .. } = decode(&logs.get(shard, RECORD).ok_or(Error::Corrupt)?)?;
+    let entry = logs.get_entry::<Entries>(shard, commit).ok().flatten();
+    Ok(entry.map_or(base, |entry| Mark { term: entry.term, index: entry.index }))
+}
+
 struct Entries;
 
 impl MessageExt for Entries {
@@ -73,6 +81,8 @@ pub struct Log {
     shard: ShardId,
     pub record: Record,
     pub members: Members,
+    /// What [`Self::note_commit`] last saved.
+    noted_commit: u64,
     /// Every entry up to here is on disk.
     before_tail: Mark,
     tail: VecDeque<Entry>,
@@ -81,7 +91,8 @@ pub struct Log {
 impl Log {
     pub fn blank(node: Arc<Node>, shard: ShardId, record: Record) -> Self {
         let (before_tail, members) = (record.base, Members::default());
-        Self { node, shard, record, members, before_tail, tail: VecDeque::new() }
+        let noted_commit = record.commit;
+        Self { node, shard, record, members, noted_commit, before_tail, tail: VecDeque::new() }
     }
 
     pub fn open(node: Arc<Node>, shard: ShardId, record: Record, members: Members) -> Result<Self> {
@@ -110,6 +121,15 @@ impl Log {
         self.tail.truncate((previous - self.before_tail.index) as usize);
         batch.add_entries::<Entries>(self.shard, &entries)?;
         self.tail.extend(entries);
+        Ok(())
+    }
+
+    /// The commit index is otherwise saved only with later entries, which may never come. Raft does
+    /// not need it, but [`super::remains`] does.
+    pub fn note_commit(&mut self, batch: &mut LogBatch) -> Result<()> {
+        if std::mem::replace(&mut self.noted_commit, self.record.commit) < self.record.commit {
+            self.record.save(self.shard, batch)?;
+        }
         Ok(())
     }
 

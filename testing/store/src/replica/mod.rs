@@ -14,6 +14,7 @@ pub mod placement;
 mod reads;
 mod ready;
 mod rejoin;
+pub mod remains;
 mod stance;
 mod syncer;
 
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
 pub use self::driver::start;
+pub use self::log::Mark;
 use self::member::Member;
 use self::placement::Step;
 pub use self::rejoin::Standing;

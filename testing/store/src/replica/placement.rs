@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::{Follower, Input, Report};
 use crate::gossip;
-use crate::map::{NodeId, REPLICAS};
+use crate::map::{NodeId, REPLICAS, ShardId};
 use crate::node::Node;
 
 /// How long a node that could not take a replica is passed over.
@@ -108,7 +108,9 @@ pub async fn run(node: Arc<Node>, dead_after: Duration) {
             let Some(step) = situation.next_step() else { continue };
             if let Step::Add(spare) = step {
                 // The exchange also shows whether other leaders have just picked the same node.
-                if gossip::exchange(&node, spare).await != Some(true) {
+                let room = gossip::exchange(&node, spare).await;
+                if room.is_none_or(|room| room <= room_needed(&node, *shard)) {
+                    tracing::info!(shard, spare, room, "a node cannot take a replica");
                     shunned.insert(spare, Instant::now());
                     continue;
                 }
@@ -121,6 +123,12 @@ pub async fn run(node: Arc<Node>, dead_after: Duration) {
             node.replicas.tell(*shard, Input::Steer { members_index: members.index, step });
         }
     }
+}
+
+/// A copy that filled its new disk would be given up or moved on, and then be made again.
+fn room_needed(node: &Node, shard: ShardId) -> u64 {
+    let applied = node.replicas.view(shard).map(|view| view.applied.clone());
+    applied.map_or(0, |it| it.stored_bytes.saturating_sub(it.deleted_bytes) / 4 * 5)
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::map::{Map, NodeId, ShardId};
 use crate::peer::{Dialer, Peers, Request, Response};
+use crate::replica::{Mark, remains};
 use crate::{Error, Result, disk};
 
 const MARKER: &str = "suspect";
@@ -51,8 +52,10 @@ pub async fn set_aside_if_damaged(
     dialer: &Dialer,
 ) -> Result<()> {
     let Ok(why) = std::fs::read_to_string(folder.join(MARKER)) else { return Ok(()) };
+    let committed = remains::committed(folder, map.founding.shards);
     let map = watch::Sender::new(map.clone());
-    let inquiry = Inquiry { own, peers: Peers::new(map.subscribe(), dialer.clone()), map };
+    let peers = Peers::new(map.subscribe(), dialer.clone());
+    let inquiry = Inquiry { own, peers, map, committed };
     let spared = async {
         loop {
             sleep(Duration::from_secs(1)).await;
@@ -73,6 +76,8 @@ struct Inquiry {
     own: NodeId,
     peers: Peers,
     map: watch::Sender<Map>,
+    /// By shard, as far as the damaged folder tells.
+    committed: Vec<Mark>,
 }
 
 impl Inquiry {
@@ -107,6 +112,8 @@ impl Inquiry {
         let answers = join_all(voters.into_iter().filter(|node| *node != self.own).map(ask)).await;
         let Some(answers) = answers.into_iter().collect::<Option<Vec<_>>>() else { return false };
         let best = answers.iter().map(|answer| answer.last).max();
+        // If they lack what we know to be committed, one of them has an old disk.
+        let best = best.filter(|best| Some(best) >= self.committed.get(shard as usize));
         best.is_some_and(|best| answers.iter().all(|answer| answer.committed <= best.index))
     }
 

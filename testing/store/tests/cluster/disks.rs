@@ -7,7 +7,10 @@ use std::time::Duration;
 use fs_extra::dir::{CopyOptions, copy};
 use tokio::time::timeout;
 
-use crate::harness::{Cluster, Objects, create, eventually, files_under, get, noise};
+use crate::harness::{
+    Cluster, Objects, assert_not_forgotten, copy_folder, create, eventually, files_under, get,
+    noise,
+};
 
 /// Nodes 1 and 2 alone acknowledge some writes. Node 2 forgets them, and meets node 3, which never
 /// had them. The two are a majority, and must not pass for one.
@@ -178,6 +181,76 @@ async fn a_damaged_folder_is_kept_while_another_is_empty() {
     cluster.spawn(1, |_| {});
     eventually("a second try", async || cluster.log(1).matches("is damaged").count() > 1).await;
     assert!(!cluster.folder(1).join("damaged").exists());
+}
+
+/// Nodes 1 and 2 alone save a key. Node 2 comes back from an old disk, and node 1 is damaged.
+async fn damage_the_last_copy(damage: impl Fn(&Path)) {
+    let mut cluster = Cluster::up("--shards 1").await;
+    create(&cluster.client(1), "early", "saved").await.unwrap();
+    let backup = cluster.dir.path().join("backup");
+    cluster.kill(&[2]).await;
+    copy_folder(&cluster.folder(2), &backup);
+    cluster.run("up").await;
+    cluster.kill(&[3]).await;
+    create(&cluster.client(1), "late", noise(1, 1000)).await.unwrap();
+    let is_flushed = async || {
+        let replica = &cluster.replicas(1).await[0];
+        replica["first_index"].as_u64() > replica["last_index"].as_u64()
+    };
+    eventually("a flush", is_flushed).await;
+    cluster.kill(&[1, 2]).await;
+    fs::remove_dir_all(cluster.folder(2)).unwrap();
+    copy_folder(&backup, &cluster.folder(2));
+    damage(&cluster.folder(1));
+    cluster.start(2, |_| {}).await;
+    cluster.start(3, |_| {}).await;
+    cluster.spawn(1, |_| {});
+    let aside = cluster.folder(1).join("damaged");
+    let has_decided =
+        async || aside.exists() || cluster.log(1).matches("folder is damaged").count() > 1;
+    eventually("a verdict", has_decided).await;
+    assert!(!aside.exists());
+    assert_not_forgotten(&cluster.client(3), "late").await;
+}
+
+#[tokio::test]
+async fn a_folder_is_kept_while_its_log_shows_that_the_others_have_forgotten() {
+    damage_the_last_copy(garble_objects).await;
+}
+
+#[tokio::test]
+async fn a_folder_is_kept_while_its_objects_show_that_the_others_have_forgotten() {
+    damage_the_last_copy(|it| flip_a_bit(&it.join("data/log/0000000000000001.raftlog"), 0.0)).await;
+}
+
+#[tokio::test]
+async fn a_replica_is_not_sent_to_a_disk_that_it_would_fill() {
+    let mut cluster = Cluster::up("--shards 1 --dead-after 5s").await;
+    let mount = r#"mount -t tmpfs -o size=16m none "$0" && exec "$@""#;
+    let small = cluster.dir.path().join("small");
+    fs::create_dir(&small).unwrap();
+    let prefix = ["unshare", "-rm", "sh", "-c", mount, small.to_str().unwrap()];
+    let trial = std::process::Command::new(prefix[0]).args(&prefix[1..]).arg("true").status();
+    if !trial.is_ok_and(|status| status.success()) {
+        return eprintln!("SKIPPED: no file system can be mounted here");
+    }
+    Objects(0..16, 1 << 20).write(&cluster.client(1)).await;
+    cluster.info = cluster.run("add").await;
+    cluster.kill(&[4]).await;
+    let on_the_small_disk = |words: &mut Vec<String>| {
+        let dir = words.iter().position(|word| word == "--dir").unwrap() + 1;
+        words[dir] = prefix[5].to_owned();
+        words.splice(..0, prefix.map(str::to_owned));
+    };
+    cluster.start(4, on_the_small_disk).await;
+    cluster.kill(&[3]).await;
+    let has_declined = |node| {
+        let log = cluster.log(node);
+        log.lines().any(|line| line.contains("cannot take a replica") && line.contains("room"))
+    };
+    let has_tried = || cluster.log(4).contains("crossed the reserve");
+    eventually("a verdict", async || has_tried() || has_declined(1) || has_declined(2)).await;
+    assert!(!has_tried());
 }
 
 /// With no other copy to go by, a node must not pass off what is left of its log as the whole.
