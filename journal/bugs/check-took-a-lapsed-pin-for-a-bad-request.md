@@ -1,6 +1,6 @@
 # The check failed when an engine loaded a pin that had just lapsed
 
-**Showed.** One short run of `meddling` in twenty broke `sound`, with seed 443894. The pin had lapsed 1.3 s before the load began, so the catalog's answer was right.
+**Showed.** One short run of `meddling` in twenty-four broke `sound`, with seed 443894. The pin had lapsed 1.3 s before the load began, so the catalog's answer was right.
 
 **Cause.** The catalog answers 400 for all that has expired, and the check knew only the words for a version.
 

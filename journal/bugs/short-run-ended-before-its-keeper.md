@@ -1,6 +1,6 @@
 # The short run of `meddling` was now and then undecided
 
-**Showed.** On a crowded machine, one run in ten ended with "the load was to note a `sought`".
+**Showed.** On a crowded machine, one run in twelve ended with "the load was to note a `sought`".
 
 **Cause.** A keeper's turn took 35 s there, and the load ended with the faults, after 36.
 
