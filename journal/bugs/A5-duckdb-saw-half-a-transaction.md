@@ -1,5 +1,8 @@
 # A DuckDB transaction saw half of a transaction
 
+**Open.** In part: if DuckDB's clock is ahead of a writer's, a transaction that is saved within that lead of DuckDB's beginning is dated before it, and DuckDB can still see half.
+DuckDB sends neither its moment nor anything that ties two loads together. `test_duckdb_sees_all_or_none_though_its_clock_is_ahead_of_the_writer_s` is expected to fail.
+
 **Showed.** DuckDB counted one table, a transaction added a row to it and to another, and DuckDB then found the row in the other. One query beside a stream of transactions did the same.
 
 **Cause.** DuckDB asks for each table as it was when it began, and was given the latest version, dated an hour early.

@@ -10,8 +10,8 @@ The same notes date an overwrite that writes no file.
 
 **Test.** `test_an_append_survives_an_overwrite_that_was_moved_past_it`, `test_a_rewrite_that_may_have_read_an_append_is_refused`, and in `test_spark.py` `check_rivals`, which puts an append before each of Spark's requests in turn.
 
-**Cost.** A Java client's load makes two more gets, and a put the first two times that it sees a version. An overwrite is refused if an append came between two loads of its table by the same client, so one that reads a busy table that it overwrites needs `cache-enabled=true`.
-With that setting, Spark's delete of everything spares the rows that came after the version that it has cached.
+**Cost.** A Java client's load makes two more gets, and a put the first two times that it sees a version. An overwrite is refused if an append came between two loads of its table by the same client, so Spark cannot overwrite a table from itself while appends never pause.
+See also [what Spark's cache made of this](truncate-from-a-cached-table.md).
 
 **Tried.** Sparing the newer rows, and no more. Real Spark then saved an appended row twice, if the append came just before its third request: it had read the row by a later load than the one that it wrote by.
 Then noting only the first load of each version. `TRUNCATE` left rows: Spark keeps its old folder when it is shown a version again, so its real load passed for one that was made only to commit.

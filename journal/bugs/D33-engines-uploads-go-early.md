@@ -1,5 +1,8 @@
 # An engine's files were deleted within their grace
 
+**Open.** In part: if the store is far behind during an upload and the engine's load is also long past, the upload can go early. Its commit is then refused, so nothing that was saved is lost.
+`test_a_misdated_upload_has_its_grace_though_its_load_is_long_past` is expected to fail.
+
 **Showed.** An upload that a slow store had dated went after seconds. The manifests of an open transaction went after two days, though the grace was a week.
 
 **Cause.** An upload's only date was the store's, and manifests lay in the catalog's cache.
@@ -9,4 +12,4 @@ A snapshot's grace runs from the later of its own time and its load's.
 
 **Test.** `an_engines_upload_is_no_older_than_the_load_that_named_its_folder`, `the_cache_that_an_engines_write_rests_on_stays_for_its_grace`, `test_a_write_needs_nothing_of_the_cache`, `test_a_snapshot_from_a_slow_clock_has_its_grace`.
 
-**Cost.** Engines' manifests stay until a full sweep. If the store is behind and the load is also long past, an upload can still go early; its commit is then refused.
+**Cost.** Engines' manifests stay until a full sweep.

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
@@ -186,3 +187,25 @@ def test_a_write_needs_nothing_of_the_cache(folder, lake):
     [uploads] = folder.glob("tables/*/foreign")
     shutil.rmtree(uploads)
     assert ids(native.scan()) == [2, 3]
+
+
+@pytest.mark.xfail(reason="both of the upload's dates are older than its grace")
+def test_a_misdated_upload_has_its_grace_though_its_load_is_long_past(shared_cluster, folder):
+    with Catalog(str(folder)) as catalog:
+        native = catalog.lake.create_table("t", SCHEMA, grace=300, retention=0.001)
+        hour_ago = time.time() - 3600
+
+        def write(transaction):
+            properties = transaction._table.metadata.properties
+            stem = properties["write.data.path"].rsplit("-", 1)[0]
+            properties["write.data.path"] = f"{stem}-{int(hour_ago * 1e6):x}"
+            transaction.append(rows(1))
+
+        change = prepare(catalog, "t", write)
+        (upload,) = folder.glob("tables/*/foreign/*/*.parquet")
+        os.utime(upload, (hour_ago, hour_ago))
+        for id in range(2, 5):
+            native.append(rows(id))
+            time.sleep(0.01)
+            native.vacuum(full=True)
+        assert (upload.exists(), send(catalog, change)) == (True, 204)

@@ -1,5 +1,7 @@
 """An engine that asks for a moment gets the table as it was, or an error."""
 
+import contextlib
+import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -11,6 +13,7 @@ import pytest
 from conftest import SCHEMA, ids, rows
 from engines import TOKEN, Catalog, EngineError
 from gateway import gateway
+from test_clocks import run_ahead  # noqa: F401
 from test_spark import start_spark
 
 
@@ -69,6 +72,24 @@ def test_duckdb_sees_all_or_none_of_a_transaction_whose_verdict_is_on_its_way(ca
         let_through.set()
         wait([writer, first])
     assert found(db, "b") == first.result()
+
+
+@pytest.mark.xfail(reason="DuckDB's moment goes by its own clock, which it never sends")
+def test_duckdb_sees_all_or_none_though_its_clock_is_ahead_of_the_writer_s(
+    shared_cluster,
+    folder,
+    run_ahead,  # noqa: F811
+):
+    with Catalog(str(folder)) as catalog:
+        for name in "ab":
+            catalog.lake.create_table(name, SCHEMA).append(rows(0))
+        db = catalog.duckdb()
+        begin(db)
+        first = found(db, "a")
+        inserts = "".join(f"INSERT INTO {name} (id) VALUES (1); " for name in "ab")
+        with contextlib.suppress(json.JSONDecodeError):  # It prints a line for each statement.
+            run_ahead(-3, folder, "sql", f"BEGIN; {inserts} COMMIT")
+        assert found(db, "b") == first
 
 
 def test_duckdb_is_refused_a_table_that_has_had_too_many_transactions_since_it_began(catalog):

@@ -1,7 +1,9 @@
 """An engine's write takes no row that it never read, and leaves no key twice."""
 
 import pytest
+import requests
 from conftest import SCHEMA, ids, rows
+from engines import TOKEN, Catalog
 from pyiceberg.exceptions import CommitFailedException, ValidationException
 from test_iceberg_write import prepare, send
 
@@ -43,6 +45,45 @@ def test_a_rewrite_that_may_have_read_an_append_is_refused(catalog):
 
     change = prepare(catalog, "t", write)
     assert (send(catalog, change), ids(native.scan())) == (409, [1, 2])
+
+
+def test_a_note_of_loads_that_lands_late_hides_no_later_load(shared_cluster, folder):
+    """The job writes by one load and reads by the next, so it has written row 2 again."""
+    headers = {"Authorization": f"Bearer {TOKEN}", "x-ledgerline-client": "7"}
+    headers["x-client-version"] = "Apache Iceberg"
+    with Catalog(str(folder)) as catalog:
+        native = catalog.lake.create_table("t", SCHEMA)
+        url = f"{catalog.url}/v1/namespaces/default/tables/t"
+
+        def append_and_load(id):
+            native.append(rows(id))
+            return requests.get(url, headers=headers).json()["metadata"]["properties"]
+
+        def write(transaction):
+            transaction._table.metadata.properties.update(folders)
+            transaction.overwrite(rows(1, 2))
+
+        written = append_and_load(1)["write.data.path"]
+        notes = {path: path.read_bytes() for path in folder.glob("tables/*/iceberg/*/clients/*")}
+        append_and_load(2)
+        for path, first in notes.items():
+            path.write_bytes(first)
+        folders = append_and_load(3) | {"write.data.path": written}
+        change = prepare(catalog, "t", write)
+        status = requests.post(url, json=change, headers=headers).status_code
+        assert (len(notes), status, ids(native.scan())) == (1, 409, [1, 2, 3])
+
+
+@pytest.mark.xfail(reason="PyIceberg sends each as a plain append", strict=True)
+def test_two_overwrites_of_one_range_that_matched_nothing_conflict(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    first, second = (
+        prepare(catalog, "t", lambda t: t.overwrite(rows(7), "id = 7")) for _ in range(2)
+    )
+    send(catalog, first)
+    send(catalog, second)
+    assert ids(native.scan()) == [1, 7]
 
 
 def test_a_delete_is_not_retried_past_a_restore(catalog):

@@ -7,15 +7,16 @@ use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use ledgerline_format::{Bounds, ColumnBounds, DataFile, Field, Location, Result, Value};
 use parquet::arrow::ArrowSchemaConverter;
-use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
+use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::{Encoding, Type};
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
-use parquet::schema::types::{ColumnDescriptor, TypePtr};
+use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, TypePtr};
 
 use crate::conform::{Conform, Origin};
 use crate::footer::SMALL_FILE_BYTES;
+use crate::odd_floats::{has_odd_floats, without_false_ends};
 use crate::pages::Outline;
 use crate::shape::ROW_ID_FIELD;
 use crate::types::Form;
@@ -41,6 +42,8 @@ pub struct Encoder {
     root: TypePtr,
     properties: Arc<WriterProperties>,
     columns: ArrowRowGroupWriterFactory,
+    /// The same with no dictionary for floats, for columns with [odd ones](crate::odd_floats).
+    plain_floats: ArrowRowGroupWriterFactory,
 }
 
 impl Encoder {
@@ -75,16 +78,24 @@ impl Encoder {
                     properties.set_column_encoding(path.clone(), Encoding::DELTA_BINARY_PACKED);
             }
         }
+        let mut plain = properties.clone();
+        for column in parquet.columns() {
+            if matches!(column.physical_type(), Type::FLOAT | Type::DOUBLE) {
+                plain = plain.set_column_dictionary_enabled(column.path().clone(), false);
+            }
+        }
         let (root, properties) = (parquet.root_schema_ptr(), Arc::new(properties.build()));
-        let pattern = OpenFile::new(Vec::new(), root.clone(), properties.clone());
-        let columns =
-            pattern.and_then(|file| ArrowRowGroupWriterFactory::try_new(&file, schema.clone()));
-        let columns = columns.map_err(invalid)?;
-        Ok(Self { shape, options, fields, schema, root, properties, columns })
+        let factory = |properties| {
+            let pattern = OpenFile::new(Vec::new(), root.clone(), properties)?;
+            ArrowRowGroupWriterFactory::try_new(&pattern, schema.clone())
+        };
+        let columns = factory(properties.clone()).map_err(invalid)?;
+        let plain_floats = factory(plain.build().into()).map_err(invalid)?;
+        Ok(Self { shape, options, fields, schema, root, properties, columns, plain_floats })
     }
 
     pub fn encode(&self, batches: Vec<RecordBatch>) -> Result<Group> {
-        let mut writers = self.columns.create_column_writers(0).map_err(invalid)?;
+        let mut writers = self.writers(&batches).map_err(invalid)?;
         let conform = Conform { origin: Origin::Table, form: Form::Stored };
         for batch in batches {
             let batch = conform.batch(&batch, &self.fields, &self.schema)?;
@@ -96,7 +107,26 @@ impl Encoder {
                 }
             }
         }
-        writers.into_iter().map(|writer| writer.close().map_err(invalid)).collect()
+        let chunks = writers.into_iter().map(|writer| writer.close().and_then(without_false_ends));
+        chunks.map(|chunk| chunk.map_err(invalid)).collect()
+    }
+
+    /// One for each of Parquet's columns.
+    fn writers(&self, batches: &[RecordBatch]) -> parquet::errors::Result<Vec<ArrowColumnWriter>> {
+        let is_odd = |field: &Field| {
+            let mut columns = batches.iter().filter_map(|batch| batch.column_by_name(&field.name));
+            columns.any(|column| has_odd_floats(column))
+        };
+        let odd = Vec::from_iter(self.fields.iter().map(is_odd));
+        let mut writers = self.columns.create_column_writers(0)?;
+        if odd.contains(&true) {
+            let leaves = SchemaDescriptor::new(self.root.clone());
+            let plain = self.plain_floats.create_column_writers(0)?.into_iter().enumerate();
+            for (leaf, writer) in plain.filter(|(leaf, _)| odd[leaves.get_column_root_idx(*leaf)]) {
+                writers[leaf] = writer;
+            }
+        }
+        Ok(writers)
     }
 
     /// Puts row groups together, and describes the file as lying at `location`.

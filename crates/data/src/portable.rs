@@ -12,6 +12,7 @@ use parquet::schema::types::Type as Node;
 use crate::conform::{Origin, item_of};
 use crate::encode::Encoder;
 use crate::footer::{Footer, Source};
+use crate::odd_floats::{has_floats, has_odd_floats};
 use crate::types::stored_id;
 use crate::work::compute;
 use crate::write::{GROUP_BYTES, weight};
@@ -26,6 +27,8 @@ pub struct FileForm {
     pub has_field_ids: bool,
     /// Whether a [`crate::Writer`] wrote it, in the same form as all files of its revision.
     pub is_native: bool,
+    /// Whether it is another writer's, and has floats. Only [`holds_odd_floats`] can judge those.
+    pub has_unchecked_floats: bool,
 }
 
 /// Reads a file's footer.
@@ -38,12 +41,28 @@ pub async fn file_form(table: &Definition, file: &DataFile, source: Source) -> R
         let is_stored_so = nodes.get(root).is_some_and(|it| is_portable(it, has_field_ids));
         is_stored_so && !has_odd_note(fields[root].data_type())
     };
-    let mut roots = table.fields.iter().filter_map(|field| origin.find(fields, 0, field));
+    let roots = || table.fields.iter().filter_map(|field| origin.find(fields, 0, field));
+    let has_floats = roots().any(|root| has_floats(fields[root].data_type()));
     Ok(FileForm {
-        is_portable: roots.all(is_sound),
+        is_portable: roots().all(is_sound),
         has_field_ids,
         is_native: footer.has_checksums,
+        has_unchecked_floats: has_floats && !footer.has_checksums,
     })
+}
+
+/// Whether a file has a NaN or a zero, by which engines may skip wrongly. Reads all its floats.
+pub async fn holds_odd_floats(shape: &Shape, live: LiveFile, source: Source) -> Result<bool> {
+    let floats = shape.schema().fields().iter().filter(|field| has_floats(field.data_type()));
+    let floats = Vec::from_iter(floats.map(|field| field.name().clone()));
+    let reader = Reader::new(shape, &floats, None)?.one_of(usize::MAX);
+    let mut batches = reader.read(stream::iter([Ok((live, source))]));
+    while let Some(batch) = batches.try_next().await? {
+        if batch.columns().iter().any(|column| has_odd_floats(column)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn is_portable(node: &Node, has_ids: bool) -> bool {

@@ -6,7 +6,7 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use ledgerline::Error;
+use ledgerline::{Error, Version};
 use serde_json::json;
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
@@ -30,6 +30,13 @@ pub enum Failure {
     /// The table is no longer as the engine requires. It may load it again and retry.
     #[error("{0}")]
     Outdated(String),
+    /// Engines must not retry this by themselves, as only a new job can do better.
+    #[error(
+        "rows were appended after version {0}, which Spark may have cached before this statement \
+         began. Run it again. If rows keep coming, give the catalog both cache-enabled=false \
+         and header.x-ledgerline-cache-enabled=false"
+    )]
+    MaybeCached(Version),
     #[error("the commit may have been saved: {0}")]
     Unknown(String),
     #[error(transparent)]
@@ -85,7 +92,7 @@ impl Failure {
             Self::NamespaceExists(_) | Self::Lake(Error::AlreadyExists(_)) => {
                 (Is::CONFLICT, "AlreadyExistsException")
             }
-            Self::Lake(Error::InvalidInput(_) | Error::Expired(_)) => {
+            Self::MaybeCached(_) | Self::Lake(Error::InvalidInput(_) | Error::Expired(_)) => {
                 (Is::BAD_REQUEST, "BadRequestException")
             }
             Self::Lake(Error::Unsupported(_)) => {

@@ -49,8 +49,8 @@ pub struct Args {
 
 const CLIENTS_AT_ONCE: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
-/// Held while a client's load of a table is noted.
-type Turn = Arc<tokio::sync::Mutex<()>>;
+/// Held while a client's load of a table is noted. It has the last note that this server made.
+type Turn = Arc<tokio::sync::Mutex<loads::Loads>>;
 
 /// What the handlers share.
 struct Catalog {

@@ -19,23 +19,34 @@ use crate::Catalog;
 use crate::properties::DATA_PATH;
 
 pub const CLIENT_HEADER: &str = "x-ledgerline-client";
+/// A client may repeat its setting `cache-enabled` in this. Nothing else that it sends tells.
+const CACHE_HEADER: &str = "x-ledgerline-cache-enabled";
 const VERSIONS_NOTED: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
-pub struct Client(pub u64);
+pub struct Client {
+    id: u64,
+    /// Whether a job may rest on a load that was made before it began, as Spark's do by default.
+    pub may_cache: bool,
+}
 
 impl Client {
     /// None but for Iceberg's Java library. Only that moves a snapshot before it is first refused.
     pub fn of(headers: &HeaderMap) -> Option<Self> {
         let text = |name| headers.get(name)?.to_str().ok();
         text("x-client-version").filter(|library| library.starts_with("Apache Iceberg"))?;
-        text(CLIENT_HEADER)?.parse().ok().map(Self)
+        let may_cache = !text(CACHE_HEADER).is_some_and(|it| it.eq_ignore_ascii_case("false"));
+        Some(Self { id: text(CLIENT_HEADER)?.parse().ok()?, may_cache })
     }
 }
 
 /// The newest versions that a client has been shown.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Loads(BTreeMap<Version, Shown>);
+pub struct Loads {
+    versions: BTreeMap<Version, Shown>,
+    /// Tells the newer of two notes.
+    edits: u64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Shown {
@@ -53,12 +64,12 @@ impl Framed for Loads {
 
 impl Loads {
     pub fn has(&self, version: Version) -> bool {
-        self.0.contains_key(&version)
+        self.versions.contains_key(&version)
     }
 
     /// The newest version that the client can have read before it made `moved`, if that is known.
     pub fn before(&self, moved: Load) -> Option<Version> {
-        let mut loads = self.0.range(..=moved.version).rev();
+        let mut loads = self.versions.range(..=moved.version).rev();
         let read = loads.find(|(_, shown)| **shown != Shown::ToCommit);
         read.map(|(version, _)| *version).filter(|_| self.has(moved.version))
     }
@@ -75,10 +86,10 @@ impl Catalog {
             return Ok(());
         };
         let note = |loads: &mut Loads| {
-            let shown = loads.0.entry(load.version).or_insert(Shown::ToCommit);
+            let shown = loads.versions.entry(load.version).or_insert(Shown::ToCommit);
             *shown = if *shown == Shown::ToCommit { Shown::Once(load.time) } else { Shown::Again };
-            if loads.0.len() > VERSIONS_NOTED {
-                loads.0.pop_first();
+            if loads.versions.len() > VERSIONS_NOTED {
+                loads.versions.pop_first();
             }
         };
         self.edit_loads(client, table, note).await.map(drop)
@@ -88,11 +99,17 @@ impl Catalog {
     /// that one, which must not count against its next attempt.
     pub async fn loads(&self, client: Client, table: TableId, moved: Load) -> Result<Loads> {
         let discount = |loads: &mut Loads| {
-            if loads.0.get(&moved.version) == Some(&Shown::Once(moved.time)) {
-                loads.0.insert(moved.version, Shown::ToCommit);
+            if loads.versions.get(&moved.version) == Some(&Shown::Once(moved.time)) {
+                loads.versions.insert(moved.version, Shown::ToCommit);
             }
         };
         self.edit_loads(client, table, discount).await
+    }
+
+    /// Notes that the job which made `moved` has ended, so that the next one starts from that version.
+    pub async fn note_end(&self, client: Client, table: TableId, moved: Load) -> Result<()> {
+        let keep = |loads: &mut Loads| _ = loads.versions.insert(moved.version, Shown::Again);
+        self.edit_loads(client, table, keep).await.map(drop)
     }
 
     async fn edit_loads(
@@ -102,22 +119,27 @@ impl Catalog {
         edit: impl FnOnce(&mut Loads),
     ) -> Result<Loads> {
         // A client's threads may load one table at once, and no note may be lost.
-        let turn = self.noting.lock().get_or_insert((client.0, table), Default::default).clone();
-        let _turn = turn.lock().await;
+        let turn = self.noting.lock().get_or_insert((client.id, table), Default::default).clone();
+        let mut remembered = turn.lock().await;
         let objects = self.lake.logs().objects();
         let day = layout::cache_day(objects.now());
         let keys = [day, day.saturating_sub(1)].map(|day| key(client, table, day));
         let read = |key| objects.read_advice::<Loads>(key, Hedging::Normal);
         let (today, yesterday) = futures::try_join!(read(&keys[0]), read(&keys[1]))?;
-        let mut loads = today.clone().or(yesterday).unwrap_or_default();
+        let stored = today.clone().or(yesterday).unwrap_or_default();
+        // A put that was sent twice may land late, and take the stored note back.
+        let known = if remembered.edits >= stored.edits { remembered.clone() } else { stored };
+        let mut loads = known.clone();
         edit(&mut loads);
+        loads.edits += u64::from(loads != known);
         if today.as_ref() != Some(&loads) {
             objects.put(&keys[0], codec::encode(&loads), Hedging::Idle).await?;
         }
+        remembered.clone_from(&loads);
         Ok(loads)
     }
 }
 
 fn key(client: Client, table: TableId, day: u64) -> String {
-    format!("{}clients/{:016x}", layout::cache(table, day), client.0)
+    format!("{}clients/{:016x}", layout::cache(table, day), client.id)
 }

@@ -204,6 +204,8 @@ pub fn bound(kind: &Type, value: &Value) -> Option<Vec<u8>> {
             return None;
         }
         (_, Value::Bytes(bytes)) => bytes.to_vec(),
+        // Iceberg tells the two zeros apart where SQL does not, and would skip the file for the other.
+        (_, Value::Float(0.0)) => return None,
         (Type::Float32, Value::Float(float)) => (*float as f32).to_le_bytes().into(),
         (_, Value::Float(float)) => float.to_le_bytes().into(),
         (Type::Decimal { .. }, Value::Int(unscaled)) => shortest((*unscaled).into()),

@@ -4,6 +4,7 @@ import json
 import runpy
 
 from pyspark.sql import SparkSession
+from pyspark.sql.functions import expr
 
 spark = SparkSession.builder.getOrCreate()
 spark.sparkContext.setLogLevel("ERROR")
@@ -18,6 +19,10 @@ def add_catalog(name, url):
     for key, value in spark.conf.getAll.items():
         if f"{key}.".startswith("spark.sql.catalog.lake."):
             spark.conf.set(key.replace("lake", name, 1), url if key.endswith(".uri") else value)
+
+
+def overwrite(table, query, condition):
+    spark.sql(query).writeTo(table).overwrite(expr(condition))
 
 
 def executors():

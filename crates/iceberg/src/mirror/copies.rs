@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use ledgerline::{Definition, LiveFile, Table, TableView};
 use ledgerline_bucket::Hedging;
-use ledgerline_data::{FileForm, Source, file_form, portable_copy};
+use ledgerline_data::{FileForm, Source, file_form, holds_odd_floats, portable_copy};
 use ledgerline_format::{FileId, IdSet, Location, layout};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -23,6 +23,8 @@ const FILES_PER_BATCH: usize = 32 << 10;
 const FILES_AT_ONCE: usize = 64;
 /// A copy is put together in memory, so files of this many MiB in all are copied at once.
 const MOST_MEBIBYTES: u32 = 256;
+/// Ends the name of an empty object, which says that a file's floats were read and need no copy.
+const NO_COPY: &str = "needs-no-copy";
 static ROOM: Semaphore = Semaphore::const_new(MOST_MEBIBYTES as usize);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +104,7 @@ async fn form(view: &TableView, live: &LiveFile) -> Result<FileForm> {
 }
 
 async fn copy_if_needed(view: &TableView, live: &LiveFile) -> Result<Option<(FileId, FileCopy)>> {
-    let FileForm { mut is_portable, has_field_ids, .. } = form(view, live).await?;
+    let FileForm { mut is_portable, has_field_ids, has_unchecked_floats, .. } = form(view, live).await?;
     if let Location::Imported(uri) = &live.file.location {
         // Engines prefer a file's field ids to its names, and an imported file's are another table's.
         if has_field_ids {
@@ -110,33 +112,39 @@ async fn copy_if_needed(view: &TableView, live: &LiveFile) -> Result<Option<(Fil
         }
         is_portable &= !has_names_alike(view.definition());
     }
-    if is_portable {
+    if is_portable && !has_unchecked_floats {
         return Ok(None);
     }
     // It goes on if its load is given up, so that a later load finds even the longest copy made.
-    let task = tokio::spawn(find_or_make(view.clone(), live.clone()));
+    let task = tokio::spawn(find_or_make(view.clone(), live.clone(), is_portable));
     let copy = task.await.map_err(|error| ledgerline::Error::Unavailable(error.to_string()))?;
-    Ok(Some((live.id, copy?)))
+    Ok(copy?.map(|copy| (live.id, copy)))
 }
 
-async fn find_or_make(view: TableView, live: LiveFile) -> Result<FileCopy> {
-    if let Some(copy) = find(&view, &live).await? {
-        return Ok(copy);
+/// A file in a portable form gets one only if its floats call for it.
+async fn find_or_make(view: TableView, live: LiveFile, is_portable: bool) -> Result<Option<FileCopy>> {
+    let outcome = |found: FileCopy| Some(found).filter(|it| !it.key.ends_with(NO_COPY));
+    if let Some(found) = find(&view, &live, is_portable).await? {
+        return Ok(outcome(found));
     }
     let mebibytes = (live.file.bytes >> 20).clamp(4, MOST_MEBIBYTES.into());
     let _room = ROOM.acquire_many(mebibytes as u32).await;
     // Another load may have made it during the wait.
-    if let Some(copy) = find(&view, &live).await? {
-        return Ok(copy);
+    if let Some(found) = find(&view, &live, is_portable).await? {
+        return Ok(outcome(found));
     }
     let (table, stem, source) = (view.table(), stem(&view, &live), source(&view, &live)?);
+    let (objects, revision) = (table.lake().logs().objects(), view.definition().revision);
+    if is_portable && !holds_odd_floats(view.shape(), live.clone(), source.clone()).await? {
+        objects.put(&format!("{stem}{revision}-{NO_COPY}"), Bytes::new(), Hedging::Normal).await?;
+        return Ok(None);
+    }
     let content: Bytes = portable_copy(view.shape(), live, source).await?;
     // Its name follows from its bytes, so copies that race never put other bytes under one key.
-    let (revision, hash) = (view.definition().revision, xxh3_64(&content));
-    let key = format!("{stem}{revision}-{hash:016x}.parquet");
+    let key = format!("{stem}{revision}-{:016x}.parquet", xxh3_64(&content));
     let bytes = content.len() as u64;
-    table.lake().logs().objects().put(&key, content, Hedging::Normal).await?;
-    Ok(FileCopy { key, bytes })
+    objects.put(&key, content, Hedging::Normal).await?;
+    Ok(Some(FileCopy { key, bytes }))
 }
 
 /// How the keys of a file's copies begin. Its id alone will not do: a backup may hold a copy of a file
@@ -148,13 +156,15 @@ fn stem(view: &TableView, live: &LiveFile) -> String {
     format!("{}{:016x}-", layout::copies_of(table.id(), live.id), xxh3_64(path.as_bytes()))
 }
 
-/// The first copy that has all the columns of this version. A listing that lags costs only work.
-async fn find(view: &TableView, live: &LiveFile) -> Result<Option<FileCopy>> {
+/// The first copy that has all the columns of this version, or the note that it needs none. A listing
+/// that lags costs only work.
+async fn find(view: &TableView, live: &LiveFile, is_portable: bool) -> Result<Option<FileCopy>> {
     let (table, definition) = (view.table(), view.definition());
     let (folder, stem) = (layout::copies_of(table.id(), live.id), stem(view, live));
     let listed = table.lake().logs().objects().list(&folder, None).await?;
     let usable = listed.into_iter().filter_map(|found| {
-        let name = found.key.strip_prefix(&stem)?.strip_suffix(".parquet")?;
+        let is_meant = |name: &&str| name.ends_with(".parquet") || is_portable && name.ends_with(NO_COPY);
+        let name = found.key.strip_prefix(&stem).filter(is_meant)?;
         let revision: u32 = name.split_once('-')?.0.parse().ok()?;
         let copy = FileCopy { key: found.key, bytes: found.bytes };
         (definition.reverted_at..=definition.revision)

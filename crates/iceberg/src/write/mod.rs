@@ -216,9 +216,15 @@ impl Catalog {
         if self.mirrors.files_shown(&parent).await?.cast_signed() != edit.listed_before {
             return Err(invalid("the snapshot leaves out files that it does not list as deleted"));
         }
-        let loads = client.zip(seen.moved).map(|(it, moved)| self.loads(it, folder.table, moved));
-        let seen = seen.knowing(OptionFuture::from(loads).await.transpose()?, wish, &edit);
-        let (change, basis) = rewrite::rewrite((now, &parent), seen, &edit, claims, change).await?;
+        let noted = client.zip(seen.moved);
+        let loads = noted.map(|(client, moved)| self.loads(client, folder.table, moved));
+        let loads = OptionFuture::from(loads).await.transpose()?;
+        let seen = seen.knowing(client.zip(loads), wish, &edit);
+        let rewritten = rewrite::rewrite((now, &parent), seen, &edit, claims, change).await;
+        if let (Err(Failure::MaybeCached(_)), Some((client, moved))) = (&rewritten, noted) {
+            self.note_end(client, folder.table, moved).await?;
+        }
+        let (change, basis) = rewritten?;
         Ok(Prepared::new(now.table(), change, Some(basis), uploads))
     }
 

@@ -55,6 +55,8 @@ pub async fn rewrite(
 /// Those of `rows` that the engine has not seen. They stay, as if they had come after the rewrite.
 ///
 /// Fails if it may have seen some of those after all, since it would then have written them again.
+/// Fails too if they may be older than its job: a TRUNCATE must take those, an overwrite from the
+/// table's own rows must not, and the two send the same.
 async fn unseen(parent: &TableView, seen: Seen, rows: &IdSet) -> Result<IdSet> {
     if seen.surely == parent.version() || rows.is_empty() {
         return Ok(IdSet::new());
@@ -68,6 +70,9 @@ async fn unseen(parent: &TableView, seen: Seen, rows: &IdSet) -> Result<IdSet> {
             "the job loaded version {} of the table, and may have read rows of version {}",
             seen.surely, seen.at_most
         )));
+    }
+    if seen.may_be_cached && !unseen.is_empty() {
+        return Err(Failure::MaybeCached(seen.surely));
     }
     Ok(unseen)
 }

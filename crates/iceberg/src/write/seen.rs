@@ -13,7 +13,7 @@ use super::files::FileEdit;
 use super::summary::SPARK;
 use super::wish::Wish;
 use crate::failure::Result;
-use crate::loads::Loads;
+use crate::loads::{Client, Loads};
 
 #[derive(Clone, Copy)]
 pub struct Seen {
@@ -25,6 +25,8 @@ pub struct Seen {
     pub at_most: Version,
     /// The load onto which it moved its snapshot.
     pub moved: Option<Load>,
+    /// Its job may have begun only after rows that it has not seen were appended.
+    pub may_be_cached: bool,
 }
 
 impl Seen {
@@ -37,22 +39,22 @@ impl Seen {
         let written = uploads.iter().map(|it| it.load.map_or(moved_to, |load| load.version));
         let basis = written.clone().fold(moved_to, Version::min);
         let at_most = written.fold(basis, Version::max).min(parent);
-        Ok(Self { basis, surely: basis, at_most, moved })
+        Ok(Self { basis, surely: basis, at_most, moved, may_be_cached: false })
     }
 
     /// Adds what its client's loads tell, if it is one whose loads are noted.
-    pub fn knowing(self, loads: Option<Loads>, wish: &Wish, edit: &FileEdit) -> Self {
-        let (Some(loads), Some(moved)) = (loads, self.moved) else { return self };
-        let last = loads.before(moved);
+    pub fn knowing(self, noted: Option<(Client, Loads)>, wish: &Wish, edit: &FileEdit) -> Self {
+        let (Some((client, loads)), Some(moved)) = (noted, self.moved) else { return self };
+        let (last, is_spark) = (loads.before(moved), wish.summaries(SPARK).next().is_some());
+        let seen = Self { may_be_cached: is_spark && client.may_cache, ..self };
         if !edit.added.is_empty() {
             let last = last.filter(|_| loads.has(self.basis)).unwrap_or(moved.version);
-            return Self { at_most: self.at_most.max(last), ..self };
+            return Self { at_most: self.at_most.max(last), ..seen };
         }
-        // Spark's overwrite with no rows names no folder, and looks like a delete of everything.
-        let empties = edit.listed_before == edit.removed.len() as i64;
-        match last.filter(|_| empties && wish.summaries(SPARK).next().is_some()) {
-            Some(last) => Self { surely: last.min(self.basis), at_most: last, ..self },
-            None => self,
+        // Spark's overwrite with no rows names no folder, and looks like a delete of whole files.
+        match last.filter(|_| is_spark) {
+            Some(last) => Self { surely: last.min(self.basis), at_most: last, ..seen },
+            None => seen,
         }
     }
 }
