@@ -1,12 +1,12 @@
 # Spark's `TRUNCATE` reported success, and left rows that were older than it
 
 **Showed.** With `cache-enabled=true`, Spark's default: a query, an append, and then `TRUNCATE`, `DELETE` or `INSERT OVERWRITE`. The appended rows stayed. [The fix of D1](D1-overwrite-erases-appends.md) caused it.
-That fix also missed an overwrite of part of a table that wrote no rows, which still erased a racing append.
+That fix also missed an overwrite of part of a table that wrote no rows, which still erased a racing append. And with no cache, `TRUNCATE` left the new row of a racing update, and an overwrite with no rows took those that a racing restore had brought back.
 
 **Cause.** Rows newer than the engine's load were taken to have raced its job. A cached load is older than the job.
 
 **Fix.** A commit of Spark's that would leave such rows is refused, unless its client says in a header that it caches nothing. The refusal is a 400, which Spark does not retry by itself. By then it has the newest version, so the statement passes when it is run again.
-Every commit of Spark's that adds no file is now dated by its client's loads.
+Every commit of Spark's that adds no file is now dated by its client's loads, and conflicts as an overwrite does if it has missed rows. The load for its next attempt no longer passes for a read when it finds the same version.
 
 **Test.** `test_spark_races.py`, with Spark.
 

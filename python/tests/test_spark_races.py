@@ -1,5 +1,6 @@
 """Spark sends the same for a TRUNCATE as for an overwrite with no rows. Neither may go wrong."""
 
+import functools
 import itertools
 
 import pytest
@@ -34,33 +35,55 @@ def check_cached(spark, catalog):
         assert ids(table.scan()) == left, statement
 
 
-def check_empty_overwrite_of_a_part(spark, catalog):
-    """An append that it would keep comes before each of its requests in turn."""
-    methods, saved = [], 0
+def check_rivals(spark, catalog):
+    """A write that adds no file has a rival at its first request, then at its second, and so on."""
+    methods, turn, rival, numbers = [], 0, None, itertools.count()
 
     def meddle(method, path, forward):
         if "/tables/" in path and "POST" not in methods:
             methods.append(method)
             if len(methods) == turn:
-                table.append(rows(3))
+                rival()
         return forward()
+
+    def race(write, other):
+        """Gives whether each was saved, and the ids that it left."""
+        nonlocal turn, rival
+        for turn in itertools.count(1):
+            table = catalog.lake.create_table(f"t{next(numbers)}", SCHEMA)
+            table.append(rows(1, 2))
+            table.append(rows(100))
+            table.delete("id = 2")
+            rival = functools.partial(other, table)
+            methods.clear()
+            try:
+                write(f"meddled.default.{table.name}")
+                yield True, ids(table.scan())
+            except EngineError as error:
+                assert "CommitFailed" in str(error)
+                yield False, ids(table.scan())
+            if len(methods) <= turn:
+                return
+
+    def keep_2_and_3_of_a_part(name):
+        spark.call("overwrite", name, f"SELECT * FROM {name} WHERE id IN (2, 3)", "id < 50")
+
+    def keep_2(name):
+        spark.sql(f"INSERT OVERWRITE {name} SELECT * FROM {name} WHERE id = 2")
+
+    def truncate(name):
+        spark.sql(f"TRUNCATE TABLE {name}")
 
     with gateway(catalog.url, meddle) as url:
         spark.call("add_catalog", "meddled", url)
-        for turn in itertools.count(1):
-            table, name = catalog.lake.create_table(f"t{turn}", SCHEMA), f"meddled.default.t{turn}"
-            table.append(rows(1))
-            table.append(rows(100))
-            methods.clear()
-            try:
-                spark.call("overwrite", name, f"SELECT * FROM {name} WHERE id = 3", "id < 50")
-                assert ids(table.scan()) == [3, 100], turn
-                saved += 1
-            except EngineError as error:
-                assert ("CommitFailed" in str(error), ids(table.scan())) == (True, [1, 3, 100])
-            if len(methods) <= turn:
-                break
-    assert saved >= turn - 1 > 1
+        for write, other, saved, refused in [
+            (keep_2_and_3_of_a_part, lambda t: t.append(rows(3)), [3, 100], [1, 3, 100]),
+            (keep_2, lambda t: t.restore(2), [2], [1, 2, 100]),
+            (truncate, lambda t: t.update({"kg": "0"}, where="id = 100"), [], [1, 100]),
+        ]:
+            found = list(race(write, other))
+            assert found[0] == (True, saved), found
+            assert all(it in [(True, saved), (False, refused)] for it in found), found
 
 
 @pytest.mark.timeout(600)
@@ -68,4 +91,4 @@ def test_spark_takes_the_rows_that_it_must_and_no_others(catalog, tmp_path, monk
     monkeypatch.setenv("MASTER", "local[1]")
     with start_spark(catalog, tmp_path) as spark:
         check_cached(spark, catalog)
-        check_empty_overwrite_of_a_part(spark, catalog)
+        check_rivals(spark, catalog)

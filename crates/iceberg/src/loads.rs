@@ -56,6 +56,8 @@ enum Shown {
     Again,
     /// Once, by a load that has turned out to be made only for a commit.
     ToCommit,
+    /// So, and once since. That may be for the commit's next attempt, which keeps the first folder.
+    OnceMore,
 }
 
 impl Framed for Loads {
@@ -86,8 +88,12 @@ impl Catalog {
             return Ok(());
         };
         let note = |loads: &mut Loads| {
-            let shown = loads.versions.entry(load.version).or_insert(Shown::ToCommit);
-            *shown = if *shown == Shown::ToCommit { Shown::Once(load.time) } else { Shown::Again };
+            let shown = match loads.versions.get(&load.version) {
+                None => Shown::Once(load.time),
+                Some(Shown::ToCommit) => Shown::OnceMore,
+                Some(_) => Shown::Again,
+            };
+            loads.versions.insert(load.version, shown);
             if loads.versions.len() > VERSIONS_NOTED {
                 loads.versions.pop_first();
             }
@@ -99,7 +105,8 @@ impl Catalog {
     /// that one, which must not count against its next attempt.
     pub async fn loads(&self, client: Client, table: TableId, moved: Load) -> Result<Loads> {
         let discount = |loads: &mut Loads| {
-            if loads.versions.get(&moved.version) == Some(&Shown::Once(moved.time)) {
+            let shown = loads.versions.get(&moved.version).copied();
+            if [Some(Shown::Once(moved.time)), Some(Shown::OnceMore)].contains(&shown) {
                 loads.versions.insert(moved.version, Shown::ToCommit);
             }
         };

@@ -28,12 +28,23 @@ pub async fn rewrite(
     claims: Vec<u64>,
     change: Change,
 ) -> Result<(Change, Basis)> {
-    let (table, version) = (now.table(), seen.basis);
-    let read = table.view(Target::Version(version)).await?;
-    // Rows that have died since it read them are killed again, which is what makes the conflict.
-    let Plan { files, dead, .. } = read.plan_for(removed_files(parent, edit).await?).await?;
+    let (table, files) = (now.table(), removed_files(parent, edit).await?);
     let mut rows = parent.row_ids(&files).await?;
     let unseen = unseen(parent, seen, &rows).await?;
+    let has_missed_rows = !unseen.is_empty() || was_moved_past_a_restore(table, seen).await?;
+    // They may be older than its job. A TRUNCATE must then take them, an overwrite from the table's
+    // own rows must not, and the two send the same.
+    if has_missed_rows && seen.may_be_cached {
+        return Err(Failure::MaybeCached(seen.surely));
+    }
+    // Only appended rows may stay. For any others, what may be an overwrite must conflict as one.
+    let (version, replaces) = match has_missed_rows && seen.surely < seen.basis {
+        true => (seen.surely, change.replaces.clone().or(Some(Filter::ALL))),
+        false => (seen.basis, change.replaces.clone()),
+    };
+    let read = table.view(Target::Version(version)).await?;
+    // Rows that have died since it read them are killed again, which is what makes the conflict.
+    let Plan { files, dead, .. } = read.plan_for(files).await?;
     rows -= &unseen;
     let dead = Arc::new(unseen | &*dead);
     let old_claims =
@@ -49,14 +60,12 @@ pub async fn rewrite(
     let is_strict = now.definition().isolation == Isolation::Serializable;
     let basis = Basis { version, read: is_strict.then_some(Filter::ALL) };
     let operation = if change.add.is_empty() { Operation::Delete } else { Operation::Merge };
-    Ok((Change { operation, kill, keys, claims_taken: true, taken, ..change }, basis))
+    Ok((Change { operation, kill, keys, claims_taken: true, taken, replaces, ..change }, basis))
 }
 
 /// Those of `rows` that the engine has not seen. They stay, as if they had come after the rewrite.
 ///
 /// Fails if it may have seen some of those after all, since it would then have written them again.
-/// Fails too if they may be older than its job: a TRUNCATE must take those, an overwrite from the
-/// table's own rows must not, and the two send the same.
 async fn unseen(parent: &TableView, seen: Seen, rows: &IdSet) -> Result<IdSet> {
     if seen.surely == parent.version() || rows.is_empty() {
         return Ok(IdSet::new());
@@ -71,10 +80,17 @@ async fn unseen(parent: &TableView, seen: Seen, rows: &IdSet) -> Result<IdSet> {
             seen.surely, seen.at_most
         )));
     }
-    if seen.may_be_cached && !unseen.is_empty() {
-        return Err(Failure::MaybeCached(seen.surely));
-    }
     Ok(unseen)
+}
+
+/// The rows that a restore brings back have old ids, so those do not tell that they are unseen.
+async fn was_moved_past_a_restore(table: &Table, seen: Seen) -> Result<bool> {
+    if seen.surely >= seen.basis {
+        return Ok(false);
+    }
+    let logs = table.lake().logs();
+    let head = logs.settled(&logs.log(table.id())).await?;
+    Ok(head.state.table.restores.range(seen.surely + 1..=seen.basis).next().is_some())
 }
 
 /// Above the id of every row of a version, and no higher than that of any row added later.
