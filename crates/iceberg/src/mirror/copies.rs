@@ -104,7 +104,8 @@ async fn form(view: &TableView, live: &LiveFile) -> Result<FileForm> {
 }
 
 async fn copy_if_needed(view: &TableView, live: &LiveFile) -> Result<Option<(FileId, FileCopy)>> {
-    let FileForm { mut is_portable, has_field_ids, has_unchecked_floats, .. } = form(view, live).await?;
+    let FileForm { mut is_portable, has_field_ids, has_unchecked_floats, .. } =
+        form(view, live).await?;
     if let Location::Imported(uri) = &live.file.location {
         // Engines prefer a file's field ids to its names, and an imported file's are another table's.
         if has_field_ids {
@@ -122,7 +123,11 @@ async fn copy_if_needed(view: &TableView, live: &LiveFile) -> Result<Option<(Fil
 }
 
 /// A file in a portable form gets one only if its floats call for it.
-async fn find_or_make(view: TableView, live: LiveFile, is_portable: bool) -> Result<Option<FileCopy>> {
+async fn find_or_make(
+    view: TableView,
+    live: LiveFile,
+    is_portable: bool,
+) -> Result<Option<FileCopy>> {
     let outcome = |found: FileCopy| Some(found).filter(|it| !it.key.ends_with(NO_COPY));
     if let Some(found) = find(&view, &live, is_portable).await? {
         return Ok(outcome(found));
@@ -163,7 +168,8 @@ async fn find(view: &TableView, live: &LiveFile, is_portable: bool) -> Result<Op
     let (folder, stem) = (layout::copies_of(table.id(), live.id), stem(view, live));
     let listed = table.lake().logs().objects().list(&folder, None).await?;
     let usable = listed.into_iter().filter_map(|found| {
-        let is_meant = |name: &&str| name.ends_with(".parquet") || is_portable && name.ends_with(NO_COPY);
+        let is_meant =
+            |name: &&str| name.ends_with(".parquet") || is_portable && name.ends_with(NO_COPY);
         let name = found.key.strip_prefix(&stem).filter(is_meant)?;
         let revision: u32 = name.split_once('-')?.0.parse().ok()?;
         let copy = FileCopy { key: found.key, bytes: found.bytes };
