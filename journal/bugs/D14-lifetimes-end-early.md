@@ -1,5 +1,7 @@
 # Retention, grace and pins ended early after a pause or under a slow store
 
+**Open.** Only if a commit is paused and a node that is behind dates it too: `test_a_paused_commit_that_a_slow_node_dates_shortens_no_retention` is expected to fail.
+
 **Showed.** A writer was paused with its segment in hand, and the version that it replaced expired as the commit landed. A paused drop could be purged at once. A store ten minutes behind, or a machine suspended that long, ended five minutes of retention, grace or a pin at once.
 
 **Cause.** Each lifetime ran from one date, taken before the thing was sent. A suspended machine heard of the time only from new objects, and a quiet table has none.

@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
@@ -65,9 +66,9 @@ def uri(shared_cluster, tmp_path):
 
 
 @contextlib.contextmanager
-def opened_through(uri, hook):
+def opened_through(uri, hook, **options):
     with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], hook) as url:
-        yield ll.open(uri, storage_options={"endpoint": url})
+        yield ll.open(uri, storage_options={"endpoint": url}, **options)
 
 
 @pytest.mark.parametrize("ahead", [10 * MINUTE, 30 * DAY])
@@ -156,6 +157,33 @@ def test_a_machine_that_was_suspended_learns_the_time_from_any_reply(uri, what):
     assert began - before.timestamp() > 9 * MINUTE
 
 
+@pytest.mark.xfail(reason="both dates are early: journal/bugs/D14-lifetimes-end-early.md")
+def test_a_paused_commit_that_a_slow_node_dates_shortens_no_retention(uri):
+    thaw = []
+
+    def paused_and_behind(method, path, forward):
+        if method == "PUT" and "/log/" in path:
+            thaw.append(time.monotonic() + 8)
+            time.sleep(max(0, thaw[0] - time.monotonic()))
+        status, headers, body = forward()
+        moved = "last-modified" if "/log/" in path else None
+
+        def early(text):
+            date = email.utils.parsedate_to_datetime(text) - timedelta(seconds=8)
+            return email.utils.format_datetime(date, usegmt=True)
+
+        return status, [(k, early(v) if k.lower() == moved else v) for k, v in headers], body
+
+    with ll.open(uri) as lake:
+        version = lake.create_table("t", SCHEMA, retention=6).append(rows(1)).version
+    with opened_through(uri, paused_and_behind, via="direct") as lake:
+        lake.table("t").overwrite(rows(2))
+    with opened_through(uri, paused_and_behind, via="direct") as lake:
+        lake.table("t").vacuum()
+    assert thaw
+    assert ids(ll.open(uri).table("t").scan(version=version)) == [1]
+
+
 def test_a_handle_reads_a_past_time_the_same_whatever_is_renamed_later(lake):
     rates = lake.create_table("rates", SCHEMA)
     lake.create_table("next", SCHEMA)
@@ -164,7 +192,7 @@ def test_a_handle_reads_a_past_time_the_same_whatever_is_renamed_later(lake):
     lake.rename_table("next", "rates")
     then = lake.table("rates").append(rows(9)).timestamp
     for old, new in [("rates", "next"), ("old", "rates"), ("rates", "other")]:
-        assert [ids(rates.scan(as_of=time)) for time in (nameless, then)] == [[1], [9]]
+        assert [ids(rates.scan(as_of=at)) for at in (nameless, then)] == [[1], [9]]
         lake.rename_table(old, new)
 
 
