@@ -2,9 +2,11 @@
 
 One file for each design decision: the problem, the options and their figures, and what went wrong.
 [docs/](../docs/) says what the system does. This says why. The *starting design*, which some entries mention, is the sketch that was
-made before any code. Its rules, as corrected since, are R1 to R12 of [the format](../docs/format.md#writing).
+made before any code. Its rules, as corrected since, are the numbered rules of [the format](../docs/format.md#writing).
 
 Older entries use older words: a *gist* is now a summary, a *sweeper* a leader, a *driver* a coordinator, a *trace* a write set and a *parcel* a chunk.
+
+[bugs/](bugs/README.md) has one file for each bug, [reviews/](reviews/) what each review attacked and found, and [cost-of-the-fixes.md](cost-of-the-fixes.md) what the fixes cost in all.
 
 ## The log
 

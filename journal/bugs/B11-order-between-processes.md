@@ -17,4 +17,4 @@ A snapshot at the second commit's time has it and lacks the first. The window is
 
 - *Waiting out the doubt before acknowledging.* A store tells the time to a second, and its nodes differ, so each commit would wait for seconds where it now takes a tenth of one.
 - *One object that every commit raises and reads.* That is a second hot key for the whole lake, with no compare-and-swap to raise it by.
-- *Reading until no table has moved* needs no clock, but [one busy writer starves it](../order.md), and it does nothing for a snapshot at a time.
+- *Reading until no table has moved* needs no clock, but [one busy writer starves it](../ordered.md), and it does nothing for a snapshot at a time.

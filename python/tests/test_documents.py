@@ -18,7 +18,7 @@ ROOT = Path(__file__).parents[2]
 BLOCK = re.compile(r"(?<!<!-- not run -->\n)^```(python|console)\n(.*?)^```", re.M | re.S)
 PATHS = [
     path
-    for pattern in ("*", "docs/*", "journal/*", "*/README", "testing/*/README")
+    for pattern in ("*", "docs/*", "journal/*", "journal/*/*", "*/README", "testing/*/README")
     for path in ROOT.glob(f"{pattern}.md")
 ]
 DOCUMENTS = {str(path.relative_to(ROOT)): path.read_text() for path in sorted(PATHS)}
@@ -72,6 +72,15 @@ def test_every_link_leads_somewhere():
 def test_the_journal_indexes_every_entry():
     entries = {path.name for path in ROOT.glob("journal/*.md")} - {"README.md"}
     assert entries - set(re.findall(r"\]\((.*?)\)", DOCUMENTS["journal/README.md"])) == set()
+
+
+def test_every_bug_is_indexed_and_every_open_one_is_a_known_issue():
+    bugs = {name: text for name, text in DOCUMENTS.items() if name.startswith("journal/bugs/")}
+    indexed = re.findall(r"\]\((.*?)\)", bugs.pop("journal/bugs/README.md"))
+    assert {f"journal/bugs/{name}" for name in indexed} == set(bugs)
+    issues = DOCUMENTS["README.md"].partition("## Known issues")[2].partition("\n## ")[0]
+    known = set(re.findall(r"\]\((.*?)\)", issues)) & set(bugs)
+    assert known == {name for name, text in bugs.items() if "\n**Open.**" in text}
 
 
 def test_the_tests_that_the_threat_model_names_exist():

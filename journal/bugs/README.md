@@ -1,0 +1,178 @@
+# Bugs
+
+One file for each: how it showed, its cause, its fix, its test and its cost. Those with an id were found by outside checks of `9bf93ca`.
+One that is marked open may be so only in part, and its file says which.
+
+## Lost data
+
+- D1: [Spark's overwrite erased appends that it never read](D1-overwrite-erases-appends.md)
+- D2: [Spark read timestamps in seconds or milliseconds as 1970](D2-timestamps-read-as-1970.md)
+- D3: [DuckDB deleted files that were committed](D3-engine-deletes-its-files.md)
+- D4: [A commit is saved that nobody can read](D4-unreadable-commits.md)
+- D5: [A gateway's empty 404 passed for a missing key](D5-empty-404.md)
+- D6: [A lake in a folder went on in an empty mount point](D6-empty-mount-point.md)
+- D7: [A SQL write reads its tables at different moments, and deletes valid rows](D7-write-from-two-moments.md)
+- D8: [`since=` misses an appended or imported key](D8-since-misses-appends.md)
+- D9: [A computed NaN was less than every number, so `x < 0` deleted it](D9-computed-nan.md)
+- D10: [`(a, b) < (1, 10)` was true of nulls, and deleted them](D10-tuples-with-nulls.md)
+- D11: [A condition that names no column was moved below a total, and a merge emptied the table](D11-condition-below-a-total.md)
+- D12: [Text that is not UTF-8 was saved, and then nothing could read the table](D12-text-that-is-not-utf8.md)
+- D13: [An engine's null in a required nested column made the table unreadable](D13-null-in-a-nested-column.md)
+- D14: [Retention, grace and pins ended early after a pause or under a slow store](D14-lifetimes-end-early.md) **Open**
+- D15: [A redirect to an error page passed for a saved put](D15-redirected-put.md)
+- D16: [A sweep deleted a file that an engine had committed](D16-sweep-takes-an-engines-file.md)
+- D17: [A commit that one catalog refused was saved by another](D17-frozen-catalog.md)
+- D18: [After a widening was restored, Spark's delete dropped whole files](D18-bounds-after-a-restored-widening.md)
+- D19: [PyIceberg misread imported 96-bit times, and its rewrite stored the misreading](D19-96-bit-times.md)
+- D20: [An engine's delete took a row that a restore had brought back](D20-delete-past-a-restore.md)
+- D21: [A stale engine's append stored null in a column whose name was reused](D21-reused-column-name.md)
+- D22: [A quote that was never closed made one row of the rest of a CSV file](D22-unclosed-quote.md)
+- D23: [Founders that came back empty started a second, empty store](D23-a-second-empty-store.md) **Open**
+- D24: [A late message let an old disk lead, and saved writes were gone](D24-late-pre-vote.md)
+- D25: [S3 calls that the store lacks emptied or deleted the object](D25-operations-that-the-store-lacks.md)
+- D26: [A copy of a cluster's folder ran on the original's data](D26-copy-of-a-clusters-folder.md)
+- D27: [One flipped bit in a log emptied the store](D27-damaged-log-cut-in-silence.md)
+- D28: [Two lost segments passed for the end of the log, and vacuum deleted the later commits' files](D28-lost-segments.md) **Open**
+- D29: [A backup whose key index was ahead of its log missed rows, and then killed the wrong ones](D29-index-of-another-log.md)
+- D30: [`restore` and `commit` took files from a copy of the lake, and the table could not be read](D30-files-of-a-copy.md)
+- D31: [A correlated subquery lost its `HAVING`, so a delete took too much](D31-correlated-having.md)
+- D32: [A Spark stream that was replayed after a restore was told "saved", and nothing was](D32-stream-after-a-restore.md)
+- D33: [`CREATE TABLE AS` lost its files after a day, whatever grace it asked for](D33-create-table-as.md)
+- D33: [An engine's files were deleted within their grace](D33-engines-uploads-go-early.md) **Open**
+- D34: [A purge deleted files that another table had imported from its folder](D34-import-from-a-tables-folder.md)
+- D35: [The test of put-if-absent took a 409 for proof](D35-409-is-no-proof.md)
+- D36: [In a folder, one vacuum under a fast clock expired history and pins](D36-fast-clock-in-a-folder.md) **Open**
+
+## Wrong answers
+
+- A1: [`VALUES` inside an insert's query took the table's types, so 7.5 was saved as 7](A1-values-within-an-insert.md)
+- A2: [A script raises "nothing was saved" after saving a statement](A2-script-errors.md)
+- A3: [Python runs only a script's last query](A3-earlier-queries.md)
+- A4: [A snapshot held half of a transaction if one of its tables was new](A4-half-a-transaction-in-a-new-table.md)
+- A5: [A DuckDB transaction saw half of a transaction](A5-duckdb-saw-half-a-transaction.md) **Open**
+- A6: [A read at a past time changed when a stalled commit landed](A6-past-time-changes.md) **Open**
+- A7: [A delete that names a key is saved over an upsert that it missed](A7-keys-spelt-otherwise.md)
+- A8: [`since=` misses an overwrite once the transaction has read](A8-since-after-a-read.md)
+- A9: [Two engines' upserts of one new key were both saved](A9-two-upserts-of-a-new-key.md) **Open**
+- A10: [Snapshot properties were accepted and dropped](A10-snapshot-properties.md)
+- A11: [`verify` passed a backup that lacked a table, or the lake's log](A11-verify-missed-a-whole-log.md)
+- A12: [`verify` passed over dropped tables, a dead writer's transaction, a lost floor, lost segments and imported rows](A12-verify-passed-over-things.md)
+- A13: [An imported file that was rewritten at the same length changed the past](A13-rewritten-import.md) **Open**
+- A14: [An import that could not list above its folder revived another table's rows](A14-import-that-cannot-look-above.md)
+- A15: [A reply that was no listing ended an import early, with success](A15-no-listing.md)
+- A16: [`create --from` merged long ids, and dropped digits and leading zeros](A16-guessed-types-lost-digits.md)
+- A17: [The command's `append` changed times, decimals and floats that did not fit](A17-text-cut-to-fit.md)
+- A18: [Times were cut by a pandas column's first value, and by import](A18-times-cut-on-the-way-in.md)
+- A19: [SQL read `1_000` as 1, stored `00456` as `'456'`, and stored infinity for a finite number](A19-numbers-changed-by-sql.md)
+- A20: [The average of durations wrapped around](A20-average-of-durations.md)
+- A21: [One NaN or outlier spoilt every later moving sum, average or deviation](A21-moving-aggregates.md)
+- A22: [`RANGE 6 PRECEDING` on dates meant six months](A22-range-of-days.md)
+- A23: [`ROLLUP` over a grouped subquery doubled rows and had no subtotals](A23-rollup-subtotals.md)
+- A24: [A set operation miscounted after `DISTINCT ON`](A24-distinct-on-and-set-operations.md)
+- A25: [A full join's shared column depended on a table's name](A25-shared-column.md)
+- A26: [A named subquery had other rows at each use, and `random() BETWEEN` drew twice](A26-named-subqueries.md)
+- A27: [`extract` gave null, `to_timestamp` gave 2262, and `= ANY` forgot nulls](A27-extract-to-timestamp-any.md)
+- A28: [Clauses were parsed and ignored](A28-ignored-clauses.md)
+- A29: [A lazy Polars frame had no rows when no column was read](A29-lazy-polars-height.md)
+- A30: [A serializable transaction does not count a query that is fetched late](A30-late-queries.md)
+- A31: [Staged rows are committed twice by a transaction that changes them](A31-staged-rows-twice.md)
+- A32: [One handle and one past time gave two tables' rows, after a swap was undone](A32-swap-undone.md)
+- A33: [Engines misread widened `uint32` columns, and lists in two levels](A33-files-in-other-forms.md)
+- A34: [DuckDB showed a dropped column's values under a name that differs only in case](A34-names-that-differ-in-case.md)
+- A35: [Spark's `min` and `max` of a fixed binary column gave values that no row has](A35-shortened-bounds.md)
+- A36: [A new column's default was accepted and dropped](A36-column-default.md)
+- A37: [The command said "not saved" after saving, and exported infinity as null](A37-exit-code-and-infinity.md)
+- A38: [Two addresses were one lake, and two spellings of one address were two](A38-spellings-of-an-address.md)
+- A39: [A streamed body that stopped short replaced the object](A39-streamed-body-cut-short.md)
+- A40: [Filters through Spark and DuckDB's Iceberg reader missed NaN and -0.0](A40-nan-through-engines.md)
+- A40: [Filters through `to_duckdb` missed NaN and -0.0](A40-nan-through-to-duckdb.md)
+- A41: [Spark's changelog repeated an earlier delete, and a stream from a time gave earlier appends](A41-changelog-and-streams-from-a-time.md) **Open**
+- A42: [While the store was ahead, a read at the present time missed saved commits](A42-present-misses-commits.md)
+- A43: [An overwrite with a spent reader emptied the table](A43-spent-reader.md)
+
+## Security
+
+- S1: [One unsigned POST filled a store node's memory](S1-unsigned-form.md)
+- S2: [A stranger's silent connections stopped a store node](S2-silent-peers.md)
+- S3: [A node's debug log signed requests for its reader](S3-signatures-in-the-log.md)
+- S4: [The documented erasure left the row, if the maintainer was rewriting its file](S4-erasure-beside-the-maintainer.md)
+- S5: [Erased rows stayed: in a dropped table, behind an unfinished pin, after the grace was raised, and in a killed sort's files](S5-erased-rows-stayed.md)
+- S6: [By default any reader opened whatever address a writer had "imported", local paths too](S6-readers-opened-any-import.md) **Open**
+- S7: [A file or key set named under a clock far ahead outlived the bound on erasure](S7-named-far-ahead.md)
+
+## Crashes and hangs
+
+- H1: [One damaged disk and a restart stopped the store for good](H1-one-damaged-disk.md)
+- H2: [A transaction hung if a write's generator read the same table](H2-write-fed-by-its-own-table.md)
+- H3: [`apply` hung if its generator wrote, and other threads' writes with it](H3-apply-fed-by-a-writer.md)
+- H4: [A full compaction never ended beside a stream of deletes](H4-full-compaction-never-ends.md)
+- H5: [Under 300 upserts a second, most reads never ended](H5-reads-under-upserts.md) **Open**
+- H6: [In an outage, N threads on one handle waited N timeouts](H6-threads-time-out-in-turn.md)
+- H7: [On a slow link large reads and writes failed, whatever the timeout](H7-slow-link.md)
+- H8: [One vacuum under a fast clock shut a folder's tables until that date](H8-fence-ahead.md)
+- H9: [Once a 32-bit key was indexed, lookups called a sound file corrupt](H9-32-bit-keys.md)
+- H10: [A large `LIMIT` on two rows aborts the process](H10-large-limit.md)
+- H11: [A sort or a merge that outgrows memory aborts or panics](H11-more-than-memory.md)
+- H12: [After Ctrl-C a join runs on, and a stream that another library pulls does not stop](H12-work-runs-on-after-ctrl-c.md)
+- H13: [Planning doubles with each step of a short statement](H13-planning-doubles.md)
+- H14: [A delete by a subquery and a list takes gigabytes](H14-claims-without-bound.md)
+- H14: [A small file of long repeated text is read into gigabytes](H14-long-repeated-text.md)
+- H14: [A short `ledgerline.replaces` could fill the catalog's memory](H14-range-of-an-overwrite.md)
+- H14: [A compaction that sorts many partitions takes 512 MiB for each](H14-sort-of-many-partitions.md)
+- H15: [A sorted table with long rows could not be compacted](H15-sorting-long-rows.md)
+- H16: [A forked child hung](H16-forked-child-hangs.md)
+- H17: [Deep types, names and Parquet schemas overflow the stack, and damaged Arrow files panic the command](H17-deep-types-and-schemas.md)
+- H18: [A program aborted at its end if a daemon thread was writing](H18-daemon-thread-at-exit.md)
+- H19: [Deletes freed nothing on a full disk](H19-deletes-on-a-full-disk.md) **Open**
+
+## Other broken promises
+
+- B1: [`changes` called a sound lake corrupt when its versions had expired](B1-expired-changes.md)
+- B2: [The retained past could not be read after 1,024 renames](B2-many-renames.md)
+- B3: [A reader with a fast clock was told that a pin in force had lapsed](B3-pin-and-fast-reader.md)
+- B4: [With only short-lived writers, opening a table read its whole log](B4-short-lived-writers.md)
+- B5: [One damaged table stopped the purge of others, and could not be dropped](B5-damaged-table.md) **Open**
+- B6: [A saved batch that is sent again is called a conflict](B6-saved-batch-called-conflict.md)
+- B7: [Ctrl-C in a write left no id to resolve](B7-ctrl-c-leaves-no-id.md)
+- B8: [An emptied table cannot be restored to a version of over 800,000 files](B8-restore-of-many-files.md)
+- B9: [Fifty slow, empty pages of a listing failed a vacuum](B9-empty-pages.md)
+- B10: [A lake's first table needed the right to delete, and `settings()` failed for the longest retention](B10-first-table-and-longest-retention.md)
+- B11: [Between processes, a snapshot may hold a write without one that came just before it](B11-order-between-processes.md) **Open**
+
+## Weak checks
+
+- T1: [A test of the GIL failed now and then](T1-unsteady-gil-test.md)
+- T2: [CI dealt no wrong clock, and did not say so](T2-no-wrong-clock-in-ci.md)
+- T3: [The check called saved writes lost when its own notes fell behind](T3-auditor-fell-behind.md)
+- T4: [The check never read or deleted by key, and excused too much](T4-no-changes-by-key.md)
+- T5: [The simulation excused wrong clocks and pauses](T5-simulation-excused-clocks.md)
+- T6: [A test demanded that `verify` be silent, and the mutant of the summary had been made coarser](T6-weak-checks-of-cleanup.md)
+
+## Found along the way
+
+- [Engines were shown another version's files, in a backup whose cache was ahead of its log](cache-ahead-of-its-log.md)
+- [The check failed when an engine loaded a pin that had just lapsed](check-took-a-lapsed-pin-for-a-bad-request.md)
+- [A program may abort at its end if a daemon thread is inside a pyarrow reader](daemon-thread-in-a-pyarrow-reader.md) **Open**
+- [A damaged disk beside an old one lost saved writes, where the shard used to stop](damaged-disk-beside-an-old-one.md)
+- [A gateway's empty page passed for a saved put](empty-page-for-a-saved-put.md)
+- [In a folder lake, nobody synced an engine's files](engines-files-are-not-synced.md)
+- [An export printed an error in place of a time, and succeeded](export-printed-errors-as-values.md)
+- [A folder's failed sync was tried again and then believed](failed-sync-of-a-folder.md) **Open**
+- [SQL cut a fraction or a time when it stored it, so `SET kg = kg * 1.19` saved 11 for 11.9](fractions-cut-when-stored.md)
+- [`x IN (VALUES (7), (9))` was refused with a planner's error](in-a-list-of-values.md)
+- [An overwrite doubled a row, if the note of its load was put back](late-note-of-a-load.md)
+- [`DISTINCT` or `GROUP BY` under `LATERAL` gave a group several times](lateral-groups-repeated.md)
+- [In a folder, a writer went on with a table whose log had been taken away](log-taken-from-under-a-writer.md)
+- [One flipped bit in a node's map could misdirect the whole cluster](map-without-a-checksum.md)
+- [The `median` of minus infinity and a number was NaN](median-next-to-infinity.md)
+- [In an outage, opening a table took twice its timeout](opening-timed-out-twice.md)
+- [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
+- [`regr_avgx` and `regr_avgy` of an infinity and a number are NaN](regression-mean-of-infinity.md) **Open**
+- [`~` matched any part of a text, and `SIMILAR TO` took no regular expression](regular-expressions.md)
+- [With disks nearly full, the store moved replicas to and fro without end](replicas-moved-to-and-fro.md)
+- [The short run of `meddling` was now and then undecided](short-run-ended-before-its-keeper.md)
+- [Small wrong answers of SQL, each next to one that was fixed](small-faults-of-sql.md)
+- [A snapshot could go back to before a commit that it had already read](snapshot-lost-a-verdict.md)
+- [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)
+- [Spark's `TRUNCATE` reported success, and left rows that were older than it](truncate-from-a-cached-table.md)
+- [Vacuum passed over a table whose log was lost, and trimmed the verdicts that it might need](verdicts-of-a-lost-log.md)
