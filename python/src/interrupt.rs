@@ -31,18 +31,15 @@ pub struct Interrupts {
     main_thread: usize,
     /// None if the program has a handler of its own, which may not mean to stop anything.
     presses: Option<u64>,
-    /// None until the stream is first pulled.
+    /// When a library's own thread last pulled it. None if Python has, which then saw to any press.
     rested: Option<Instant>,
     checked: Instant,
 }
 
 impl Interrupts {
     pub fn new(py: Python<'_>) -> PyResult<Self> {
-        let signal = py.import("signal")?;
-        let handler = signal.call_method1("getsignal", (libc::SIGINT,))?;
         let main_thread = py.import("threading")?.call_method0("main_thread")?.getattr("ident")?;
-        let is_usual = handler.is(signal.getattr("default_int_handler")?);
-        let presses = is_usual.then(count_presses);
+        let presses = has_usual_handler(py)?.then(count_presses);
         Ok(Self {
             main_thread: main_thread.extract()?,
             presses,
@@ -64,7 +61,7 @@ impl Interrupts {
         while !self.is_interrupted() {
             let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
             if let Ok(result) = runtime.block_on(slice) {
-                self.rested = Some(Instant::now());
+                self.rested = is_unknown_to_python().then(Instant::now);
                 return result;
             }
         }
@@ -76,15 +73,26 @@ impl Interrupts {
             return false;
         }
         self.checked = Instant::now();
-        // SAFETY: any thread may call either, without the GIL.
-        let (thread, state) =
-            unsafe { (libc::pthread_self(), ffi::PyGILState_GetThisThreadState()) };
-        if thread as usize == self.main_thread {
+        // SAFETY: any thread may call it.
+        if unsafe { libc::pthread_self() } as usize == self.main_thread {
             let check = |py: Python<'_>| py.check_signals().map_err(|it| raise_later(py, it));
             return Python::try_attach(check).is_some_and(|checked| checked.is_err());
         }
-        state.is_null() && self.presses.is_some_and(|seen| seen != PRESSES.load(SeqCst))
+        is_unknown_to_python() && self.presses.is_some_and(|seen| seen != PRESSES.load(SeqCst))
     }
+}
+
+/// Whether this thread is a library's own.
+fn is_unknown_to_python() -> bool {
+    // SAFETY: any thread may call it, without the GIL.
+    unsafe { ffi::PyGILState_GetThisThreadState() }.is_null()
+}
+
+/// Whether Ctrl-C raises `KeyboardInterrupt`, and does nothing else.
+fn has_usual_handler(py: Python<'_>) -> PyResult<bool> {
+    let signal = py.import("signal")?;
+    let handler = signal.call_method1("getsignal", (libc::SIGINT,))?;
+    Ok(handler.is(signal.getattr("default_int_handler")?))
 }
 
 /// A stream's error is only text, so the exception is raised anew once Python runs again.
@@ -97,8 +105,9 @@ fn raise_later(py: Python<'_>, error: PyErr) {
     }
     // SAFETY: both only leave a note for the interpreter.
     unsafe {
-        // Libraries look for this one themselves.
-        if error.is_instance_of::<PyKeyboardInterrupt>(py) {
+        // Libraries look for a press themselves, but it would run a program's own handler again.
+        if error.is_instance_of::<PyKeyboardInterrupt>(py) && has_usual_handler(py).unwrap_or(false)
+        {
             ffi::PyErr_SetInterrupt();
         } else {
             ffi::Py_AddPendingCall(Some(raise), Box::into_raw(Box::new(error)).cast());

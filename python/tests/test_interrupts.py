@@ -5,6 +5,7 @@ from child import output
 
 PROGRAM = """
 import duckdb, polars
+duckdb.sql("SET enable_progress_bar = false")
 signal.signal(signal.SIGINT, signal.default_int_handler)
 def press():
     # Only the query takes this much.
@@ -61,3 +62,73 @@ def test_a_press_that_was_handled_leaves_a_stream_alone():
         print(count + reader.read_all().num_rows)
     """
     assert output(program) == "100000"
+
+
+def test_a_press_that_was_handled_leaves_a_stream_alone_for_a_library_s_thread():
+    program = """
+        from pyarrow.dataset import Scanner
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        reader = pa.RecordBatchReader.from_stream(lake.sql("SELECT * FROM range(500000)"))
+        count = reader.read_next_batch().num_rows
+        try:
+            os.kill(os.getpid(), signal.SIGINT)
+            time.sleep(1)
+        except KeyboardInterrupt:
+            time.sleep(0.2)
+        print(count + Scanner.from_batches(reader).to_table().num_rows)
+    """
+    assert output(program) == "500000"
+
+
+@pytest.mark.parametrize(
+    "handlers",
+    [
+        "signal.signal(signal.SIGINT, stop)",
+        "signal.signal(signal.SIGINT, signal.SIG_IGN); signal.signal(sent := 15, stop)",
+        "signal.signal(signal.SIGINT, print); signal.signal(sent := 15, stop)",
+    ],
+    ids=["own", "ignored", "another"],
+)
+def test_a_program_s_own_handler_runs_once_and_its_exception_arrives(handlers):
+    program = """
+        calls, sent = [], signal.SIGINT
+        def stop(*_):
+            calls.append(1)
+            raise KeyboardInterrupt
+        def press():
+            while time.process_time() < start + 1:
+                time.sleep(0.01)
+            os.kill(os.getpid(), sent)
+        exec(sys.argv[2])
+        pa.table(lake.sql("SELECT 1"))
+        rows, start = lake.sql(sys.argv[1]), time.process_time()
+        threading.Thread(target=press, daemon=True).start()
+        try:
+            try:
+                pa.table(rows)
+            except pa.ArrowException:
+                time.sleep(0)
+        except KeyboardInterrupt:
+            print(len(calls))
+    """
+    assert output(program, LOOP, handlers) == "1"
+
+
+@pytest.mark.xfail(reason="only Python's usual handler stops a library's own thread", strict=False)
+def test_a_program_s_own_handler_stops_what_duckdb_pulls():
+    program = """
+        import duckdb
+        signal.signal(signal.SIGINT, lambda *_: sys.exit(0))
+        def press():
+            while time.process_time() < start + 1:
+                time.sleep(0.01)
+            os.kill(os.getpid(), signal.SIGINT)
+            while time.process_time() < start + 5:
+                time.sleep(0.01)
+            os._exit(1)
+        rows, start = lake.sql(sys.argv[1]), time.process_time()
+        threading.Thread(target=press, daemon=True).start()
+        signal.alarm(120)
+        duckdb.connect(config={"threads": 8}).from_arrow(rows).fetchall()
+    """
+    output(program, LOOP)

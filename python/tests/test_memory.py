@@ -37,6 +37,19 @@ def test_what_cannot_spill_is_refused(sql):
     assert "more memory" in answer(sql, ROOM)
 
 
+@pytest.mark.xfail(reason="these functions do not measure their result first", strict=True)
+@pytest.mark.parametrize(
+    "value",
+    [
+        "array_to_string(array_repeat(s, 100000), repeat('y', 100000))",
+        "regexp_replace(repeat(s, 100000), 'a', repeat('y', 100000), 'g')",
+    ],
+    ids=["array_to_string", "regexp_replace"],
+)
+def test_text_that_is_multiplied_by_text_is_refused(value):
+    assert "more memory" in answer(f"SELECT {value} FROM t", ROOM)
+
+
 def test_a_statement_is_refused_if_the_program_has_taken_the_memory():
     assert "more memory" in answer("SELECT 1", 100)
 

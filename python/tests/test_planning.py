@@ -30,6 +30,7 @@ SHORT = {
         "3",
     ),
     "coalesce in where": (nest("coalesce({} + 1, 0)") + " = 23", "1 True a"),
+    "coalesce that computes": (f"SELECT {nest('coalesce({} + 1, kg * 2)')} FROM t", "23"),
     "another name": (f"SELECT {nest('ifnull({}, 0)', levels=30)} FROM t", "1"),
     "a key within calls": (
         f"SELECT {nest('abs({})', 'length(s)', 6)} FROM t GROUP BY length(s)",
@@ -51,6 +52,21 @@ SHORT = {
 def test_planning_does_not_double_with_each_step(case):
     sql, expected = SHORT[case]
     assert answer(sql) == expected
+
+
+EAGER = pytest.mark.xfail(reason="a deep coalesce computes every fallback", strict=True)
+
+
+@pytest.mark.parametrize("levels", [3, 5, pytest.param(8, marks=EAGER)])
+def test_a_fallback_that_is_not_needed_cannot_fail(levels):
+    value = nest("coalesce({}, kg * 2) + 1", levels=levels)
+    assert answer(f"SELECT coalesce({value}, s::INT) FROM t") == str(levels + 1)
+
+
+@pytest.mark.xfail(reason="a call on bare nulls is taken for a boolean or a text", strict=True)
+@pytest.mark.parametrize("call", ["ifnull", "nullif"])
+def test_a_call_on_bare_nulls_fits_any_type(call):
+    assert answer(f"SELECT coalesce({call}(NULL, NULL), 1)") == "1"
 
 
 LIST = "List(" * 50_000 + "Int32" + ")" * 50_000

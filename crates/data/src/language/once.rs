@@ -20,6 +20,8 @@ use super::kernel::Kernel;
 
 /// So many of them, one within the other, are left to DataFusion.
 const MOST_NESTED: usize = 3;
+/// More are, if a fallback might fail: only DataFusion's form computes none that is not needed.
+const MOST_NESTED_IF_COMPUTED: usize = 6;
 
 /// For an operation whose operands have come to one type.
 pub fn settle(expr: Expr) -> Result<Expr> {
@@ -53,7 +55,10 @@ fn coalesce(mut call: ScalarFunction) -> Result<Expr> {
     for value in values.iter().rev().skip(1) {
         deepest = deepest.max(nested(value)?);
     }
-    Ok(if deepest < MOST_NESTED { expr_fn::coalesce(values) } else { FirstKnown.of(values) })
+    let is_computed = |it: &Expr| it.as_literal().is_none() && it.try_as_col().is_none();
+    let is_any_computed = values.iter().skip(1).any(is_computed);
+    let most = if is_any_computed { MOST_NESTED_IF_COMPUTED } else { MOST_NESTED };
+    Ok(if deepest < most { expr_fn::coalesce(values) } else { FirstKnown.of(values) })
 }
 
 /// How many of them lie one within the other.
