@@ -1,5 +1,9 @@
 # Spark's overwrite erased appends that it never read
 
+**Open.** Only for an overwrite by Spark that writes no rows, while another thread of the same Spark loads the table. If that load shows an append that the job missed, and comes before the job's commit, the append is erased.
+The catalog gets the same requests as for a query, an append and then a `TRUNCATE`, which must take the row. To refuse both would refuse every `TRUNCATE` beside steady appends. A catalog name for each thread should avoid it, as each is then a client of its own.
+`test_an_append_survives_an_overwrite_of_sparks_that_writes_no_rows[2]` shows it with hand-made requests, and is expected to fail.
+
 **Showed.** `INSERT OVERWRITE t SELECT ... FROM t` removed the rows of every append that was acknowledged while it ran.
 
 **Cause.** Spark moves its snapshot onto the newest version and names all of that version's files. The catalog killed all their rows.

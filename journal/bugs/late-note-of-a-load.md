@@ -4,8 +4,10 @@
 
 **Cause.** The notes were read from the bucket each time, and the last put to land wins.
 
-**Fix.** Notes count their edits, and a server prefers the one that it remembers unless the stored one is newer.
+**Fix.** Each edit of a note is put under its number, if absent. The client's own key only says where to start looking for the newest. So no edit is lost to a late put, or to another server's edit.
 
 **Test.** `test_a_note_of_loads_that_lands_late_hides_no_later_load`.
 
-**Cost.** A little memory for each client and table. It helps only if the client's next request reaches the same server.
+**Cost.** A Java client's load makes two more gets, and one more put whenever it changes the note. Those small objects go with the day's cache.
+
+**Tried.** A server preferred the note that it remembered. The row was still doubled if the client's next request reached another server.

@@ -1,10 +1,15 @@
 """An engine's write takes no row that it never read, and leaves no key twice."""
 
+import itertools
+from types import SimpleNamespace
+
 import pytest
 import requests
 from conftest import SCHEMA, ids, rows
 from engines import TOKEN, Catalog
 from pyiceberg.exceptions import CommitFailedException, ValidationException
+from pyiceberg.schema import Schema
+from pyiceberg.types import LongType, NestedField
 from test_iceberg_write import prepare, send
 
 
@@ -47,7 +52,8 @@ def test_a_rewrite_that_may_have_read_an_append_is_refused(catalog):
     assert (send(catalog, change), ids(native.scan())) == (409, [1, 2])
 
 
-def test_a_note_of_loads_that_lands_late_hides_no_later_load(shared_cluster, folder):
+@pytest.mark.parametrize("server", ["same", "another"])
+def test_a_note_of_loads_that_lands_late_hides_no_later_load(shared_cluster, folder, server):
     """The job writes by one load and reads by the next, so it has written row 2 again."""
     headers = {"Authorization": f"Bearer {TOKEN}", "x-ledgerline-client": "7"}
     headers["x-client-version"] = "Apache Iceberg"
@@ -68,10 +74,35 @@ def test_a_note_of_loads_that_lands_late_hides_no_later_load(shared_cluster, fol
         append_and_load(2)
         for path, first in notes.items():
             path.write_bytes(first)
+        if server == "another":
+            catalog.restart()
         folders = append_and_load(3) | {"write.data.path": written}
         change = prepare(catalog, "t", write)
         status = requests.post(url, json=change, headers=headers).status_code
         assert (len(notes), status, ids(native.scan())) == (1, 409, [1, 2, 3])
+
+
+SHARED = pytest.mark.xfail(reason="the other thread's load passes for the job's own", strict=True)
+
+
+@pytest.mark.parametrize("threads", [1, pytest.param(2, marks=SHARED)])
+def test_an_append_survives_an_overwrite_of_sparks_that_writes_no_rows(catalog, threads):
+    """The job reads by its first load, finds nothing to keep, and loads again to commit."""
+    headers = {"Authorization": f"Bearer {TOKEN}", "x-ledgerline-client": "7"}
+    headers |= {"x-client-version": "Apache Iceberg", "x-ledgerline-cache-enabled": "false"}
+    native = catalog.lake.create_table("t", SCHEMA)
+    url = f"{catalog.url}/v1/namespaces/default/tables/t"
+
+    def write(transaction):
+        transaction._table.metadata.properties.update(loads[-1]["metadata"]["properties"])
+        transaction.delete("true", {"spark.app.id": "job"})
+
+    native.append(rows(1))
+    requests.get(url, headers=headers)
+    native.append(rows(2))
+    loads = [requests.get(url, headers=headers).json() for _ in range(threads)]
+    status = requests.post(url, json=prepare(catalog, "t", write), headers=headers).status_code
+    assert (status, ids(native.scan())) in [(200, [2]), (400, [1, 2]), (409, [1, 2])]
 
 
 @pytest.mark.xfail(reason="PyIceberg sends each as a plain append", strict=True)
@@ -135,6 +166,31 @@ def test_of_two_engines_that_upsert_a_new_key_one_is_refused_however_it_retries(
     assert native.scan().to_arrow() == rows(7)
     assert native.history()[0].operation == "append"
     assert native.changes(0).to_arrow()["id"].to_pylist() == [7]
+
+
+@pytest.mark.parametrize(
+    ("seconds", "properties", "attempts"),
+    [(1, {}, 5), (30, {}, 1), (30, {"commit.retry.total-timeout-ms": "80000"}, 3)],
+)
+def test_an_append_that_lost_a_key_is_not_retried_for_long(
+    catalog, monkeypatch, seconds, properties, attempts
+):
+    """By the engine's clock, each attempt takes `seconds`."""
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"], properties=properties)
+    stale, waits = catalog.load("t"), []
+    native.upsert(rows(7))
+    clock = SimpleNamespace(monotonic=itertools.count(0, seconds).__next__, sleep=waits.append)
+    monkeypatch.setattr("pyiceberg.table.time", clock)
+    with pytest.raises(CommitFailedException, match="same key"):
+        stale.append(rows(7))
+    assert (len(waits) + 1, ids(native.scan())) == (attempts, [7])
+
+
+def test_a_staged_table_does_not_keep_the_limit_on_retries_as_its_own(catalog):
+    schema = Schema(NestedField(1, "id", LongType(), required=True), identifier_field_ids=[1])
+    catalog.pyiceberg().create_table_transaction("default.t", schema).commit_transaction()
+    assert "commit.retry.total-timeout-ms" in catalog.load("t").properties
+    assert catalog.lake.table("t").settings().properties == {}
 
 
 def test_a_streams_batches_are_saved_again_once_a_restore_has_undone_them(catalog):

@@ -49,7 +49,8 @@ pub struct Args {
 
 const CLIENTS_AT_ONCE: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
-/// Held while a client's load of a table is noted. It has the last note that this server made.
+/// Held while a client's load of a table is noted. It has this server's last note, in case the
+/// cache loses it.
 type Turn = Arc<tokio::sync::Mutex<loads::Loads>>;
 
 /// What the handlers share.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use axum::http::HeaderMap;
 use ledgerline::{Result, TableId, Time, Version};
-use ledgerline_bucket::Hedging;
+use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Load};
 use serde::{Deserialize, Serialize};
@@ -44,7 +44,7 @@ impl Client {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Loads {
     versions: BTreeMap<Version, Shown>,
-    /// Tells the newer of two notes.
+    /// How many edits have made this note.
     edits: u64,
 }
 
@@ -119,34 +119,52 @@ impl Catalog {
         self.edit_loads(client, table, keep).await.map(drop)
     }
 
+    /// Each edit is put under its number, if absent, so that none is lost to another server's or
+    /// to a put that lands late. The client's own key only says where to start looking.
     async fn edit_loads(
         &self,
         client: Client,
         table: TableId,
-        edit: impl FnOnce(&mut Loads),
+        edit: impl Fn(&mut Loads),
     ) -> Result<Loads> {
-        // A client's threads may load one table at once, and no note may be lost.
         let turn = self.noting.lock().get_or_insert((client.id, table), Default::default).clone();
         let mut remembered = turn.lock().await;
         let objects = self.lake.logs().objects();
         let day = layout::cache_day(objects.now());
-        let keys = [day, day.saturating_sub(1)].map(|day| key(client, table, day));
-        let read = |key| objects.read_advice::<Loads>(key, Hedging::Normal);
-        let (today, yesterday) = futures::try_join!(read(&keys[0]), read(&keys[1]))?;
-        let stored = today.clone().or(yesterday).unwrap_or_default();
-        // A put that was sent twice may land late, and take the stored note back.
-        let known = if remembered.edits >= stored.edits { remembered.clone() } else { stored };
-        let mut loads = known.clone();
-        edit(&mut loads);
-        loads.edits += u64::from(loads != known);
+        let key = |day, name: &str| format!("{}{name}", layout::cache(table, day));
+        let read = async |name: &str| {
+            let keys = [day, day.saturating_sub(1)].map(|day| key(day, name));
+            let read = |key| objects.read_advice::<Loads>(key, Hedging::Normal);
+            futures::try_join!(read(&keys[0]), read(&keys[1]))
+        };
+        let start = format!("clients/{:016x}", client.id);
+        let (today, yesterday) = read(&start).await?;
+        let mut known = today.clone().or(yesterday).unwrap_or_else(|| remembered.clone());
+        let loads = loop {
+            let edits = known.edits + 1;
+            let next = format!("loads/{:016x}-{edits}", client.id);
+            if let (Some(later), _) | (_, Some(later)) = read(&next).await? {
+                known = Loads { edits, ..later };
+                continue;
+            }
+            let mut loads = known.clone();
+            edit(&mut loads);
+            if loads == known {
+                break loads;
+            }
+            loads.edits = edits;
+            match objects.claim(&key(day, &next), codec::encode(&loads), Hedging::Idle).await? {
+                Claim::Won => break loads,
+                // A damaged one is passed over.
+                Claim::Lost(other) => {
+                    known = Loads { edits, ..codec::decode(&other).unwrap_or(known) };
+                }
+            }
+        };
         if today.as_ref() != Some(&loads) {
-            objects.put(&keys[0], codec::encode(&loads), Hedging::Idle).await?;
+            objects.put(&key(day, &start), codec::encode(&loads), Hedging::Idle).await?;
         }
         remembered.clone_from(&loads);
         Ok(loads)
     }
-}
-
-fn key(client: Client, table: TableId, day: u64) -> String {
-    format!("{}clients/{:016x}", layout::cache(table, day), client.id)
 }

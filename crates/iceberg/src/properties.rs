@@ -30,6 +30,10 @@ const FIXED: [(&str, &str); 7] = [
     ("write.merge.mode", "copy-on-write"),
 ];
 
+/// Shown for a table with a key, unless it sets its own. An engine sends an append that has lost a
+/// key again and again, in vain. Only a conflict tells it what happened, and it retries any conflict.
+const RETRY_FOR: (&str, &str) = ("commit.retry.total-timeout-ms", "20000");
+
 const ISOLATIONS: [&str; 3] =
     ["write.delete.isolation-level", "write.update.isolation-level", "write.merge.isolation-level"];
 
@@ -48,7 +52,15 @@ pub fn shown(definition: &Definition, folder: &str) -> Properties {
     let mut all = definition.properties.clone();
     all.retain(|key, _| !key.starts_with(notes::PREFIX));
     all.extend(ours.map(|(key, value)| (key.to_owned(), value.to_owned())));
+    if !definition.key.is_empty() {
+        all.entry(RETRY_FOR.0.to_owned()).or_insert_with(|| RETRY_FOR.1.to_owned());
+    }
     all
+}
+
+/// Whether a table with a key shows this anyway. An engine that staged the table sends it back.
+pub fn is_default(key: &str, value: &str) -> bool {
+    (key, value) == RETRY_FOR
 }
 
 /// Whether engines are told that bounds of text are never cut short, and so are values. Ours may be.

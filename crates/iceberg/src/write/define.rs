@@ -26,8 +26,9 @@ pub fn create(
     let specified = spec.iter().flat_map(|spec| &spec.fields).map(|by| partition(schema, by));
     let partition_by = named.map(|by| Ok(by.to_owned())).chain(specified).collect::<Result<_>>()?;
     let key = schema.identifier_field_ids.iter().map(|id| Ok(schema.name_of(*id)?.to_owned()));
-    properties.retain(|key, _| !properties::is_derived(key));
-    let key = key.collect::<Result<_>>()?;
+    let key: Vec<_> = key.collect::<Result<_>>()?;
+    properties.retain(|name, _| !properties::is_derived(name));
+    properties.retain(|name, value| key.is_empty() || !properties::is_default(name, value));
     let options = TableOptions { partition_by, key, properties, ..TableOptions::default() };
     let fields = schema.fields.iter().map(Column::to_arrow).collect::<Result<Vec<_>>>()?;
     let mut definition = define(&ArrowSchema::new(fields), &options)?;
