@@ -51,7 +51,7 @@ The last three also timed each request to the catalog. No run of a fixed build s
 - **(a)** An engine's append was refused for a key that another write had brought. That is the fix of A9.
 - **(b)** A PyIceberg append took over 150 s, which that check calls a hang. Each ended, and each was being retried: two made all five attempts, and the third was on a late one.
   PyIceberg sends a refused append four more times, in vain, and under these faults a commit takes about 9 s on either build, besides its loads and uploads.
-  In the timed runs the longest request took 42 s, unless the engine itself was frozen. Before A9 an append was never refused, so this is a cost of that fix. **It is not mended.**
+  In the timed runs the longest request took 42 s, unless the engine itself was frozen. Before A9 an append was never refused, so this is a cost of that fix. [Retries now end after 20 s](../bugs/vain-retries-of-an-append.md); these runs are from before that.
 - **(c)** Versions of one table expired before the check had noted them, while writes were in doubt, and the judge then cannot decide. `9bf93ca` lost five versions in the same way.
   Of the 38 comparisons, 28 differ by what some of those writes would have changed, though a bare count proves little. For the other ten a search of up to six rows found nothing, or was not possible. The later copies of the whole table agreed, but for the keys in doubt.
 - **(d)** Stale and torn reads that were the judge's mistake. It swapped two deletes of one key that it knew only by their effect, as the commits' ids show.

@@ -5,6 +5,7 @@ import time
 from datetime import UTC, datetime
 from decimal import Decimal
 
+import duckdb
 import ledgerline as ll
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -121,6 +122,16 @@ def test_a_dropped_column_does_not_show_under_a_name_in_another_case(local, old)
     table.add_column(pa.field("V", pa.string()))
     local.check("t", table.scan())
     local.check("t@v1", table.scan(version=1))
+
+
+@pytest.mark.parametrize("value", [{"a": 1, "A": 2}, [{"in": {"a": 1, "A": 2}}]])
+def test_duckdb_does_not_take_two_members_in_different_cases_for_one(local, value):
+    table = appended(local, "t", pa.array([value] * 2))
+    assert local.load("t").scan().to_arrow()["v"].to_pylist() == [value] * 2
+    with pytest.raises(duckdb.Error, match="in another case"):
+        local.duckdb().sql("FROM lake.default.t").fetchall()
+    table.drop_column("v")
+    local.check("t", table.scan())
 
 
 def test_appends_from_a_widening_that_was_undone_are_not_misread(local):

@@ -26,6 +26,7 @@ use crate::mirror::metadata::backdate;
 use crate::mirror::twins;
 use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
 use crate::properties::Properties;
+use crate::schema::check_for_duckdb;
 use crate::write::protocol::{CommitTable, CreateTable, Identifier};
 
 /// Requests name manifests and hold no lists of files, so only a wide schema is long.
@@ -202,6 +203,9 @@ async fn load_table(
     };
     let agent = headers.get(header::USER_AGENT);
     let is_duckdb = agent.is_some_and(|it| it.as_bytes().starts_with(b"duckdb/"));
+    if is_duckdb {
+        check_for_duckdb(&view.definition().fields)?;
+    }
     let served = match when {
         When::At(Target::Latest) if is_duckdb => {
             catalog.mirrors.latest(&twins::decided(view).await?).await?

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field as ArrowField, TimeUnit as ArrowUnit};
+use itertools::Itertools;
 use ledgerline_format::{ColumnId, Definition, Field, TimeUnit, Type, Value};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -76,6 +77,27 @@ impl Schema {
         Ok(&column
             .ok_or_else(|| unsupported("keys, partitions and orders must be top-level columns"))?
             .name)
+    }
+}
+
+/// DuckDB takes a struct's members for one if their names differ only in case, and gives the
+/// values of the first for all.
+pub fn check_for_duckdb(fields: &[Field]) -> Result<()> {
+    if let Some(field) = fields.iter().duplicates_by(|it| it.name.to_ascii_lowercase()).next() {
+        let name = &field.name;
+        return Err(unsupported(format!(
+            "DuckDB cannot tell {name:?} from a name in another case"
+        )));
+    }
+    fields.iter().try_for_each(check_within)
+}
+
+fn check_within(field: &Field) -> Result<()> {
+    match &field.kind {
+        Type::Struct(members) => check_for_duckdb(members),
+        Type::List(item) | Type::FixedList(item, _) => check_within(item),
+        Type::Map { key, value } => check_within(key).and_then(|()| check_within(value)),
+        _ => Ok(()),
     }
 }
 
