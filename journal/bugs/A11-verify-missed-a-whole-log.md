@@ -1,5 +1,7 @@
 # `verify` passed a backup that lacked a table, or the lake's log
 
+**Open.** In part: if the lake log's last segment is lost and held only a rename, the table has its old name and `verify` passes. Nothing else in the lake tells of a rename. `test_the_last_segment_of_the_lake_log_held_a_rename` is expected to fail.
+
 **Showed.** It said "ok" of a copy in which a table, or every table, could not be opened.
 
 **Cause.** Each log was checked alone, and an empty log is sound.

@@ -1,5 +1,7 @@
 # An overwrite with a spent reader emptied the table
 
+**Open.** In part: another library's reader or a plain iterator that was spent elsewhere still empties a table, which `restore` undoes. `test_a_source_that_was_spent_elsewhere_empties_no_table` is expected to fail.
+
 **Showed.** `overwrite(reader)` after `reader.read_all()`. A retry after an error, with the same generator, likewise saved only the rows that were left.
 
 **Cause.** A source that has been read looks like one with fewer rows.

@@ -1,5 +1,7 @@
 # A lake in a folder went on in an empty mount point
 
+**Open.** In part: a new process in an empty mount point that `/etc/fstab` does not list begins a new lake. `test_a_new_handle_begins_no_lake_in_an_empty_mount_point` is expected to fail.
+
 **Showed.** With the volume unmounted, commits were acknowledged and then vanished, a reader gave an old version, and a later vacuum deleted committed files.
 
 **Cause.** Each request found the root by its path, took a missing root for a missing key, and made it again.

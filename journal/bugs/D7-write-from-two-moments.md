@@ -1,5 +1,7 @@
 # A SQL write reads its tables at different moments, and deletes valid rows
 
+**Open.** Only its cost: a transaction that reads two busy tables in separate calls, and then writes from both by SQL, is usually refused with a conflict. One script, or a first statement that reads both, gets through. `test_a_transaction_may_read_busy_tables_apart_and_then_write_from_both` is expected to fail.
+
 **Showed.** `DELETE FROM lines WHERE id NOT IN (SELECT id FROM orders)` deleted a line whose order had been saved before it.
 
 **Cause.** A write ran in a transaction, which read each table when it came to it. That keeps other transactions whole, but not single commits in order.

@@ -36,6 +36,17 @@ def test_a_whole_log_is_missing(lake, table, folder, lost, naming):
         lake.verify()
 
 
+@pytest.mark.xfail(reason="nothing else tells of a rename", strict=True)
+def test_the_last_segment_of_the_lake_log_held_a_rename(lake, table, folder):
+    lake.close()
+    before = set(folder.glob("lake/log/*/*"))
+    with ll.open(folder) as lake:
+        lake.rename_table("shipments", "loads")
+    for segment in set(folder.glob("lake/log/*/*")) - before:
+        segment.unlink()
+    assert_fails(folder, "lake/log/")
+
+
 def test_an_empty_place_is_no_backup(tmp_path):
     with pytest.raises(ll.NotFoundError):
         ll.open(tmp_path).verify()

@@ -115,6 +115,17 @@ def test_a_write_from_tables_that_were_read_apart_is_refused_if_they_are_no_snap
     assert ids(lake.table("lines").scan()) == [1, 2]
 
 
+@pytest.mark.xfail(reason="each is read at its own time", raises=ll.ConflictError, strict=True)
+def test_a_transaction_may_read_busy_tables_apart_and_then_write_from_both(lake):
+    create(lake)
+    with lake.transaction() as transaction:
+        transaction.table("orders").scan().count()
+        order(lake, 2)
+        transaction.table("lines").scan().count()
+        transaction.sql(f"DELETE {ORPHANS}")
+    assert ids(lake.table("lines").scan()) == [1, 2]
+
+
 def test_upkeep_between_two_reads_refuses_nothing(lake):
     create(lake)
     order(lake, 2)

@@ -114,6 +114,17 @@ def test_a_writer_waits_for_its_volume(tmp_path):
     assert table.version() == sent.version() == 1
 
 
+@pytest.mark.xfail(reason="an empty folder looks like the place for a new lake", strict=True)
+def test_a_new_handle_begins_no_lake_in_an_empty_mount_point(tmp_path):
+    point = tmp_path / "mnt"
+    with ll.open(point / "lake") as lake:
+        lake.create_table("t", SCHEMA)
+    point.rename(tmp_path / "volume")
+    point.mkdir()
+    with pytest.raises(ll.UnavailableError):
+        ll.open(point / "lake").create_table("t", SCHEMA)
+
+
 def test_a_first_table_needs_no_right_to_delete(uri):
     def hook(method, path, forward):
         return (

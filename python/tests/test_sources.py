@@ -163,6 +163,15 @@ def test_a_source_that_is_spent_is_refused(table, write):
     assert table.version() == 1
 
 
+@pytest.mark.xfail(reason="it looks like a source with no rows", strict=True)
+@pytest.mark.parametrize("make", [pa.Table.to_reader, lambda rows: iter([rows])])
+def test_a_source_that_was_spent_elsewhere_empties_no_table(table, make):
+    table.append(rows(1))
+    list(source := make(rows(2)))
+    with pytest.raises(ll.InvalidInputError):
+        table.overwrite(source)
+
+
 def test_a_reader_among_other_rows_is_refused_too_if_it_is_spent(table):
     table.append(rows(1))
     reader = table.scan().to_batches()

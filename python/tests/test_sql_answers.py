@@ -315,6 +315,37 @@ def test_the_mean_of_a_regression_keeps_an_infinity(lake):
     check(lake, "SELECT regr_avgx(kg, kg) FROM (VALUES ('-inf'::DOUBLE), (1e0)) v (kg)")
 
 
+@pytest.mark.parametrize(
+    "value",
+    [
+        "array_sort([kg, NULL, depot])",
+        "list_sort([kg, NULL, depot], 'DESC')",
+        "array_sort([kg, NULL, depot], 'ASC', 'NULLS FIRST')",
+        "array_has_any([depot, NULL], [kg, 2])",
+        "array_has_any([depot::TEXT, NULL], ['2', NULL])",
+        "array_has_any([depot * 0e0], [-0e0, NULL])",
+        "array_has_all([1, 10], [depot, kg])",
+        "array_has_all([depot], [NULL])",
+        "array_has_all([depot], CASE WHEN id > 2 THEN [2] END)",
+        "[1, 10] @> [depot, kg]",
+        "[depot, kg] <@ [1, 10]",
+    ],
+)
+def test_the_nulls_of_a_list_come_last_and_are_never_found(lake, value):
+    check(lake, f"SELECT id, {value} FROM loads")
+
+
+def test_lists_are_not_all_sorted_as_the_first_row_says(lake):
+    with pytest.raises(ll.InvalidInputError, match="constant"):
+        lake.sql("SELECT array_sort([1, 2], CASE id WHEN 1 THEN 'ASC' ELSE 'DESC' END) FROM loads")
+
+
+@pytest.mark.xfail(reason="journal/bugs/text-with-an-offset-in-a-date.md", strict=True)
+def test_a_date_keeps_the_day_of_a_text_with_an_offset(lake):
+    insert = "INSERT INTO days VALUES ('2027-01-01 23:30:00-05:00')"
+    check(lake, f"CREATE TABLE days (due DATE); {insert}; SELECT * FROM days")
+
+
 def test_a_list_loses_both_zeros(lake):
     found = lake.sql("SELECT array_remove_all([0e0, -0e0, 1e0], 0e0) AS v").to_arrow()
     assert found["v"].to_pylist() == [[1.0]]

@@ -13,6 +13,7 @@ mod dialect;
 mod doubling;
 mod floats;
 mod kernel;
+mod lists;
 mod once;
 mod order;
 mod parse;
@@ -97,7 +98,7 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     for (from, to) in given.iter().zip(operand_types(&expr, schema)?) {
         check_unasked(from, &to)?;
     }
-    let expr = zeros::settle(order::settle(expr, schema)?, schema)?;
+    let expr = zeros::settle(order::settle(lists::settle(expr)?, schema)?, schema)?;
     floats::settle(sizes::settle(once::settle(expr)?)?, schema)
 }
 
