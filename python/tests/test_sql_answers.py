@@ -346,6 +346,11 @@ def test_a_date_keeps_the_day_of_a_text_with_an_offset(lake):
     check(lake, f"CREATE TABLE days (due DATE); {insert}; SELECT * FROM days")
 
 
+@pytest.mark.xfail(reason="journal/bugs/distinct-sorted-by-an-expression.md", strict=True)
+def test_distinct_values_may_be_sorted_by_their_expression(lake):
+    check(lake, "SELECT DISTINCT depot + 1 FROM loads ORDER BY depot + 1")
+
+
 def test_a_list_loses_both_zeros(lake):
     found = lake.sql("SELECT array_remove_all([0e0, -0e0, 1e0], 0e0) AS v").to_arrow()
     assert found["v"].to_pylist() == [[1.0]]
