@@ -251,5 +251,16 @@ def test_a_snapshot_holds_what_another_process_had_committed_before(folder, run_
     run_ahead(3, folder, "sql", "INSERT INTO a (id) VALUES (1)")
     run_ahead(0, folder, "sql", "INSERT INTO z (id) VALUES (1)")
     lake = ll.open(folder)
-    then = lake.table("z").at().timestamp
+    then = lake.table("z").at().timestamp()
     assert lake.snapshot(as_of=then).versions == {"a": 1, "z": 1}
+
+
+@pytest.mark.xfail(reason="R9 stops at 10 s: journal/bugs/B11-order-between-processes.md")
+def test_a_snapshot_holds_what_a_writer_had_read_however_it_was_dated(folder, run_ahead):
+    with ll.open(folder) as lake:
+        for name in "az":
+            lake.create_table(name, SCHEMA)
+    run_ahead(40, folder, "sql", "INSERT INTO a (id) VALUES (1)")
+    lake = ll.open(folder)
+    then = lake.table("z").append(lake.table("a").scan()).timestamp
+    assert lake.table("a").at().timestamp() < then
