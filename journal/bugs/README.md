@@ -5,13 +5,13 @@ One that is marked open may be so only in part, and its file says which.
 
 ## Lost data
 
-- D1: [Spark's overwrite erased appends that it never read](D1-overwrite-erases-appends.md)
+- D1: [Spark's overwrite erased appends that it never read](D1-overwrite-erases-appends.md) **Open**
 - D2: [Spark read timestamps in seconds or milliseconds as 1970](D2-timestamps-read-as-1970.md)
 - D3: [DuckDB deleted files that were committed](D3-engine-deletes-its-files.md)
 - D4: [A commit is saved that nobody can read](D4-unreadable-commits.md)
 - D5: [A gateway's empty 404 passed for a missing key](D5-empty-404.md)
-- D6: [A lake in a folder went on in an empty mount point](D6-empty-mount-point.md)
-- D7: [A SQL write reads its tables at different moments, and deletes valid rows](D7-write-from-two-moments.md)
+- D6: [A lake in a folder went on in an empty mount point](D6-empty-mount-point.md) **Open**
+- D7: [A SQL write reads its tables at different moments, and deletes valid rows](D7-write-from-two-moments.md) **Open**
 - D8: [`since=` misses an appended or imported key](D8-since-misses-appends.md)
 - D9: [A computed NaN was less than every number, so `x < 0` deleted it](D9-computed-nan.md)
 - D10: [`(a, b) < (1, 10)` was true of nulls, and deleted them](D10-tuples-with-nulls.md)
@@ -55,7 +55,7 @@ One that is marked open may be so only in part, and its file says which.
 - A8: [`since=` misses an overwrite once the transaction has read](A8-since-after-a-read.md)
 - A9: [Two engines' upserts of one new key were both saved](A9-two-upserts-of-a-new-key.md) **Open**
 - A10: [Snapshot properties were accepted and dropped](A10-snapshot-properties.md)
-- A11: [`verify` passed a backup that lacked a table, or the lake's log](A11-verify-missed-a-whole-log.md)
+- A11: [`verify` passed a backup that lacked a table, or the lake's log](A11-verify-missed-a-whole-log.md) **Open**
 - A12: [`verify` passed over dropped tables, a dead writer's transaction, a lost floor, lost segments and imported rows](A12-verify-passed-over-things.md)
 - A13: [An imported file that was rewritten at the same length changed the past](A13-rewritten-import.md) **Open**
 - A14: [An import that could not list above its folder revived another table's rows](A14-import-that-cannot-look-above.md)
@@ -88,7 +88,7 @@ One that is marked open may be so only in part, and its file says which.
 - A40: [Filters through `to_duckdb` missed NaN and -0.0](A40-nan-through-to-duckdb.md)
 - A41: [Spark's changelog repeated an earlier delete, and a stream from a time gave earlier appends](A41-changelog-and-streams-from-a-time.md) **Open**
 - A42: [While the store was ahead, a read at the present time missed saved commits](A42-present-misses-commits.md)
-- A43: [An overwrite with a spent reader emptied the table](A43-spent-reader.md)
+- A43: [An overwrite with a spent reader emptied the table](A43-spent-reader.md) **Open**
 
 ## Security
 
@@ -112,7 +112,9 @@ One that is marked open may be so only in part, and its file says which.
 - H8: [One vacuum under a fast clock shut a folder's tables until that date](H8-fence-ahead.md)
 - H9: [Once a 32-bit key was indexed, lookups called a sound file corrupt](H9-32-bit-keys.md)
 - H10: [A large `LIMIT` on two rows aborts the process](H10-large-limit.md)
+- H10: [`array_to_string` or `regexp_replace` can make a value that ends the process](H10-text-multiplied-by-text.md) **Open**
 - H11: [A sort or a merge that outgrows memory aborts or panics](H11-more-than-memory.md)
+- H12: [Ctrl-C does not stop a slow query that DuckDB pulls, if the program has its own handler](H12-own-handler-and-duckdb.md) **Open**
 - H12: [After Ctrl-C a join runs on, and a stream that another library pulls does not stop](H12-work-runs-on-after-ctrl-c.md)
 - H13: [Planning doubles with each step of a short statement](H13-planning-doubles.md)
 - H14: [A delete by a subquery and a list takes gigabytes](H14-claims-without-bound.md)
@@ -151,9 +153,12 @@ One that is marked open may be so only in part, and its file says which.
 ## Found along the way
 
 - [Engines were shown another version's files, in a backup whose cache was ahead of its log](cache-ahead-of-its-log.md)
+- [`ifnull(NULL, NULL)` and `nullif(NULL, NULL)` are refused where a number is wanted](calls-on-bare-nulls.md) **Open**
 - [The check failed when an engine loaded a pin that had just lapsed](check-took-a-lapsed-pin-for-a-bad-request.md)
 - [A program may abort at its end if a daemon thread is inside a pyarrow reader](daemon-thread-in-a-pyarrow-reader.md) **Open**
 - [A damaged disk beside an old one lost saved writes, where the shard used to stop](damaged-disk-beside-an-old-one.md)
+- [A deeply nested `coalesce` fails in a fallback that it does not need](deep-coalesce-computes-its-fallback.md) **Open**
+- [`SELECT DISTINCT upper(s) FROM t ORDER BY upper(s)` is refused](distinct-sorted-by-an-expression.md) **Open**
 - [A gateway's empty page passed for a saved put](empty-page-for-a-saved-put.md)
 - [In a folder lake, nobody synced an engine's files](engines-files-are-not-synced.md)
 - [An export printed an error in place of a time, and succeeded](export-printed-errors-as-values.md)
@@ -165,7 +170,10 @@ One that is marked open may be so only in part, and its file says which.
 - [In a folder, a writer went on with a table whose log had been taken away](log-taken-from-under-a-writer.md)
 - [One flipped bit in a node's map could misdirect the whole cluster](map-without-a-checksum.md)
 - [The `median` of minus infinity and a number was NaN](median-next-to-infinity.md)
+- [DuckDB gave one member of a struct for another whose name differs only in case](members-that-differ-in-case.md)
+- [`array_has_any` matched a null with a null, and `array_sort` put nulls first](nulls-in-lists.md)
 - [In an outage, opening a table took twice its timeout](opening-timed-out-twice.md)
+- [A signal's handler ran twice, or its exception was lost, while another library read a stream](own-handler-runs-twice.md)
 - [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
 - [`regr_avgx` and `regr_avgy` of an infinity and a number are NaN](regression-mean-of-infinity.md) **Open**
 - [`~` matched any part of a text, and `SIMILAR TO` took no regular expression](regular-expressions.md)
@@ -174,5 +182,7 @@ One that is marked open may be so only in part, and its file says which.
 - [Small wrong answers of SQL, each next to one that was fixed](small-faults-of-sql.md)
 - [A snapshot could go back to before a commit that it had already read](snapshot-lost-a-verdict.md)
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)
+- [SQL stores text with an offset in a `DATE` as its day in UTC](text-with-an-offset-in-a-date.md) **Open**
 - [Spark's `TRUNCATE` reported success, and left rows that were older than it](truncate-from-a-cached-table.md)
+- [A PyIceberg append that had lost a key took minutes to fail](vain-retries-of-an-append.md)
 - [Vacuum passed over a table whose log was lost, and trimmed the verdicts that it might need](verdicts-of-a-lost-log.md)
