@@ -9,3 +9,5 @@
 **Test.** `test_a_snapshot_property_that_would_be_lost_is_refused`, `test_an_update_that_would_be_dropped_is_refused`.
 
 **Cost.** Flink's streaming sink is refused. An engine that adds a new description of its own is refused until the list has it.
+
+A later review found that any name beginning with `partitions.` passed. Only a partition's path now does.

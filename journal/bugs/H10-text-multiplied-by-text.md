@@ -3,7 +3,7 @@
 **Open.**
 
 **Showed.** 100,000 separators or replacements of 100,000 characters each abort a process whose memory is limited. `generate_series` over 230 years of
-seconds, as a list, had not ended after 12 s.
+seconds, as a list, does the same, more slowly.
 
 **Cause.** `language/sizes.rs` measures only the functions that are given a count. These grow their result as they go.
 

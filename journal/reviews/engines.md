@@ -27,7 +27,7 @@ Not tried at all: a change of day, large copies, and DuckDB beside hundreds of t
 - D3 and D13: DuckDB's inserts of nulls in required parts of lists, structs and maps, and of values that do not fit. Each table stayed readable.
 - D21: stale appends of DuckDB and PyIceberg, past a name that was reused, swapped, restored or reused in a struct, and past a table made anew.
 - D32: replays past four restores, one of which undid another.
-- A10: properties in an append and in `CREATE TABLE AS`. A job's own that is named like one of Iceberg's, as `partitions.mine`, is still dropped.
+- A10: properties in an append and in `CREATE TABLE AS`. A job's own that is named like one of Iceberg's, as `partitions.mine`, was still dropped, and is now refused.
 - H14: 17 conditions in `ledgerline.replaces`. Each made two writes of its range conflict, or was refused.
 - D2, D19, A33: imports in 16 forms, most of them nested or old, read by DuckDB and PyIceberg and rewritten by PyIceberg. But for the struct above, each was right or refused.
 

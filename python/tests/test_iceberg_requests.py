@@ -11,7 +11,9 @@ from test_iceberg_write import prepare, send
 COLUMN = {"id": 1, "name": "id", "required": False, "type": "long"}
 
 
-@pytest.mark.parametrize("name", ["batch", "total-batches", "flink.max-committed-checkpoint-id"])
+@pytest.mark.parametrize(
+    "name", ["batch", "total-batches", "partitions.mine", "flink.max-committed-checkpoint-id"]
+)
 def test_a_snapshot_property_that_would_be_lost_is_refused(catalog, name):
     native = catalog.lake.create_table("t", SCHEMA)
     with pytest.raises(RESTError, match="would not be kept"):

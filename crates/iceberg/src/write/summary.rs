@@ -49,8 +49,7 @@ const COUNTED: [&str; 9] = [
     "records",
 ];
 /// How the names of other counts begin.
-const METRICS: [&str; 4] =
-    ["partitions.", "spark.delete.num-", "spark.merge-into.num-", "spark.update.num-"];
+const METRICS: [&str; 3] = ["spark.delete.num-", "spark.merge-into.num-", "spark.update.num-"];
 
 pub fn check(summary: &Properties) -> Result<()> {
     let is_known = |key: &str| {
@@ -58,6 +57,8 @@ pub fn check(summary: &Properties) -> Result<()> {
         ACTED_ON.contains(&key)
             || DESCRIPTIONS.contains(&key)
             || counted.any(|what| COUNTED.contains(&what))
+            // The counts of one partition go by its path, which is empty if there is only one.
+            || key.strip_prefix("partitions.").is_some_and(|it| it.is_empty() || it.contains('='))
             || METRICS.iter().any(|start| key.starts_with(start))
     };
     match summary.keys().find(|key| !is_known(key)) {
