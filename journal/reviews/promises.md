@@ -55,3 +55,47 @@ The last three also timed each request to the catalog. No run of a fixed build s
 - **(c)** Versions of one table expired before the check had noted them, while writes were in doubt, and the judge then cannot decide. `9bf93ca` lost five versions in the same way.
   Of the 38 comparisons, 28 differ by what some of those writes would have changed, though a bare count proves little. For the other ten a search of up to six rows found nothing, or was not possible. The later copies of the whole table agreed, but for the keys in doubt.
 - **(d)** Stale and torn reads that were the judge's mistake. It swapped two deletes of one key that it knew only by their effect, as the commits' ids show.
+
+## The outside check, on the last builds
+
+Run by a second person who wrote none of the code, with fresh seeds and a load average of 20 to 120. These are all the runs.
+
+| Build | Seed | Relays | Seconds | Faults | Commits | Its own judge | The amended one |
+|---|--:|--:|--:|--:|--:|---|---|
+| `6f27532` | 901474 | 2 | 800 | 311 | 29,178 | Failed: (a) twice | Passed |
+| `6f27532` | 793456 | 0 | 220 | 75 | 6,643 | Failed: (a) | Passed |
+| `6f27532` | 775880 | 2 | 220 | 80 | 13,000 | Failed: (a). Also (e) | Undecided: (e) |
+| `12cbf01` | 109671 | 0 | 220 | 82 | 8,500 | Failed: (a) 3 times | Passed |
+| `12cbf01` | 900409 | 2 | 220 | 81 | 9,559 | Undecided: (f) | Undecided: (f) |
+| `12cbf01` | 814999 | 2 | 220 | 79 | 19,204 | Failed: (a) 6 times | Passed |
+
+No run showed a commit lost, doubled or torn, a wrong read or a hang, and every version was seen. The long run trimmed the lake log.
+The longest append by PyIceberg took 95 s on `6f27532`, and 64 s on `12cbf01`, which ends its retries sooner.
+
+- **(e)** The check falsifies its record to test its judge. One lie broke six more rules, but not the one that was expected, as the write that it hit had no receipt. That says nothing of Ledgerline.
+- **(f)** A drop was in doubt, and faults kept `resolve` from an answer until 42 s after it. The table keeps 40 s, so the answer was that it is too late to tell, as documented. Names were then not judged.
+  A later drop of the same table succeeded, so the first was not saved. Told so, the judge finds all 673 lookups right. The last run was added because of this one.
+
+### The comparisons that had stayed unexplained
+
+Of (c) above, the records of seeds 665132 and 990398 were kept. In each, writes in doubt were tried in the unseen versions, and the table was replayed with no excuses.
+With nine such writes in the first and three in the second, **every read, change and whole copy agrees**, and no acknowledged write is left out.
+So none of their 23 comparisons is a wrong read or a lost commit. One of those writes changed a range of 361 keys, which a search of six rows could not find.
+The records of seeds 894950 and 303069 were not kept, so their 15 comparisons stay undecided.
+
+### Changes to the project's own checks
+
+Each was compared with `9bf93ca`. The Rust was read, and not run.
+
+| Change | As strict? |
+|---|---|
+| `saved` and `all_or_none` say undecided | Yes. They excuse a write only for an unnoted version, and any such version keeps the run from passing. Of 823 doctored records with one version struck out, none passed |
+| The rig freezes maintainers while its notes lag | Its verdicts are. But nothing records the freezes or demands that a maintainer worked, so a starved run may pass with little of them. In one small run of `meddling` they were never frozen |
+| The load waits for its notes | Yes. The faults are the same, and a missing note still leaves the run undecided |
+| A lapsed pin is judged by `kept` | Yes. The engine's read names its pin, so one in force still fails |
+| The honest record's loser has read | Yes, and more: a lone upsert that loses now fails |
+| The model's `keys.rs` | Yes, and more. A missed append may survive a restore, and a new demand refuses any other missed write that adds a file |
+| The simulation's `order.rs` | Yes, for every fault that `9bf93ca` dealt. The allowance is only for the new ones, a store that is 20 or 600 s behind, where it covers the whole run and hides [B11](../bugs/B11-order-between-processes.md) |
+| The benchmark's audit of plans | **No.** Counts are still exact, but a plan now says itself where its unresolved changes begin, and nothing checks its keys. Only the scanner's digests, every 15 s, would show a wrong one. The new doctored case has no superseded row. `read.*` also times less work on such tables |
+| `shows_queues` | Yes. The test is new, and skips only where the kernel hides what the client needs. It was true 200 times of 200 |
+| `refusals.slt` | **No.** Its query is now refused before DataFusion panics, which is right, but no other test expects the error of a caught panic (`unwound`). 39,000 odd calls of functions found no query to take its place |
