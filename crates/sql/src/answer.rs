@@ -101,3 +101,15 @@ fn conform(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let rows = arrow::array::RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(schema.clone(), columns, &rows).map_err(invalid)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_in_a_query_is_an_error() {
+        let batches = stream::poll_fn(|_| panic!("out of bounds"));
+        let error = Answer::nothing().guard(batches).try_next().await.unwrap_err().to_string();
+        assert!(error.contains("DataFusion cannot run this SQL: out of bounds"), "{error}");
+    }
+}
