@@ -125,7 +125,7 @@ One that is marked open may be so only in part, and its file says which.
 - H16: [A forked child hung](H16-forked-child-hangs.md)
 - H17: [Deep types, names and Parquet schemas overflow the stack, and damaged Arrow files panic the command](H17-deep-types-and-schemas.md)
 - H18: [A program aborted at its end if a daemon thread was writing](H18-daemon-thread-at-exit.md)
-- H19: [Deletes freed nothing on a full disk](H19-deletes-on-a-full-disk.md) **Open**
+- H19: [Deletes freed nothing on a full disk](H19-deletes-on-a-full-disk.md)
 
 ## Other broken promises
 
@@ -152,10 +152,13 @@ One that is marked open may be so only in part, and its file says which.
 
 ## Found along the way
 
+- [A store node with a bad sector restarted for ever, and was not repaired](bad-sector-never-repaired.md)
 - [Engines were shown another version's files, in a backup whose cache was ahead of its log](cache-ahead-of-its-log.md)
 - [`ifnull(NULL, NULL)` and `nullif(NULL, NULL)` are refused where a number is wanted](calls-on-bare-nulls.md) **Open**
 - [The check failed when an engine loaded a pin that had just lapsed](check-took-a-lapsed-pin-for-a-bad-request.md)
+- [An upload in parts failed with "no such upload", though its object was saved](completed-upload-called-unknown.md)
 - [A program may abort at its end if a daemon thread is inside a pyarrow reader](daemon-thread-in-a-pyarrow-reader.md) **Open**
+- [A flipped bit in the older part of a store node's log went unnoticed](damage-to-a-rewritten-log.md)
 - [A damaged disk beside an old one lost saved writes, where the shard used to stop](damaged-disk-beside-an-old-one.md)
 - [A deeply nested `coalesce` fails in a fallback that it does not need](deep-coalesce-computes-its-fallback.md) **Open**
 - [`SELECT DISTINCT upper(s) FROM t ORDER BY upper(s)` is refused](distinct-sorted-by-an-expression.md) **Open**
@@ -163,10 +166,12 @@ One that is marked open may be so only in part, and its file says which.
 - [In a folder lake, nobody synced an engine's files](engines-files-are-not-synced.md)
 - [An export printed an error in place of a time, and succeeded](export-printed-errors-as-values.md)
 - [A folder's failed sync was tried again and then believed](failed-sync-of-a-folder.md) **Open**
+- [A store's replica that fell far behind with its merges could not be opened again](flushes-outran-merges.md)
 - [SQL cut a fraction or a time when it stored it, so `SET kg = kg * 1.19` saved 11 for 11.9](fractions-cut-when-stored.md)
 - [`x IN (VALUES (7), (9))` was refused with a planner's error](in-a-list-of-values.md)
 - [An overwrite doubled a row, if the note of its load was put back](late-note-of-a-load.md)
 - [`DISTINCT` or `GROUP BY` under `LATERAL` gave a group several times](lateral-groups-repeated.md)
+- [One failed read while a store node started erased saved writes](log-cut-at-a-failed-read.md)
 - [In a folder, a writer went on with a table whose log had been taken away](log-taken-from-under-a-writer.md)
 - [One flipped bit in a node's map could misdirect the whole cluster](map-without-a-checksum.md)
 - [The `median` of minus infinity and a number was NaN](median-next-to-infinity.md)

@@ -11,7 +11,7 @@ import requests
 from conftest import SCHEMA, run_json, wait_until
 
 
-@pytest.mark.xfail(reason="without --added, nothing tells empty founders from a new cluster")
+@pytest.mark.xfail(reason="cut off from all later nodes, founders not told of any look like new")
 def test_founders_that_know_of_no_later_node_start_no_second_store(tmp_path):
     def cluster(verb, *flags):
         return run_json("cluster", verb, "--dir", tmp_path, *flags)
@@ -37,9 +37,11 @@ def test_founders_that_know_of_no_later_node_start_no_second_store(tmp_path):
         for node in later:
             os.kill(node["pid"], signal.SIGSTOP)
         for node in up["nodes"]:
-            replacements.append(subprocess.Popen(node["command"], stderr=subprocess.DEVNULL))
+            flag = node["command"].index("--added-file")
+            by_hand = node["command"][:flag] + node["command"][flag + 2 :]
+            replacements.append(subprocess.Popen(by_hand, stderr=subprocess.DEVNULL))
         with pytest.raises(ll.UnavailableError):
-            ll.open(up["lake"], options, timeout=8).tables()
+            ll.open(up["lake"], options, timeout=15).tables()
     finally:
         for process in replacements:
             process.kill()

@@ -100,6 +100,12 @@ impl Disk {
         self.keyspaces.lock().values().map(|keyspace| keyspace.unflushed_bytes()).sum()
     }
 
+    /// The room that it takes to flush everything, and then to merge any one keyspace.
+    pub fn spoken_for_bytes(&self) -> u64 {
+        let merges = self.keyspaces().into_iter().map(|(_, keyspace)| keyspace.merge_bytes());
+        2 * self.unflushed_bytes() + merges.max().unwrap_or(0)
+    }
+
     pub fn save_map(&self, map: &Map) -> Result<()> {
         let json = serde_json::to_vec(map)?;
         let fields = json.strip_prefix(b"{").unwrap_or_default();

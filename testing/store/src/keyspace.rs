@@ -29,6 +29,8 @@ const FLUSH_AFTER_MS: std::ops::Range<u64> = 2000..8000;
 const TABLE_BYTES: u64 = 64 << 20;
 /// Freeing part of a value file takes room for the rest of it.
 const VALUE_FILE_BYTES: u64 = 16 << 20;
+/// The engine's list of files counts a level's runs in one byte, and is unreadable beyond that.
+const MOST_RUNS: usize = 200;
 const SPARE_BYTES: u64 = 1 << 20;
 
 /// Keys and their new values. No value means a removal.
@@ -125,6 +127,9 @@ impl Keyspace {
 
     /// Makes every batch written so far durable.
     pub fn flush(&self) -> Result<()> {
+        if self.tree.l0_run_count() >= MOST_RUNS {
+            self.compact()?;
+        }
         let (_chore, flushing) = (self.chore(), self.tree.get_flush_lock());
         let sealed = {
             let mut unflushed = self.unflushed.lock();
@@ -170,7 +175,7 @@ impl Keyspace {
                 return Ok(true);
             }
             self.await_release()?;
-            let room = free()?.saturating_sub(reclaim::merged_bytes(&self.tree)) / 4 * 3;
+            let room = free()?.saturating_sub(self.merge_bytes()) / 4 * 3;
             let mut room = room.min(reclaim::LARGEST_STEP_BYTES);
             stale
                 .retain(|file| room.checked_sub(file.live_bytes).map(|left| room = left).is_some());
@@ -183,7 +188,7 @@ impl Keyspace {
 
     /// Merges all tables if there is room, and moves the live values out of `files`.
     fn merge(&self, files: &HashSet<u64>, free: impl Fn() -> Result<u64>) -> Result<bool> {
-        let needed = reclaim::merged_bytes(&self.tree) + SPARE_BYTES;
+        let needed = self.merge_bytes() + SPARE_BYTES;
         if free()? < needed {
             self.await_release()?;
         }
@@ -256,6 +261,11 @@ impl Keyspace {
 
     pub fn unflushed_bytes(&self) -> u64 {
         self.unflushed_bytes.load(SeqCst)
+    }
+
+    /// The room that it takes to free anything.
+    pub fn merge_bytes(&self) -> u64 {
+        reclaim::merged_bytes(&self.tree)
     }
 
     /// The log is not needed up to here.

@@ -73,6 +73,19 @@ fn a_keyspace_that_has_lost_its_list_of_files_keeps_the_files() {
 }
 
 #[test]
+fn flushes_that_outrun_the_merges_leave_a_keyspace_that_opens() {
+    let folder = tempfile::tempdir().unwrap();
+    let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
+    for index in 1..=260 {
+        write(&keyspace, index);
+        keyspace.flush().unwrap();
+    }
+    drop(keyspace);
+    let keyspace = Disk::open(folder.path()).unwrap().keyspace(0, 0).unwrap();
+    assert_eq!(index_in(&keyspace.snapshot()), 260);
+}
+
+#[test]
 fn a_snapshot_outlasts_the_files_that_replace_its_own() {
     let folder = tempfile::tempdir().unwrap();
     let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
@@ -155,18 +168,24 @@ fn deleted_values_are_freed_with_no_room_for_the_live_ones() {
     frees_with_little_room(|key| key % 10 == 0);
 }
 
-/// Expected to fail: see `journal/bugs/H19-deletes-on-a-full-disk.md`.
 #[test]
-#[should_panic(expected = "nothing was freed")]
-fn values_that_lie_among_their_keys_are_freed_with_no_room_for_the_live_ones() {
+fn puts_stop_while_there_is_room_to_free_values_that_lie_among_their_keys() {
     let folder = tempfile::tempdir().unwrap();
-    let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
+    let disk = Disk::open(folder.path()).unwrap();
+    let keyspace = disk.create_keyspace(0, 0).unwrap();
     let key = |number: u32| Slice::from(number.to_be_bytes());
     let value = || Slice::from(Vec::from_iter((0..25).flat_map(|_| rand::random::<[u8; 16]>())));
-    keyspace.write((0..20_000).map(|it| (key(it), Some(value()))).collect(), 1);
-    keyspace.flush().unwrap();
-    keyspace.write((0..8000).map(|it| (key(it), None)).collect(), 2);
-    let disk_bytes = bytes_in(folder.path()) + (3 << 20);
-    let free = || Ok(disk_bytes.saturating_sub(bytes_in(folder.path())));
+    let (disk_bytes, reserve, mut count) = (20_u64 << 20, 3 << 20, 0);
+    let free = || Ok(disk_bytes.checked_sub(bytes_in(folder.path())).expect("the disk overflowed"));
+    while free().unwrap() > reserve + disk.spoken_for_bytes() {
+        keyspace.write((count..count + 1000).map(|it| (key(it), Some(value()))).collect(), 1);
+        keyspace.flush().unwrap();
+        count += 1000;
+    }
+    assert!(count >= 20_000);
+    let before = bytes_in(folder.path());
+    keyspace.write((0..count / 5 * 2).map(|it| (key(it), None)).collect(), 2);
     assert!(keyspace.reclaim(0.01, free).unwrap(), "nothing was freed");
+    keyspace.release().unwrap();
+    assert!(bytes_in(folder.path()) < before / 3 * 2);
 }

@@ -35,6 +35,8 @@ pub struct Node {
     pub counters: Counters,
     pub stopping: CancellationToken,
     pub has_gossiped: AtomicBool,
+    /// Any node that the map lacks has had its time to call.
+    pub has_met_later_nodes: AtomicBool,
     arrivals: Arrivals,
     map: watch::Sender<Map>,
     saving_map: Mutex<()>,
@@ -68,6 +70,7 @@ impl Node {
             counters: Counters::default(),
             stopping: CancellationToken::new(),
             has_gossiped: false.into(),
+            has_met_later_nodes: false.into(),
             arrivals: Arrivals::default(),
             map,
             saving_map: Mutex::default(),

@@ -13,6 +13,9 @@ use crate::disk::replace_file;
 use crate::keys::{Keys, secret_in};
 use crate::{Error, Result};
 
+/// Lists the later nodes outside any node's folder, so that even an empty one knows whom to ask.
+const ADDED: &str = "added";
+
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
     pub dir: PathBuf,
@@ -29,6 +32,8 @@ pub struct Layout {
     pub relays: Vec<Process>,
     /// The flags that every node shares.
     node_flags: Vec<String>,
+    #[serde(default)]
+    added: Vec<String>,
     #[serde(skip)]
     pub ports: Ports,
 }
@@ -47,6 +52,7 @@ impl Layout {
     }
 
     pub fn save(&self) -> Result<()> {
+        replace_file(&self.dir.join(ADDED), self.added.join("\n").as_bytes())?;
         replace_file(&self.dir.join("cluster.json"), &serde_json::to_vec_pretty(self)?)
     }
 
@@ -65,6 +71,7 @@ impl Layout {
         };
         let flags = [
             ("--peers", Some(peers.join(","))),
+            ("--added-file", Some(dir.join(ADDED).display().to_string())),
             ("--secret-file", Some(dir.join("secret").display().to_string())),
             ("--bucket", Some(tuning.bucket.join(","))),
             ("--shards", tuning.shards.map(|shards| shards.to_string())),
@@ -90,6 +97,7 @@ impl Layout {
                 .filter_map(|(flag, value)| Some([flag.into(), value?]))
                 .flatten()
                 .collect(),
+            added: Vec::new(),
             ports: held,
             dir,
         };
@@ -97,11 +105,8 @@ impl Layout {
         Ok(layout)
     }
 
-    /// Every node's command names it from now on, so that even an empty folder knows whom to ask.
     pub fn grow(&mut self, port: u16) -> Result<()> {
-        let flag = ["--added".to_owned(), format!("{}=127.0.0.1:{port}", self.nodes.len() + 1)];
-        self.nodes.iter_mut().for_each(|node| node.command.extend(flag.clone()));
-        self.node_flags.extend(flag);
+        self.added.push(format!("{}=127.0.0.1:{port}", self.nodes.len() + 1));
         self.add_node(port)
     }
 

@@ -94,8 +94,9 @@ impl Arrivals {
     ) -> Result<bool> {
         let arrived = self.0.lock().extract_if(|_, (open, _)| *open == generation).next();
         let Some((_, (_, keyspace))) = arrived else { return Ok(false) };
-        keyspace.flush()?;
-        let machine = Box::new(Machine::open(keyspace)?);
+        // Left open, a copy that failed to flush would count against the node's memory for good.
+        let opened = keyspace.flush().and_then(|()| Machine::open(keyspace));
+        let machine = Box::new(opened.inspect_err(|_| node.disk.drop_keyspace(shard, generation))?);
         node.replicas.tell(shard, Input::Install { machine, generation, leader, term });
         Ok(true)
     }

@@ -116,14 +116,16 @@ impl Driver {
         let applied = Mark::of(machine.applied());
         let mut log =
             Log::open(self.node.clone(), shard, record, machine.applied().members.clone())?;
-        if applied.index < log.record.base.index {
+        // A commit index is saved with the entries that it covers, or after them.
+        let held = log.last().index.max(applied.index);
+        if applied.index < log.record.base.index || held < log.record.commit {
             return Err(Error::Corrupt);
         }
         if applied.index > log.last().index {
             log.record.term = log.record.term.max(applied.term);
             log.restart(applied, Some(generation), batch)?;
         }
-        log.record.commit = log.record.commit.clamp(applied.index, log.last().index);
+        log.record.commit = log.record.commit.max(applied.index);
         self.outbox.applier.open(shard, generation, Box::new(machine));
         self.members
             .insert(shard, Member::new(self.node.clone(), shard, log, applied.index, None)?);

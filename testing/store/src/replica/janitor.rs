@@ -84,7 +84,11 @@ fn compact_keyspaces(node: &Arc<Node>) -> Result<()> {
     loop {
         sleep(Duration::from_millis(if node.disk.unflushed_bytes() > 0 { 50 } else { 500 }));
         for (name, keyspace) in node.disk.keyspaces() {
-            tend(node, name, || keyspace.compact().and_then(|()| keyspace.release()))?;
+            // A merge that fills the disk stops the node, and would again at each start.
+            if disk::space(&node.disk.folder)?.0 > keyspace.merge_bytes() {
+                tend(node, name, || keyspace.compact())?;
+            }
+            tend(node, name, || keyspace.release())?;
         }
     }
 }
@@ -104,7 +108,7 @@ fn tend(
 }
 
 fn reclaim_space(node: &Arc<Node>) -> Result<()> {
-    // How much had been deleted at the last pass. One on a full disk frees what others leave.
+    // How far each shard had got at the last pass. One on a full disk frees what others leave.
     let mut freed: HashMap<(Generation, bool), u64> = HashMap::new();
     loop {
         sleep(TRIM_EVERY);
@@ -113,15 +117,19 @@ fn reclaim_space(node: &Arc<Node>) -> Result<()> {
             ((shard, current.generation), current.applied.clone(), current.keyspace().clone())
         });
         for (name, applied, keyspace) in shards.collect::<Vec<_>>() {
-            let Applied { stored_bytes, deleted_bytes, .. } = applied;
+            let Applied { stored_bytes, deleted_bytes, index, .. } = applied;
             let (live, is_full) = (stored_bytes.saturating_sub(deleted_bytes), node.is_disk_full());
-            let (worth, least_share) =
-                if is_full { (1, 0.01) } else { (WORTH_FREEING_BYTES.max(live / 3), 0.25) };
+            // On a full disk any entry counts: an empty object's key takes room too.
+            let (progress, worth, least_share) = if is_full {
+                (index, 1, 0.01)
+            } else {
+                (deleted_bytes, WORTH_FREEING_BYTES.max(live / 3), 0.25)
+            };
             let freed = freed.entry((name.1, is_full)).or_default();
-            if deleted_bytes - *freed >= worth {
+            if progress - *freed >= worth {
                 tend(node, name, || {
                     if keyspace.reclaim(least_share, || Ok(disk::space(&node.disk.folder)?.0))? {
-                        *freed = deleted_bytes;
+                        *freed = progress;
                     }
                     Ok(())
                 })?;

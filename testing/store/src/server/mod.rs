@@ -47,6 +47,9 @@ pub struct Serve {
     /// The nodes added since; without them, founders that all lost their disks would start afresh
     #[arg(long, value_delimiter = ',', value_name = "ID=HOST:PORT,...", value_parser = added_node)]
     added: Vec<(NodeId, String)>,
+    /// A file that lists all of those, one to a line, and is kept up to date
+    #[arg(long, value_name = "FILE")]
+    added_file: Option<PathBuf>,
     /// Where the others reach a node added later; by default, --listen
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
@@ -143,6 +146,8 @@ impl Serve {
         tracing::info!(id = self.id, address = %listener.local_addr()?, "serving");
         janitor::start(&node, *self.tuning.scrub_every)?;
         tokio::spawn(gossip::run(node.clone()));
+        let knows_all = self.peers.is_empty() || self.added_file.is_some();
+        tokio::spawn(gossip::meet_later_nodes(node.clone(), knows_all));
         tokio::spawn(placement::run(node.clone(), *self.tuning.dead_after));
         tokio::spawn(Throttle::run(node.clone()));
         let reserve_mib = self.tuning.reserve_mib;
@@ -169,10 +174,11 @@ impl Serve {
         if self.peers.is_empty() && self.id != 1 {
             return Err(Error::Flags("--id needs --peers"));
         }
-        if self.added.iter().any(|(node, _)| *node <= nodes) {
+        let added = self.added()?;
+        if added.iter().any(|(node, _)| *node <= nodes) {
             return Err(Error::Flags("--added takes numbers above those of --peers"));
         }
-        if nodes == 1 && self.id != 1 && self.added.iter().all(|(node, _)| *node != self.id) {
+        if nodes == 1 && self.id != 1 && added.iter().all(|(node, _)| *node != self.id) {
             return Err(Error::Flags(
                 "a cluster with one founder grows only if every node's command, the founder's \
                  above all, names the new nodes in --added",
@@ -181,7 +187,7 @@ impl Serve {
         let mut cloud = Cloud::default();
         cloud.change(&self.cloud);
         let mut map = Map::new(founding, cloud);
-        map.addresses.extend((1..).zip(self.peers.iter().cloned()).chain(self.added.clone()));
+        map.addresses.extend((1..).zip(self.peers.iter().cloned()).chain(added));
         map.addresses
             .entry(self.id)
             .or_insert(self.advertise.as_ref().unwrap_or(&self.listen).clone());
@@ -195,6 +201,15 @@ impl Serve {
             None => {}
         }
         Ok(map)
+    }
+
+    fn added(&self) -> Result<Vec<(NodeId, String)>> {
+        let listed = self.added_file.as_ref().map(std::fs::read_to_string).transpose();
+        let listed = listed.map_err(|_| Error::Flags("--added-file cannot be read"))?;
+        let listed = listed.iter().flat_map(|text| text.split_whitespace()).map(|line| {
+            added_node(line).map_err(|_| Error::Flags("--added-file takes lines of ID=HOST:PORT"))
+        });
+        self.added.iter().cloned().map(Ok).chain(listed).collect()
     }
 }
 

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rustix::io::Errno;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +22,7 @@ const ROOM_TO_START_BYTES: u64 = 16 << 20;
 /// Returns only if the error is one that a restart cannot cure.
 pub async fn restart(folder: &Path, error: Error) -> Result<()> {
     let is_storage = matches!(error, Error::Objects(_) | Error::Log(_));
+    let is_io = is_storage || matches!(error, Error::Io(_));
     let is_full = || Ok::<_, Error>(disk::space(folder)?.0 < ROOM_TO_START_BYTES);
     if is_full()? {
         tracing::error!(%error, "the disk is full; waiting for room");
@@ -28,7 +30,7 @@ pub async fn restart(folder: &Path, error: Error) -> Result<()> {
         while is_full()? {
             sleep(Duration::from_millis(200)).await;
         }
-    } else if error.is_corruption() {
+    } else if error.is_corruption() || is_io && has_bad_sector(&folder.join("data")) {
         tracing::error!(%error, "the data folder is damaged");
         std::fs::write(folder.join(MARKER), error.to_string())?;
     } else if is_storage {
@@ -41,6 +43,16 @@ pub async fn restart(folder: &Path, error: Error) -> Result<()> {
         .args(std::env::args_os().skip(1))
         .exec()
         .into())
+}
+
+/// Whether the disk refuses to read some file. No restart would cure that.
+fn has_bad_sector(path: &Path) -> bool {
+    let read = |mut file| std::io::copy(&mut file, &mut std::io::sink());
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().any(|entry| has_bad_sector(&entry.path())),
+        Err(_) => (std::fs::File::open(path).and_then(read))
+            .is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::IO)),
+    }
 }
 
 /// Gives up a damaged folder's data, but only while the other nodes can do without it. Otherwise

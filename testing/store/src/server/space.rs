@@ -1,6 +1,7 @@
 //! Staying clear of a full disk.
 //!
 //! Puts stop at a reserve, which leaves room for deletes and for the rewriting that frees space.
+//! That rewriting copies a shard's keys and small objects, so the reserve grows with the largest.
 //! If something else fills the disk, a ballast file is given up so that the node can start again.
 
 use std::fs::{self, File};
@@ -19,8 +20,8 @@ pub fn watch(node: &Arc<Node>, reserve_mib: Option<u32>) -> Result<()> {
     loop {
         let (free, total) = disk::space(&node.disk.folder)?;
         let reserve = reserve_mib.map_or((total / 4).min(1 << 30), |mib| u64::from(mib) << 20);
-        let unflushed = node.disk.unflushed_bytes();
-        node.set_room(free.saturating_sub(reserve + unflushed));
+        let free = free.saturating_sub(node.disk.spoken_for_bytes());
+        node.set_room(free.saturating_sub(reserve));
         let is_tight = free < 8 * reserve;
         if is_tight && free > 2 * reserve && !ballast.exists() {
             // Not every file system can do this, and the node works without it.

@@ -177,7 +177,7 @@ impl Change<'_> {
         if !self.adopt(&body)? {
             return Ok(Outcome::Expired);
         }
-        self.publish(key, old, vec![body.blob], body.etag, attributes);
+        self.publish(key, old, vec![body.blob], body.etag, attributes, None);
         Ok(Outcome::Done)
     }
 
@@ -188,13 +188,14 @@ impl Change<'_> {
         blobs: Vec<Blob>,
         etag: String,
         attributes: Attributes,
+        upload: Option<Id>,
     ) {
         let created = old.as_ref().map_or(self.time, |old| old.created);
         for blob in old.into_iter().flat_map(|old| old.blobs) {
             self.free(blob);
         }
         let object =
-            Object { blobs, etag, attributes, created, modified: self.time, deleted: None };
+            Object { blobs, etag, attributes, created, modified: self.time, deleted: None, upload };
         self.set(keys::object(key), &object);
     }
 
@@ -235,6 +236,11 @@ impl Change<'_> {
         parts: &[(u16, String)],
         etag: String,
     ) -> Result<Outcome> {
+        let old = self.live(key)?;
+        // A client that missed the reply asks again, and must not be told that it failed.
+        if old.as_ref().is_some_and(|old| old.upload == Some(id) && old.etag == etag) {
+            return Ok(Outcome::Done);
+        }
         let Some(upload) = self.upload(key, id)? else { return Ok(Outcome::NoSuchUpload) };
         let mut blobs = Vec::new();
         for (number, etag) in parts {
@@ -246,12 +252,11 @@ impl Change<'_> {
         if blobs.iter().rev().skip(1).any(|blob| blob.size < SMALLEST_PART_BYTES) {
             return Ok(Outcome::PartTooSmall);
         }
-        let old = self.live(key)?;
         if let Some(old) = old.as_ref().filter(|_| if_absent) {
             return Ok(Outcome::Exists { modified: old.modified });
         }
         self.end_upload(id, &blobs)?;
-        self.publish(key, old, blobs, etag, upload.attributes);
+        self.publish(key, old, blobs, etag, upload.attributes, Some(id));
         Ok(Outcome::Done)
     }
 

@@ -95,6 +95,9 @@ pub struct Object {
     pub modified: Millis,
     /// Set on an object that is gone but lingers in listings.
     pub deleted: Option<Millis>,
+    /// The upload that made it, if it came in parts.
+    #[serde(default)]
+    pub upload: Option<Id>,
 }
 
 impl Object {
@@ -152,11 +155,12 @@ pub enum Command {
 }
 
 impl Command {
-    /// The object bytes that the command carries, if it stores any.
+    /// The object bytes that the command carries, if it takes up room.
     pub fn payload(&self) -> Option<usize> {
         match self {
             Self::Put { body, .. } | Self::PutPart { body, .. } => Some(body.last.bytes.len()),
             Self::Stage { chunk, .. } => Some(chunk.bytes.len()),
+            Self::BeginUpload { .. } => Some(0),
             _ => None,
         }
     }

@@ -138,3 +138,22 @@ fn an_upload_completes_only_from_its_own_whole_parts() {
     assert_eq!(complete("k", &[(2, "2")]), Outcome::Done);
     assert_eq!(shard.pairs(), 2);
 }
+
+#[test]
+fn an_upload_that_is_completed_again_succeeds_while_its_object_lasts() {
+    let mut shard = Shard::new();
+    let (key, upload) = (String::from("k"), Id(0, 9));
+    shard.run(Command::BeginUpload { key: key.clone(), upload, attributes: Attributes::default() });
+    shard.run(Command::PutPart { key, upload, number: 1, body: body(1, 0) });
+    let complete = |upload, etag: &str| {
+        let (key, parts) = ("k".into(), vec![(1, "1".into())]);
+        Command::CompleteUpload { key, upload, if_absent: true, parts, etag: etag.into() }
+    };
+    assert_eq!(shard.run(complete(upload, "e")), Outcome::Done);
+    assert_eq!(shard.run(complete(upload, "e")), Outcome::Done);
+    assert_eq!(shard.run(complete(upload, "of other parts")), Outcome::NoSuchUpload);
+    assert_eq!(shard.run(complete(Id(0, 8), "e")), Outcome::NoSuchUpload);
+    shard.run(delete("k", 5000));
+    assert_eq!(shard.run(complete(upload, "e")), Outcome::NoSuchUpload);
+    assert!(!shard.has("k"));
+}

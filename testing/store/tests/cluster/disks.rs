@@ -123,17 +123,34 @@ async fn rot_is_never_served_and_is_repaired() {
     objects.verify(&cluster.client(1)).await;
 }
 
-#[tokio::test]
-async fn a_folder_that_cannot_be_opened_is_copied_afresh() {
+async fn is_copied_afresh_after(damage: impl Fn(&Path)) {
     let cluster = Cluster::up("--shards 2").await;
     let objects = Objects(0..40, 1000);
     objects.write(&cluster.client(1)).await;
     cluster.kill(&[1]).await;
-    garble_objects(&cluster.folder(1));
+    damage(&cluster.folder(1));
     cluster.run("up").await;
     assert!(cluster.folder(1).join("damaged").exists());
     cluster.kill(&[2]).await;
     objects.verify(&cluster.client(1)).await;
+}
+
+#[tokio::test]
+async fn a_folder_that_cannot_be_opened_is_copied_afresh() {
+    is_copied_afresh_after(garble_objects).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_folder_with_a_bad_sector_is_copied_afresh() {
+    is_copied_afresh_after(|folder| {
+        let mut files = files_under(&folder.join("data/objects")).into_iter();
+        let file = files.find(|file| file.ends_with("current")).unwrap();
+        fs::remove_file(&file).unwrap();
+        // A read at its start fails as one of a bad sector does.
+        std::os::unix::fs::symlink("/proc/self/mem", file).unwrap();
+    })
+    .await;
 }
 
 fn garble_objects(folder: &Path) {
@@ -198,9 +215,13 @@ async fn damage_the_last_copy(damage: impl Fn(&Path)) {
         replica["first_index"].as_u64() > replica["last_index"].as_u64()
     };
     eventually("a flush", is_flushed).await;
+    assert_is_kept(&mut cluster, &backup, damage).await;
+}
+
+async fn assert_is_kept(cluster: &mut Cluster, backup: &Path, damage: impl Fn(&Path)) {
     cluster.kill(&[1, 2]).await;
     fs::remove_dir_all(cluster.folder(2)).unwrap();
-    copy_folder(&backup, &cluster.folder(2));
+    copy_folder(backup, &cluster.folder(2));
     damage(&cluster.folder(1));
     cluster.start(2, |_| {}).await;
     cluster.start(3, |_| {}).await;
@@ -223,25 +244,57 @@ async fn a_folder_is_kept_while_its_objects_show_that_the_others_have_forgotten(
     damage_the_last_copy(|it| flip_a_bit(&it.join("data/log/0000000000000001.raftlog"), 0.0)).await;
 }
 
+/// The log of an idle shard shows that its last write was committed, with no later batch to say so.
+#[tokio::test]
+async fn a_folder_is_kept_for_a_last_write_that_was_never_flushed() {
+    let mut cluster = Cluster::up("--shards 1").await;
+    let backup = cluster.dir.path().join("backup");
+    cluster.kill(&[2]).await;
+    copy_folder(&cluster.folder(2), &backup);
+    cluster.run("up").await;
+    let trimmed_to = async |cluster: &Cluster| {
+        let replica = &cluster.replicas(1).await[0];
+        let first = replica["first_index"].as_u64();
+        first.filter(|_| replica["leader"] == 1 && first > replica["last_index"].as_u64())
+    };
+    eventually("node 1 to lead and rest", async || trimmed_to(&cluster).await.is_some()).await;
+    cluster.kill(&[3]).await;
+    let batches = || {
+        let note = fs::read(cluster.folder(1).join("data/synced")).unwrap();
+        u64::from_le_bytes(note[..8].try_into().unwrap())
+    };
+    let before = batches();
+    create(&cluster.client(1), "late", "saved").await.unwrap();
+    eventually("a batch after that of the write", async || batches() > before + 1).await;
+    assert_eq!(trimmed_to(&cluster).await, None, "only trimming the log saved the commit index");
+    assert_is_kept(&mut cluster, &backup, garble_objects).await;
+}
+
+/// An edit of a node's command that puts its folder on a file system of this size.
+fn small_disk(cluster: &Cluster, mib: u32) -> Option<impl FnOnce(&mut Vec<String>) + use<>> {
+    let mount = format!(r#"mount -t tmpfs -o size={mib}m none "$0" && exec "$@""#);
+    let small = cluster.dir.path().join("small");
+    fs::create_dir(&small).unwrap();
+    let prefix = ["unshare", "-rm", "sh", "-c", &mount, small.to_str().unwrap()].map(str::to_owned);
+    let trial = std::process::Command::new(&prefix[0]).args(&prefix[1..]).arg("true").status();
+    if !trial.is_ok_and(|status| status.success()) {
+        eprintln!("SKIPPED: no file system can be mounted here");
+        return None;
+    }
+    Some(move |words: &mut Vec<String>| {
+        let dir = words.iter().position(|word| word == "--dir").unwrap() + 1;
+        words[dir].clone_from(&prefix[5]);
+        words.splice(..0, prefix);
+    })
+}
+
 #[tokio::test]
 async fn a_replica_is_not_sent_to_a_disk_that_it_would_fill() {
     let mut cluster = Cluster::up("--shards 1 --dead-after 5s").await;
-    let mount = r#"mount -t tmpfs -o size=16m none "$0" && exec "$@""#;
-    let small = cluster.dir.path().join("small");
-    fs::create_dir(&small).unwrap();
-    let prefix = ["unshare", "-rm", "sh", "-c", mount, small.to_str().unwrap()];
-    let trial = std::process::Command::new(prefix[0]).args(&prefix[1..]).arg("true").status();
-    if !trial.is_ok_and(|status| status.success()) {
-        return eprintln!("SKIPPED: no file system can be mounted here");
-    }
+    let Some(on_the_small_disk) = small_disk(&cluster, 16) else { return };
     Objects(0..16, 1 << 20).write(&cluster.client(1)).await;
     cluster.info = cluster.run("add").await;
     cluster.kill(&[4]).await;
-    let on_the_small_disk = |words: &mut Vec<String>| {
-        let dir = words.iter().position(|word| word == "--dir").unwrap() + 1;
-        words[dir] = prefix[5].to_owned();
-        words.splice(..0, prefix.map(str::to_owned));
-    };
     cluster.start(4, on_the_small_disk).await;
     cluster.kill(&[3]).await;
     let has_declined = |node| {
@@ -299,6 +352,20 @@ async fn deleted_objects_give_back_their_space() {
     doomed.delete(&client).await;
     eventually("the space", async || used() < 1_000_000).await;
     kept.verify(&client).await;
+}
+
+#[tokio::test]
+async fn on_a_full_disk_empty_objects_give_back_their_space_too() {
+    let mut cluster = Cluster::up("--nodes 1 --shards 1").await;
+    let (client, objects) = (cluster.client(1), Objects(0..1000, 0));
+    objects.write(&client).await;
+    cluster.kill(&[1]).await;
+    cluster.start(1, |words| words.push(format!("--reserve-mib={}", u32::MAX))).await;
+    let used = || size(&files_under(&cluster.folder(1).join("data/objects")));
+    eventually("a flush", async || used() > 50_000).await;
+    assert_eq!(cluster.ask("POST", "more?uploads=", &[], "").await, 507);
+    objects.delete(&client).await;
+    eventually("the space", async || used() < 25_000).await;
 }
 
 #[tokio::test]

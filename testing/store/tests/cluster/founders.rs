@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
@@ -76,7 +77,10 @@ async fn first_holders_are_replaced(mut cluster: Cluster) {
 #[tokio::test]
 async fn the_replacements_of_all_founders_found_nothing() {
     let mut cluster = Cluster::up("--nodes 3 --shards 1 --dead-after 2s").await;
+    let first_nodes = cluster.info["nodes"].clone();
     cluster.info = cluster.run("add --nodes 3").await;
+    // Even a command that was noted down before the cluster grew will do.
+    (0..3).for_each(|at| cluster.info["nodes"][at] = first_nodes[at].clone());
     first_holders_are_replaced(cluster).await;
 }
 
@@ -85,18 +89,22 @@ async fn nor_do_those_of_a_shards_first_holders() {
     first_holders_are_replaced(Cluster::up("--nodes 6 --shards 1 --dead-after 2s").await).await;
 }
 
+fn forget_later_nodes(words: &mut Vec<String>) {
+    let flag = words.iter().position(|word| word == "--added-file").unwrap();
+    words.drain(flag..flag + 2);
+}
+
 #[tokio::test]
-async fn founders_that_were_told_of_no_later_node_step_down_when_one_calls() {
+async fn founders_that_were_told_of_no_later_node_wait_and_step_down_when_one_calls() {
     let mut cluster = Cluster::up("--nodes 3 --shards 1 --dead-after 2s").await;
-    cluster.run("add --nodes 3").await;
-    let first_commands = std::mem::take(&mut cluster.info);
-    cluster.info = cluster.run("status").await;
+    cluster.info = cluster.run("add --nodes 3").await;
     lose_first_holders(&cluster).await;
-    cluster.info = first_commands;
+    let (client, started) = (cluster.client(1), Instant::now());
     for node in 1..=3 {
-        cluster.start(node, |_| {}).await;
+        cluster.start(node, forget_later_nodes).await;
     }
-    get(&cluster.client(1), "key").await.ok();
+    eventually("a second store", async || get(&client, "key").await.is_ok()).await;
+    assert!(started.elapsed() > Duration::from_secs(3));
     (4..=6).for_each(|node| cluster.signal(node, Signal::CONT));
     for client in (1..=3).map(|node| cluster.client(node)) {
         eventually("the real store", async || matches!(get(&client, "key").await, Ok(Some(_))))
