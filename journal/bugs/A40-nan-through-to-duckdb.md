@@ -9,3 +9,6 @@
 **Test.** `python/tests/test_frames.py`: `test_duckdb_filters_floats_as_in_a_table_of_its_own`.
 
 **Cost.** One more copy of each such column that a query reads.
+
+**A bare scan.** If DuckDB is handed a scan itself, it still loses NaN, as it does in a table of pyarrow's own: `test_duckdb_filters_a_bare_scan_as_it_does_any_arrow_data`.
+We are asked for a stream by the same call that every reader of Arrow makes, are not shown the filter, and give every row. DuckDB then has pyarrow filter them.

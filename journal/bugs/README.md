@@ -112,7 +112,7 @@ One that is marked open may be so only in part, and its file says which.
 - H8: [One vacuum under a fast clock shut a folder's tables until that date](H8-fence-ahead.md)
 - H9: [Once a 32-bit key was indexed, lookups called a sound file corrupt](H9-32-bit-keys.md)
 - H10: [A large `LIMIT` on two rows aborts the process](H10-large-limit.md)
-- H10: [`array_to_string` or `regexp_replace` can make a value that ends the process](H10-text-multiplied-by-text.md) **Open**
+- H10: [A function could make a value that ended the process](H10-text-multiplied-by-text.md)
 - H11: [A sort or a merge that outgrows memory aborts or panics](H11-more-than-memory.md)
 - H12: [Ctrl-C does not stop a slow query that DuckDB pulls, if the program has its own handler](H12-own-handler-and-duckdb.md) **Open**
 - H12: [After Ctrl-C a join runs on, and a stream that another library pulls does not stop](H12-work-runs-on-after-ctrl-c.md)
@@ -152,16 +152,17 @@ One that is marked open may be so only in part, and its file says which.
 
 ## Found along the way
 
+- [`regexp_like(path, '\\')` deleted the wrong rows, and `regexp_replace` dropped `$5`](backslash-and-dollar-in-regular-expressions.md)
 - [A store node with a bad sector restarted for ever, and was not repaired](bad-sector-never-repaired.md)
 - [Engines were shown another version's files, in a backup whose cache was ahead of its log](cache-ahead-of-its-log.md)
-- [`ifnull(NULL, NULL)` and `nullif(NULL, NULL)` are refused where a number is wanted](calls-on-bare-nulls.md) **Open**
+- [`ifnull(NULL, NULL)` and `nullif(NULL, NULL)` were refused where a number is wanted](calls-on-bare-nulls.md)
 - [The check failed when an engine loaded a pin that had just lapsed](check-took-a-lapsed-pin-for-a-bad-request.md)
 - [An upload in parts failed with "no such upload", though its object was saved](completed-upload-called-unknown.md)
 - [A program may abort at its end if a daemon thread is inside a pyarrow reader](daemon-thread-in-a-pyarrow-reader.md) **Open**
 - [A flipped bit in the older part of a store node's log went unnoticed](damage-to-a-rewritten-log.md)
 - [A damaged disk beside an old one lost saved writes, where the shard used to stop](damaged-disk-beside-an-old-one.md)
-- [A deeply nested `coalesce` fails in a fallback that it does not need](deep-coalesce-computes-its-fallback.md) **Open**
-- [`SELECT DISTINCT upper(s) FROM t ORDER BY upper(s)` is refused](distinct-sorted-by-an-expression.md) **Open**
+- [A deeply nested `coalesce` failed in a fallback that it did not need](deep-coalesce-computes-its-fallback.md)
+- [`SELECT DISTINCT upper(s) ... ORDER BY upper(s)` was refused, and some sorts went by the wrong column](distinct-sorted-by-an-expression.md)
 - [A gateway's empty page passed for a saved put](empty-page-for-a-saved-put.md)
 - [In a folder lake, nobody synced an engine's files](engines-files-are-not-synced.md)
 - [An export printed an error in place of a time, and succeeded](export-printed-errors-as-values.md)
@@ -176,18 +177,19 @@ One that is marked open may be so only in part, and its file says which.
 - [One flipped bit in a node's map could misdirect the whole cluster](map-without-a-checksum.md)
 - [The `median` of minus infinity and a number was NaN](median-next-to-infinity.md)
 - [DuckDB gave one member of a struct for another whose name differs only in case](members-that-differ-in-case.md)
+- [Small wrong answers of functions that the fuzzer did not call](more-small-faults-of-sql.md)
 - [`array_has_any` matched a null with a null, and `array_sort` put nulls first](nulls-in-lists.md)
 - [In an outage, opening a table took twice its timeout](opening-timed-out-twice.md)
 - [A signal's handler ran twice, or its exception was lost, while another library read a stream](own-handler-runs-twice.md)
 - [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
-- [`regr_avgx` and `regr_avgy` of an infinity and a number are NaN](regression-mean-of-infinity.md) **Open**
+- [`regr_avgx` of an infinity was NaN, and a constant correlated with anything](regression-mean-of-infinity.md)
 - [`~` matched any part of a text, and `SIMILAR TO` took no regular expression](regular-expressions.md)
 - [With disks nearly full, the store moved replicas to and fro without end](replicas-moved-to-and-fro.md)
 - [The short run of `meddling` was now and then undecided](short-run-ended-before-its-keeper.md)
 - [Small wrong answers of SQL, each next to one that was fixed](small-faults-of-sql.md)
 - [A snapshot could go back to before a commit that it had already read](snapshot-lost-a-verdict.md)
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)
-- [SQL stores text with an offset in a `DATE` as its day in UTC](text-with-an-offset-in-a-date.md) **Open**
+- [SQL stored text with an offset in a `DATE` as its day in UTC](text-with-an-offset-in-a-date.md)
 - [Spark's `TRUNCATE` reported success, and left rows that were older than it](truncate-from-a-cached-table.md)
 - [A PyIceberg append that had lost a key took minutes to fail](vain-retries-of-an-append.md)
 - [Vacuum passed over a table whose log was lost, and trimmed the verdicts that it might need](verdicts-of-a-lost-log.md)

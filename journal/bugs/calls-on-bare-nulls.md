@@ -1,9 +1,12 @@
-# `ifnull(NULL, NULL)` and `nullif(NULL, NULL)` are refused where a number is wanted
+# `ifnull(NULL, NULL)` and `nullif(NULL, NULL)` were refused where a number is wanted
 
-**Open.** Casting one of the nulls avoids it.
+**Showed.** `coalesce(ifnull(NULL, NULL), 1)` was an error, and so was `coalesce(due, '2027-01-01')`. `ifnull(kg, '1')` was a text, and `ifnull` of a signed and an
+unsigned integer a float that had lost digits.
 
-**Showed.** `coalesce(ifnull(NULL, NULL), 1)` is an error. DuckDB gives 1.
+**Cause.** DataFusion takes the first type of a list that fits: a boolean for `ifnull`, and a text for `nullif`.
 
-**Cause.** DataFusion takes the first for a boolean and the second for a text.
+**Fix.** `ifnull` is planned as `coalesce`, and so is `nullif` of two nulls. Quoted text beside a time or a boolean is read as one (`language/planner.rs`).
 
-**Test.** `test_planning.py`: `a_call_on_bare_nulls_fits_any_type`, expected to fail.
+**Test.** `test_planning.py`: `a_call_on_bare_nulls_fits_any_type`; `test_sql_functions.py`.
+
+**Cost.** The column of an `ifnull` with no `AS` is named for `coalesce`.

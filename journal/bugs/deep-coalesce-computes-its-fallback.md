@@ -1,13 +1,11 @@
-# A deeply nested `coalesce` fails in a fallback that it does not need
+# A deeply nested `coalesce` failed in a fallback that it did not need
 
-**Open.** It now takes seven levels, each within another operation, where it took four.
-
-**Showed.** `coalesce(1 + coalesce(1 + coalesce(1 + coalesce(a, 0), 0), 0), s::INT)` failed on a row whose `s` was no number.
+**Showed.** `coalesce(1 + coalesce(1 + coalesce(1 + coalesce(a, 0), 0), 0), s::INT)` failed on a row whose `s` was no number. So did any `coalesce` after a `random()`.
 
 **Cause.** The form that keeps planning from doubling is a function, and a function's arguments are all computed.
 
-**Fix.** In part: one whose fallback is computed keeps DataFusion's form for three more levels. The rest needs a physical expression of our own.
+**Fix.** The function holds its fallbacks itself, and is given only the columns that they read. It computes each for the rows that are still null (`language/once.rs`).
 
-**Test.** `test_planning.py`: `a_fallback_that_is_not_needed_cannot_fail`, whose deepest case is expected to fail.
+**Test.** `test_planning.py`: `a_fallback_that_is_not_needed_cannot_fail`, `a_fallback_is_computed_for_the_rows_that_need_it`.
 
-**Cost.** Such a value is written out up to 64 times, and not 8.
+**Cost.** Such a fallback is compiled for each batch that needs it.

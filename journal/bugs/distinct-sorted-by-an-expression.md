@@ -1,9 +1,12 @@
-# `SELECT DISTINCT upper(s) FROM t ORDER BY upper(s)` is refused
+# `SELECT DISTINCT upper(s) ... ORDER BY upper(s)` was refused, and some sorts went by the wrong column
 
-**Open.** No fix was tried. `ORDER BY 1` works.
+**Showed.** The error said that `s` must appear in the select list. Worse, `SELECT -id AS id FROM t ORDER BY id + 1 LIMIT 1` sorted by the result's `id`,
+and not by the table's as in DuckDB and PostgreSQL, so a delete by such a subquery took the wrong row. `sum(kg) AS kg ... ORDER BY sum(kg)` was refused.
 
-**Showed.** The error says that `s` must appear in the select list. DuckDB answers.
+**Cause.** DataFusion's planner looks for every name of a sort key in the result first, and for `DISTINCT` looks for the key's columns and not for the key.
 
-**Cause.** The refusal is that of DataFusion's planner, which looks for the expression's columns among those selected.
+**Fix.** A key that is a selected value becomes its number. Other names that the planner would get wrong are hidden from it, and looked up afterwards (`sql/src/sorting.rs`).
 
-**Test.** `test_distinct_values_may_be_sorted_by_their_expression`. It is expected to fail.
+**Test.** `test_sql_functions.py`, with `-k` of `sort_key`, and `test_distinct_values_may_be_sorted_by_their_expression`.
+
+**Cost.** `SELECT DISTINCT upper(s) AS s ... ORDER BY length(s)` is now refused, as in PostgreSQL, since that `s` is the table's.

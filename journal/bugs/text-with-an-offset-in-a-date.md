@@ -1,9 +1,12 @@
-# SQL stores text with an offset in a `DATE` as its day in UTC
+# SQL stored text with an offset in a `DATE` as its day in UTC
 
-**Open.** No fix was tried. Casts, stored values and comparisons would have to change together, or a row would not be found by the text that stored it.
-
-**Showed.** `'2027-01-01 23:30:00-05:00'` was stored as 2 January. DuckDB stores the day that is written.
+**Showed.** `'2027-01-01 23:30:00-05:00'` was stored as 2 January, and `DELETE ... WHERE due =` that text took the rows of 2 January. DuckDB has the day that is written.
 
 **Cause.** Arrow reads such a text as an instant, and takes its day in UTC.
 
-**Test.** `test_a_date_keeps_the_day_of_a_text_with_an_offset`. It is expected to fail.
+**Fix.** Wherever text becomes a date (a cast, a stored value, a comparison, a union, `to_date`, and within lists and structs), its time is cut off first (`language/days.rs`).
+A `TIMESTAMP` still keeps such a text's instant, as `docs/sql.md` has always said: nothing is lost there, since times without a zone are in UTC.
+
+**Test.** `test_sql_functions.py`, with `-k` of `day_that_is_written`, and `test_a_date_keeps_the_day_of_a_text_with_an_offset`.
+
+**Cost.** One more pass over a column of text that is cast to dates.

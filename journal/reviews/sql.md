@@ -16,5 +16,4 @@ The fuzzer had stopped dividing by a zero with a sign. That hid a difference in 
 It no longer excuses a fraction that is cut when it is stored.
 
 **Left.** `(a, b) NOT IN (SELECT ...)` is true if a member differs beside a null, as in the standard; DuckDB has it unknown.
-Text with an offset is stored in a `DATE` or a `TIMESTAMP` as it is in UTC, which `docs/sql.md` lists.
-[`regr_avgx` of an infinity](../bugs/regression-mean-of-infinity.md) is open.
+[A later review](sql-functions.md) tests that against SQLite.

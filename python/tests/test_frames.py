@@ -124,6 +124,17 @@ def test_a_lazy_frame_has_its_rows_when_no_column_is_read(query):
     assert sorted(query(table.scan().to_lazy_polars()).collect().rows()) == sorted(expected.rows())
 
 
+def test_duckdb_filters_a_bare_scan_as_it_does_any_arrow_data():
+    """It loses NaN in pyarrow's own table too, and asks for the rows as any other reader does."""
+    data = pa.table({"x": [1.0, float("nan"), 9.0]})
+    table = ll.open("memory://").create_table("t", data.schema)
+    table.append(data)
+    with duckdb.connect() as connection:
+        sources = (connection.from_arrow(it) for it in (table.scan(), data))
+        ours, theirs = (it.filter("x > 5").count("*").fetchall() for it in sources)
+        assert ours == theirs == [(1,)]
+
+
 def test_duckdb_filters_floats_as_in_a_table_of_its_own():
     pair = pa.struct([("y", pa.float32()), ("pair", pa.list_(pa.int8(), 2))])
     schema = pa.schema([("id", pa.int64()), ("x", pa.float64()), ("s", pair)])

@@ -37,17 +37,43 @@ def test_what_cannot_spill_is_refused(sql):
     assert "more memory" in answer(sql, ROOM)
 
 
-@pytest.mark.xfail(reason="these functions do not measure their result first", strict=True)
-@pytest.mark.parametrize(
-    "value",
-    [
-        "array_to_string(array_repeat(s, 100000), repeat('y', 100000))",
-        "regexp_replace(repeat(s, 100000), 'a', repeat('y', 100000), 'g')",
-    ],
-    ids=["array_to_string", "regexp_replace"],
-)
-def test_text_that_is_multiplied_by_text_is_refused(value):
-    assert "more memory" in answer(f"SELECT {value} FROM t", ROOM)
+LONG = "repeat('y', 100000)"
+LONGER = "repeat('y', 10000000)"
+MULTIPLIED = {
+    "array_to_string": f"array_to_string(array_repeat(s, 100000), {LONG}) FROM t",
+    "its nulls": f"array_to_string(array_repeat(nullif(s, s), 100000), '', {LONG}) FROM t",
+    "regexp_replace": f"regexp_replace(repeat(s, 100000), 'a', {LONG}, 'g') FROM t",
+    "its groups": r"regexp_replace(repeat(s, 100000), '(.*)', repeat('\1', 100000)) FROM t",
+    "replace": f"replace(repeat(s, 100000), 'a', {LONG}) FROM t",
+    "regexp_match": f"regexp_match({LONGER} || s, repeat('(', 200) || '.*' || repeat(')', 200))"
+    " FROM t",
+    "array_replace_all": f"array_replace_all(array_repeat(s, 100000), s, {LONG}) FROM t",
+    "array_resize": f"array_resize([s], 100000, {LONG}) FROM t",
+    "concat_ws": f"concat_ws({LONGER}{', s' * 200}) FROM t",
+    "range": "range(kg, 4000000000) FROM t",
+    "generate_series": "generate_series(now(), now() + INTERVAL '230 years', INTERVAL '1 second')",
+    "days": "generate_series(DATE '0001-01-01', DATE '9000-01-01' + value, INTERVAL '1 day')"
+    " FROM range(999)",
+    "string_agg": f"string_agg(value::TEXT, {LONGER}) FROM range(8000)",
+    "constant": f"value, {LONGER} FROM range(8000)",
+    "concat": f"length(concat({LONGER}, value)) FROM range(8000)",
+    "joined": f"length({LONGER} || value) FROM range(8000)",
+    "appended": "cardinality(array_append(range(1000000), value)) FROM range(8000)",
+    "compared": "value > ALL (range(1000000)) FROM range(8000)",
+}
+
+
+@pytest.mark.parametrize("case", MULTIPLIED)
+def test_text_that_is_multiplied_by_text_is_refused(case):
+    assert "more memory" in answer(f"SELECT {MULTIPLIED[case]}", ROOM)
+
+
+def test_a_long_value_that_is_not_multiplied_is_not_refused():
+    text = "repeat(s, 100000) || 'b'"
+    lengths = f"length(replace({text}, 'b', {LONG})), length(regexp_replace({text}, 'a', {LONG}))"
+    assert answer(f"SELECT {lengths} FROM t", ROOM) == "200000 200000"
+    tests = f"value::TEXT = {LONGER} OR array_has(range(1000000), -value)"
+    assert answer(f"SELECT count(*) FROM range(100) WHERE {tests}", ROOM) == "1"
 
 
 def test_a_statement_is_refused_if_the_program_has_taken_the_memory():

@@ -54,16 +54,21 @@ def test_planning_does_not_double_with_each_step(case):
     assert answer(sql) == expected
 
 
-EAGER = pytest.mark.xfail(reason="a deep coalesce computes every fallback", strict=True)
-
-
-@pytest.mark.parametrize("levels", [3, 5, pytest.param(8, marks=EAGER)])
+@pytest.mark.parametrize("levels", [3, 5, 8, 30])
 def test_a_fallback_that_is_not_needed_cannot_fail(levels):
     value = nest("coalesce({}, kg * 2) + 1", levels=levels)
     assert answer(f"SELECT coalesce({value}, s::INT) FROM t") == str(levels + 1)
 
 
-@pytest.mark.xfail(reason="a call on bare nulls is taken for a boolean or a text", strict=True)
+def test_a_fallback_is_computed_for_the_rows_that_need_it():
+    value = nest("coalesce({}, kg) + 1", levels=10)
+    rows = "(SELECT kg, s FROM t UNION ALL SELECT NULL, '7')"
+    fallback = "s::INT + (SELECT max(kg) FROM t) + (now() IS NULL)::INT"
+    assert answer(f"SELECT coalesce({value}, {fallback}) FROM {rows} ORDER BY 1") == "8 11"
+    assert answer("SELECT coalesce(kg + floor(random()), s::INT) FROM t") == "1.0"
+    assert answer(f"coalesce({value}, s::INT) = 11") == "1 True a"
+
+
 @pytest.mark.parametrize("call", ["ifnull", "nullif"])
 def test_a_call_on_bare_nulls_fits_any_type(call):
     assert answer(f"SELECT coalesce({call}(NULL, NULL), 1)") == "1"

@@ -310,7 +310,6 @@ def test_trunc_keeps_every_digit_of_an_integer(lake):
     check(lake, "SELECT trunc(9007199254740993)::TEXT, trunc(9007199254740993, -1)::BIGINT")
 
 
-@pytest.mark.xfail(reason="journal/bugs/regression-mean-of-infinity.md", strict=True)
 def test_the_mean_of_a_regression_keeps_an_infinity(lake):
     check(lake, "SELECT regr_avgx(kg, kg) FROM (VALUES ('-inf'::DOUBLE), (1e0)) v (kg)")
 
@@ -340,13 +339,11 @@ def test_lists_are_not_all_sorted_as_the_first_row_says(lake):
         lake.sql("SELECT array_sort([1, 2], CASE id WHEN 1 THEN 'ASC' ELSE 'DESC' END) FROM loads")
 
 
-@pytest.mark.xfail(reason="journal/bugs/text-with-an-offset-in-a-date.md", strict=True)
 def test_a_date_keeps_the_day_of_a_text_with_an_offset(lake):
     insert = "INSERT INTO days VALUES ('2027-01-01 23:30:00-05:00')"
     check(lake, f"CREATE TABLE days (due DATE); {insert}; SELECT * FROM days")
 
 
-@pytest.mark.xfail(reason="journal/bugs/distinct-sorted-by-an-expression.md", strict=True)
 def test_distinct_values_may_be_sorted_by_their_expression(lake):
     check(lake, "SELECT DISTINCT depot + 1 FROM loads ORDER BY depot + 1")
 

@@ -15,7 +15,7 @@ use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use ledgerline_format::{Bounds, Error, Filter, Result, Time};
 
 use crate::conform::{Conform, Origin};
-use crate::language::{assigned, one_nan, session, settle, typed_in_steps, unwound};
+use crate::language::{assigned, last_touches, one_nan, session, settle, unwound};
 use crate::prune::filter_against;
 use crate::types::Form;
 use crate::{Shape, arrow_type, filter_for, invalid};
@@ -164,7 +164,7 @@ pub fn compile(expr: &Expr, schema: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>>
         other => Ok(Transformed::no(other)),
     };
     let expr = expr.clone().transform_up(read).map_err(bad_expression)?.data;
-    let expr = typed_in_steps(expr).map_err(bad_expression)?.data;
+    let expr = last_touches(expr, &schema).map_err(bad_expression)?.data;
     let compiled = create_physical_expr(&expr, &schema, &properties, &Default::default());
     compiled.map_err(bad_expression)
 }

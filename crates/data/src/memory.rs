@@ -18,7 +18,7 @@ pub const STEP_BYTES: u64 = 16 << 20;
 const USUAL_MACHINE: u64 = 16 << 30;
 const LARGEST_MARGIN: u64 = 512 << 20;
 /// DataFusion's usual batch.
-const BATCH_ROWS: u64 = 8192;
+pub const BATCH_ROWS: u64 = 8192;
 /// What the next step may make of a batch.
 const GROWTH: u64 = 3;
 

@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, WindowFunctionDefinition};
 use crate::extreme::Extreme;
 use crate::forwards::Forwards;
 use crate::mean::MeanDuration;
+use crate::moments::Statistic;
 use crate::moving::Moving;
 use crate::percentile::Percentile;
 
@@ -23,14 +24,21 @@ pub fn replace(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     }
     let gives = expr.get_type(schema)?;
     let mut unordered = Vec::new();
-    let (function, order, has_frame) = match &mut expr {
-        Expr::AggregateFunction(call) => (&mut call.func, &mut call.params.order_by, false),
+    let (function, order, is_distinct, has_frame) = match &mut expr {
+        Expr::AggregateFunction(call) => {
+            (&mut call.func, &mut call.params.order_by, call.params.distinct, false)
+        }
         Expr::WindowFunction(call) => match &mut call.fun {
-            WindowFunctionDefinition::AggregateUDF(function) => (function, &mut unordered, true),
+            WindowFunctionDefinition::AggregateUDF(function) => {
+                (function, &mut unordered, call.params.distinct, true)
+            }
             WindowFunctionDefinition::WindowUDF(_) => return Ok(expr),
         },
         _ => return Ok(expr),
     };
+    if let Some(ours) = Statistic::named(function.name()).filter(|_| !is_distinct) {
+        *function = Arc::new(ours.into());
+    }
     let cannot_subtract = match function.name() {
         "avg" if matches!(gives, DataType::Duration(_)) => {
             *function = Arc::new(MeanDuration::default().into());

@@ -27,7 +27,7 @@ use crate::sum::ExactSum;
 use crate::tables::quoted;
 use crate::using::{self, UsingPlanner};
 use crate::values::uncast_values;
-use crate::{Answer, failed, grouping, invalid, named, replaced, spill};
+use crate::{Answer, failed, grouping, invalid, named, replaced, sorting, spill};
 
 pub struct Engine(SessionContext);
 
@@ -42,6 +42,7 @@ impl Engine {
             .with_relation_planners(vec![Arc::new(UsingPlanner)])
             .build();
         state.register_udaf(Arc::new(ExactSum::default().into())).map_err(failed)?;
+        sorting::register(&mut state).map_err(failed)?;
         Ok(Self(SessionContext::new_with_state(state)))
     }
 
@@ -53,6 +54,7 @@ impl Engine {
     pub async fn plan(&self, mut statement: ast::Statement) -> Result<LogicalPlan> {
         replaced::prepare(&mut statement)?;
         named::prepare(&mut statement);
+        sorting::prepare(&mut statement);
         grouping::prepare(&mut statement);
         using::prepare(&mut statement);
         let (state, bare) = (self.0.state(), BareNames::of(&statement));

@@ -6,11 +6,12 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, GroupByExpr, SelectItem, SetExpr, VisitMut, VisitorMut,
+    self, Expr, GroupByExpr, SelectItem, SetExpr, Visit, VisitMut, Visitor, VisitorMut,
 };
+use ledgerline_data::language::session;
 
 pub fn prepare(statement: &mut ast::Statement) {
-    let _ = statement.visit(&mut Prepare);
+    let _ = VisitMut::visit(statement, &mut Prepare);
 }
 
 struct Prepare;
@@ -36,6 +37,10 @@ impl VisitorMut for Prepare {
     }
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        // The planner would group by a constant, and so give no total of no rows.
+        if matches!(select.group_by, GroupByExpr::All(_)) && has_only_totals(&select.projection) {
+            select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
+        }
         let is_set =
             |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by
@@ -71,4 +76,51 @@ fn resolve(key: &mut Expr, items: &[SelectItem]) {
     let found = number.parse::<usize>().ok().and_then(|place| values.nth(place.checked_sub(1)?));
     // No column has such a name, so the planner refuses it.
     *key = found.cloned().unwrap_or_else(|| Expr::Identifier(format!("@{number}").as_str().into()));
+}
+
+pub fn is_aggregate(expr: &Expr) -> bool {
+    let Expr::Function(call @ ast::Function { over: None, .. }) = expr else { return false };
+    session()
+        .aggregate_functions()
+        .contains_key(&call.name.to_string().replace('"', "").to_lowercase())
+}
+
+/// Whether there is an aggregate, and no column outside of one.
+fn has_only_totals(items: &[SelectItem]) -> bool {
+    #[derive(Default)]
+    struct Totals {
+        found: bool,
+        open: usize,
+    }
+    impl Visitor for Totals {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            if self.open == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            self.open += usize::from(is_aggregate(expr));
+            self.found |= self.open > 0;
+            let is_key = matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+            if is_key && self.open == 0 {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        }
+
+        fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            self.open -= usize::from(is_aggregate(expr));
+            ControlFlow::Continue(())
+        }
+    }
+    let mut totals = Totals::default();
+    let is_total = |item: &SelectItem| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+            Visit::visit(expr, &mut totals).is_continue()
+        }
+        _ => false,
+    };
+    items.iter().all(is_total) && totals.found
 }

@@ -20,7 +20,7 @@ use ledgerline_data::language::{
 };
 
 use crate::values::unite_cells;
-use crate::{aggregates, correlated, named, set_operations, using};
+use crate::{aggregates, correlated, named, set_operations, sorting, using};
 
 pub fn settle(plan: LogicalPlan) -> Result<LogicalPlan> {
     Outer(Vec::new()).settle(plan)
@@ -35,7 +35,7 @@ impl<'a> Outer<'a> {
     }
 
     fn settle(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let plan = self.settle_inputs(using::unmarked(plan))?;
+        let plan = self.settle_inputs(sorting::resolved(using::unmarked(plan))?)?;
         let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
         let totals = Vec::from_iter(plan.inputs().into_iter().flat_map(totals_of));
         let operation = |expr: Expr| match expr.try_as_col() {

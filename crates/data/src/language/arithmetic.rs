@@ -65,7 +65,7 @@ fn is_span(kind: &DataType) -> bool {
     matches!(kind, Duration(_) | Interval(_))
 }
 
-fn is_whole_days(span: &Expr) -> bool {
+pub fn is_whole_days(span: &Expr) -> bool {
     let literal = span.as_literal();
     matches!(literal, Some(ScalarValue::IntervalMonthDayNano(Some(it))) if it.nanoseconds == 0)
 }

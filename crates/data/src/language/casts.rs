@@ -6,8 +6,10 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast, lit, try_cast};
 
+use super::days;
 use super::floats::{ToFloat, may_overflow};
 use super::kernel::Kernel;
+use super::lists::Spelt;
 use super::spans::{Months, WithUnits, to_duration};
 use crate::conform::{self, item_of};
 
@@ -65,6 +67,7 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if to.is_nested() && within(&from, to, &reads_in_zone) {
         return plan_err!("{from} cannot become {to}: cast its times to TIMESTAMPTZ");
     }
+    days::prepare(value, &from, to);
     if within(&from, to, &may_overflow) {
         return Ok(ToFloat { to: to.clone(), is_lenient }.of([std::mem::take(&mut **value)]));
     }
@@ -72,6 +75,9 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         (Interval(_), Duration(unit)) => **value = to_duration(value, *unit, Months::Refused),
         (_, Duration(_) | Interval(_) | Time32(_) | Time64(_)) if from.is_string() => {
             **value = WithUnits { is_lenient }.of([std::mem::take(&mut **value)]);
+        }
+        _ if item_of(&from).is_some() && to.is_string() => {
+            **value = Spelt.of([std::mem::take(&mut **value)]);
         }
         _ if from.is_decimal() && to.is_floating() => convert(value, &from, to)?,
         _ => {

@@ -306,7 +306,13 @@ fn function(it: &Function) -> ControlFlow<Error> {
             for clause in clauses {
                 match clause {
                     FunctionArgumentClause::IgnoreOrRespectNulls(_) => treats_nulls = true,
-                    FunctionArgumentClause::OrderBy(_) => is_ordered = true,
+                    FunctionArgumentClause::OrderBy(keys) => {
+                        // The planner would take a constant for the number of a table's column.
+                        let has_constant =
+                            keys.iter().any(|key| matches!(key.expr, Expr::Value(_)));
+                        require(keys.len() == 1 || !has_constant, it)?;
+                        is_ordered = true;
+                    }
                     _ => require(false, it)?,
                 }
             }

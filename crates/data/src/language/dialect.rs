@@ -2,7 +2,9 @@
 
 use std::any::TypeId;
 
-use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect};
+use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect, Precedence};
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Token;
 
 /// The dialect of statements, conditions and new values.
 #[derive(Debug)]
@@ -23,6 +25,19 @@ impl Dialect for Ledgerline {
 
     fn is_identifier_part(&self, letter: char) -> bool {
         letter.is_alphanumeric() || letter == '_'
+    }
+
+    /// As in DuckDB and PostgreSQL, `||`, `&` and `|` bind alike, and less than `+` does.
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        let is_test = |word: &str| ["ISNULL", "NOTNULL"].contains(&&*word.to_uppercase());
+        match &parser.peek_token_ref().token {
+            Token::StringConcat | Token::Ampersand => Some(Ok(self.prec_value(Precedence::Pipe))),
+            // The parser would take it for the name of the column before it.
+            Token::Word(word) if word.quote_style.is_none() && is_test(&word.value) => {
+                Some(Err(ParserError::ParserError(format!("for {word}, write IS [NOT] NULL"))))
+            }
+            _ => None,
+        }
     }
 
     allow!(

@@ -6,9 +6,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 use ledgerline_format::Error;
 
@@ -126,11 +124,15 @@ fn is_quantifier(expr: &ast::Expr) -> bool {
 /// whereas a function knows its own.
 pub fn typed_in_steps(expr: Expr) -> Result<Transformed<Expr>> {
     expr.transform_up(|expr| {
-        Ok(match asks_twice(&expr) && nested(&expr)? > MOST_NESTED {
+        Ok(match is_long_run(&expr)? {
             true => Transformed::yes(expr.map_children(step)?.data),
             false => Transformed::no(expr),
         })
     })
+}
+
+pub fn is_long_run(expr: &Expr) -> Result<bool> {
+    Ok(asks_twice(expr) && nested(expr)? > MOST_NESTED)
 }
 
 fn step(operand: Expr) -> Result<Transformed<Expr>> {
@@ -153,39 +155,6 @@ fn nested(expr: &Expr) -> Result<usize> {
         })?;
     }
     Ok(deepest + usize::from(asks_twice(expr)))
-}
-
-/// Does so in a whole plan, once the optimiser has merged its steps.
-#[derive(Debug)]
-pub struct TypedInSteps;
-
-impl OptimizerRule for TypedInSteps {
-    fn name(&self) -> &str {
-        "typed_in_steps"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        _: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        let names = NamePreserver::new(&plan);
-        let rewrite = |expr: Expr| {
-            if !expr.exists(|it| Ok(asks_twice(it) && nested(it)? > MOST_NESTED))? {
-                return Ok(Transformed::no(expr));
-            }
-            let name = names.save(&expr);
-            Ok(typed_in_steps(expr)?.update_data(|expr| name.restore(expr)))
-        };
-        plan.map_expressions(|expr| match expr {
-            Expr::GroupingSet(_) => expr.map_children(rewrite),
-            _ => rewrite(expr),
-        })
-    }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

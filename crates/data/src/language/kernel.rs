@@ -4,12 +4,16 @@ use std::fmt::Debug;
 use std::hash::Hash;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility,
 };
+
+use super::constants;
 
 /// A function of whole arrays, which takes its arguments in the types that they have.
 pub trait Kernel: Debug + Eq + Hash + Send + Sync + Sized + 'static {
@@ -55,10 +59,62 @@ impl<K: Kernel> ScalarUDFImpl for Function<K> {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        constants::check(&call)?;
         let result = self.0.run(&ColumnarValue::values_to_arrays(&call.args)?)?;
         if call.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_))) {
             return ScalarValue::try_from_array(&result, 0).map(ColumnarValue::Scalar);
         }
         Ok(result.into())
+    }
+}
+
+/// Something to do in the place of each call of one of DataFusion's functions. The function keeps
+/// its name and its types, and the optimiser no longer gives it another form.
+pub trait Around: Debug + Eq + Hash + Send + Sync + Sized + 'static {
+    fn invoke(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue>;
+
+    /// Whether the optimiser may do so after all.
+    fn may_simplify(&self, _arguments: &[Expr]) -> bool {
+        false
+    }
+
+    fn wrap(self, call: &mut ScalarFunction) {
+        call.func = ScalarUDF::from(Wrapped((*call.func).clone(), self)).into();
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Wrapped<A>(ScalarUDF, A);
+
+impl<A: Around> ScalarUDFImpl for Wrapped<A> {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn coerce_types(&self, given: &[DataType]) -> Result<Vec<DataType>> {
+        self.0.coerce_types(given)
+    }
+
+    fn return_type(&self, given: &[DataType]) -> Result<DataType> {
+        self.0.return_type(given)
+    }
+
+    fn return_field_from_args(&self, given: ReturnFieldArgs<'_>) -> Result<FieldRef> {
+        self.0.return_field_from_args(given)
+    }
+
+    fn simplify(&self, given: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        match self.1.may_simplify(&given) {
+            true => self.0.simplify(given, context),
+            false => Ok(ExprSimplifyResult::Original(given)),
+        }
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        self.1.invoke(&self.0, call)
     }
 }

@@ -1,16 +1,49 @@
-//! The nulls of a list, which are sorted last and are never found in another list.
+//! The nulls of a list, which are sorted last and are never found in another list, and the lists
+//! of which DataFusion's functions would lose a part.
 
-use datafusion::common::{Result, plan_err};
-use datafusion::functions_nested::expr_fn::array_compact;
-use datafusion::logical_expr::{Expr, lit};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray};
+use arrow::buffer::NullBuffer;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, TimeUnit};
+use arrow::util::display::FormatOptions;
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::functions_nested::expr_fn::{
+    array_compact, array_concat, array_remove, gen_series,
+};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, cast, lit,
+};
+
+use super::arithmetic::is_whole_days;
+use super::casts::timestamp;
+use super::kernel::{Around, Kernel};
+use super::{constants, settle_operation};
+use crate::conform::item_of;
+
+/// What a call becomes before its operands come to one type, if it is another.
+pub fn call(name: &str, arguments: &[Expr], schema: &DFSchema) -> Result<Option<Expr>> {
+    let is_list = |it: &Expr| it.get_type(schema).is_ok_and(|kind| item_of(&kind).is_some());
+    match name {
+        "concat" if arguments.iter().any(is_list) => {
+            settle_operation(array_concat(arguments.to_vec()), schema).map(Some)
+        }
+        _ => Ok(None),
+    }
+}
 
 /// For an operation whose operands have come to one type.
-pub fn settle(mut expr: Expr) -> Result<Expr> {
+pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let Expr::ScalarFunction(call) = &mut expr else { return Ok(expr) };
+    let without_nulls = |list: &mut Expr| *list = array_compact(std::mem::take(list));
     match (call.func.name(), &mut call.args[..]) {
         ("array_has_any" | "array_has_all", [_, sought]) => {
-            *sought = array_compact(std::mem::take(sought));
+            without_nulls(sought);
+            Strict.wrap(call);
         }
+        ("array_has", _) => Strict.wrap(call),
+        ("array_distinct" | "array_intersect", [list, ..]) => without_nulls(list),
         ("array_sort", [_, order @ ..]) => {
             // DataFusion would sort each list as the first row of its batch says.
             if order.iter().any(Expr::any_column_refs) {
@@ -19,7 +52,73 @@ pub fn settle(mut expr: Expr) -> Result<Expr> {
             let given = order.len();
             call.args.extend(["ASC", "NULLS LAST"].into_iter().skip(given).map(lit));
         }
+        // Of dates, DataFusion drops a step's hours, and ends a `range` a whole step early.
+        (name @ ("range" | "generate_series"), [start, stop, step])
+            if start.get_type(schema)? == DataType::Date32 =>
+        {
+            if !is_whole_days(step) {
+                for end in [start, stop] {
+                    *end = cast(std::mem::take(end), timestamp(TimeUnit::Nanosecond, false));
+                }
+            } else if name == "range" {
+                let series = gen_series(start.clone(), stop.clone(), step.clone());
+                return Ok(array_remove(settle_operation(series, schema)?, stop.clone()));
+            }
+        }
         _ => {}
     }
     Ok(expr)
+}
+
+/// A test that is unknown if an argument is null. DataFusion's is false beside an empty list.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Strict;
+
+impl Around for Strict {
+    /// `array_has` of a constant becomes an `IN`, which skips files.
+    fn may_simplify(&self, arguments: &[Expr]) -> bool {
+        matches!(&arguments[0], Expr::Literal(ScalarValue::List(list), _) if list.value_length(0) > 0)
+    }
+
+    fn invoke(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let (rows, mut nulls) = (call.number_rows, None);
+        for argument in &call.args {
+            match argument {
+                ColumnarValue::Scalar(one) if one.is_null() => {
+                    return Ok(ColumnarValue::Scalar(None::<bool>.into()));
+                }
+                ColumnarValue::Scalar(_) => {}
+                ColumnarValue::Array(all) => {
+                    nulls = NullBuffer::union(nulls.as_ref(), all.logical_nulls().as_ref());
+                }
+            }
+        }
+        // The others copy a constant list for each row.
+        if function.name() != "array_has_any" && matches!(call.args[0], ColumnarValue::Scalar(_)) {
+            constants::check(&call)?;
+        }
+        let found = function.invoke_with_args(call)?;
+        let Some(nulls) = nulls else { return Ok(found) };
+        let (found, unknown) = found.into_array(rows)?.as_boolean().clone().into_parts();
+        let nulls = NullBuffer::union(Some(&nulls), unknown.as_ref());
+        Ok(ColumnarValue::Array(Arc::new(BooleanArray::new(found, nulls))))
+    }
+}
+
+/// A list as text. Arrow's cast spells a null as nothing, so that `[NULL]` would be `[]`.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Spelt;
+
+impl Kernel for Spelt {
+    const NAME: &str = "spelt";
+
+    fn gives(&self, _: &[DataType]) -> DataType {
+        DataType::Utf8
+    }
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        let format_options = FormatOptions::default().with_null("NULL");
+        let options = CastOptions { safe: false, format_options };
+        Ok(cast_with_options(&arguments[0], &DataType::Utf8, &options)?)
+    }
 }

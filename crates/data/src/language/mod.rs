@@ -8,12 +8,16 @@ mod arithmetic;
 mod casts;
 mod checked;
 mod clauses;
+mod constants;
+mod days;
 mod depth;
 mod dialect;
 mod doubling;
 mod floats;
 mod kernel;
+mod last;
 mod lists;
+mod numbers;
 mod once;
 mod order;
 mod parse;
@@ -31,18 +35,20 @@ mod zeros;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 pub use casts::check_unasked;
 pub use depth::with_parser;
 pub use dialect::Ledgerline;
-pub use doubling::typed_in_steps;
 pub use floats::{one_nan, with_one_nan};
+pub use last::last_touches;
 pub use order::sort_key;
 pub use parse::{parse, tidy};
 pub use peers::{Purpose, unify};
 pub use planner::{session, unwound};
+pub use quantified::call;
 pub use spans::check_key;
 pub use stored::assigned;
 
@@ -58,6 +64,7 @@ pub fn settle(expr: Expr, schema: &DFSchema) -> Result<Expr> {
 /// Settles the topmost operation of an expression whose operands are settled already.
 pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let mut expr = casts::operands_in_utc(expr, schema)?;
+    numbers::prepare(&mut expr, schema)?;
     match &mut expr {
         Expr::ScalarFunction(call) if call.name() == stored::Unsettled::NAME => {
             return stored::settle(call.args.remove(0), call.func.return_type(&[])?, schema);
@@ -65,15 +72,16 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::ScalarFunction(call) if call.name() == quantified::Unsettled::NAME => {
             return quantified::settle(std::mem::take(&mut call.args), schema);
         }
-        // DataFusion would make a float of it, with too few digits.
-        Expr::ScalarFunction(call) if call.name() == "trunc" && !call.args.is_empty() => {
-            if let kind @ (DataType::Int64 | DataType::UInt64) = call.args[0].get_type(schema)? {
-                casts::convert(&mut call.args[0], &kind, &DataType::Decimal128(20, 0))?;
-            }
+        Expr::ScalarFunction(call) if is_cast(call) => {
+            let from = call.args[0].get_type(schema)?;
+            let to = Expr::ScalarFunction(call.clone()).get_type(schema)?;
+            days::prepare(&mut call.args[0], &from, &to);
         }
         Expr::ScalarFunction(call) => {
-            if let Some(ours) = times::call(call.name(), &call.args, schema)? {
-                return Ok(ours);
+            for replace in [times::call, lists::call, numbers::call] {
+                if let Some(ours) = replace(call.name(), &call.args, schema)? {
+                    return Ok(ours);
+                }
             }
         }
         Expr::WindowFunction(call) => {
@@ -98,8 +106,17 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     for (from, to) in given.iter().zip(operand_types(&expr, schema)?) {
         check_unasked(from, &to)?;
     }
-    let expr = zeros::settle(order::settle(lists::settle(expr)?, schema)?, schema)?;
-    floats::settle(sizes::settle(once::settle(expr)?)?, schema)
+    let expr = lists::settle(patterns::settle(expr), schema)?;
+    let expr = zeros::settle(order::settle(expr, schema)?, schema)?;
+    floats::settle(sizes::settle(once::settle(expr, schema)?)?, schema)
+}
+
+/// Whether a call does what a cast does.
+fn is_cast(call: &ScalarFunction) -> bool {
+    matches!(
+        (call.name(), call.args.len()),
+        ("to_date", 1) | ("arrow_cast" | "arrow_try_cast" | "cast_to_type" | "try_cast_to_type", 2)
+    )
 }
 
 /// DataFusion's `lag` and `lead` take a null offset for 0, and cut their default to fit.

@@ -5,26 +5,29 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::kernels::zip::zip;
-use arrow::compute::{and_kleene, is_not_null, not};
-use arrow::datatypes::DataType;
-use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use arrow::compute::{and_kleene, is_null, not};
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, exec_datafusion_err};
 use datafusion::functions::core::expr_fn;
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Between, Expr, Operator};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{Between, Expr, ExprSchemable, Operator, Volatility, ident};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr_common::datum::apply_cmp;
 
 use super::kernel::Kernel;
+use super::session;
+use crate::conform::cast;
+use crate::expr::compile;
 
 /// So many of them, one within the other, are left to DataFusion.
 const MOST_NESTED: usize = 3;
-/// More are, if a fallback might fail: only DataFusion's form computes none that is not needed.
-const MOST_NESTED_IF_COMPUTED: usize = 6;
 
 /// For an operation whose operands have come to one type.
-pub fn settle(expr: Expr) -> Result<Expr> {
+pub fn settle(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     // A subquery may draw as well.
     let draws = |it: &Expr| Ok(it.is_volatile_node() || matches!(it, Expr::ScalarSubquery(_)));
     Ok(match expr {
@@ -33,32 +36,62 @@ pub fn settle(expr: Expr) -> Result<Expr> {
         {
             Within { negated }.of([*expr, *low, *high])
         }
-        Expr::ScalarFunction(call) if is_coalesce(call.name()) => coalesce(call)?,
+        Expr::ScalarFunction(call) if call.name() == "coalesce" => coalesce(call, schema)?,
         other => other,
     })
 }
 
-fn is_coalesce(function: &str) -> bool {
-    matches!(function, "coalesce" | "nvl")
-}
-
-/// One that is directly within another joins it, which keeps a value from being computed unless
-/// it is needed.
-fn coalesce(mut call: ScalarFunction) -> Result<Expr> {
-    let (mut values, mut deepest) = (Vec::new(), 0);
-    for value in std::mem::take(&mut call.args) {
+/// One that is directly within another joins it, which keeps it from counting as a level.
+fn coalesce(call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
+    let mut values = Vec::new();
+    for value in call.args {
         match value {
-            Expr::ScalarFunction(inner) if is_coalesce(inner.name()) => values.extend(inner.args),
+            Expr::ScalarFunction(inner) if inner.name() == "coalesce" => values.extend(inner.args),
             other => values.push(other),
         }
     }
+    // DataFusion computes all that comes after a draw.
+    let mut is_plain = true;
     for value in values.iter().rev().skip(1) {
-        deepest = deepest.max(nested(value)?);
+        is_plain &= nested(value)? < MOST_NESTED && !value.is_volatile();
     }
-    let is_computed = |it: &Expr| it.as_literal().is_none() && it.try_as_col().is_none();
-    let is_any_computed = values.iter().skip(1).any(is_computed);
-    let most = if is_any_computed { MOST_NESTED_IF_COMPUTED } else { MOST_NESTED };
-    Ok(if deepest < most { expr_fn::coalesce(values) } else { FirstKnown.of(values) })
+    if is_plain {
+        return Ok(expr_fn::coalesce(values));
+    }
+    let mut arguments = vec![values.remove(0)];
+    let fallbacks = values.into_iter().map(|value| put_off(value, &mut arguments, schema));
+    Ok(FirstKnown(fallbacks.collect::<Result<_>>()?).of(arguments))
+}
+
+/// The same value, computed from columns that are named by their places among `arguments`.
+/// Whatever only the plan around it can supply is added to those.
+fn put_off(value: Expr, arguments: &mut Vec<Expr>, schema: &DFSchema) -> Result<Expr> {
+    let value = value.transform_down(|part| {
+        let is_supplied = match &part {
+            Expr::ScalarFunction(call) => {
+                call.args.is_empty() && call.func.signature().volatility != Volatility::Immutable
+            }
+            Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::Placeholder(_) => true,
+            Expr::ScalarSubquery(_) | Expr::Exists(_) => true,
+            other => matches!(other, Expr::InSubquery(_) | Expr::SetComparison(_)),
+        };
+        if !is_supplied {
+            return Ok(Transformed::no(part));
+        }
+        arguments.push(part);
+        let column = ident((arguments.len() - 1).to_string());
+        Ok(Transformed::new(column, true, TreeNodeRecursion::Jump))
+    });
+    let kinds = arguments.iter().map(|it| it.get_type(schema)).collect::<Result<Vec<_>>>()?;
+    let context = SimplifyContext::builder()
+        .with_schema(DFSchema::try_from(by_place(kinds))?.into())
+        .with_config_options(session().config_options().clone());
+    ExprSimplifier::new(context.build()).simplify(value?.data)
+}
+
+fn by_place(kinds: impl IntoIterator<Item = DataType>) -> Schema {
+    let field = |(at, kind): (usize, _)| Field::new(at.to_string(), kind, true);
+    Schema::new(Vec::from_iter(kinds.into_iter().enumerate().map(field)))
 }
 
 /// How many of them lie one within the other.
@@ -69,14 +102,16 @@ fn nested(expr: &Expr) -> Result<usize> {
         Ok(TreeNodeRecursion::Continue)
     })?;
     let is_one = match expr {
-        Expr::ScalarFunction(call) => is_coalesce(call.name()),
+        Expr::ScalarFunction(call) => call.name() == "coalesce",
         other => matches!(other, Expr::Between(_)),
     };
     Ok(deepest + usize::from(is_one))
 }
 
+/// Its first argument, or else the first of these that is not null. A function's arguments are all
+/// computed, so it holds them itself, and computes each for just the rows that need it.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct FirstKnown;
+struct FirstKnown(Vec<Expr>);
 
 impl Kernel for FirstKnown {
     const NAME: &str = "first_known";
@@ -86,8 +121,19 @@ impl Kernel for FirstKnown {
     }
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
-        let or = |known: ArrayRef, next: &ArrayRef| Ok(zip(&is_not_null(&known)?, &known, next)?);
-        arguments[1..].iter().try_fold(arguments[0].clone(), or)
+        let schema = Arc::new(by_place(arguments.iter().map(|it| it.data_type().clone())));
+        let rows = RecordBatch::try_new(schema.clone(), arguments.to_vec())?;
+        let mut known = arguments[0].clone();
+        for fallback in &self.0 {
+            if known.logical_null_count() == 0 {
+                break;
+            }
+            let fallback = compile(fallback, &schema).map_err(|it| exec_datafusion_err!("{it}"))?;
+            let lacking = is_null(&known)?;
+            let next = fallback.evaluate_selection(&rows, &lacking)?.into_array(known.len())?;
+            known = zip(&lacking, &cast(&next, known.data_type())?, &known)?;
+        }
+        Ok(known)
     }
 }
 

@@ -1,12 +1,16 @@
 //! The type that values come to when they meet, as in `a < b`, `coalesce(a, b)` or a union.
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::DataType::{Date32, Duration, Interval, Time32, Time64, Timestamp};
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, ExprSchemable, cast};
 
 use super::casts::{self, convert, timestamp};
-use super::spans::{Months, to_duration};
+use super::days;
+use super::spans::{Months, check_key, to_duration};
 
 /// Why values are brought to one type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,10 +35,16 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
     let kinds = peers.iter().map(|(peer, schema)| peer.get_type(*schema));
     let kinds = kinds.collect::<Result<Vec<_>>>()?;
     let (float, time, span) = (widest_float(&kinds), finest_time(&kinds), finest_span(&kinds));
-    let gives_number = purpose == Purpose::Compute && kinds.iter().any(DataType::is_numeric);
+    let numbers = kinds.iter().filter(|kind| purpose == Purpose::Compute && kind.is_numeric());
+    let number = numbers.cloned().reduce(|a, b| comparison_coercion(&a, &b).unwrap_or(a));
+    let day = kinds.iter().find(|kind| **kind == Date32);
     let has_duration = kinds.iter().any(|kind| matches!(kind, Duration(_)));
     let mut clocks = kinds.iter().filter(|kind| matches!(kind, Time32(_) | Time64(_)));
     let mixes_clocks = clocks.next().is_some_and(|first| clocks.any(|other| other != first));
+    let nested = BTreeSet::from_iter(kinds.iter().filter(|kind| kind.is_nested()));
+    if purpose == Purpose::Compare {
+        nested.iter().try_for_each(|kind| check_key(kind))?;
+    }
     for ((peer, schema), kind) in peers.iter_mut().zip(&kinds) {
         match (kind, float, &time) {
             (_, Some(float), _) if kind.is_decimal() => convert(peer, kind, float)?,
@@ -49,13 +59,16 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
             }
             (Interval(_), ..) if has_duration => **peer = to_duration(peer, span, Months::Refused),
             // `coalesce(zip, 0)` would drop the zeros of every '00456'.
-            _ if kind.is_string() && gives_number && peer.as_literal().is_none() => {
+            _ if kind.is_string() && number.is_some() && peer.as_literal().is_none() => {
                 return plan_err!("text and a number have no common type: cast one of them");
             }
-            // DataFusion's own cast would keep the sign of '-nan'.
-            (_, Some(float), _) if kind.is_string() => {
-                **peer = casts::settle(cast(std::mem::take(*peer), float.clone()), schema)?;
+            // DataFusion would keep the sign of '-nan', and a `CASE` would make text of the others.
+            _ if kind.is_string() => {
+                if let Some(to) = float.or(day).or(number.as_ref()) {
+                    **peer = casts::settle(cast(std::mem::take(*peer), to.clone()), schema)?;
+                }
             }
+            _ if kind.is_nested() => nested.iter().for_each(|to| days::prepare(peer, kind, to)),
             _ => {}
         }
     }
@@ -102,7 +115,7 @@ fn groups(expr: &mut Expr) -> Vec<(Vec<&mut Expr>, Purpose)> {
             vec![(list.list.iter_mut().chain([&mut *list.expr]).collect(), Compare)]
         }
         Expr::ScalarFunction(call) => match call.func.name() {
-            "coalesce" | "greatest" | "least" | "make_array" | "nullif" | "nvl" => {
+            "coalesce" | "greatest" | "least" | "make_array" | "nullif" => {
                 vec![(call.args.iter_mut().collect(), Compute)]
             }
             "nvl2" => vec![(call.args.iter_mut().skip(1).collect(), Compute)],

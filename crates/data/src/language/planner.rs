@@ -4,10 +4,13 @@ use std::any::Any;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, DataFusionError, Result, plan_err};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::logical_expr::planner::{
-    ExprPlanner, PlannerResult, RawBinaryExpr, RawDictionaryExpr, RawScalarExpr, TypePlanner,
+    ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawDictionaryExpr, RawScalarExpr,
+    RawWindowExpr, TypePlanner,
 };
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
 use datafusion::optimizer::{Optimizer, OptimizerRule};
@@ -17,8 +20,8 @@ use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 
 use super::casts::timestamp;
-use super::doubling::TypedInSteps;
 use super::kernel::Kernel;
+use super::last::LastTouches;
 use super::pushdown::{CarefulLimits, CarefulPushDown};
 use super::quantified::Unsettled;
 use super::{arithmetic, depth};
@@ -58,7 +61,7 @@ fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         [Arc::new(CarefulPushDown::default()), Arc::new(CarefulLimits::default())];
     let ours =
         |rule: Rule| careful.iter().find(|it| it.name() == rule.name()).cloned().unwrap_or(rule);
-    Optimizer::new().rules.into_iter().map(ours).chain([Arc::new(TypedInSteps) as _]).collect()
+    Optimizer::new().rules.into_iter().map(ours).chain([Arc::new(LastTouches) as _]).collect()
 }
 
 /// Conditions are not moved a second time. No scan of ours would take one at that stage.
@@ -123,11 +126,32 @@ impl ExprPlanner for Hooks {
         if matches!(call.func.name(), "arrow_cast" | "arrow_try_cast") {
             call.args.iter().skip(1).try_for_each(depth::check_spelt)?;
         }
-        if call.func.name() != "now" {
-            return Ok(PlannerResult::Original(call));
-        }
-        let now = call.func.call(call.args);
-        Ok(PlannerResult::Planned(cast(now, timestamp(TimeUnit::Microsecond, true))))
+        let is_null = |value: &Expr| matches!(value.get_type(schema), Ok(DataType::Null));
+        Ok(PlannerResult::Planned(match (call.func.name(), &call.args[..]) {
+            ("now", _) => cast(call.func.call(call.args), timestamp(TimeUnit::Microsecond, true)),
+            // DataFusion's takes two nulls for booleans, and makes text or floats of integers.
+            ("nvl", [_, _]) | ("coalesce", [_, ..]) => coalesce(with_texts_read(call.args, schema)),
+            // This one would be a text.
+            ("nullif", [value, other]) if is_null(value) && is_null(other) => coalesce(call.args),
+            _ => return Ok(PlannerResult::Original(call)),
+        }))
+    }
+
+    fn plan_aggregate(
+        &self,
+        mut call: RawAggregateExpr,
+    ) -> Result<PlannerResult<RawAggregateExpr>> {
+        // This one looks for its arguments among the keys.
+        let is_named = call.func.name() != "grouping";
+        call.args
+            .iter_mut()
+            .filter(|_| is_named)
+            .try_for_each(name_casts)
+            .map(|()| PlannerResult::Original(call))
+    }
+
+    fn plan_window(&self, mut call: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
+        call.args.iter_mut().try_for_each(name_casts).map(|()| PlannerResult::Original(call))
     }
 
     fn plan_array_literal(
@@ -164,4 +188,33 @@ impl ExprPlanner for Hooks {
         arithmetic::widen(binary, &left, &right)
             .map(|it| PlannerResult::Planned(Expr::BinaryExpr(it)))
     }
+}
+
+/// The planner finds no common type for quoted text and a time or a boolean.
+fn with_texts_read(mut values: Vec<Expr>, schema: &DFSchema) -> Vec<Expr> {
+    use DataType::{Boolean, Date32, Time32, Time64, Timestamp};
+    let kinds = Vec::from_iter(values.iter().filter_map(|value| value.get_type(schema).ok()));
+    let times = kinds.iter().filter_map(|kind| match kind {
+        Timestamp(unit, zone) => Some(timestamp(TimeUnit::Microsecond.max(*unit), zone.is_some())),
+        _ => None,
+    });
+    let other = kinds.iter().find(|it| matches!(it, Boolean | Date32 | Time32(_) | Time64(_)));
+    if let Some(kind) = times.max().or(other.cloned()) {
+        let is_text = |it: &&mut Expr| it.as_literal().is_some_and(|it| it.data_type().is_string());
+        for text in values.iter_mut().filter(is_text) {
+            *text = cast(std::mem::take(text), kind.clone());
+        }
+    }
+    values
+}
+
+/// The planner tells aggregates apart by names that leave casts out, and so would refuse
+/// `count(DISTINCT seen), count(DISTINCT seen::DATE)`.
+fn name_casts(value: &mut Expr) -> Result<()> {
+    let is_cast =
+        |it: &Expr| matches!(it, Expr::Cast(_) | Expr::TryCast(_)) && it.any_column_refs();
+    if value.exists(|it| Ok(is_cast(it)))? {
+        *value = value.clone().alias(value.to_string());
+    }
+    Ok(())
 }

@@ -45,7 +45,8 @@ pub fn reparse(expr: &mut ast::Expr) {
     };
 }
 
-fn call(name: &str, arguments: [ast::Expr; 4]) -> ast::Expr {
+/// A call of one of our own functions.
+pub fn call<const N: usize>(name: &str, arguments: [ast::Expr; N]) -> ast::Expr {
     let args = arguments.map(|it| ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(it))).into();
     let list = ast::FunctionArgumentList { duplicate_treatment: None, args, clauses: Vec::new() };
     ast::Expr::Function(ast::Function {

@@ -17,6 +17,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
+use super::casts::within;
 use super::kernel::Kernel;
 use crate::conform::cast;
 
@@ -45,9 +46,9 @@ pub fn nanoseconds_in(unit: TimeUnit) -> i64 {
     }
 }
 
-/// Refuses to sort, group or choose by a value of this type, if it is an interval.
+/// Refuses to sort, group or choose by a value of this type, if it is or holds an interval.
 pub fn check_key(kind: &DataType) -> Result<()> {
-    if matches!(kind, DataType::Interval(_)) {
+    if within(kind, kind, &|part, _| matches!(part, DataType::Interval(_))) {
         return plan_err!("intervals have no order here: use the difference of two timestamps");
     }
     Ok(())

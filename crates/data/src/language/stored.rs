@@ -35,8 +35,8 @@ pub fn assigned(value: Expr, column: &Field, schema: &DFSchema) -> Result<Expr> 
 
 /// Whether a value, or each that it chooses among or is made of, is written out.
 fn is_constant(value: &Expr) -> bool {
-    const PASS_ON: [&str; 8] =
-        ["coalesce", "greatest", "least", "make_array", "named_struct", "nullif", "nvl", "struct"];
+    const PASS_ON: [&str; 7] =
+        ["coalesce", "greatest", "least", "make_array", "named_struct", "nullif", "struct"];
     match value {
         Expr::Case(case) => {
             let branches = case.when_then_expr.iter().map(|(_, then)| then);

@@ -1,0 +1,77 @@
+//! Text on its way to being a date, which has the day that is written.
+//!
+//! Arrow reads text with a time as an instant and takes its day in UTC, so that
+//! `'2027-01-01 23:30:00-05:00'` would be 2 January.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, StringArray, make_array};
+use arrow::compute::kernels::cast_utils::string_to_datetime;
+use arrow::datatypes::DataType::{self, Date32, Date64, Map, Struct, Utf8};
+use datafusion::common::Result;
+use datafusion::logical_expr::Expr;
+
+use super::casts::within;
+use super::kernel::Kernel;
+use crate::conform::{cast, item_of};
+
+const DAY_LENGTH: usize = "2027-01-01".len();
+
+/// Readies a value for its cast, if that makes a date of any text in it.
+pub fn prepare(value: &mut Expr, from: &DataType, to: &DataType) {
+    if within(from, to, &reads_day) {
+        *value = WrittenDays(to.clone()).of([std::mem::take(value)]);
+    }
+}
+
+fn reads_day(from: &DataType, to: &DataType) -> bool {
+    from.is_string() && matches!(to, Date32 | Date64)
+}
+
+/// Cuts the time off each text that is a date in this type.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct WrittenDays(DataType);
+
+impl Kernel for WrittenDays {
+    const NAME: &str = "written_days";
+
+    fn gives(&self, given: &[DataType]) -> DataType {
+        given[0].clone()
+    }
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        days(&arguments[0], &self.0)
+    }
+}
+
+fn days(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let from = values.data_type();
+    if reads_day(from, to) {
+        let texts = cast(values, &Utf8)?;
+        let days = StringArray::from_iter(texts.as_string::<i32>().iter().map(|it| it.map(day)));
+        return Ok(cast(&(Arc::new(days) as _), from)?);
+    }
+    if !within(from, to, &reads_day) {
+        return Ok(values.clone());
+    }
+    let data = values.to_data();
+    let parts = data.child_data().iter().enumerate().map(|(at, part)| {
+        let to = match (from, to) {
+            (Struct(from), Struct(to)) => {
+                to.find(from[at].name()).map(|(_, by_name)| by_name).or(to.get(at)).cloned()
+            }
+            (_, Map(entry, _)) => Some(entry.clone()),
+            _ => item_of(to),
+        };
+        let Some(to) = to else { return Ok(part.clone()) };
+        Ok(days(&make_array(part.clone()), to.data_type())?.to_data())
+    });
+    let parts = parts.collect::<Result<_>>()?;
+    Ok(make_array(data.into_builder().child_data(parts).build()?))
+}
+
+/// Text that is no time is left for the cast to judge.
+fn day(text: &str) -> &str {
+    let is_time = |it: &&str| it.len() > DAY_LENGTH && string_to_datetime(&chrono::Utc, it).is_ok();
+    Some(text.trim()).filter(is_time).and_then(|it| it.get(..DAY_LENGTH)).unwrap_or(text)
+}

@@ -1,0 +1,278 @@
+//! What the names in `ORDER BY` mean.
+//!
+//! A name by itself is a column of the result. Within an expression it is first a column of the
+//! tables, as in `SELECT -kg AS kg FROM t ORDER BY kg + 1`. The planner takes the result's there
+//! too, and does not see that an expression is one that `DISTINCT` has kept. So such names are
+//! hidden from it, and are looked up once the query is planned.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, Result, plan_err};
+use datafusion::execution::{FunctionRegistry, SessionState};
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExpr};
+use datafusion::logical_expr::{
+    Distinct, Expr, LogicalPlan, Projection, ScalarUDF, Volatility, create_udf, ident,
+};
+use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, VisitMut, VisitorMut};
+use ledgerline_data::language::{call, session};
+
+use crate::grouping::is_aggregate;
+use crate::tables::quoted;
+
+/// Stands for a name. It is given the table, which may be empty, and the column, each after an `@`.
+const HIDDEN: &str = "@name";
+/// The same within an aggregate or a window, where the planner may see the table's column at once.
+const OF_TABLE: &str = "@column";
+
+pub fn register(state: &mut SessionState) -> Result<()> {
+    for name in [HIDDEN, OF_TABLE] {
+        state.register_udf(stand_in(name, DataType::Null).into())?;
+    }
+    state.register_expr_planner(Arc::new(Typed))
+}
+
+fn stand_in(name: &str, kind: DataType) -> ScalarUDF {
+    let fail = Arc::new(|_: &[_]| plan_err!("this query must be sorted by its columns' numbers"));
+    create_udf(name, vec![DataType::Utf8; 2], kind, Volatility::Volatile, fail)
+}
+
+/// Gives a hidden name its type, by which the planner chooses some operators.
+#[derive(Debug)]
+struct Typed;
+
+impl ExprPlanner for Typed {
+    fn plan_scalar(
+        &self,
+        call: RawScalarExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawScalarExpr>> {
+        let is_ours = [HIDDEN, OF_TABLE].contains(&call.func.name());
+        let Some((table, name)) = texts(&call.args).filter(|_| is_ours) else {
+            return Ok(PlannerResult::Original(call));
+        };
+        let named = schema.qualified_fields_with_unqualified_name(name).into_iter();
+        let named =
+            named.filter(|(of, _)| table.is_empty() || of.is_some_and(|it| it.table() == table));
+        // The columns of the result have no table.
+        let found = named.min_by_key(|(of, _)| of.is_none());
+        Ok(PlannerResult::Planned(match call.func.name() {
+            OF_TABLE => found.map_or(ident(name), |it| Column::from(it).into()),
+            _ => {
+                let kind = found.map_or(DataType::Null, |(_, field)| field.data_type().clone());
+                stand_in(HIDDEN, kind).call(call.args)
+            }
+        }))
+    }
+}
+
+pub fn prepare(statement: &mut ast::Statement) {
+    let _ = statement.visit(&mut Prepare);
+}
+
+struct Prepare;
+
+impl VisitorMut for Prepare {
+    type Break = ();
+
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        if let SetExpr::Select(select) = &*query.body
+            && !matches!(select.distinct, Some(ast::Distinct::On(_)))
+            && let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) =
+                &mut query.order_by
+        {
+            keys.iter_mut().for_each(|key| prepare_key(&mut key.expr, select));
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
+    let (mut aliases, mut casts) = (Vec::new(), BTreeSet::new());
+    for item in &select.projection {
+        match item {
+            SelectItem::ExprWithAlias { expr, alias } => aliases.push((alias, bare(expr))),
+            // The planner gives a cast the name of its column.
+            SelectItem::UnnamedExpr(ast::Expr::Cast { expr, .. }) => casts.extend(name_of(expr)),
+            _ => {}
+        }
+    }
+    match bare(key) {
+        ast::Expr::Value(_) => return,
+        ast::Expr::Identifier(name)
+            if !casts.contains(&*name.value)
+                || aliases.iter().any(|it| it.0.value == name.value) =>
+        {
+            return;
+        }
+        _ => {}
+    }
+    let mut values = select.projection.iter().map_while(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    });
+    if let Some(at) = values.position(|value| bare(value) == bare(key)) {
+        *key = ast::Expr::value(ast::Value::Number((at + 1).to_string(), false));
+        return;
+    }
+    let has_groups = select.group_by != ast::GroupByExpr::Expressions(Vec::new(), Vec::new());
+    let hides_all = select.distinct == Some(ast::Distinct::Distinct) && !has_groups;
+    let _ = key.visit(&mut Hide { aliases, casts, hides_all, skipped: 0, in_total: 0 });
+}
+
+fn bare(expr: &ast::Expr) -> &ast::Expr {
+    if let ast::Expr::Nested(inner) = expr { bare(inner) } else { expr }
+}
+
+/// That of a column, without its table.
+fn name_of(expr: &ast::Expr) -> Option<&str> {
+    match bare(expr) {
+        ast::Expr::Identifier(name) => Some(&name.value),
+        ast::Expr::CompoundIdentifier(path) if path.len() == 2 => Some(&path[1].value),
+        _ => None,
+    }
+}
+
+struct Hide<'a> {
+    aliases: Vec<(&'a ast::Ident, &'a ast::Expr)>,
+    casts: BTreeSet<&'a str>,
+    hides_all: bool,
+    /// How deep the visit is within a subquery, or within what it has written itself.
+    skipped: usize,
+    /// How many aggregates and windows it is within.
+    in_total: usize,
+}
+
+impl Hide<'_> {
+    fn hides(&self, name: &str) -> bool {
+        let shadows = |(alias, value): &(&ast::Ident, &ast::Expr)| {
+            alias.value == name && !matches!(value, ast::Expr::Identifier(it) if it.value == name)
+        };
+        (self.hides_all && self.in_total == 0)
+            || self.casts.contains(name)
+            || self.aliases.iter().any(shadows)
+    }
+}
+
+impl VisitorMut for Hide<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.skipped += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.skipped -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        let is_plain = matches!(expr, ast::Expr::Value(_)) || name_of(expr).is_some();
+        let same = self.aliases.iter().find(|(_, value)| !is_plain && *value == expr);
+        let table = match bare(expr) {
+            ast::Expr::CompoundIdentifier(path) => &path[0].value,
+            _ => "",
+        };
+        match (same, name_of(expr)) {
+            _ if self.skipped > 0 => {}
+            (Some((alias, _)), _) if self.in_total == 0 => {
+                *expr = ast::Expr::Identifier((*alias).clone());
+            }
+            (_, Some(name)) if self.hides(name) && (self.in_total == 0 || table.is_empty()) => {
+                let text = |it| ast::Expr::value(ast::Value::SingleQuotedString(format!("@{it}")));
+                let function = if self.in_total == 0 { HIDDEN } else { OF_TABLE };
+                *expr = call(function, [text(table), text(name)]);
+            }
+            _ => {
+                self.in_total += usize::from(is_total(expr));
+                return ControlFlow::Continue(());
+            }
+        }
+        self.skipped += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        match self.skipped {
+            0 => self.in_total -= usize::from(is_total(expr)),
+            _ => self.skipped -= 1,
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn is_total(expr: &ast::Expr) -> bool {
+    is_aggregate(expr) || matches!(expr, ast::Expr::Function(call) if call.over.is_some())
+}
+
+/// Looks up the hidden names of a sort that is not settled yet.
+pub fn resolved(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Sort(mut sort) = plan else { return Ok(plan) };
+    let (below, is_distinct) = match &*sort.input {
+        LogicalPlan::Distinct(Distinct::All(below)) => (&**below, true),
+        other => (other, false),
+    };
+    let LogicalPlan::Projection(Projection { expr: values, input, schema, .. }) = below else {
+        return Ok(LogicalPlan::Sort(sort));
+    };
+    let (shown, mut all) = (schema.columns(), values.clone());
+    let mut resolve = |part: Expr| {
+        let value = part.clone().transform(|it| look_up(it, input.schema()));
+        let Transformed { data: value, transformed: true, .. } = value? else {
+            // No table has the name, so it is the result's.
+            return Ok(parts(&part)
+                .map_or(Transformed::no(part.clone()), |(_, name)| Transformed::yes(ident(name))));
+        };
+        let column = match values.iter().position(|it| it.clone().unalias() == value) {
+            Some(at) => shown[at].clone(),
+            None if parts(&part).is_none() => return Ok(Transformed::no(part)),
+            None if is_distinct => return plan_err!("to sort by {value}, DISTINCT must select it"),
+            None => {
+                let name = format!("@{}", all.len());
+                all.push(value.alias(&name));
+                Column::new_unqualified(name)
+            }
+        };
+        Ok(Transformed::new(column.into(), true, TreeNodeRecursion::Jump))
+    };
+    for key in &mut sort.expr {
+        key.expr = std::mem::take(&mut key.expr).transform_down(&mut resolve)?.data;
+    }
+    if all.len() == shown.len() {
+        return Ok(LogicalPlan::Sort(sort));
+    }
+    sort.input = LogicalPlan::Projection(Projection::try_new(all, input.clone())?).into();
+    let shown = shown.into_iter().map(Expr::Column).collect();
+    Projection::try_new(shown, LogicalPlan::Sort(sort).into()).map(LogicalPlan::Projection)
+}
+
+/// The table and the column of a hidden name.
+fn parts(expr: &Expr) -> Option<(&str, &str)> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    texts(&call.args).filter(|_| call.name() == HIDDEN)
+}
+
+fn texts(arguments: &[Expr]) -> Option<(&str, &str)> {
+    let text = |at: usize| arguments.get(at)?.as_literal()?.try_as_str()??.strip_prefix('@');
+    text(0).zip(text(1))
+}
+
+fn look_up(expr: Expr, tables: &DFSchema) -> Result<Transformed<Expr>> {
+    let found = match parts(&expr) {
+        // The column that a join shares is the first of its name.
+        Some(("", name)) => {
+            tables.columns_with_unqualified_name(name).first().cloned().map(Expr::from)
+        }
+        Some((table, name)) => {
+            let path = ast::Expr::CompoundIdentifier([table, name].map(quoted).into());
+            let expr = ast::ExprWithAlias { expr: path, alias: None };
+            Some(session().create_logical_expr_from_sql_expr(expr, tables)?)
+        }
+        None => None,
+    };
+    Ok(found.map_or(Transformed::no(expr), Transformed::yes))
+}

@@ -1,0 +1,1 @@
+# Review of functions, casts and sorts

@@ -1,0 +1,190 @@
+"""Functions, operators and sorts that DataFusion by itself gets wrong, against DuckDB."""
+
+import sqlite3
+
+import duckdb
+import ledgerline as ll
+import pyarrow as pa
+import pytest
+from test_sql_answers import TABLES, check, filled
+
+LATE = "'2027-01-01 23:30:00-05:00'"
+DAYS = (
+    "CREATE TABLE days (id INT, due DATE);"
+    "INSERT INTO days VALUES (1, '2027-01-01'), (2, '2027-01-02');"
+)
+PATHS = (
+    "CREATE TABLE paths (path TEXT);"
+    r"INSERT INTO paths VALUES ('a\b'), ('ab'), ('50%'), ('a'), (NULL);"
+)
+LISTS = "(VALUES ([1, NULL, 1]), ([NULL]), ([]), (NULL)) v (l)"
+
+
+@pytest.fixture
+def lake():
+    return filled()
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"SELECT {LATE}::DATE a, DATE {LATE} b, TRY_CAST({LATE} AS DATE) c, [{LATE}]::DATE[]",
+        "SELECT '2027-01-02T00:30:00+09:00'::DATE, '2027-01-01 23:30:00 America/New_York'::DATE",
+        f"SELECT id, due = {LATE}, due IN ({LATE}, '2020-01-01'), due > {LATE} FROM days",
+        f"SELECT id, due BETWEEN {LATE} AND {LATE}, coalesce(nullif(due, due), {LATE}) FROM days",
+        f"DELETE FROM days WHERE due = {LATE}; SELECT * FROM days",
+        f"UPDATE days SET due = {LATE}; SELECT * FROM days",
+        f"CREATE TABLE n AS SELECT {{'a': '', 'd': due}} AS s FROM days WHERE id = 1;"
+        f"UPDATE n SET s = {{'a': {LATE}, 'd': {LATE}}}; SELECT * FROM n",
+    ],
+)
+def test_text_with_an_offset_is_the_day_that_is_written(lake, script):
+    check(lake, DAYS + script)
+
+
+def test_every_way_in_reads_the_day_that_is_written(lake):
+    lake.sql(DAYS)
+    for condition in (
+        f"due = {LATE}",
+        f"due = to_date({LATE})",
+        f"due = arrow_cast({LATE}, 'Date32')",
+        f"(due, 1) = ({LATE}, 1)",
+        f"due <= ALL ([{LATE}])",
+    ):
+        assert lake.table("days").scan(where=condition).to_arrow()["id"].to_pylist() == [1]
+    joined = lake.sql(f"SELECT id FROM days WHERE due IN (SELECT {LATE})")
+    assert joined.to_arrow()["id"].to_pylist() == [1]
+
+
+@pytest.mark.parametrize("rest", ["", "GROUP BY n % 3"])
+def test_a_constant_has_no_deviation_and_correlates_with_nothing(lake, rest):
+    rows = "(SELECT value AS n, value * 0 + 0.1e0 AS x FROM range(100000))"
+    totals = "stddev(x), var_pop(x), covar_pop(x, n), corr(x, n), regr_r2(x, n)"
+    found = lake.sql(f"SELECT {totals} FROM {rows} {rest}").to_arrow()
+    assert {tuple(row.values()) for row in found.to_pylist()} == {(0, 0, 0, None, 1)}
+
+
+@pytest.mark.parametrize("over", ["", "OVER (ORDER BY id ROWS 1 PRECEDING)"])
+def test_statistics_of_infinities_and_of_huge_numbers(lake, over):
+    check(
+        lake, f"SELECT regr_avgx(id, kg) {over}, regr_avgy(kg, 1) {over} FROM parcels WHERE id > 3"
+    )
+    check(lake, f"SELECT var_pop(id * 0 + 1e308) {over} FROM parcels")
+    found = lake.sql(f"SELECT isnan(corr(id, kg) {over}) AS v FROM parcels WHERE id IN (1, 3)")
+    assert True in found.to_arrow()["v"].to_pylist()
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT DISTINCT -kg AS less FROM loads ORDER BY -kg",
+        "SELECT DISTINCT kg / 7.0 FROM loads ORDER BY -(loads.kg / 7.0)",
+        "SELECT DISTINCT loads.*, -id FROM loads ORDER BY -id",
+        "SELECT DISTINCT count(*) FROM loads GROUP BY depot ORDER BY count(*)",
+        "SELECT -id AS id FROM loads ORDER BY id + 1 LIMIT 2",
+        "SELECT -id AS id FROM loads ORDER BY loads.id",
+        "SELECT -id AS id FROM loads ORDER BY id",
+        "SELECT -id AS less FROM loads ORDER BY less + 1",
+        "SELECT -id AS id FROM (SELECT id + 1 AS id FROM loads) ORDER BY abs(id)",
+        "SELECT 1 - depot AS depot FROM loads GROUP BY 1 - depot ORDER BY (1 - depot) * 2",
+        "SELECT -depot AS depot, count(*) FROM loads GROUP BY depot ORDER BY depot + 1",
+        "SELECT depot, sum(kg) AS kg FROM loads GROUP BY depot ORDER BY sum(kg)",
+        "SELECT depot, sum(kg) AS kg FROM loads GROUP BY depot ORDER BY max(kg)",
+        "SELECT id::TEXT FROM parcels ORDER BY id",
+        "DELETE FROM loads WHERE id IN (SELECT 6 - id AS id FROM loads ORDER BY id * 1 LIMIT 1);"
+        "SELECT id FROM loads ORDER BY id",
+    ],
+)
+def test_a_name_within_a_sort_key_is_first_the_tables(lake, query):
+    expected = duckdb.connect().execute(TABLES + query).fetchall()
+    found = lake.sql(query).to_arrow().columns
+    assert list(zip(*(it.to_pylist() for it in found), strict=True)) == expected
+
+
+def test_distinct_rows_are_not_sorted_by_what_they_lack(lake):
+    with pytest.raises(ll.InvalidInputError, match="DISTINCT"):
+        lake.sql("SELECT DISTINCT depot FROM loads ORDER BY kg + 1")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT 'all', count(*) + 1 FROM loads WHERE id > 9 GROUP BY ALL",
+        "SELECT id, CASE WHEN id > 2 THEN kg ELSE '7' END, ifnull(kg, '1') FROM loads",
+        "SELECT count(DISTINCT seen), count(DISTINCT seen::DATE), max(kg), max(kg::TEXT) FROM bids",
+        "SELECT max(kg) OVER (), max(kg::TEXT) OVER () FROM bids",
+        "SELECT grouping(kg::TEXT), kg::TEXT FROM bids GROUP BY ROLLUP (kg::TEXT)",
+        "SELECT coalesce(nullif(seen, seen), NULL::DATE, '2027-01-01 12:00:00') FROM bids",
+        "SELECT id, CASE WHEN id > 2 THEN kg WHEN id > 1 THEN '1.5' ELSE 0.5 END FROM loads",
+        "SELECT floor(log(kg * 100)), floor(log(10, kg * 100.0)) FROM bids",
+        "SELECT round(1e308, 2), trunc(1e308, 5), round(1.005::REAL, 2)",
+        "SELECT id, round(kg * 1e280, 20), round(kg::REAL, 1) FROM parcels WHERE kg > 1e9",
+        "SELECT 1 | 2 & 4, 1 + 2 || 'a', 'a' || 1 + 2",
+        r"SELECT regexp_replace('a cab', '(a)', '$5 \10 \\1 $') ",
+        r"SELECT regexp_replace(zip, 'a', zip, 'g') FROM (VALUES ('a$1'), ('$a')) v (zip)",
+        "SELECT lpad('ab', id - 3, 'x'), rpad('ab', id - 3, 'x') FROM loads",
+        "SELECT array_has([], kg) FROM loads",
+        f"SELECT array_has_any(l, []), array_has_any(l, [NULL]), array_has_any([], l) FROM {LISTS}",
+        f"SELECT l::TEXT, array_distinct(l), array_intersect(l, [1, NULL]) FROM {LISTS}",
+        "SELECT concat([1], [id]) FROM loads",
+        "SELECT range(DATE '2027-01-01', DATE '2027-01-07' + id, INTERVAL '7 days')::DATE[]"
+        " FROM loads",
+        "SELECT range(DATE '2027-01-10', DATE '2027-01-01', INTERVAL '-7 days')::DATE[]",
+        "SELECT unnest(generate_series(DATE '2027-01-01', DATE '2027-01-05',"
+        " INTERVAL '1 day 12 hours'))",
+    ],
+)
+def test_answers_are_duckdbs(lake, query):
+    check(lake, query)
+
+
+@pytest.mark.parametrize(
+    ("condition", "kept"),
+    [
+        (r"regexp_like(path, '\\')", {"ab", "50%", "a", None}),
+        (r"regexp_like(path, 'a\\b')", {"ab", "50%", "a", None}),
+        (r"path ~* '\\'", {r"a\b", "ab", "50%", "a", None}),
+        (r"path ~* 'A\\B'", {"ab", "50%", "a", None}),
+    ],
+)
+def test_a_backslash_in_a_regular_expression_deletes_only_its_rows(lake, condition, kept):
+    found = lake.sql(f"{PATHS} DELETE FROM paths WHERE {condition}; SELECT * FROM paths")
+    assert set(found.to_arrow()["path"].to_pylist()) == kept
+
+
+def test_ifnull_keeps_the_digits_of_an_integer(lake):
+    found = lake.sql("SELECT ifnull(9007199254740993, 1::BIGINT UNSIGNED) AS v")
+    assert found.to_arrow()["v"].to_pylist() == [9007199254740993]
+
+
+@pytest.mark.parametrize(
+    "value", ["[INTERVAL '1 day'] = [INTERVAL '24 hours']", "array_agg(kg ORDER BY 1, kg DESC)"]
+)
+def test_what_would_be_ordered_wrongly_is_refused(lake, value):
+    with pytest.raises(ll.InvalidInputError):
+        lake.sql(f"SELECT {value} FROM loads")
+
+
+def test_isnull_is_not_taken_for_a_name(lake):
+    with pytest.raises(ll.InvalidInputError, match="IS"):
+        lake.sql("SELECT kg ISNULL FROM loads")
+    assert lake.sql("SELECT kg IS NULL AS isnull FROM loads").to_arrow().column_names == ["isnull"]
+
+
+@pytest.mark.parametrize("test", ["IN", "NOT IN"])
+@pytest.mark.parametrize("rows", ["depot, kg FROM bids", "depot, nullif(kg, 30) FROM bids"])
+def test_a_tuple_is_in_a_subquery_as_the_standard_says(lake, test, rows):
+    """DuckDB takes any null for an unknown, even beside a member that differs. SQLite does not."""
+    script = f"DELETE FROM loads WHERE (depot, kg) {test} (SELECT {rows});"
+    oracle = sqlite3.connect(":memory:").executescript(TABLES + script)
+    expected = {id for (id,) in oracle.execute("SELECT id FROM loads")}
+    assert set(lake.sql(script + "SELECT id FROM loads").to_arrow()["id"].to_pylist()) == expected
+
+
+def test_an_unsigned_column_takes_what_rounds_to_zero_and_nothing_less(lake):
+    table = lake.create_table("counts", pa.schema([("n", pa.uint32())]))
+    lake.sql("INSERT INTO counts VALUES (-0.4e0); INSERT INTO counts VALUES (-0.4)")
+    for less in "-0.6e0", "-0.6", "-1":
+        with pytest.raises(ll.InvalidInputError):
+            lake.sql(f"INSERT INTO counts VALUES ({less})")
+    assert table.scan().to_arrow()["n"].to_pylist() == [0, 0]
