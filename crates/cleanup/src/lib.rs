@@ -25,6 +25,7 @@ mod pins;
 mod sweep;
 mod table;
 mod trim;
+mod uploads;
 mod verify;
 
 use std::ops::AddAssign;

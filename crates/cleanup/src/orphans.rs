@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use ledgerline_format::layout::{self, Area, Load};
+use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{DataFile, Result, Time};
 
 use crate::expired::{Oldest, batches, queued};
 use crate::listing::Listing;
 use crate::sweep::{Kind, Sweep};
-use crate::table::{Round, SKEW};
+use crate::table::Round;
 use crate::trim::Retained;
 
 /// Names younger than this are listed again by the next run, in case the listing lagged.
@@ -45,14 +45,7 @@ impl Sweep<'_> {
         };
         self.delete_listed(Kind::Orphan, Listing::stamped(log, Area::Data, stamps), is_garbage)
             .await?;
-        // The store may misdate an upload, but it began after the load that named its folder.
-        let now = self.now();
-        let is_garbage = |key: &str, modified: Time| {
-            let loaded = Load::of(key).map(|load| load.time).filter(|time| *time <= now + SKEW);
-            let began = loaded.map_or(modified, |loaded| loaded.max(modified));
-            began < unused.before - SKEW && !unused.is_referenced(key)
-        };
-        self.delete_listed(Kind::Orphan, Listing::all(log, layout::FOREIGN), is_garbage).await
+        self.delete_uploads(round, unused.before, |key| unused.is_referenced(key)).await
     }
 
     /// Reads the whole of the oldest retained version, and of every pin.
@@ -94,7 +87,7 @@ impl Unused {
     }
 }
 
-fn hash(key: &str) -> u64 {
+pub fn hash(key: &str) -> u64 {
     let mut hasher = DefaultHasher::new();
     key.hash(&mut hasher);
     hasher.finish()

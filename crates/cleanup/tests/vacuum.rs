@@ -131,6 +131,7 @@ async fn foreign_files_go_by_their_dates_and_imported_or_unknown_ones_never() {
     add(Location::Imported(format!("tables/{table}/imported"))).await;
     process.compact(table).await.unwrap();
     add(foreign("live")).await;
+    vacuum_table(&process.writer, table, FULL).await.unwrap();
     sleep(HOUR * 2).await;
     put("foreign/young").await;
 
@@ -157,11 +158,32 @@ async fn an_engines_upload_is_no_older_than_the_load_that_named_its_folder() {
     let now = process.logs.objects().now();
     let [_, young, _] =
         [upload(now).await, upload(now + HOUR * 2).await, upload(now + HOUR * 1000).await];
+    vacuum_table(&process.writer, table, FULL).await.unwrap();
     sleep(HOUR * 2 + MINUTE).await;
 
     vacuum_table(&process.writer, table, FULL).await.unwrap();
     let left = world.keys(table, "foreign/").await;
     assert!(matches!(&left[..], [only] if only.contains(&young)), "{left:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_engines_upload_has_its_grace_from_when_it_is_first_seen_unless_it_is_days_too_old() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", MINUTE, HOUR).await;
+    let key = format!("tables/{table}/foreign/0.parquet");
+    let left_after = async |wait| {
+        sleep(wait).await;
+        vacuum_table(&process.writer, table, FULL).await.unwrap();
+        world.keys(table, "foreign/").await.len()
+    };
+    // To cleanup, this is what a new upload looks like that a slow store has dated.
+    world.bucket.put(&key, Bytes::new()).await.unwrap();
+    for (wait, left) in [(HOUR * 2, 1), (MINUTE * 59, 1), (MINUTE * 2, 0)] {
+        assert_eq!(left_after(wait).await, left);
+    }
+    world.bucket.put(&key, Bytes::new()).await.unwrap();
+    assert_eq!(left_after(HOUR * (4 * 24 + 2)).await, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -140,6 +140,11 @@ pub fn copied_file(table: TableId, key: &str) -> Option<FileId> {
 /// The folder, within a table's home, to which engines upload.
 pub const FOREIGN: &str = "foreign/";
 
+/// Cleanup's note of when it first saw the newer files in [`FOREIGN`].
+pub fn sightings(log: LogId) -> String {
+    format!("{}/sightings", home(log))
+}
+
 /// A load of a table by an engine. It names the folder in [`FOREIGN`] that the engine is told to
 /// write to, so the path of a file tells what its writer had seen, and a time before it began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
