@@ -1,7 +1,7 @@
 # Two engines' upserts of one new key were both saved
 
-**Open.** Not for keys, but for ranges: two overwrites by PyIceberg that each found no row are both saved, unless they share a key or set `ledgerline.replaces`. Its request is that of an append, which must pass.
-`test_two_overwrites_of_one_range_that_matched_nothing_conflict` is expected to fail.
+**Open.** In two cases, both of which arrive as plain appends. On a table with no key, two upserts by PyIceberg, or two of Spark's merges that only insert, are both saved if neither found a row. So are two overwrites by PyIceberg of a table that has never had a commit.
+`test_two_upserts_of_one_new_row_conflict_though_the_table_has_no_key` and `test_two_overwrites_of_one_range_that_matched_nothing_conflict[new]` are expected to fail.
 
 **Showed.** The key was then in two rows.
 
@@ -13,3 +13,19 @@ The log cannot tell which keys a restore or an overwrite brought, so after a ref
 **Test.** `test_an_append_is_refused_only_for_a_key_that_came_meanwhile`, `test_of_two_engines_that_upsert_a_new_key_one_is_refused_however_it_retries`, `pairs_conflict_for_the_documented_reason_in_either_order`.
 
 **Cost.** A new field in the format. An engine's true append is refused if another write of the same key came since its load. It can refuse a racing restore, and an overwrite whose new keys' bounds overlap its own.
+
+## Overwrites of an empty range
+
+**Showed.** Two overwrites of one range by PyIceberg were both saved if neither found a row. No order of the two leaves the rows of both. Iceberg's own catalogs refuse whatever has missed a commit, and PyIceberg then looks at its range before it tries again. Ours never refuses an append.
+
+**Fix.** PyIceberg is shown one more data file, the *bait*, which has no rows (`crates/iceberg/src/mirror/bait.rs`). Its scans pass over that, and each of its deletes and overwrites removes it. So an overwrite arrives as one, and conflicts as one.
+It is told to look for new rows in its range before it tries again. If it finds none, and its keys are free, the retry passes, so jobs that fill different ranges still all succeed.
+
+**Test.** `test_overwrites_that_matched_nothing_conflict_only_within_a_range`, `test_a_delete_that_matched_nothing_makes_no_version`.
+
+**Cost.** One more put for each version that is loaded, and two a day. PyIceberg lists the bait among a table's files, and no longer warns of a delete that matched nothing. Beside busy upserts such an overwrite needs `ledgerline.replaces`, as any other does.
+
+**No fix is possible** for the upserts and merges. They scan, and then call the very code of an append, so nothing that is served can make their request differ from that of a job which reads and then appends, and which must pass. PyIceberg's own SQLite catalog saves both too. A key is how a table asks for more.
+
+**Tried.** For a new table, a proxy showed version 0 as a snapshot with the bait. A job that noted its id then failed at its next incremental read, as that snapshot was in no later history. With the snapshot kept there, a scan of it gave the newest rows, since PyIceberg takes the id 0 for none.
+Any other id would not be the version, which the documents promise.

@@ -38,7 +38,7 @@ One that is marked open may be so only in part, and its file says which.
 - D31: [A correlated subquery lost its `HAVING`, so a delete took too much](D31-correlated-having.md)
 - D32: [A Spark stream that was replayed after a restore was told "saved", and nothing was](D32-stream-after-a-restore.md)
 - D33: [`CREATE TABLE AS` lost its files after a day, whatever grace it asked for](D33-create-table-as.md)
-- D33: [An engine's files were deleted within their grace](D33-engines-uploads-go-early.md) **Open**
+- D33: [An engine's files were deleted within their grace](D33-engines-uploads-go-early.md)
 - D34: [A purge deleted files that another table had imported from its folder](D34-import-from-a-tables-folder.md)
 - D35: [The test of put-if-absent took a 409 for proof](D35-409-is-no-proof.md)
 - D36: [In a folder, one vacuum under a fast clock expired history and pins](D36-fast-clock-in-a-folder.md) **Open**
@@ -86,7 +86,7 @@ One that is marked open may be so only in part, and its file says which.
 - A39: [A streamed body that stopped short replaced the object](A39-streamed-body-cut-short.md)
 - A40: [Filters through Spark and DuckDB's Iceberg reader missed NaN and -0.0](A40-nan-through-engines.md)
 - A40: [Filters through `to_duckdb` missed NaN and -0.0](A40-nan-through-to-duckdb.md)
-- A41: [Spark's changelog repeated an earlier delete, and a stream from a time gave earlier appends](A41-changelog-and-streams-from-a-time.md) **Open**
+- A41: [Spark's changelog repeated an earlier delete, and a stream from a time gave earlier appends](A41-changelog-and-streams-from-a-time.md)
 - A42: [While the store was ahead, a read at the present time missed saved commits](A42-present-misses-commits.md)
 - A43: [An overwrite with a spent reader emptied the table](A43-spent-reader.md) **Open**
 

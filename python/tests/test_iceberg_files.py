@@ -189,7 +189,6 @@ def test_a_write_needs_nothing_of_the_cache(folder, lake):
     assert ids(native.scan()) == [2, 3]
 
 
-@pytest.mark.xfail(reason="both of the upload's dates are older than its grace")
 def test_a_misdated_upload_has_its_grace_though_its_load_is_long_past(shared_cluster, folder):
     with Catalog(str(folder)) as catalog:
         native = catalog.lake.create_table("t", SCHEMA, grace=300, retention=0.001)

@@ -1,5 +1,6 @@
 """Engines are served only files and bounds in the forms that Iceberg specifies."""
 
+import contextlib
 import shutil
 import time
 from datetime import UTC, datetime
@@ -12,6 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 from conftest import ids
 from engines import Catalog, by_id
+from pyiceberg.exceptions import RESTError
 from test_spark import start_spark
 
 OLD, NEW, NEVER = datetime(2020, 1, 1), datetime(2027, 1, 1), datetime(9999, 12, 31)
@@ -112,6 +114,33 @@ def test_a_type_in_arrow_s_note_does_not_reach_engines(local, old):
 def test_pyiceberg_reads_a_null_list_of_structs(local):
     table = appended(local, "t", [[{"n": 1}], None])
     assert by_id(local.load("t").scan().to_arrow()) == by_id(table.scan().to_arrow())
+
+
+STRUCT = pa.struct({"n": pa.int64()})
+OUTER = pa.struct({"in": pa.list_(STRUCT)})
+
+
+@pytest.mark.parametrize(
+    ("kind", "full", "null", "empty"),
+    [
+        (pa.list_(STRUCT), [{"n": 1}], None, []),
+        (pa.map_(pa.string(), STRUCT), [("a", {"n": 1})], None, []),
+        (pa.list_(OUTER), [{"in": [{"n": 1}]}], [{"in": None}], [{"in": []}]),
+        (OUTER, {"in": [{"n": 1}]}, {"in": None}, {"in": []}),
+    ],
+    ids=["list", "map", "in a list", "in a struct"],
+)
+def test_a_rewrite_by_pyiceberg_does_not_store_a_null_as_empty(local, kind, full, null, empty):
+    for name, values, is_saved in [
+        ("kept", [full, null], False),
+        ("deleted", [null, full], True),
+        ("none", [full, empty], True),
+    ]:
+        table = appended(local, name, pa.array(values, kind))
+        before = by_id(table.scan().to_arrow())
+        with contextlib.nullcontext() if is_saved else pytest.raises(RESTError, match="nulls in"):
+            local.load(name).delete(f"id = {before[0]['id']}")
+        assert by_id(table.scan().to_arrow()) == before[is_saved:]
 
 
 def test_a_dropped_column_does_not_show_under_a_name_in_another_case(local, old):

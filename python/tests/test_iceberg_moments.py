@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -74,7 +75,6 @@ def test_duckdb_sees_all_or_none_of_a_transaction_whose_verdict_is_on_its_way(ca
     assert found(db, "b") == first.result()
 
 
-@pytest.mark.xfail(reason="DuckDB's moment goes by its own clock, which it never sends")
 def test_duckdb_sees_all_or_none_though_its_clock_is_ahead_of_the_writer_s(
     shared_cluster,
     folder,
@@ -89,6 +89,23 @@ def test_duckdb_sees_all_or_none_though_its_clock_is_ahead_of_the_writer_s(
         inserts = "".join(f"INSERT INTO {name} (id) VALUES (1); " for name in "ab")
         with contextlib.suppress(json.JSONDecodeError):  # It prints a line for each statement.
             run_ahead(-3, folder, "sql", f"BEGIN; {inserts} COMMIT")
+        assert found(db, "b") == first
+
+
+@pytest.mark.xfail(reason="DuckDB's moment goes by its own clock, which it never sends")
+def test_duckdb_sees_all_or_none_though_its_clock_is_ahead_of_the_catalog_s(catalog):
+    def date_a_minute_early(method, path, forward):
+        status, headers, body = forward()
+        earlier = lambda it: b'-ms":%d' % (int(it[1]) - 60_000)  # noqa: E731
+        return status, headers, re.sub(rb'-ms":(\d{13})\b', earlier, body)
+
+    for name in "ab":
+        catalog.lake.create_table(name, SCHEMA).append(rows(0))
+    with gateway(catalog.url, date_a_minute_early) as catalog.url:
+        db = catalog.duckdb()
+        begin(db)
+        first = found(db, "a")
+        both(catalog.lake, 1)
         assert found(db, "b") == first
 
 
@@ -125,6 +142,28 @@ def test_a_duckdb_query_beside_transactions_finds_its_tables_alike(catalog):
         writer.result()
 
 
+def check_appends_that_share_a_snapshot(spark, catalog, folder):
+    """A load finds too many for one each. A stream starts just where it is told to, or fails."""
+    table, name, times = catalog.lake.create_table("many", SCHEMA), "lake.default.many", []
+    table.append(rows(-1))
+    start = catalog.load("many").current_snapshot().snapshot_id
+    for id in range(260):
+        time.sleep(0.002)
+        since = table.append(rows(id)).timestamp - datetime.fromtimestamp(0, UTC)
+        times.append(since // timedelta(milliseconds=1))
+
+    def follow(since):
+        return spark.call("follow", name, folder / f"many{since}", {"stream-from-timestamp": since})
+
+    for since in times[0] + 1, times[4]:
+        with pytest.raises(EngineError, match=f"stream-from-{times[0]}-or-{times[4] + 1}"):
+            follow(since)
+    assert follow(times[0]) == spark.call("appended", name, start) == list(range(260))
+    assert follow(times[258]) == [258, 259]
+    spark.call("overwrite_checked", name, "SELECT -2L id, '' depot, 1D kg", "id < 0", start)
+    assert ids(table.scan()) == [-2, *range(260)]
+
+
 @pytest.mark.timeout(600)
 def test_spark_starts_a_stream_at_a_time_and_repeats_no_change(catalog, tmp_path, monkeypatch):
     monkeypatch.setenv("MASTER", "local[1]")
@@ -144,6 +183,7 @@ def test_spark_starts_a_stream_at_a_time_and_repeats_no_change(catalog, tmp_path
             options = {"stream-from-timestamp": since}
             assert spark.call("follow", "lake.default.t", tmp_path / f"{late}", options) == expected
 
+        check_appends_that_share_a_snapshot(spark, catalog, tmp_path)
         table.delete("id in (4, 5)")
         assert sorted(changes(3)) == [(4, "DELETE"), (5, "DELETE")]
         for first, then in (0, lambda: None), (2, lambda: table.compact(effort="full")):
@@ -155,7 +195,6 @@ def test_spark_starts_a_stream_at_a_time_and_repeats_no_change(catalog, tmp_path
                 changes(after)
 
 
-@pytest.mark.xfail(reason="over 256 appends between two loads share one snapshot", strict=True)
 def test_a_stream_can_start_between_any_two_appends(lake, folder, shared_cluster):
     table = lake.create_table("t", SCHEMA)
     for id in range(300):

@@ -3,10 +3,11 @@
 import itertools
 from types import SimpleNamespace
 
+import pyarrow.parquet as pq
 import pytest
 import requests
 from conftest import SCHEMA, ids, rows
-from engines import TOKEN, Catalog
+from engines import READ_TOKEN, TOKEN, Catalog
 from pyiceberg.exceptions import CommitFailedException, ValidationException
 from pyiceberg.schema import Schema
 from pyiceberg.types import LongType, NestedField
@@ -82,10 +83,7 @@ def test_a_note_of_loads_that_lands_late_hides_no_later_load(shared_cluster, fol
         assert (len(notes), status, ids(native.scan())) == (1, 409, [1, 2, 3])
 
 
-SHARED = pytest.mark.xfail(reason="the other thread's load passes for the job's own", strict=True)
-
-
-@pytest.mark.parametrize("threads", [1, pytest.param(2, marks=SHARED)])
+@pytest.mark.parametrize("threads", [1, 2])
 def test_an_append_survives_an_overwrite_of_sparks_that_writes_no_rows(catalog, threads):
     """The job reads by its first load, finds nothing to keep, and loads again to commit."""
     headers = {"Authorization": f"Bearer {TOKEN}", "x-ledgerline-client": "7"}
@@ -105,16 +103,96 @@ def test_an_append_survives_an_overwrite_of_sparks_that_writes_no_rows(catalog, 
     assert (status, ids(native.scan())) in [(200, [2]), (400, [1, 2]), (409, [1, 2])]
 
 
+SHARED = pytest.mark.xfail(reason="the other thread's load passes for the job's own", strict=True)
+
+
+@pytest.mark.parametrize("has_token", [True, pytest.param(False, marks=SHARED)])
+def test_an_append_that_another_thread_of_sparks_saw_survives_beside_later_ones(catalog, has_token):
+    """A client that was given no token of its own takes none for a table."""
+    headers = {"Authorization": f"Bearer {TOKEN}", "x-ledgerline-client": "7"}
+    headers |= {"x-client-version": "Apache Iceberg", "x-ledgerline-cache-enabled": "false"}
+    native = catalog.lake.create_table("t", SCHEMA)
+    url = f"{catalog.url}/v1/namespaces/default/tables/t"
+
+    def write(transaction):
+        transaction._table.metadata.properties.update(moved["metadata"]["properties"])
+        transaction.delete("true", {"spark.app.id": "job"})
+
+    native.append(rows(1))
+    token = requests.get(f"{url}?snapshots=all", headers=headers).json()["config"]["token"]
+    job = headers | {"Authorization": f"Bearer {token if has_token else TOKEN}"}
+    native.append(rows(2))
+    requests.get(f"{url}?snapshots=all", headers=headers)
+    native.append(rows(3))
+    moved = requests.get(url, headers=job).json()
+    status = requests.post(url, json=prepare(catalog, "t", write), headers=job).status_code
+    assert (status, ids(native.scan())) in [(200, [2, 3]), (400, [1, 2, 3]), (409, [1, 2, 3])]
+
+
+def test_a_tables_token_may_do_only_what_its_clients_may(catalog):
+    headers = {"Authorization": f"Bearer {READ_TOKEN}", "x-ledgerline-client": "7"}
+    headers["x-client-version"] = "Apache Iceberg"
+    catalog.lake.create_table("t", SCHEMA)
+    url = f"{catalog.url}/v1/namespaces/default/tables/t"
+    token = requests.get(f"{url}?snapshots=all", headers=headers).json()["config"]["token"]
+    for given, statuses in (token, [200, 403]), (token.replace(READ_TOKEN, "other"), [401, 401]):
+        headers["Authorization"] = f"Bearer {given}"
+        replies = [requests.request(it, url, headers=headers) for it in ["GET", "DELETE"]]
+        assert [reply.status_code for reply in replies] == statuses
+
+
+@pytest.mark.parametrize("key", [[], ["id"]])
+def test_overwrites_that_matched_nothing_conflict_only_within_a_range(catalog, key):
+    native = catalog.lake.create_table("t", SCHEMA, key=key)
+    native.append(rows(1))
+    first, same, other, of_the_key, appender = (catalog.load("t") for _ in range(5))
+    first.overwrite(rows(7, depot="bern"), "depot = 'bern'")
+    with pytest.raises((CommitFailedException, ValidationException)):
+        same.overwrite(rows(8, depot="bern"), "depot = 'bern'")
+    other.overwrite(rows(9, depot="riga"), "depot = 'riga'")
+    appender.append(rows(10, depot="bern"))
+    if key:
+        with pytest.raises(CommitFailedException):
+            of_the_key.overwrite(rows(7, depot="turku"), "depot = 'turku'")
+    assert ids(native.scan()) == [1, 7, 9, 10]
+    catalog.check("t", native.scan())
+
+
+def test_a_delete_that_matched_nothing_makes_no_version(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    version = native.append(rows(1)).version
+    engine = catalog.load("t")
+    engine.delete("id = 7")
+    assert (native.version(), engine.scan().count()) == (version, 1)
+    paths = engine.inspect.files()["file_path"].to_pylist()
+    files = [pq.read_table(it.removeprefix("s3://"), filesystem=catalog.store()) for it in paths]
+    assert [id for file in files for id in file["id"].to_pylist()] == [1]
+
+
 @pytest.mark.xfail(reason="PyIceberg sends each as a plain append", strict=True)
-def test_two_overwrites_of_one_range_that_matched_nothing_conflict(catalog):
+def test_two_upserts_of_one_new_row_conflict_though_the_table_has_no_key(catalog):
     native = catalog.lake.create_table("t", SCHEMA)
     native.append(rows(1))
+    first, second = (prepare(catalog, "t", lambda t: t.upsert(rows(7), ["id"])) for _ in range(2))
+    send(catalog, first)
+    send(catalog, second)
+    assert ids(native.scan()) == [1, 7]
+
+
+UNUSED = pytest.mark.xfail(reason="version 0 has no snapshot that could hold the bait", strict=True)
+
+
+@pytest.mark.parametrize("before", [[1], pytest.param([], marks=UNUSED)], ids=["used", "new"])
+def test_two_overwrites_of_one_range_that_matched_nothing_conflict(catalog, before):
+    native = catalog.lake.create_table("t", SCHEMA)
+    for id in before:
+        native.append(rows(id))
     first, second = (
         prepare(catalog, "t", lambda t: t.overwrite(rows(7), "id = 7")) for _ in range(2)
     )
     send(catalog, first)
     send(catalog, second)
-    assert ids(native.scan()) == [1, 7]
+    assert ids(native.scan()) == [*before, 7]
 
 
 def test_a_delete_is_not_retried_past_a_restore(catalog):

@@ -1,5 +1,6 @@
 """PyIceberg, Polars and DuckDB return what a native scan does."""
 
+import contextlib
 import datetime as dt
 import random
 from decimal import Decimal
@@ -269,7 +270,6 @@ def test_an_engine_is_not_blamed_when_the_bucket_refuses_the_catalog(catalog, mo
         assert (answer.status_code, "the bucket refused" in answer.text) == (503, True)
 
 
-@pytest.mark.xfail(reason="an engine opens an imported file itself, and knows nothing of its seal")
 def test_an_engine_is_not_shown_an_imported_file_that_was_rewritten(catalog, tmp_path):
     (tmp_path / "old").mkdir()
     pq.write_table(rows(1, 2, 3), tmp_path / "old/0.parquet", compression="none")
@@ -279,3 +279,36 @@ def test_an_engine_is_not_shown_an_imported_file_that_was_rewritten(catalog, tmp
     pq.write_table(rows(7, 8, 9), tmp_path / "old/0.parquet", compression="none")
     with pytest.raises((RESTError, OSError)):
         catalog.load("t").scan().to_arrow()
+
+
+def test_loads_check_many_imported_files_in_turn_and_pass_one_that_was_only_touched(
+    catalog, tmp_path
+):
+    (tmp_path / "old").mkdir()
+    paths = [tmp_path / f"old/{id:03}.parquet" for id in range(300)]
+    for id, path in enumerate(paths):
+        pq.write_table(pa.table({"id": [id]}), path, compression="none")
+    catalog.lake.import_files("t", tmp_path / "old")
+    catalog.restart("--allow-imports", tmp_path / "old")
+    paths[0].touch()
+    catalog.load("t")
+    pq.write_table(pa.table({"id": [-1]}), paths[-1], compression="none")
+    for _ in range(3):
+        with pytest.raises(RESTError, match="changed since it was imported"):
+            catalog.load("t")
+    pq.write_table(pa.table({"id": [299]}), paths[-1], compression="none")
+    assert catalog.load("t").scan().count() == 300
+
+
+@pytest.mark.xfail(reason="the engine opens the file itself, after its load", strict=True)
+def test_an_engine_does_not_read_an_imported_file_that_was_rewritten_since_its_load(
+    catalog, tmp_path
+):
+    (tmp_path / "old").mkdir()
+    pq.write_table(rows(1, 2, 3), tmp_path / "old/0.parquet", compression="none")
+    catalog.lake.import_files("t", tmp_path / "old")
+    catalog.restart("--allow-imports", tmp_path / "old")
+    engine = catalog.load("t")
+    pq.write_table(rows(7, 8, 9), tmp_path / "old/0.parquet", compression="none")
+    with contextlib.suppress(RESTError, OSError):
+        assert engine.scan().to_arrow()["id"].to_pylist() == [1, 2, 3]

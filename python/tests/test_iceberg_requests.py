@@ -12,7 +12,14 @@ COLUMN = {"id": 1, "name": "id", "required": False, "type": "long"}
 
 
 @pytest.mark.parametrize(
-    "name", ["batch", "total-batches", "partitions.mine", "flink.max-committed-checkpoint-id"]
+    "name",
+    [
+        "batch",
+        "total-batches",
+        "partitions.mine",
+        "partitions.day=2027-01-31",
+        "flink.max-committed-checkpoint-id",
+    ],
 )
 def test_a_snapshot_property_that_would_be_lost_is_refused(catalog, name):
     native = catalog.lake.create_table("t", SCHEMA)

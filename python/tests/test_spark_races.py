@@ -2,10 +2,11 @@
 
 import functools
 import itertools
+import threading
 
 import pytest
 from conftest import SCHEMA, ids, rows
-from engines import EngineError
+from engines import TOKEN, EngineError, racing
 from gateway import gateway
 from test_spark import start_spark
 
@@ -33,6 +34,12 @@ def check_cached(spark, catalog):
             assert ("may have cached" in str(error), ids(table.scan())) == (True, [1, 2])
             spark.sql(statement)
         assert ids(table.scan()) == left, statement
+
+    # The cached handle moves on with its own commit. A table's snapshots are read through another.
+    spark.sql(f"INSERT INTO {name} VALUES (7, 'bern', 1)")
+    spark.sql(f"SELECT snapshot_id FROM {name}.snapshots")
+    spark.sql(f"TRUNCATE TABLE {name}")
+    assert ids(table.scan()) == []
 
 
 def check_rivals(spark, catalog):
@@ -86,9 +93,70 @@ def check_rivals(spark, catalog):
             assert all(it in [(True, saved), (False, refused)] for it in found), found
 
 
+def check_threads(spark, catalog):
+    """While an overwrite with no rows is about to commit, another thread's query sees an append."""
+    armed, waiting, resumed = [], threading.Event(), threading.Event()
+
+    def hold_the_load_to_commit(method, path, forward):
+        if method == "GET" and "/tables/" in path and "?" not in path and armed and armed.pop():
+            waiting.set()
+            resumed.wait(120)
+        return forward()
+
+    def race(prefix, later):
+        table = catalog.lake.create_table(f"{prefix}{len(later)}", SCHEMA)
+        name = f"{prefix}.default.{table.name}"
+        table.append(rows(1))
+        waiting.clear()
+        resumed.clear()
+        armed.append(True)
+        spark.call("begin", f"INSERT OVERWRITE {name} SELECT * FROM {name} WHERE id > 1")
+        assert waiting.wait(120)
+        table.append(rows(2))
+        assert len(spark.sql(f"FROM {name}")) == 2
+        for id in later:
+            table.append(rows(id))
+        resumed.set()
+        with pytest.raises(EngineError, match=r"may have (read|cached)"):
+            spark.call("finish")
+        assert ids(table.scan()) == [1, 2, *later]
+
+    def truncate_after_a_query(prefix):
+        table = catalog.lake.create_table(f"{prefix}_emptied", SCHEMA)
+        name = f"{prefix}.default.{table.name}"
+        for last in f"FROM {name}", "SELECT 1":
+            table.append(rows(1))
+            spark.sql(f"FROM {name}")
+            table.append(rows(2))
+            spark.sql(last)
+            spark.sql(f"TRUNCATE TABLE {name}")
+            assert ids(table.scan()) == []
+
+    with gateway(catalog.url, hold_the_load_to_commit) as url:
+        for prefix in "told", "untold", "bare":
+            spark.call("add_catalog", prefix, url)
+        spark.sql("RESET `spark.sql.catalog.untold.header.x-ledgerline-cache-enabled`")
+        # A client that has no token of its own takes none for a table.
+        spark.sql("RESET `spark.sql.catalog.bare.token`")
+        spark.sql(f"SET `spark.sql.catalog.bare.header.Authorization` = Bearer {TOKEN}")
+        for prefix, later in ("told", []), ("told", [3]), ("untold", [3]), ("bare", []):
+            race(prefix, later)
+        for prefix in "told", "untold", "bare":
+            truncate_after_a_query(prefix)
+
+    table = catalog.lake.create_table("busy", SCHEMA)
+    with racing(lambda n: table.append(rows(n))) as done:
+        for _ in range(3):
+            spark.sql("FROM lake.default.busy")
+            acknowledged = len(done)
+            spark.sql("TRUNCATE TABLE lake.default.busy")
+            assert min(ids(table.scan()), default=acknowledged) >= acknowledged
+
+
 @pytest.mark.timeout(600)
 def test_spark_takes_the_rows_that_it_must_and_no_others(catalog, tmp_path, monkeypatch):
     monkeypatch.setenv("MASTER", "local[1]")
     with start_spark(catalog, tmp_path) as spark:
         check_cached(spark, catalog)
         check_rivals(spark, catalog)
+        check_threads(spark, catalog)

@@ -47,6 +47,11 @@ impl Writer {
         self.read_for_good(as_of.unwrap_or(Time::MAX), read, |all| all.values().collect()).await
     }
 
+    /// Has all that a table gains from now on dated after `time`, unless this process may only read.
+    pub async fn close_table(&self, table: TableId, time: Time) -> Result<()> {
+        self.close_all([table.into()].into(), time).await.map(drop)
+    }
+
     async fn read_for_good<T, F: Future<Output = Result<T>>>(
         &self,
         time: Time,

@@ -52,7 +52,7 @@ pub use partition::partition_text;
 pub use portable::{FileForm, file_form, holds_odd_floats, portable_copy};
 pub use prune::{column_of, filter_for};
 pub use read::{Batches, FileBatches, Positions, Reader};
-pub use seal::seal;
+pub use seal::{check_seal, seal};
 pub use shape::{ROW_ID, ROW_ID_COLUMN, Shape};
 pub use stats::batch_bounds;
 pub use text::{as_text, from_text};

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crc32c::{crc32c, crc32c_append};
-use ledgerline_format::{Error, Result, Seal, Time};
+use ledgerline_format::{DataFile, Error, Result, Seal, Time};
 use tokio::sync::Mutex;
 
 use crate::footer::{SMALL_FILE_BYTES, Source};
@@ -25,6 +25,26 @@ pub async fn seal(source: &Source, length: u64) -> Result<Seal> {
     }
     tokio::time::sleep(TICK).await;
     read_through(source, length).await
+}
+
+/// Checks a file for one who will not read it. Gives a date by which the next check, told that it is
+/// `known`, needs only one byte.
+pub async fn check_seal(
+    source: &Source,
+    file: &DataFile,
+    known: Option<Time>,
+) -> Result<Option<Time>> {
+    let (Some(seal), length) = (file.seal, file.bytes) else { return Ok(None) };
+    let modified = source.get(length.saturating_sub(1)..length, length).await?.modified;
+    if known == Some(modified) {
+        return Ok(known);
+    }
+    let is_young = source.objects.now().since(modified) < TICK * 5;
+    // A small file was sealed with no wait, so its date proves nothing.
+    if length <= SMALL_FILE_BYTES || modified != seal.modified {
+        Guard::new(seal, length).check_all(source).await?;
+    }
+    Ok((!is_young).then_some(modified))
 }
 
 async fn read_through(source: &Source, length: u64) -> Result<Seal> {

@@ -32,8 +32,8 @@ pub enum Failure {
     Outdated(String),
     /// Engines must not retry this by themselves, as only a new job can do better.
     #[error(
-        "rows came after version {0}, which Spark may have cached before this statement \
-         began. Run it again. If rows keep coming, give the catalog both cache-enabled=false \
+        "rows came after version {0}, which Spark may have cached or loaded before this statement \
+         began. Run it again. If rows keep coming, give the catalog a token, cache-enabled=false \
          and header.x-ledgerline-cache-enabled=false"
     )]
     MaybeCached(Version),

@@ -11,6 +11,7 @@
 //! and written again, as any writer's are.
 
 mod access;
+mod client;
 mod failure;
 mod loads;
 mod mirror;

@@ -3,11 +3,11 @@
 //! The folder of an engine's files names the load that it wrote by, but not what it read. Spark
 //! loads a table once to write to it, again to read it, and once more to commit. So each client is
 //! given an id, which it sends back, and its loads of each version are noted. The notes
-//! are in the cache, so that every server has them.
+//! are in the cache, so that every server has them. A [handle](crate::client::Handle) has a note too.
 
 use std::collections::BTreeMap;
 
-use axum::http::HeaderMap;
+use futures::future::OptionFuture;
 use ledgerline::{Result, TableId, Time, Version};
 use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_format::codec::{self, Framed};
@@ -16,34 +16,20 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::Catalog;
+use crate::client::Client;
 use crate::properties::DATA_PATH;
 
-pub const CLIENT_HEADER: &str = "x-ledgerline-client";
-/// A client may repeat its setting `cache-enabled` in this. Nothing else that it sends tells.
-const CACHE_HEADER: &str = "x-ledgerline-cache-enabled";
 const VERSIONS_NOTED: usize = 64;
-
-#[derive(Clone, Copy, Debug)]
-pub struct Client {
-    id: u64,
-    /// Whether a job may rest on a load that was made before it began, as Spark's do by default.
-    pub may_cache: bool,
-}
-
-impl Client {
-    /// None but for Iceberg's Java library. Only that moves a snapshot before it is first refused.
-    pub fn of(headers: &HeaderMap) -> Option<Self> {
-        let text = |name| headers.get(name)?.to_str().ok();
-        text("x-client-version").filter(|library| library.starts_with("Apache Iceberg"))?;
-        let may_cache = !text(CACHE_HEADER).is_some_and(|it| it.eq_ignore_ascii_case("false"));
-        Some(Self { id: text(CLIENT_HEADER)?.parse().ok()?, may_cache })
-    }
-}
+/// Ends the folder for manifests that a handle is given when it loads its table again.
+pub const REFRESHED: &str = "/refreshed";
 
 /// The newest versions that a client has been shown.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Loads {
     versions: BTreeMap<Version, Shown>,
+    /// The newest version at which it has opened a handle, as each query and each write does.
+    #[serde(default)]
+    pub opened: Version,
     /// How many edits have made this note.
     edits: u64,
 }
@@ -58,6 +44,8 @@ enum Shown {
     ToCommit,
     /// So, and once since. That may be for the commit's next attempt, which keeps the first folder.
     OnceMore,
+    /// To a job that was refused for good. The next one starts from it.
+    Ended,
 }
 
 impl Framed for Loads {
@@ -75,11 +63,33 @@ impl Loads {
         let read = loads.find(|(_, shown)| **shown != Shown::ToCommit);
         read.map(|(version, _)| *version).filter(|_| self.has(moved.version))
     }
+
+    /// Whether a version was given by several loads, which were not all for one commit.
+    pub fn is_shared(&self, version: Version) -> bool {
+        self.versions.get(&version) == Some(&Shown::Again)
+    }
+
+    /// The newest version below another that the client can have read.
+    pub fn below(&self, version: Version) -> Option<Version> {
+        let mut older = self.versions.range(..version).rev();
+        older.find(|(_, shown)| **shown != Shown::ToCommit).map(|(version, _)| *version)
+    }
+}
+
+/// The notes of a client, and of the handle that sent its request.
+pub struct Notes {
+    pub of_client: Loads,
+    pub of_handle: Option<Loads>,
 }
 
 impl Catalog {
     /// Notes that a client is about to be given this answer to a load, a create or a commit.
-    pub async fn note_load(&self, client: Option<Client>, answer: &Value) -> Result<()> {
+    pub async fn note_load(
+        &self,
+        client: Option<Client>,
+        answer: &Value,
+        opens: bool,
+    ) -> Result<()> {
         let folder = answer["metadata"]["properties"][DATA_PATH].as_str().unwrap_or_default();
         let folder = format!("{}/", folder.strip_prefix(self.lake.uri()).unwrap_or_default());
         let (Some(client), Some(table), Some(load)) =
@@ -91,43 +101,59 @@ impl Catalog {
             let shown = match loads.versions.get(&load.version) {
                 None => Shown::Once(load.time),
                 Some(Shown::ToCommit) => Shown::OnceMore,
+                Some(Shown::Ended) => Shown::Ended,
                 Some(_) => Shown::Again,
             };
+            if opens {
+                loads.opened = loads.opened.max(load.version);
+            }
             loads.versions.insert(load.version, shown);
             if loads.versions.len() > VERSIONS_NOTED {
                 loads.versions.pop_first();
             }
         };
-        self.edit_loads(client, table, note).await.map(drop)
+        self.edit_both(client, table, note).await.map(drop)
     }
 
     /// The loads of a client that made the load `moved` in order to commit. It has read nothing by
     /// that one, which must not count against its next attempt.
-    pub async fn loads(&self, client: Client, table: TableId, moved: Load) -> Result<Loads> {
+    pub async fn loads(&self, client: Client, table: TableId, moved: Load) -> Result<Notes> {
         let discount = |loads: &mut Loads| {
             let shown = loads.versions.get(&moved.version).copied();
             if [Some(Shown::Once(moved.time)), Some(Shown::OnceMore)].contains(&shown) {
                 loads.versions.insert(moved.version, Shown::ToCommit);
             }
         };
-        self.edit_loads(client, table, discount).await
+        self.edit_both(client, table, discount).await
     }
 
     /// Notes that the job which made `moved` has ended, so that the next one starts from that version.
     pub async fn note_end(&self, client: Client, table: TableId, moved: Load) -> Result<()> {
-        let keep = |loads: &mut Loads| _ = loads.versions.insert(moved.version, Shown::Again);
-        self.edit_loads(client, table, keep).await.map(drop)
+        let keep = |loads: &mut Loads| _ = loads.versions.insert(moved.version, Shown::Ended);
+        self.edit_both(client, table, keep).await.map(drop)
+    }
+
+    async fn edit_both(
+        &self,
+        client: Client,
+        table: TableId,
+        edit: impl Fn(&mut Loads),
+    ) -> Result<Notes> {
+        let of_handle = client.handle.map(|handle| self.edit_loads(handle.id, table, &edit));
+        let (of_client, of_handle) =
+            futures::join!(self.edit_loads(client.id, table, &edit), OptionFuture::from(of_handle));
+        Ok(Notes { of_client: of_client?, of_handle: of_handle.transpose()? })
     }
 
     /// Each edit is put under its number, if absent, so that none is lost to another server's or
     /// to a put that lands late. The client's own key only says where to start looking.
     async fn edit_loads(
         &self,
-        client: Client,
+        id: u64,
         table: TableId,
         edit: impl Fn(&mut Loads),
     ) -> Result<Loads> {
-        let turn = self.noting.lock().get_or_insert((client.id, table), Default::default).clone();
+        let turn = self.noting.lock().get_or_insert((id, table), Default::default).clone();
         let mut remembered = turn.lock().await;
         let objects = self.lake.logs().objects();
         let day = layout::cache_day(objects.now());
@@ -137,12 +163,12 @@ impl Catalog {
             let read = |key| objects.read_advice::<Loads>(key, Hedging::Normal);
             futures::try_join!(read(&keys[0]), read(&keys[1]))
         };
-        let start = format!("clients/{:016x}", client.id);
+        let start = format!("clients/{id:016x}");
         let (today, yesterday) = read(&start).await?;
         let mut known = today.clone().or(yesterday).unwrap_or_else(|| remembered.clone());
         let loads = loop {
             let edits = known.edits + 1;
-            let next = format!("loads/{:016x}-{edits}", client.id);
+            let next = format!("loads/{id:016x}-{edits}");
             if let (Some(later), _) | (_, Some(later)) = read(&next).await? {
                 known = Loads { edits, ..later };
                 continue;

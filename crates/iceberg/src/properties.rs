@@ -15,7 +15,7 @@ pub const PARTITION_BY: &str = "ledgerline.partition-by";
 /// Between the partitions in [`PARTITION_BY`]. A comma would split `bucket(8, id)`.
 pub const PARTITION_SEPARATOR: &str = "; ";
 pub const DATA_PATH: &str = "write.data.path";
-const METADATA_PATH: &str = "write.metadata.path";
+pub const METADATA_PATH: &str = "write.metadata.path";
 const NAME_MAPPING: &str = "schema.name-mapping.default";
 
 /// No engine may set these to anything else.
@@ -34,8 +34,10 @@ const FIXED: [(&str, &str); 7] = [
 /// key again and again, in vain. Only a conflict tells it what happened, and it retries any conflict.
 const RETRY_FOR: (&str, &str) = ("commit.retry.total-timeout-ms", "20000");
 
+/// PyIceberg checks its overwrites by this one.
+pub const UPDATE_ISOLATION: &str = "write.update.isolation-level";
 const ISOLATIONS: [&str; 3] =
-    ["write.delete.isolation-level", "write.update.isolation-level", "write.merge.isolation-level"];
+    ["write.delete.isolation-level", UPDATE_ISOLATION, "write.merge.isolation-level"];
 
 /// What a load shows, given where the engine should write.
 pub fn shown(definition: &Definition, folder: &str) -> Properties {
@@ -82,7 +84,7 @@ pub fn is_derived(key: &str) -> bool {
 pub fn check(wanted: &Properties, shown: &Properties) -> Result<()> {
     // Engines revise the name mapping along with a schema, and so does the next load.
     // And a client that echoes what it loaded gives the folder of that load.
-    let table = |folder: &str| folder.rsplit_once('/').map(|(table, _)| table.to_owned());
+    let table = |folder: &str| folder.rsplit_once("/v").map(|(table, _)| table.to_owned());
     let is_echo = |key: &str, value: &str| {
         [DATA_PATH, METADATA_PATH].contains(&key)
             && shown.get(key).is_some_and(|ours| table(ours) == table(value))

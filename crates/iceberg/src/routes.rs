@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, MatchedPath, Path, Query, Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -20,12 +20,13 @@ use serde_json::{Value, json};
 
 use crate::Catalog;
 use crate::access::Tokens;
+use crate::client::{CLIENT_HEADER, Client, Handle, Library};
 use crate::failure::{Failure, Result, invalid, unsupported};
-use crate::loads::{CLIENT_HEADER, Client};
+use crate::loads::REFRESHED;
 use crate::mirror::metadata::backdate;
 use crate::mirror::twins;
 use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
-use crate::properties::Properties;
+use crate::properties::{METADATA_PATH, Properties};
 use crate::schema::check_for_duckdb;
 use crate::write::protocol::{CommitTable, CreateTable, Identifier};
 
@@ -80,9 +81,10 @@ pub fn router(catalog: Catalog, tokens: Tokens) -> Router {
 
 async fn admit(
     State((tokens, timings)): State<(Tokens, Timings)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
+    Handle::split_token(request.headers_mut());
     let (started, writes) = (Instant::now(), !request.method().is_safe());
     let route =
         request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
@@ -184,9 +186,16 @@ async fn list_tables(State(catalog): Shared, Path(name): Path<String>) -> Result
     Ok(Json(json!({"identifiers": Vec::from_iter(identifiers)})))
 }
 
+#[derive(Deserialize)]
+struct LoadOptions {
+    /// Iceberg's Java library sends this to open a handle, and not when a handle loads again.
+    snapshots: Option<String>,
+}
+
 async fn load_table(
     State(catalog): Shared,
     Path(path): TablePath,
+    Query(options): Query<LoadOptions>,
     headers: HeaderMap,
 ) -> Result<Json<Value>> {
     let (TableName { name, when }, lake) = (TableName::parse(&path.0, &path.1)?, &catalog.lake);
@@ -201,20 +210,31 @@ async fn load_table(
             lake.pinned(pin, Some(std::slice::from_ref(&name))).await?.table(&name)?.clone()
         }
     };
-    let agent = headers.get(header::USER_AGENT);
-    let is_duckdb = agent.is_some_and(|it| it.as_bytes().starts_with(b"duckdb/"));
+    let (library, client) = (Library::of(&headers), Client::of(&headers));
+    let is_duckdb = library == Library::DuckDb;
     if is_duckdb {
         check_for_duckdb(&view.definition().fields)?;
     }
     let served = match when {
         When::At(Target::Latest) if is_duckdb => {
-            catalog.mirrors.latest(&twins::decided(view).await?).await?
+            catalog.mirrors.latest(&twins::decided(view, asked).await?).await?
         }
         When::At(Target::Latest) => catalog.mirrors.latest(&view).await?,
         _ => catalog.mirrors.fixed(view).await?,
     };
-    let mut response = served.response();
-    catalog.note_load(Client::of(&headers), &response).await?;
+    catalog.mirrors.check_imports(&served).await?;
+    let (mut response, opens) = (served.response(library), options.snapshots.is_some());
+    catalog.note_load(client, &response, opens).await?;
+    if client.is_some() && !opens {
+        if let Value::String(folder) = &mut response["metadata"]["properties"][METADATA_PATH] {
+            folder.push_str(REFRESHED);
+        }
+    } else if client.is_some() {
+        let handle = Handle { id: lake.logs().objects().env().random(), opened: served.version() };
+        if let Some(token) = handle.token(&headers) {
+            response["config"] = json!({ "token": token });
+        }
+    }
     if is_duckdb {
         let twins = match when {
             When::At(Target::Latest) => catalog.mirrors.twins(&served, asked).await?,
@@ -242,8 +262,8 @@ async fn create_table(
     let request = read(body)?;
     let name = TableName::parse(&namespace, &request.name).map_err(invalid)?.writable()?;
     catalog.namespace(&Namespace::parse(&namespace)?).await?;
-    let answer = catalog.create(&name, request).await.map_err(|failure| failure.about(&name))?;
-    after_write(&catalog, &headers, answer).await
+    let answer = catalog.create(&name, request, Library::of(&headers)).await;
+    after_write(&catalog, &headers, answer.map_err(|failure| failure.about(&name))?).await
 }
 
 async fn commit_table(
@@ -253,13 +273,13 @@ async fn commit_table(
     body: Body<CommitTable>,
 ) -> Result<Json<Value>> {
     let name = TableName::parse(&path.0, &path.1)?.writable()?;
-    let answer = catalog.commit_table(&name, read(body)?, Client::of(&headers)).await?;
-    after_write(&catalog, &headers, answer).await
+    let served = catalog.commit_table(&name, read(body)?, Client::of(&headers)).await?;
+    after_write(&catalog, &headers, served.response(Library::of(&headers))).await
 }
 
 /// The answer to a write is a load too.
 async fn after_write(catalog: &Catalog, headers: &HeaderMap, answer: Value) -> Result<Json<Value>> {
-    let noted = catalog.note_load(Client::of(headers), &answer).await;
+    let noted = catalog.note_load(Client::of(headers), &answer, false).await;
     noted.map(|()| Json(answer)).map_err(|error| Failure::Unknown(error.to_string()))
 }
 

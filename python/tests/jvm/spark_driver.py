@@ -2,16 +2,27 @@
 
 import json
 import runpy
+from concurrent.futures import ThreadPoolExecutor
 
 from pyspark.sql import SparkSession
 from pyspark.sql.functions import expr
 
 spark = SparkSession.builder.getOrCreate()
 spark.sparkContext.setLogLevel("ERROR")
+begun = []
 
 
 def sql(text):
     return [row.asDict() for row in spark.sql(text).collect()]
+
+
+def begin(text):
+    """Runs a statement in another thread."""
+    begun.append(ThreadPoolExecutor(1).submit(sql, text))
+
+
+def finish():
+    return begun.pop().result()
 
 
 def add_catalog(name, url):
@@ -23,6 +34,12 @@ def add_catalog(name, url):
 
 def overwrite(table, query, condition):
     spark.sql(query).writeTo(table).overwrite(expr(condition))
+
+
+def overwrite_checked(table, query, condition, since):
+    """Spark looks through every snapshot after one for changes in the range."""
+    options = {"isolation-level": "serializable", "validate-from-snapshot-id": str(since)}
+    spark.sql(query).writeTo(table).options(**options).overwrite(expr(condition))
 
 
 def executors():

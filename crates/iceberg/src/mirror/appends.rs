@@ -27,8 +27,10 @@ pub struct Appends {
 #[derive(Clone)]
 pub struct Run {
     pub span: Span,
-    /// That of the last.
+    /// That of the first.
     pub time: Time,
+    /// That of the last, if it is in another millisecond.
+    pub until: Option<Time>,
     /// Where their files are among all the appended.
     pub files: Range<usize>,
 }
@@ -75,14 +77,16 @@ impl Appends {
         Ok(Self { files: (is_readable || files.is_empty()).then_some(files), by_time, rest })
     }
 
-    /// What gets a snapshot each: every millisecond's appends, or all together if those are too many.
-    pub fn runs(&self, span: Span, most: usize) -> Vec<Run> {
-        match self.by_time.last() {
-            Some(last) if self.by_time.len() > most => {
-                vec![Run { span, time: last.time, files: 0..last.files.end }]
-            }
-            _ => self.by_time.clone(),
-        }
+    /// What gets a snapshot each: every millisecond's appends. If those are too many, the oldest share one.
+    pub fn runs(&self, most: usize) -> Vec<Run> {
+        let (oldest, rest) = self.by_time.split_at((self.by_time.len() + 1).saturating_sub(most));
+        let shared = oldest.first().zip(oldest.last()).map(|(first, last)| Run {
+            span: Span { after: first.span.after, through: last.span.through },
+            time: first.time,
+            until: (oldest.len() > 1).then_some(last.time),
+            files: 0..last.files.end,
+        });
+        shared.into_iter().chain(rest.iter().cloned()).collect()
     }
 
     pub fn known(&self) -> &[LiveFile] {
@@ -100,6 +104,9 @@ fn add(runs: &mut Vec<Run>, Mark { version, time, .. }: Mark, files: Range<usize
         Some(last) if last.time.0 / 1000 == time.0 / 1000 => {
             (last.span.through, last.files.end) = (version, files.end);
         }
-        _ => runs.push(Run { span: Span { after: version - 1, through: version }, time, files }),
+        _ => {
+            let span = Span { after: version - 1, through: version };
+            runs.push(Run { span, time, until: None, files });
+        }
     }
 }

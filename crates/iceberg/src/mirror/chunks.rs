@@ -20,6 +20,9 @@ pub struct Chunk {
     pub rows: RangeInclusive<RowId>,
     /// The lowest revision that any of its files was imported under.
     pub oldest_import: Option<u32>,
+    /// Those of its files that were imported with a seal.
+    #[serde(default)]
+    pub sealed: IdSet,
     pub data: Option<Manifest>,
     pub deletes: Option<Manifest>,
 }
@@ -60,7 +63,14 @@ mod tests {
         let (kept, fresh) = plan(chunks, live, touched);
         let chunk = |ids: &IdSet| {
             let files = ids.min().unwrap()..=ids.max().unwrap();
-            Chunk { files, rows: 0..=0, oldest_import: None, data: None, deletes: None }
+            Chunk {
+                files,
+                rows: 0..=0,
+                oldest_import: None,
+                sealed: IdSet::new(),
+                data: None,
+                deletes: None,
+            }
         };
         *chunks = kept.into_iter().cloned().chain(fresh.iter().map(chunk)).collect();
         chunks.sort_by_key(|chunk| *chunk.files.start());

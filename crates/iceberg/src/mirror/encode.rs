@@ -92,6 +92,22 @@ impl Entry {
         }
     }
 
+    /// A data file with no rows.
+    pub fn empty(path: String, bytes: u64) -> Self {
+        Self {
+            status: Status::Existing,
+            snapshot: 0,
+            sequence: DATA_SEQUENCE,
+            path,
+            rows: 0,
+            bytes,
+            nulls: Vec::new(),
+            lower: Vec::new(),
+            upper: Vec::new(),
+            deletes_from: None,
+        }
+    }
+
     /// Its sequence number tells an engine whether these rows died after it began a rewrite.
     pub fn deletes(
         (status, snapshot): (Status, SnapshotId),
@@ -193,6 +209,11 @@ impl Manifest {
         Self { key, bytes: 1, content, snapshot: 0, version: 1, files: one_file, rows: one_file }
     }
 
+    /// The same, as one that a snapshot has added.
+    pub fn added_by(self, snapshot: SnapshotId) -> Self {
+        Self { snapshot, ..self }
+    }
+
     /// How many live files it lists, and their rows.
     pub fn live(&self) -> (u64, u64) {
         let live = |[existing, added, _]: [u64; 3]| existing + added;
@@ -216,7 +237,9 @@ pub fn manifest_list(
         ("format-version", "2"),
     ];
     container(&header, manifests, |out, manifest| {
-        out.bytes(format!("{lake_uri}{}", manifest.key)).long(manifest.bytes);
+        // A name that gives advice is not in the bucket, since Spark leaves the name out of a 404.
+        let root = if manifest.key.starts_with('/') { "" } else { lake_uri };
+        out.bytes(format!("{root}{}", manifest.key)).long(manifest.bytes);
         let partition_spec = 0;
         out.long(partition_spec).long(manifest.content as u64);
         out.long(manifest.version).long(DATA_SEQUENCE).long(manifest.snapshot);

@@ -82,6 +82,8 @@ pub struct Snapshot {
     /// The version whose load added it, which is also its sequence number.
     pub version: Version,
     pub time: Time,
+    /// If it holds the appends of several milliseconds: the time of the last. Its own is the first's.
+    pub until: Option<Time>,
     /// The day of the cache that holds its files.
     pub day: u64,
     pub revision: u32,
@@ -105,6 +107,25 @@ pub struct Totals {
 /// How many snapshots a load may add for appends.
 pub fn room_for_appends(old: &[Snapshot]) -> usize {
     SHORT_HISTORY.saturating_sub(old.len()).clamp(1, MOST_APPENDS_PER_LOAD)
+}
+
+pub fn id_of_guard(guarded: SnapshotId) -> SnapshotId {
+    guarded ^ 1
+}
+
+/// The history with a *guard* after each snapshot that has appends of several times.
+///
+/// Spark's stream from a time among those would start at the next snapshot, and miss the later of
+/// them. The guard is that next one. A stream that comes to a `replace` passes it unread, but one
+/// that starts there opens its manifest, which is missing and whose name says what to do. It claims
+/// to hold only old files, so Spark's checks of a rewrite leave it shut. PyIceberg's would not.
+pub fn with_guards(history: &[Snapshot]) -> Vec<Snapshot> {
+    let with_guard = |guarded: &Snapshot| {
+        let (id, operation) = (id_of_guard(guarded.id), Operation::Replace);
+        let guard = guarded.until.map(|time| Snapshot { id, time, operation, ..guarded.clone() });
+        [guarded.clone()].into_iter().chain(guard)
+    };
+    history.iter().flat_map(with_guard).collect()
 }
 
 /// The history after a load has added `new`, less all up to the last that is not `usable`.

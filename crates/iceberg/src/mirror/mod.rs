@@ -6,11 +6,13 @@
 
 mod appends;
 mod avro;
+pub mod bait;
 mod build;
 mod chunks;
 pub mod copies;
 mod encode;
 mod history;
+mod imports;
 pub mod metadata;
 mod rows;
 #[cfg(test)]
@@ -34,12 +36,15 @@ use serde_json::{Value, json};
 use self::build::Lineage;
 use self::chunks::Chunk;
 use self::copies::Copies;
-use self::encode::DeleteFile;
+use self::encode::{DeleteFile, Manifest};
 use self::history::Snapshot;
+use self::imports::Checked;
 use self::metadata::Metadata;
 use self::rows::StoredIds;
 use self::twins::Transactions;
+use crate::client::Library;
 use crate::failure::{Failure, Result};
+use crate::properties::UPDATE_ISOLATION;
 use crate::schema::Schema;
 
 const TABLES_REMEMBERED: NonZeroUsize = NonZeroUsize::new(256).unwrap();
@@ -65,6 +70,8 @@ struct Mirror {
     metadata_key: String,
     /// Its version's list of manifests.
     list_key: String,
+    /// The manifest of [the bait](bait), and the key of the same list with that in it.
+    bait: Option<(Manifest, String)>,
     chunks: Vec<Chunk>,
     dead: BTreeMap<FileId, Dead>,
     copies: Copies,
@@ -86,12 +93,26 @@ pub struct Served {
 
 impl Served {
     /// The answer to a load or a commit.
-    pub fn response(&self) -> Value {
-        let Mirror { lake_uri, metadata_key, schemas, history, day, .. } = &*self.mirror;
-        json!({
-            "metadata-location": format!("{lake_uri}{metadata_key}"),
-            "metadata": metadata_of(&self.view, *day).render(schemas, history),
-        })
+    pub fn response(&self, library: Library) -> Value {
+        let Mirror { lake_uri, metadata_key, schemas, history, day, bait, .. } = &*self.mirror;
+        let mut history = match library {
+            Library::Java => history::with_guards(history),
+            _ => history.clone(),
+        };
+        let bait = bait.as_ref().filter(|_| library == Library::PyIceberg);
+        if let Some(((_, list_key), current)) = bait.zip(history.last_mut()) {
+            current.list_key = Some(list_key.clone());
+        }
+        let mut metadata = metadata_of(&self.view, *day).render(schemas, &history);
+        if bait.is_some() {
+            // So it looks for new rows in an overwrite's range before it sends that again.
+            metadata["properties"][UPDATE_ISOLATION] = "serializable".into();
+        }
+        json!({"metadata-location": format!("{lake_uri}{metadata_key}"), "metadata": metadata})
+    }
+
+    pub fn version(&self) -> Version {
+        self.mirror.version
     }
 }
 
@@ -106,6 +127,7 @@ type Slot = Arc<tokio::sync::Mutex<Option<Served>>>;
 pub struct Mirrors {
     latest: Mutex<LruCache<TableId, Slot>>,
     transactions: Mutex<LruCache<TableId, Transactions>>,
+    checked: Mutex<LruCache<TableId, Arc<Mutex<Checked>>>>,
     stored_ids: Arc<StoredIds>,
 }
 
@@ -114,6 +136,7 @@ impl Mirrors {
         Self {
             latest: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
             transactions: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
+            checked: Mutex::new(LruCache::new(TABLES_REMEMBERED)),
             stored_ids: StoredIds::new().into(),
         }
     }

@@ -58,7 +58,7 @@ async fn a_load_writes_only_what_changed_even_in_a_new_process() {
     bucket.take_counts();
     let served = load(&Mirrors::new(), &table).await;
     let counts = bucket.take_counts();
-    assert_eq!(counts.puts, 6, "a manifest and a list, twice; the metadata and the mirror");
+    assert_eq!(counts.puts, 7, "two manifests, three lists, the metadata and the mirror");
     assert!(counts.bytes_written < whole / 10, "{} of {whole}", counts.bytes_written);
     let history = served.mirror.history.iter().filter_map(|s| Some((s.id, s.totals?.data_files)));
     assert_eq!(Vec::from_iter(history), [(21, 20_001), (22, 20_004)]);

@@ -40,9 +40,11 @@ pub struct Transactions {
 
 /// The latest version, once every transaction that has begun to commit to the table is decided.
 ///
-/// Or else one could be missing here, and yet be dated before DuckDB began in the next table.
-pub async fn decided(view: TableView) -> Result<TableView> {
+/// Or else one could be missing here, and yet be dated before DuckDB began in the next table. So could
+/// a later one from a slow clock, were the log not closed up to the time when DuckDB `asked` (R14).
+pub async fn decided(view: TableView, asked: Time) -> Result<TableView> {
     let (table, lake) = (view.table(), view.table().lake());
+    lake.writer().close_table(table.id(), asked).await?;
     let head = lake.logs().settled(&lake.logs().log(table.id())).await?;
     if !head.state.queue.is_empty() {
         // A record is answered once all that is ahead of it has a verdict (R6).

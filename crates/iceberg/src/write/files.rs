@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::protocol::NewSnapshot;
 use crate::failure::{Result, invalid, unsupported};
+use crate::mirror::bait;
 
 pub const READS_AT_ONCE: usize = 32;
 const LONGEST_MANIFEST_BYTES: u64 = 64 << 20;
@@ -55,6 +56,15 @@ pub struct FileEdit {
     pub removed: BTreeSet<String>,
     /// How many data files the last snapshot lists, plus those removed, less those added.
     pub listed_before: i64,
+    /// Whether they remove [the bait](crate::mirror::bait), which counts in none of the above.
+    pub takes_bait: bool,
+}
+
+impl FileEdit {
+    /// Whether it is a delete or an overwrite of PyIceberg's that found no row.
+    pub fn matched_nothing(&self) -> bool {
+        self.takes_bait && self.removed.is_empty()
+    }
 }
 
 /// A table's folder, outside which nothing that an engine names is ever read.
@@ -67,11 +77,13 @@ pub struct Folder<'a> {
 impl Folder<'_> {
     pub async fn edit(self, snapshots: &[NewSnapshot]) -> Result<FileEdit> {
         let (mut edit, mut listed, mut empty) = (FileEdit::default(), 0, 0);
+        let is_bait = |uri: &str| bait::is_named_by(self.lake, self.table, uri);
         for snapshot in snapshots {
             let list: Vec<Manifest> = self.records(&snapshot.manifest_list).await?;
             let live =
                 |m: &Manifest| i64::from(m.added_files_count) + i64::from(m.existing_files_count);
-            listed = list.iter().filter(|manifest| manifest.content == DATA).map(live).sum();
+            let is_of_data = |m: &&Manifest| m.content == DATA && !is_bait(&m.manifest_path);
+            listed = list.iter().filter(is_of_data).map(live).sum();
             let new = list.iter().filter(|new| new.added_snapshot_id == snapshot.snapshot_id);
             let reads = Vec::from_iter(new.map(|new| self.records::<Entry>(&new.manifest_path)));
             let entries = stream::iter(reads).buffered(READS_AT_ONCE).try_concat().await?;
@@ -86,6 +98,7 @@ impl Folder<'_> {
                     (ADDED, _) => {
                         return Err(unsupported("delete files cannot be added: use copy-on-write"));
                     }
+                    (DELETED, DATA) if is_bait(&file.file_path) => edit.takes_bait = true,
                     (DELETED, DATA) if edit.added.remove(&file.file_path).is_none() => {
                         edit.removed.insert(file.file_path);
                     }

@@ -44,18 +44,21 @@ impl Insert {
     /// as it cannot tell which keys a restore brought back, nor judge by a version that has expired.
     pub async fn later_basis(&self, seen: Version) -> Result<Option<Version>> {
         let view = self.table.view(Target::Latest).await?;
-        if view.version() <= seen {
-            return Ok(None);
-        }
+        let is_free = view.version() > seen && !self.is_taken_in(&view).await?;
+        Ok(is_free.then_some(view.version()))
+    }
+
+    /// Whether a version has a row with one of the keys.
+    pub async fn is_taken_in(&self, view: &TableView) -> Result<bool> {
         let (shape, plan) = (view.shape(), view.plan(&self.within).await?);
         let reader = Reader::new(shape, &shape.key_names(), None)?.skipping(self.within.clone());
         let mut batches = view.read(reader, plan);
         while let Some(batch) = batches.try_next().await? {
             let held = KeySet::from_iter(key_hashes(shape, &batch)?.into_iter().map(KeySet::claim));
             if !held.is_disjoint(&self.claims) {
-                return Ok(None);
+                return Ok(true);
             }
         }
-        Ok(Some(view.version()))
+        Ok(false)
     }
 }

@@ -5,6 +5,7 @@ mod define;
 mod files;
 mod insert;
 mod intent;
+mod nulls;
 pub mod protocol;
 mod range;
 mod repeat;
@@ -31,12 +32,13 @@ use self::intent::Intent;
 use self::protocol::{CommitTable, CreateTable, Requirement};
 use self::repeat::Identity;
 use self::seen::Seen;
+use self::summary::REPLACES;
 use self::wish::Wish;
 use crate::Catalog;
+use crate::client::{Client, Library};
 use crate::failure::{Failure, Result, invalid, unsupported};
-use crate::loads::Client;
 use crate::mirror::metadata::{self, Metadata};
-use crate::mirror::metadata_of;
+use crate::mirror::{Served, metadata_of};
 use crate::properties;
 use crate::schema::Schema;
 
@@ -66,9 +68,19 @@ impl Prepared {
     }
 }
 
+fn alter(table: &Table, definition: Option<Arc<Definition>>) -> Option<Prepared> {
+    let alter = Change { operation: Operation::Alter, definition, ..Change::default() };
+    alter.definition.is_some().then(|| Prepared::new(table, alter, None, Vec::new()))
+}
+
 impl Catalog {
     /// Creates a table, or only says what it would be like and where its files would go.
-    pub async fn create(&self, name: &str, request: CreateTable) -> Result<Value> {
+    pub async fn create(
+        &self,
+        name: &str,
+        request: CreateTable,
+        library: Library,
+    ) -> Result<Value> {
         if request.location.is_some() {
             return Err(unsupported("the catalog decides a table's location"));
         }
@@ -90,7 +102,7 @@ impl Catalog {
             return Ok(json!({"metadata": metadata.render(&[Schema::of(&definition)?], &[])}));
         }
         lake.writer().create_table_at(table, name, definition, Change::default()).await?;
-        self.after_commit(&lake.table_by_id(table, name)).await
+        Ok(self.after_commit(&lake.table_by_id(table, name)).await?.response(library))
     }
 
     /// Commits to one table, and gives its new metadata.
@@ -99,7 +111,7 @@ impl Catalog {
         name: &str,
         request: CommitTable,
         client: Option<Client>,
-    ) -> Result<Value> {
+    ) -> Result<Served> {
         let identity = Identity::of(&self.lake, &request);
         let commit = async {
             if request.requirements.iter().any(|r| matches!(r, Requirement::AssertCreate)) {
@@ -171,10 +183,9 @@ impl Catalog {
         let shown = metadata_of(&now, day).properties();
         let definition = define::revise(now.definition(), &wish, &shown)?.map(Arc::new);
         if !wish.snapshots.is_empty() {
-            return self.change_rows(&now, &wish, definition, client).await.map(Some);
+            return self.change_rows(&now, &wish, definition, client).await;
         }
-        let alter = Change { operation: Operation::Alter, definition, ..Change::default() };
-        Ok(alter.definition.is_some().then(|| Prepared::new(table, alter, None, Vec::new())))
+        Ok(alter(table, definition))
     }
 
     /// An append depends on nothing but its keys. Anything else depends on what its engine saw.
@@ -184,25 +195,28 @@ impl Catalog {
         wish: &Wish,
         definition: Option<Arc<Definition>>,
         client: Option<Client>,
-    ) -> Result<Prepared> {
+    ) -> Result<Option<Prepared>> {
         let shape = Shape::new(definition.as_ref().unwrap_or(now.definition()).clone());
         let folder = Folder { lake: &self.lake, table: now.table().id() };
         let edit = folder.edit(&wish.snapshots).await?;
         let intent = Intent::of(wish, &edit, &shape, self.lake.logs().objects().now())?;
         let uploads = folder.uploads(&shape, &edit).await?;
         seen::check_columns(now, wish, &uploads)?;
-        let seen = Seen::of(now, wish, &uploads)?;
+        let mut seen = Seen::of(now, wish, &uploads)?;
         let Adopted { files, claims } = folder.adopt(&shape, &uploads).await?;
         let change = Change { definition, ..self.append_of(wish, &uploads, files)? };
         let change = match intent {
             Intent::Append => {
                 let Some(insert) = Insert::of(now, &change, claims) else {
-                    return Ok(Prepared::new(now.table(), change, None, uploads));
+                    return Ok(Some(Prepared::new(now.table(), change, None, uploads)));
                 };
                 let basis = Some(Basis { version: seen.basis, read: None });
                 let append =
                     Prepared::new(now.table(), insert.claim(change).await?, basis, uploads);
-                return Ok(Prepared { insert: Some(insert), ..append });
+                return Ok(Some(Prepared { insert: Some(insert), ..append }));
+            }
+            Intent::Edit if edit.matched_nothing() && uploads.is_empty() => {
+                return Ok(alter(now.table(), change.definition));
             }
             Intent::Edit => change,
             Intent::Overwrite(range) => Change { replaces: Some(range), ..change },
@@ -216,6 +230,18 @@ impl Catalog {
         if self.mirrors.files_shown(&parent).await?.cast_signed() != edit.listed_before {
             return Err(invalid("the snapshot leaves out files that it does not list as deleted"));
         }
+        if client.is_none() && wish.summaries("operation").any(|it| it == "overwrite") {
+            nulls::check_kept(&parent, &edit, &change.add).await?;
+        }
+        // Only PyIceberg knows its range. When it tries again, it has found that still empty.
+        let is_unstated = edit.matched_nothing() && wish.summaries(REPLACES).next().is_none();
+        if is_unstated && seen.basis < parent.version() {
+            let insert = Insert::of(now, &change, claims.clone());
+            let is_taken = insert.as_ref().map(|insert| insert.is_taken_in(&parent));
+            if OptionFuture::from(is_taken).await.transpose()? != Some(true) {
+                seen = seen.up_to_its_move(parent.version());
+            }
+        }
         let noted = client.zip(seen.moved);
         let loads = noted.map(|(client, moved)| self.loads(client, folder.table, moved));
         let loads = OptionFuture::from(loads).await.transpose()?;
@@ -225,7 +251,7 @@ impl Catalog {
             self.note_end(client, folder.table, moved).await?;
         }
         let (change, basis) = rewritten?;
-        Ok(Prepared::new(now.table(), change, Some(basis), uploads))
+        Ok(Some(Prepared::new(now.table(), change, Some(basis), uploads)))
     }
 
     /// An append of `copies`, with all by which the log will know a repeat.
@@ -261,8 +287,8 @@ impl Catalog {
         Ok(())
     }
 
-    async fn after_commit(&self, table: &Table) -> Result<Value> {
+    async fn after_commit(&self, table: &Table) -> Result<Served> {
         let served = async { self.mirrors.latest(&table.view(Target::Latest).await?).await }.await;
-        Ok(served.map_err(|error| Failure::Unknown(error.to_string()))?.response())
+        served.map_err(|error| Failure::Unknown(error.to_string()))
     }
 }

@@ -100,7 +100,7 @@ async fn end_of_rows(table: &Table, version: Version) -> Result<RowId> {
     Ok(files.iter().map(|live| live.row_range().end().saturating_add(1)).max().unwrap_or(0))
 }
 
-async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<LiveFile>> {
+pub async fn removed_files(view: &TableView, edit: &FileEdit) -> Result<Vec<LiveFile>> {
     if edit.removed.is_empty() {
         return Ok(Vec::new());
     }

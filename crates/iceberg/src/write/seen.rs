@@ -10,10 +10,12 @@ use ledgerline_format::layout::Load;
 
 use super::adopt::Upload;
 use super::files::FileEdit;
+use super::protocol::NewSnapshot;
 use super::summary::SPARK;
 use super::wish::Wish;
+use crate::client::Client;
 use crate::failure::Result;
-use crate::loads::{Client, Loads};
+use crate::loads::Notes;
 
 #[derive(Clone, Copy)]
 pub struct Seen {
@@ -43,19 +45,34 @@ impl Seen {
     }
 
     /// Adds what its client's loads tell, if it is one whose loads are noted.
-    pub fn knowing(self, noted: Option<(Client, Loads)>, wish: &Wish, edit: &FileEdit) -> Self {
-        let (Some((client, loads)), Some(moved)) = (noted, self.moved) else { return self };
-        let (last, is_spark) = (loads.before(moved), wish.summaries(SPARK).next().is_some());
+    pub fn knowing(self, noted: Option<(Client, Notes)>, wish: &Wish, edit: &FileEdit) -> Self {
+        let (Some((client, notes)), Some(moved)) = (noted, self.moved) else { return self };
+        let is_spark = wish.summaries(SPARK).next().is_some();
         let seen = Self { may_be_cached: is_spark && client.may_cache, ..self };
         if !edit.added.is_empty() {
-            let last = last.filter(|_| loads.has(self.basis)).unwrap_or(moved.version);
-            return Self { at_most: self.at_most.max(last), ..seen };
+            let last = notes.of_client.before(moved).filter(|_| notes.of_client.has(self.basis));
+            return Self { at_most: self.at_most.max(last.unwrap_or(moved.version)), ..seen };
         }
         // Spark's overwrite with no rows names no folder, and looks like a delete of whole files.
-        match last.filter(|_| is_spark) {
-            Some(last) => Self { surely: last.min(self.basis), at_most: last, ..seen },
-            None => seen,
-        }
+        // So it is dated by the version that its handle had.
+        let loads = notes.of_handle.as_ref().unwrap_or(&notes.of_client);
+        // Its handle lacked the version that it moved to, so it was another thread that had that.
+        let is_hidden =
+            loads.is_shared(moved.version) && wish.snapshots.iter().any(NewSnapshot::is_refreshed);
+        let had = if is_hidden { loads.below(moved.version) } else { loads.before(moved) };
+        let had = had.max(client.handle.map(|handle| handle.opened));
+        let Some(had) = had.filter(|_| is_spark) else { return seen };
+        let may_be_cached = seen.may_be_cached || is_hidden;
+        // It may have read through another handle. If it may be cached, any missed row refuses it.
+        let at_most = if may_be_cached { had } else { had.max(notes.of_client.opened) };
+        let (surely, at_most) = (had.min(self.basis), at_most.min(moved.version));
+        Self { surely, at_most, may_be_cached, ..seen }
+    }
+
+    /// As if it had read the version onto which it moved its snapshot.
+    pub fn up_to_its_move(self, parent: Version) -> Self {
+        let version = self.moved.map_or(self.basis, |load| load.version.min(parent));
+        Self { basis: version, surely: version, at_most: version, ..self }
     }
 }
 

@@ -57,8 +57,8 @@ pub fn check(summary: &Properties) -> Result<()> {
         ACTED_ON.contains(&key)
             || DESCRIPTIONS.contains(&key)
             || counted.any(|what| COUNTED.contains(&what))
-            // The counts of one partition go by its path, which is empty if there is only one.
-            || key.strip_prefix("partitions.").is_some_and(|it| it.is_empty() || it.contains('='))
+            // The counts of a partition go by its path. Engines see only one, whose path is empty.
+            || key == "partitions."
             || METRICS.iter().any(|start| key.starts_with(start))
     };
     match summary.keys().find(|key| !is_known(key)) {

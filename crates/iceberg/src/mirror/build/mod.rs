@@ -273,6 +273,7 @@ impl Builder {
             files: ids.min().unwrap_or_default()..=ids.max().unwrap_or_default(),
             rows: lowest..=highest,
             oldest_import: oldest_import(&files),
+            sealed: files.iter().filter(|it| it.file.seal.is_some()).map(|it| it.id).collect(),
             data,
             deletes,
         };

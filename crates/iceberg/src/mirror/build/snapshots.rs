@@ -14,7 +14,7 @@ use crate::mirror::appends::Run;
 use crate::mirror::encode::{self, Content, DeleteFile, Entry, Manifest, Status};
 use crate::mirror::history::{self, Operation, Snapshot, SnapshotId, Span, Totals};
 use crate::mirror::uploads::joined;
-use crate::mirror::{Dead, Mirror, chunks, metadata_of};
+use crate::mirror::{Dead, Mirror, bait, chunks, metadata_of};
 
 impl Builder {
     /// Stores the snapshots of the appends.
@@ -23,14 +23,15 @@ impl Builder {
             return Ok(vec![self.snapshot(self.span.id_of_appends(), Operation::Append, None)]);
         }
         let room = history::room_for_appends(&self.old.history);
-        let runs = self.appends.runs(self.span, room).into_iter();
+        let runs = self.appends.runs(room).into_iter();
         try_join_all(runs.map(|run| self.list_run(run))).await
     }
 
-    async fn list_run(self: &Arc<Self>, Run { span, time, files }: Run) -> Result<Snapshot> {
+    async fn list_run(self: &Arc<Self>, Run { span, time, until, files }: Run) -> Result<Snapshot> {
         let (id, end) = (span.id_of_appends(), files.end);
         let oldest_import = oldest_import(&self.appends.known()[files.clone()]);
-        let snapshot = Snapshot { time, ..self.snapshot(id, Operation::Append, oldest_import) };
+        let snapshot =
+            Snapshot { time, until, ..self.snapshot(id, Operation::Append, oldest_import) };
         // Spark miscounts its place in a manifest that has other files beside the new ones.
         let manifests = files.step_by(chunks::MOST_FILES).map(|first| {
             let this = self.clone();
@@ -42,8 +43,14 @@ impl Builder {
         });
         let manifests = try_join_all(Vec::from_iter(manifests)).await?;
         let folder = layout::cache(self.view.table().id(), self.day);
-        let others = Manifest::missing(folder + "this-snapshot-is-not-a-version");
-        let manifests = Vec::from_iter(manifests.iter().flatten().chain([&others]));
+        let others = Manifest::missing(format!("{folder}this-snapshot-is-not-a-version"));
+        let guard = until.map(|until| {
+            let (first, after) = (time.0 / 1000, until.0 / 1000 + 1);
+            let advice =
+                format!("/these-appends-share-a-snapshot-so-stream-from-{first}-or-{after}");
+            Manifest::missing(advice).added_by(history::id_of_guard(id))
+        });
+        let manifests = Vec::from_iter(manifests.iter().flatten().chain([&others]).chain(&guard));
         Ok(Snapshot { list_key: Some(self.list(id, &manifests).await), ..snapshot })
     }
 
@@ -72,6 +79,9 @@ impl Builder {
         let list_key = self.list(self.version(), &manifests).await;
 
         if self.version() > 0 {
+            let bait = self.bait().await?;
+            let list = self.list(self.version(), &[&manifests[..], &[&bait]].concat()).await;
+            next.bait = Some((bait, list));
             let listed = |id, operation| Snapshot {
                 list_key: Some(list_key.clone()),
                 // A stream from the commit's very time starts at the newest snapshot of that time.
@@ -113,6 +123,23 @@ impl Builder {
             list_key,
             ..next
         })
+    }
+
+    /// The manifest of [the bait](bait), which is stored unless the old mirror's still does.
+    async fn bait(&self) -> Result<Manifest> {
+        if let Some((old, _)) = self.old.bait.as_ref().filter(|_| self.reuses_manifests) {
+            return Ok(old.clone());
+        }
+        let (table, encoded) = (self.view.table(), bait::encode(self.view.shape()));
+        let (stem, encoded) =
+            (bait::stem(table.id(), self.day, self.schema.schema_id), encoded.map_err(invalid)?);
+        let (file, list) = (format!("{stem}.parquet"), format!("{stem}.avro"));
+        let entry = Entry::empty(format!("{}{file}", table.lake().uri()), encoded.len() as u64);
+        let (manifest, listed) =
+            Manifest::encode(list.clone(), (0, 1), &self.schema, Content::Data, &[entry]);
+        self.uploads.start(&file, encoded.into()).await;
+        self.uploads.start(&list, listed).await;
+        Ok(manifest)
     }
 
     /// If the table was restored since the old mirror: a new delete file, which deletes no row.
@@ -165,6 +192,7 @@ impl Builder {
             id,
             version: self.version(),
             time: self.view.timestamp(),
+            until: None,
             day: self.day,
             revision: self.schema.schema_id,
             oldest_import,
