@@ -33,7 +33,7 @@ pub use env::Env;
 pub use folder::Folder;
 pub use latency::Latency;
 pub use leaps::Uptime;
-pub use limiter::ReadLimiter;
+pub use limiter::{CacheShare, ReadLimiter};
 pub use memory::Memory;
 pub use objects::{Claim, Hedging, Objects, Policy};
 pub use open::{open, refuse_credentials};

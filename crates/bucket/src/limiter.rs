@@ -16,17 +16,34 @@ const READS_PER_THREAD: usize = 32;
 
 /// Each may use every core, and hold hundreds of megabytes.
 const SEARCHES: usize = 4;
+/// Each may hold tens of megabytes.
+const PLANS: usize = 16;
 
 #[derive(Debug)]
 struct Places {
     /// Its size depends on the runtime, which may not exist until the first read.
     reads: OnceLock<Semaphore>,
     searches: Semaphore,
+    plans: Semaphore,
+    /// Each cache holds a clone.
+    caches: Arc<()>,
 }
 
 impl Default for Places {
     fn default() -> Self {
-        Self { reads: OnceLock::new(), searches: Semaphore::new(SEARCHES) }
+        let (searches, plans) = (Semaphore::new(SEARCHES), Semaphore::new(PLANS));
+        Self { reads: OnceLock::new(), searches, plans, caches: Arc::default() }
+    }
+}
+
+/// Counts one cache among those of the handles that share a [`ReadLimiter`], until it is dropped.
+#[derive(Debug)]
+pub struct CacheShare(Arc<()>);
+
+impl CacheShare {
+    /// Its part of so many bytes.
+    pub fn of(&self, bytes: usize) -> usize {
+        bytes / (Arc::strong_count(&self.0) - 1).max(1)
     }
 }
 
@@ -60,6 +77,15 @@ impl ReadLimiter {
     /// The same for a search of a table's keys.
     pub(crate) async fn enter_search(&self, deadline: Instant) -> Option<SemaphorePermit<'_>> {
         timeout_at(deadline, self.0.searches.acquire()).await.ok()?.ok()
+    }
+
+    /// The same for a heavy plan.
+    pub(crate) async fn enter_plan(&self, deadline: Instant) -> Option<SemaphorePermit<'_>> {
+        timeout_at(deadline, self.0.plans.acquire()).await.ok()?.ok()
+    }
+
+    pub(crate) fn cache_share(&self) -> CacheShare {
+        CacheShare(self.0.caches.clone())
     }
 
     pub(crate) fn is_full(&self) -> bool {

@@ -306,6 +306,11 @@ impl Superseded {
         &self.keys
     }
 
+    /// The hash of each of those keys, and the id below which its rows are gone.
+    pub fn each(&self) -> impl Iterator<Item = (u128, RowId)> {
+        self.keys.hashes.iter().copied().zip(self.below.iter().copied())
+    }
+
     /// Whether a row is among them, given its key's hash and its id.
     pub fn holds(&self, hash: u128, id: RowId) -> bool {
         self.keys.position(hash).is_some_and(|at| id < self.below[at])

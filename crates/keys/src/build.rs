@@ -80,6 +80,8 @@ impl Index {
         if sizes.cost_of(files.clone()) < sizes.least_rows {
             return Ok(0);
         }
+        // Small files are soon merged and deleted, which a long build must not come too late for.
+        files.sort_by_key(|live| live.file.rows);
         // A long build is saved in steps, each of which takes one merge.
         let (most_rows, mut indexed) = ((sizes.sort_entries * MOST_INPUTS) as u64, 0);
         while !files.is_empty() {

@@ -6,8 +6,12 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use ledgerline_data::{Keys, ROW_ID_COLUMN, Reader, Superseded, Task, key_hashes, row_ids};
-use ledgerline_format::{Basis, Change, IdSet, RowId, Unresolved, backlog_weight};
+use ledgerline_data::{
+    Keys, ROW_ID_COLUMN, Reader, Superseded, Task, compute, key_hashes, row_ids,
+};
+use ledgerline_format::{
+    Action, Basis, Change, FileId, IdSet, LEASE, Reservation, RowId, Unresolved, backlog_weight,
+};
 use ledgerline_keys::Found;
 use ledgerline_manifest::attach_ids;
 use tokio::sync::OnceCell;
@@ -18,6 +22,8 @@ use crate::{Error, Operation, Plan, Result, Table, TableView, Target, Version};
 const MOST_BACKLOG: u64 = 1 << 20;
 /// Between them, a table's writers look at its backlog once for every so many keys.
 const LOOK_EVERY: u64 = MOST_BACKLOG / 4;
+/// No file has this id. A resolver reserves it, to tell writers that they need not resolve too.
+pub(crate) const BACKLOG: FileId = FileId::MAX;
 /// [`Table::resolve`] loses only to another resolver or to cleanup, and so seldom twice.
 const RESOLVE_TRIES: usize = 4;
 
@@ -34,7 +40,10 @@ impl TableView {
         if self.view.backlog() == 0 {
             return Ok(None);
         }
-        let load = async || Ok(Arc::new(Superseded::new(&self.view.unresolved().await?)));
+        let load = async || {
+            let (changes, bytes) = (self.view.unresolved().await?, self.backlog_bytes());
+            compute(bytes, move || Ok(Arc::new(Superseded::new(&changes)))).await
+        };
         self.table()
             .lake
             .logs()
@@ -42,6 +51,11 @@ impl TableView {
             .in_time_at(self.table().id.into(), self.known.keys.get_or_try_init(load))
             .await
             .map(Some)
+    }
+
+    /// About how long the keys of its unresolved changes are.
+    pub(crate) fn backlog_bytes(&self) -> u64 {
+        self.view.backlog().saturating_mul(size_of::<u128>() as u64)
     }
 
     /// The ids of the rows that changes by key have taken away, and that are not marked dead yet.
@@ -120,8 +134,8 @@ impl TableView {
         let shape = self.shape();
         let columns = [shape.key_names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
         let reader = Reader::new(shape, &columns, None)?.with_keys(keys.clone());
-        let mut batches = self.read(reader, Plan { files: unindexed, dead, superseded: None });
-        while let Some(batch) = batches.try_next().await? {
+        let mut batches = self.read_small_first(reader, unindexed, dead);
+        while let Some((_, batch)) = batches.try_next().await? {
             found.extend(key_hashes(shape, &batch)?.into_iter().zip(row_ids(&batch)));
         }
         Ok(found)
@@ -170,19 +184,48 @@ impl Table {
 
     /// Now and then, after a change by key is saved, resolves a backlog that nobody else has.
     ///
-    /// The turn falls to each change in proportion to its keys. Its writer waits meanwhile, so the
-    /// further resolving falls behind, the fewer writers go on adding to it.
+    /// The turn falls to each change in proportion to its keys. Its writer passes if a resolver is
+    /// at work: each may have to read every key of the table, and they would only slow each other.
     pub(crate) async fn share_resolving(&self, version: Version, keys: u64) {
         if !is_turn(version, keys) {
             return;
         }
         let resolve = async {
             let view = self.view(Target::Latest).await?;
-            if view.view.backlog() > MOST_BACKLOG { view.resolve().await } else { Ok(None) }
+            let id = self.lake.logs().objects().env().random();
+            if view.view.backlog() <= MOST_BACKLOG || !self.reserve_backlog(id, true).await? {
+                return Ok(None);
+            }
+            let resolved = self.holding_backlog(id, view.resolve()).await;
+            // If this fails, the reservation lapses by itself.
+            let _ = self.reserve_backlog(id, false).await;
+            resolved
         };
-        if let Err(error) = resolve.await {
+        if let Err(error) = Box::pin(resolve).await {
             tracing::warn!(table = self.name(), %error, "changes by key could not be resolved");
         }
+    }
+
+    /// Runs a resolve. If that takes long, it tells the table's writers that it is under way.
+    pub(crate) async fn holding_backlog<T>(&self, id: u64, resolve: impl Future<Output = T>) -> T {
+        let renew = async {
+            loop {
+                tokio::time::sleep(LEASE / 3).await;
+                let _ = self.reserve_backlog(id, true).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            resolved = resolve => resolved,
+            never = renew => never,
+        }
+    }
+
+    /// Makes, renews or ends a reservation of [`BACKLOG`]. False if another resolver has it.
+    async fn reserve_backlog(&self, id: u64, is_wanted: bool) -> Result<bool> {
+        let files = IdSet::from_iter(is_wanted.then_some(BACKLOG));
+        let reserve = Action::Reserve(Reservation { id, files, seen: Version::MAX });
+        Ok(Box::pin(self.lake.writer().record(self.id.into(), reserve)).await?.is_ok())
     }
 }
 

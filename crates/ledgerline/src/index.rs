@@ -5,9 +5,9 @@ use std::sync::Arc;
 use datafusion::logical_expr::Expr;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledgerline_data::{
-    NamedKeys, Positions, Predicate, ROW_ID_COLUMN, Reader, key_hashes, row_ids,
+    FileBatches, NamedKeys, Positions, Predicate, ROW_ID_COLUMN, Reader, key_hashes, row_ids,
 };
-use ledgerline_format::{FileId, Filter, Totals, Unresolved};
+use ledgerline_format::{FileId, Filter, IdSet, Totals, Unresolved};
 use ledgerline_keys::{Entry, Found, Index, KeySource, Live, Reuse};
 
 use crate::{LiveFile, Plan, Result, Table, TableView, Target};
@@ -85,6 +85,20 @@ impl TableView {
         }
     }
 
+    /// Reads the small files, many at a time, and then the others.
+    pub(crate) fn read_small_first(
+        &self,
+        reader: Reader,
+        files: Vec<LiveFile>,
+        dead: Arc<IdSet>,
+    ) -> FileBatches {
+        let is_small = |live: &LiveFile| live.file.bytes <= SMALL_FILE_BYTES;
+        let (small, large) = files.into_iter().partition(is_small);
+        let plan = |files| Plan { files, dead: dead.clone(), superseded: None };
+        let small = self.read_by_file(reader.clone().opening(SMALL_FILES_AT_ONCE), plan(small));
+        small.chain(self.read_by_file(reader, plan(large))).boxed()
+    }
+
     /// A view that is good only for reading the rows of some keys: it passes over the files and
     /// pages where the key index says that they are not. Other rows may still come.
     ///
@@ -132,18 +146,13 @@ impl KeySource for TableView {
     fn entries(&self, files: Vec<LiveFile>) -> BoxStream<'_, Result<Vec<Entry>>> {
         let shape = self.shape();
         let columns = [shape.key_names(), vec![ROW_ID_COLUMN.to_owned()]].concat();
-        let mut reader = match Reader::new(shape, &columns, None) {
+        let reader = match Reader::new(shape, &columns, None) {
             Ok(reader) => reader.one_of(BUILDS_AT_ONCE),
             Err(error) => return stream::iter([Err(error)]).boxed(),
         };
-        if files.iter().map(|live| live.file.bytes).sum::<u64>()
-            <= SMALL_FILE_BYTES * files.len() as u64
-        {
-            reader = reader.opening(SMALL_FILES_AT_ONCE);
-        }
         // With no dead rows, each file's rows all come, and in order.
         let mut next = (FileId::MAX, 0);
-        let batches = self.read_by_file(reader, Plan { files, ..Plan::default() });
+        let batches = self.read_small_first(reader, files, Arc::default());
         let entries = batches.and_then(move |(file, batch)| {
             let first = if next.0 == file { next.1 } else { 0 };
             next = (file, first + batch.num_rows() as u64);

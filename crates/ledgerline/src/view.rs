@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{
-    Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, Superseded,
+    Batches, FileBatches, Positions, Predicate, ROW_ID_COLUMN, Reader, Shape, Superseded, Task,
     gather_ids,
 };
 use ledgerline_format::{Filter, IdSet, Location, RowId, RowIds};
@@ -14,6 +14,9 @@ use parking_lot::Mutex;
 
 use crate::by_key::Known;
 use crate::{Definition, Error, Expression, LiveFile, Result, Table, Time, Version};
+
+/// A plan whose unresolved keys take no more than this needs no turn.
+const LIGHT_PLAN_BYTES: u64 = 256 << 10;
 
 /// What a transaction has done to a table so far.
 #[derive(Clone, Debug, Default)]
@@ -109,7 +112,21 @@ impl TableView {
     }
 
     /// Those files, with the rows to leave out of them. Reads no data file.
+    ///
+    /// A plan under a stream of changes by key takes megabytes, so only some are made at once.
     pub async fn plan(&self, filter: &Filter) -> Result<Plan> {
+        if self.backlog_bytes() <= LIGHT_PLAN_BYTES {
+            return self.plan_at_once(filter).await;
+        }
+        let (view, filter) = (self.clone(), filter.clone());
+        let plan = Task::spawn(async move {
+            let _turn = view.table.lake.logs().objects().turn_to_plan().await?;
+            view.plan_at_once(&filter).await
+        });
+        self.table.lake.logs().objects().in_time_at(self.table.id.into(), plan).await
+    }
+
+    async fn plan_at_once(&self, filter: &Filter) -> Result<Plan> {
         let (plan, superseded) = futures::try_join!(self.plan_marked(filter), self.superseded())?;
         Ok(Plan { superseded: superseded.cloned(), ..plan })
     }

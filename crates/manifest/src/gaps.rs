@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use ledgerline_format::IdSet;
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::ranges::{Ranges, extent};
@@ -58,8 +59,13 @@ impl Stored {
             Self::Roaring(set) => Some(ranges.select(set)),
             Self::Gaps(gaps) if !ranges.overlap(&(gaps.first..=gaps.last)) => Some(IdSet::new()),
             Self::Gaps(gaps) => {
-                let ids = gaps.ids()?.into_iter().filter(|id| ranges.overlap(&(*id..=*id)));
-                IdSet::from_sorted_iter(ids).ok()
+                // A bitmap takes ascending ids several times faster than a set of bitmaps does.
+                let ids = gaps.ids()?;
+                let bitmaps = ids.chunk_by(|a, b| a >> 32 == b >> 32).map(|ids| {
+                    let bitmap = RoaringBitmap::from_sorted_iter(ids.iter().map(|id| *id as u32));
+                    Some(((ids[0] >> 32) as u32, bitmap.ok()?))
+                });
+                Some(ranges.select(&IdSet::from_bitmaps(bitmaps.collect::<Option<Vec<_>>>()?)))
             }
         }
     }

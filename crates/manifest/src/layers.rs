@@ -6,7 +6,7 @@
 use futures::future::try_join_all;
 use itertools::Itertools;
 use ledgerline_format::codec::Framed;
-use ledgerline_format::{IdSet, Layer, Layers, Result, SetEdit};
+use ledgerline_format::{Error, IdSet, Layer, Layers, Result, SetEdit};
 use serde::{Deserialize, Serialize};
 
 use crate::bridge::{Chunk, bridge};
@@ -17,6 +17,8 @@ use crate::ranges::{Ids, Ranges, extent, intervals, split};
 
 /// Every reader of a layer fetches its index, so the chunks of a large one grow instead.
 const MOST_CHUNKS: usize = 8192;
+/// Unpacking more than this would hold up the other tasks of the thread, so another thread does it.
+const INLINE_BYTES: u64 = 256 << 10;
 
 /// The last frame of a layer of several chunks: the ids that each covers, and its place.
 #[derive(Serialize, Deserialize)]
@@ -62,27 +64,52 @@ fn tidy(edit: &mut SetEdit, below: &[Layer]) {
     edit.added.optimize();
 }
 
+/// What a layer's chunks do within `ranges`. None if one is malformed.
+fn select(chunks: Vec<StoredEdit>, ranges: &Ranges) -> Option<SetEdit> {
+    let mut whole = SetEdit::default();
+    for StoredEdit { cleared, added } in chunks {
+        whole.cleared |= &cleared.select(ranges)?;
+        whole.added |= &added.select(ranges)?;
+    }
+    Some(whole)
+}
+
 impl Pieces<'_> {
     /// The members of a set that lie in `ranges`, once `later` has been applied to it.
     pub async fn members(self, set: &Layers, later: &SetEdit, ranges: &Ranges) -> Result<IdSet> {
-        let mut edit = self.flatten(&set.layers, ranges).await?;
+        let mut edit = SetEdit::default();
         for later in [&set.top, later] {
             follow(&mut edit, &later.cleared, &ranges.select(&later.added));
         }
-        Ok(edit.added)
+        Ok(self.flatten(&set.layers, edit, ranges).await?.added)
     }
 
-    /// What some layers together do within `ranges`.
-    async fn flatten(self, layers: &[Layer], ranges: &Ranges) -> Result<SetEdit> {
+    /// What some layers and then `later` together do within `ranges`.
+    async fn flatten(self, layers: &[Layer], later: SetEdit, ranges: &Ranges) -> Result<SetEdit> {
         let layers = Vec::from_iter(layers.iter().filter(|layer| ranges.overlap(&layer.ids)));
         let indexes = try_join_all(layers.iter().map(|layer| self.chunks(layer, ranges))).await?;
-        let reads = layers.iter().zip(bridge(&indexes));
-        let reads = reads.map(async |(layer, spans)| self.read_layer(layer, &spans, ranges).await);
-        let mut whole = SetEdit::default();
-        for layer in try_join_all(Vec::from_iter(reads)).await? {
-            follow(&mut whole, &layer.cleared, &layer.added);
+        let spans = bridge(&indexes);
+        let reads = layers.iter().zip(&spans).map(async |(layer, spans)| {
+            Result::<_>::Ok((
+                self.read(&layer.piece, spans, &Ok).await?,
+                self.malformed(&layer.piece),
+            ))
+        });
+        let (stored, ranges) = (try_join_all(Vec::from_iter(reads)).await?, ranges.clone());
+        // Newest first, so that the heaviest layer is gone through only once.
+        let unite = move || {
+            stored.into_iter().try_rfold(later, |later, (chunks, malformed)| {
+                let mut edit = select(chunks, &ranges).ok_or(malformed)?;
+                follow(&mut edit, &later.cleared, &later.added);
+                Ok(edit)
+            })
+        };
+        let bytes = spans.iter().flatten().map(|span| span.end.saturating_sub(span.start));
+        if bytes.fold(0, u64::saturating_add) <= INLINE_BYTES {
+            return unite();
         }
-        Ok(whole)
+        let stopped = |error| Error::Unavailable(format!("a background task stopped: {error}"));
+        tokio::task::spawn_blocking(unite).await.map_err(stopped)?
     }
 
     async fn chunks(self, layer: &Layer, ranges: &Ranges) -> Result<Vec<Chunk>> {
@@ -90,19 +117,6 @@ impl Pieces<'_> {
         let Index(chunks) = self.index(&layer.piece).await?.unwrap_or_else(only);
         let chunk = |(ids, span)| Chunk { span, is_needed: ranges.overlap(&ids) };
         Ok(chunks.into_iter().map(chunk).collect())
-    }
-
-    async fn read_layer(self, layer: &Layer, spans: &[Span], ranges: &Ranges) -> Result<SetEdit> {
-        let select = |StoredEdit { cleared, added }| {
-            let both = cleared.select(ranges).zip(added.select(ranges));
-            both.ok_or_else(|| self.malformed(&layer.piece))
-        };
-        let mut whole = SetEdit::default();
-        for (cleared, added) in self.read(&layer.piece, spans, &select).await? {
-            whole.cleared |= &cleared;
-            whole.added |= &added;
-        }
-        Ok(whole)
     }
 
     /// Applies an edit, with at most one put.
@@ -119,8 +133,7 @@ impl Pieces<'_> {
             merged = merged.saturating_add(layer.weight);
             absorbed.insert(0, layer);
         }
-        let mut whole = self.flatten(&absorbed, &Ranges::all()).await?;
-        follow(&mut whole, &top.cleared, &top.added);
+        let mut whole = self.flatten(&absorbed, top, &Ranges::all()).await?;
         tidy(&mut whole, &layers);
         layers.extend(self.write_layer(&whole).await?);
         Ok(Layers { layers, top: SetEdit::default() })

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_bucket::{Hedging, Objects};
+use ledgerline_bucket::{CacheShare, Hedging, Objects};
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{Error, FileName, Piece, Result, TableId};
@@ -17,6 +17,9 @@ use tokio::time::Instant;
 use crate::Shape;
 
 const CACHE_BYTES: usize = 64 << 20;
+/// For the caches of all a process's handles on a lake, unless that leaves each less than the least.
+const ALL_CACHES_BYTES: usize = 512 << 20;
+const LEAST_CACHE_BYTES: usize = 1 << 20;
 /// A frame that was not wanted for so long has most likely been replaced, and costs one request if not.
 const CACHE_TIME: Duration = Duration::from_secs(120);
 /// A new piece up to this long is cached, because the next checkpoint is likely to merge it.
@@ -41,7 +44,8 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(objects: Objects, shape: Shape) -> Self {
-        let cache = Mutex::new(Cache { frames: LruCache::unbounded(), bytes: 0 });
+        let (frames, share) = (LruCache::unbounded(), objects.cache_share());
+        let cache = Mutex::new(Cache { frames, bytes: 0, share });
         Self { objects, shape, cache, reads: Semaphore::new(READS) }
     }
 
@@ -58,6 +62,7 @@ type Place = (TableId, FileName, u64);
 struct Cache {
     frames: LruCache<Place, (Bytes, Instant)>,
     bytes: usize,
+    share: CacheShare,
 }
 
 impl Cache {
@@ -71,8 +76,9 @@ impl Cache {
         // A copy, because a slice would keep the whole of a larger read alive.
         let replaced = self.frames.put(place, (Bytes::copy_from_slice(frame), Instant::now()));
         self.bytes = self.bytes + frame.len() - replaced.map_or(0, |(old, _)| old.len());
+        let most = self.share.of(ALL_CACHES_BYTES).clamp(LEAST_CACHE_BYTES, CACHE_BYTES);
         while let Some((_, (oldest, used))) = self.frames.peek_lru()
-            && (self.bytes > CACHE_BYTES || used.elapsed() > CACHE_TIME)
+            && (self.bytes > most || used.elapsed() > CACHE_TIME)
         {
             self.bytes -= oldest.len();
             self.frames.pop_lru();

@@ -8,6 +8,7 @@ use ledgerline_format::IdSet;
 pub type Ids = RangeInclusive<u64>;
 
 /// Ranges of ids that ascend and do not touch.
+#[derive(Clone)]
 pub struct Ranges(Vec<Ids>);
 
 impl FromIterator<Ids> for Ranges {

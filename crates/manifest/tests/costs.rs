@@ -100,6 +100,20 @@ async fn a_few_more_dead_rows_leave_the_many_alone() {
 }
 
 #[tokio::test]
+async fn a_crowd_of_handles_shares_the_memory_for_caches() {
+    let mut table = Table::with_files(1).await;
+    let rows = (0..600_000).map(|n| (n << 20) + table.freight.random.random_range(0..1 << 20));
+    let rows = IdSet::from_sorted_iter(rows).unwrap();
+    let kill = Some(Attached::Inline(rows.clone()));
+    table.checkpoint(Change { kill, ..Change::default() }).await;
+    for (handles, cached) in [(1, (1 << 20) + 1..64 << 20), (600, 1..(1 << 20) + 1)] {
+        let crowd = Vec::from_iter((0..handles).map(|_| table.cold()));
+        let dead = crowd[0].dead_rows(TABLE, &table.manifest, &[], &[0..=u64::MAX]).await.unwrap();
+        assert!(dead == rows && cached.contains(&crowd[0].cached_bytes()));
+    }
+}
+
+#[tokio::test]
 async fn files_from_all_over_a_table_read_only_some_of_its_dead_rows() {
     let mut table = Table::with_files(1).await;
     let mut row = || table.freight.random.random_range(0..1 << 30);

@@ -138,6 +138,16 @@ impl Objects {
         self.limiter.enter_search(deadline).await.ok_or_else(crowded)
     }
 
+    /// The same for a plan that takes megabytes.
+    pub async fn turn_to_plan(&self) -> Result<SemaphorePermit<'_>> {
+        self.limiter.enter_plan(Instant::now() + LONGEST_QUEUE).await.ok_or_else(crowded)
+    }
+
+    /// For a cache that shares its memory with those of the process's other handles on the lake.
+    pub fn cache_share(&self) -> crate::CacheShare {
+        self.limiter.cache_share()
+    }
+
     /// The bucket itself.
     pub fn bucket(&self) -> &Arc<dyn Bucket> {
         &self.bucket

@@ -24,6 +24,7 @@ use self::job::Job;
 pub use self::plan::RIPE_AGE;
 use self::plan::{Group, Rules};
 use self::survey::{Horizon, Surveyor};
+use crate::by_key::BACKLOG;
 use crate::{Error, Result, Table, TableView, Target, Time, Version, invalid};
 
 const TARGET_BYTES: u64 = 128 << 20;
@@ -164,7 +165,12 @@ impl Table {
     /// For compacting with progress, or again and again: it remembers what it has had to read.
     pub fn compactor(&self, options: CompactOptions) -> Compactor {
         let table = Self { token: None, ..self.clone() };
-        Compactor { table, options, surveyor: Surveyor::default() }
+        Compactor { table, options, surveyor: Surveyor::default(), is_light: false }
+    }
+
+    /// One for the background that does only the merges that take a moment.
+    pub(crate) fn light_compactor(&self) -> Compactor {
+        Compactor { is_light: true, ..self.compactor(CompactOptions::background()) }
     }
 }
 
@@ -174,6 +180,7 @@ pub struct Compactor {
     table: Table,
     options: CompactOptions,
     surveyor: Surveyor,
+    is_light: bool,
 }
 
 impl Compactor {
@@ -242,6 +249,7 @@ impl Compactor {
         let logs = self.table.lake.logs();
         let head = logs.log(self.table.id).recent(Duration::MAX).await?;
         let held = head.state.table.reserved.in_force(logs.objects().now());
+        let held = held.filter(|(reservation, _)| !reservation.files.contains(BACKLOG));
         Ok(held.map(|(reservation, until)| (reservation.files.clone(), *until)).collect())
     }
 
@@ -262,8 +270,10 @@ impl Compactor {
         if sorts {
             groups = survey::everything(view, rules, horizon, &reserved).await?;
         }
-        // Another compactor may have moved doomed rows to a file that is past the horizon.
-        if !sorts || groups.is_empty() && !doomed.is_empty() {
+        if self.is_light {
+            groups = survey::light(view, rules, horizon, &reserved).await?;
+        } else if !sorts || groups.is_empty() && !doomed.is_empty() {
+            // Another compactor may have moved doomed rows to a file that is past the horizon.
             groups = self.surveyor.tidy(view, rules, horizon, &reserved, doomed).await?;
         }
         let mut jobs = rules.jobs(groups);

@@ -13,6 +13,7 @@ use crate::{LiveFile, Result, TableView};
 
 /// In the background, a table with more files is listed only when it is sure to have a worn one.
 const CHEAP_TO_LIST: u64 = 4096;
+const LIGHT_BYTES: u64 = 32 << 20;
 const COUNTS_AT_ONCE: usize = 16;
 /// A file's ids are kept if they take no more than one part in so many of its length.
 const IDS_SHARE: u64 = 256;
@@ -159,6 +160,20 @@ async fn is_worth_listing(view: &TableView, rules: Rules, dead: &IdSet) -> Resul
     }
     let totals = view.log_view().totals().await?;
     Ok(totals.files <= CHEAP_TO_LIST || rules.is_worn(dead.len(), totals.rows))
+}
+
+/// Only the merges of small files that are soon done.
+pub async fn light(
+    view: &TableView,
+    rules: Rules,
+    horizon: Horizon,
+    reserved: &IdSet,
+) -> Result<Vec<Group>> {
+    let mut files = view.log_view().small_files(rules.enough_bytes()).await?;
+    files.retain(|live| live.first_row < horizon.row && is_readable(view, live));
+    let partitions = plan::partitions(view.definition(), files);
+    let groups = partitions.iter().flat_map(|files| rules.merges(files, reserved));
+    Ok(groups.filter(|group| plan::bytes(group) <= LIGHT_BYTES).collect())
 }
 
 /// Every file from before the run, to be sorted with the rest of its partition.

@@ -21,12 +21,10 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::table::{TableState, maintain_log};
+use self::table::{Places, TableState, maintain_log};
 use crate::{CompactReport, Error, Lake, Result, TableId, VacuumOptions, VacuumReport};
 
 const VISITS_AT_ONCE: usize = 64;
-/// Each may hold some hundreds of megabytes.
-const COMPACTIONS_AT_ONCE: usize = 8;
 /// Enough for the index of a billion keys.
 const INDEX_BYTES_ON_DISK: u64 = 32 << 30;
 const NEW_TABLES_EVERY: Duration = Duration::from_secs(10);
@@ -79,7 +77,7 @@ struct Shared {
     report: Mutex<MaintainReport>,
     last_contact: Mutex<Option<Instant>>,
     visits: Semaphore,
-    compactions: Semaphore,
+    compactions: Places,
 }
 
 impl Lake {
@@ -90,7 +88,7 @@ impl Lake {
             report: Mutex::default(),
             last_contact: Mutex::default(),
             visits: Semaphore::new(VISITS_AT_ONCE),
-            compactions: Semaphore::new(COMPACTIONS_AT_ONCE),
+            compactions: Places::default(),
         }))
     }
 }

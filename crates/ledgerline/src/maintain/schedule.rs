@@ -12,6 +12,8 @@ use crate::compact::RIPE_AGE;
 use crate::{Definition, Time};
 
 pub const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
+/// Between the resolves of a table whose backlog is heavy.
+pub const PRESSED_PAUSE: Duration = Duration::from_secs(1);
 const IDLE_PAUSE: Duration = Duration::from_mins(5);
 const LONGEST_PAUSE: Duration = Duration::from_mins(30);
 /// Committers checkpoint by themselves every 32 positions, unless they stop before they can.

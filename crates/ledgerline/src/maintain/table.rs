@@ -1,17 +1,38 @@
 //! What a maintainer knows of one table, and does on a visit to it.
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
 use ledgerline_commit::Writer;
 use ledgerline_format::{Action, LogId, Position};
 use ledgerline_log::{Floors, Head, Log};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
 
 use super::index::Indexer;
 use super::{MaintainReport, schedule};
-use crate::{CompactOptions, Compactor, Error, Result, Table, Target, Time, VacuumOptions};
+use crate::{
+    CompactOptions, CompactReport, Compactor, Definition, Error, Result, Table, Target, Time,
+    VacuumOptions,
+};
+
+/// Each may hold some hundreds of megabytes.
+const COMPACTIONS_AT_ONCE: usize = 8;
+
+/// The places that all of a maintainer's compactions share.
+#[derive(Debug)]
+pub struct Places {
+    any: Semaphore,
+    /// For merges of small files, which must not wait for long rewrites.
+    light: Semaphore,
+}
+
+impl Default for Places {
+    fn default() -> Self {
+        let [any, light] = [COMPACTIONS_AT_ONCE; 2].map(Semaphore::new);
+        Self { any, light }
+    }
+}
 
 /// What the last visit saw. It is small, so that an idle table takes next to no memory.
 #[derive(Clone, Copy, Debug)]
@@ -60,16 +81,15 @@ impl TableState {
     /// How long until the next visit. None after one that failed.
     pub fn pause(&self) -> Option<Duration> {
         let (seen, now) = (self.seen?, self.table.lake.logs().objects().now());
+        if self.indexer.is_pressed() {
+            return Some(schedule::PRESSED_PAUSE);
+        }
         let usual = schedule::pause(seen.last_commit, now);
         Some(usual.min(seen.chores_at.since(now).max(schedule::SHORTEST_PAUSE)))
     }
 
     /// Does what is due. A table to which nothing has happened costs a request or two.
-    pub async fn visit(
-        &mut self,
-        compactions: &Semaphore,
-        report: &mut MaintainReport,
-    ) -> Result<()> {
+    pub async fn visit(&mut self, places: &Places, report: &mut MaintainReport) -> Result<()> {
         let logs = self.table.lake.logs().clone();
         let (log, now) = (logs.log(self.table.id), logs.objects().now());
         report.looks += 1;
@@ -87,40 +107,71 @@ impl TableState {
             return Err(Error::NotFound(format!("the table {:?} was dropped", self.table.name)));
         }
 
-        // One that fails must not keep the others from being done.
-        let has_key = !definition.key.is_empty();
-        let resolved = if has_key { self.indexer.resolve(&self.table).await } else { Ok(None) };
-        report.resolves += u64::from(matches!(resolved, Ok(Some(_))));
-        let mut compacted = Ok(());
-        if definition.properties.get("auto-compact").is_none_or(|setting| setting != "false") {
-            let compact = async {
-                let _place = compactions.acquire().await;
-                self.compactor.run(|_, _| ()).await
-            };
-            let done = tokio::select! {
-                biased;
-                done = compact => done,
-                never = keep_resolving(&self.table, &mut self.indexer, &mut report.resolves), if has_key => match never {},
-            };
-            compacted = done.map(|done| report.compaction += done);
-        }
-        let latest = log.recent(Duration::MAX).await?;
-        let is_due = logs.objects().now_or_earlier() >= schedule::vacuum_at(&latest, &definition);
-        if self.is_thorough || is_due {
-            report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
-        }
-        let indexed = if definition.has_key_index() { self.index().await } else { Ok(()) };
-        resolved.and(compacted).and(indexed)?;
+        let (table, (busy, done)) = (self.table.clone(), oneshot::channel());
+        let merges = !self.is_thorough && is_auto_compacted(&definition);
+        let chores = async {
+            let _busy = busy;
+            Box::pin(self.chores(&definition, &places.any, report)).await
+        };
+        let merging = async {
+            if merges {
+                Box::pin(keep_merging(&table, &places.light, done)).await
+            } else {
+                Default::default()
+            }
+        };
+        let (last_commit, merged) = tokio::join!(chores, merging);
+        report.compaction += merged;
 
         // If anything was written meanwhile, even by this visit, the next look finds it.
+        let has_more = self.indexer.is_building() || self.indexer.is_pressed();
         self.seen = Some(Seen {
             position: head.state.position,
             floors: head.floors,
             floors_read: now,
-            last_commit: latest.state.table.mark.time,
-            chores_at: schedule::chores_at(&head, &definition, now),
+            last_commit: last_commit?,
+            chores_at: if has_more { now } else { schedule::chores_at(&head, &definition, now) },
         });
         Ok(())
+    }
+
+    /// Resolves, compacts, cleans and indexes. Gives the time of the last commit that it saw.
+    async fn chores(
+        &mut self,
+        definition: &Definition,
+        compactions: &Semaphore,
+        report: &mut MaintainReport,
+    ) -> Result<Time> {
+        // One that fails must not keep the others from being done.
+        let (has_key, logs) = (!definition.key.is_empty(), self.table.lake.logs());
+        let resolved = if has_key { self.indexer.resolve(&self.table).await } else { Ok(None) };
+        report.resolves += u64::from(matches!(resolved, Ok(Some(_))));
+        let (busy, done) = oneshot::channel();
+        let tidy = async {
+            let (_busy, mut compacted) = (busy, Ok(()));
+            if is_auto_compacted(definition) {
+                let _place = compactions.acquire().await;
+                let done = self.compactor.run(|_, _| ()).await;
+                compacted = done.map(|done| report.compaction += done);
+            }
+            let latest = logs.log(self.table.id).recent(Duration::MAX).await?;
+            let due = schedule::vacuum_at(&latest, definition);
+            if self.is_thorough || logs.objects().now_or_earlier() >= due {
+                report.vacuum += self.table.vacuum(VacuumOptions::default()).await?;
+            }
+            compacted.map(|()| latest.state.table.mark.time)
+        };
+        let resolving = async {
+            if has_key {
+                Box::pin(keep_resolving(&self.table, &mut self.indexer, done)).await
+            } else {
+                0
+            }
+        };
+        let (tidied, resolves) = tokio::join!(Box::pin(tidy), resolving);
+        report.resolves += resolves;
+        let indexed = if has_key { self.index().await } else { Ok(()) };
+        resolved.and(tidied).and_then(|last_commit| indexed.map(|()| last_commit))
     }
 
     async fn index(&mut self) -> Result<()> {
@@ -131,16 +182,46 @@ impl TableState {
     }
 }
 
-/// Readers must not wait for a compaction, which may take minutes. Never ends.
-async fn keep_resolving(table: &Table, indexer: &mut Indexer, resolves: &mut u64) -> Infallible {
+fn is_auto_compacted(definition: &Definition) -> bool {
+    definition.properties.get("auto-compact").is_none_or(|setting| setting != "false")
+}
+
+/// Readers must not wait for a compaction or a vacuum, which may take minutes. Counts its resolves.
+async fn keep_resolving(
+    table: &Table,
+    indexer: &mut Indexer,
+    mut done: oneshot::Receiver<()>,
+) -> u64 {
+    let mut resolves = 0;
     loop {
-        tokio::time::sleep(schedule::SHORTEST_PAUSE).await;
+        let pause =
+            if indexer.is_pressed() { schedule::PRESSED_PAUSE } else { schedule::SHORTEST_PAUSE };
+        if timeout(pause, &mut done).await.is_ok() {
+            return resolves;
+        }
         match indexer.resolve(table).await {
-            Ok(version) => *resolves += u64::from(version.is_some()),
+            Ok(version) => resolves += u64::from(version.is_some()),
             // If it lasts, the next visit reports it.
             Err(error) => tracing::warn!(%error, table = table.name(), "could not resolve"),
         }
     }
+}
+
+/// Nor must they open all the small files that a stream writes during a long visit.
+async fn keep_merging(
+    table: &Table,
+    places: &Semaphore,
+    mut done: oneshot::Receiver<()>,
+) -> CompactReport {
+    let mut report = CompactReport::default();
+    while timeout(schedule::SHORTEST_PAUSE, &mut done).await.is_err() {
+        let _place = places.acquire().await;
+        match table.light_compactor().run(|_, _| ()).await {
+            Ok(merged) => report += merged,
+            Err(error) => tracing::warn!(%error, table = table.name(), "could not merge files"),
+        }
+    }
+    report
 }
 
 /// Finishes what a log's committers would have done, had they stayed.

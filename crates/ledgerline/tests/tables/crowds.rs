@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline::Error;
+use ledgerline::{Error, Maintainer};
 use ledgerline_bucket::ReadLimiter;
 use ledgerline_bucket::testing::{Fault, Verb};
 use parking_lot::Mutex;
@@ -82,9 +82,7 @@ async fn a_count_is_refused_once_it_has_waited_a_minute_for_its_turn() {
     assert!(refused.iter().all(|it| matches!(it, Err(Error::Unavailable(_)))));
 }
 
-/// Expected to fail: see `journal/bugs/H5-reads-under-upserts.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "small files wait for the index")]
 async fn a_maintainer_merges_small_files_while_it_builds_an_index() {
     let world = World::new(1);
     let table = upserted(&world).await;
@@ -103,4 +101,95 @@ async fn a_maintainer_merges_small_files_while_it_builds_an_index() {
         assert!(files.len() < 100, "small files wait for the index");
     };
     maintainer.run(files).await.unwrap();
+}
+
+/// Upserts twenty times a second for 20 s. Gives the most files and unresolved changes at once.
+async fn stream_beside(maintainer: Maintainer, table: &Table) -> (usize, usize) {
+    let mut most = (0, 0);
+    let stream = async {
+        for id in 0..400 {
+            table.upsert(rows(&[(id, 2)])).await.unwrap();
+            sleep(Duration::from_millis(50)).await;
+            let view = table.view(Target::Latest).await.unwrap();
+            let files = view.files(&Filter::ALL).await.unwrap().len();
+            let changes = view.log_view().unresolved().await.unwrap().len();
+            most = (most.0.max(files), most.1.max(changes));
+        }
+    };
+    maintainer.run(stream).await.unwrap();
+    most
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_maintainer_resolves_while_it_builds_an_index() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(0, 0)][..]; 40]).await;
+    world.bucket.script(|verb, key| {
+        let is_build = verb != Verb::Get && key.contains("/index/");
+        is_build.then_some(Fault::Stall(Duration::from_secs(25)))
+    });
+    let (_, changes) = stream_beside(world.lake().maintainer(), &table).await;
+    assert!(changes < 300, "{changes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_maintainer_merges_small_files_during_a_long_rewrite() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(-1, 0), (-2, 0)]]).await;
+    table.delete("id = -1").await.unwrap();
+    let worn = table.scan(ScanOptions::default()).await.unwrap().files().await.unwrap().remove(0);
+    let worn = worn.file.location.key(table.id()).unwrap();
+    sleep(Duration::from_secs(60)).await;
+    world
+        .bucket
+        .script(move |_, key| (key == worn).then_some(Fault::Stall(Duration::from_secs(25))));
+    let (files, _) = stream_beside(world.lake().maintainer(), &table).await;
+    assert!(files < 300, "{files}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_some_plans_hold_a_heavy_backlog_at_once() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(0, 0)]]).await;
+    table.upsert(rows(&Vec::from_iter((0..20_000).map(|id| (id, 1))))).await.unwrap();
+    let (scans, _) = crowd(&world, 40).await;
+    let fetched = Arc::new(Mutex::new(0));
+    let seen = fetched.clone();
+    world.bucket.script(move |_, key| {
+        key.contains("/sets/").then(|| {
+            *seen.lock() += 1;
+            Fault::Stall(Duration::from_millis(700))
+        })
+    });
+    let meanwhile = async {
+        sleep(Duration::from_millis(500)).await;
+        assert_eq!(*fetched.lock(), 16);
+    };
+    let (plans, ()) = futures::join!(join_all(scans.iter().map(Scan::plan)), meanwhile);
+    let keys = |plan: Result<Plan>| plan.unwrap().superseded.unwrap().each().count();
+    assert!(plans.into_iter().all(|plan| keys(plan) == 20_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_leave_a_large_backlog_to_the_one_that_is_resolving_it() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(0, 0)]]).await;
+    let first = table.scan(ScanOptions::default()).await.unwrap().files().await.unwrap().remove(0);
+    let (first, scans) = (first.file.location.key(table.id()).unwrap(), Arc::new(Mutex::new(0)));
+    let seen = scans.clone();
+    world.bucket.script(move |_, key| {
+        (key == first).then(|| {
+            *seen.lock() += 1;
+            Fault::Stall(Duration::from_secs(20))
+        })
+    });
+    // A change of so many keys always has the turn, and the fourth makes the backlog large.
+    let delete = async |pause| {
+        sleep(Duration::from_secs(pause)).await;
+        let keys = rows(&Vec::from_iter((0..270_000).map(|id| (id, 0)))).project(&[0]).unwrap();
+        world.lake().table("t").await.unwrap().delete_keys(keys).await.unwrap();
+    };
+    join_all([0, 1, 2, 3, 4, 17].map(delete)).await;
+    assert_eq!(*scans.lock(), 1);
+    assert!(latest(&table).await.is_empty());
 }
