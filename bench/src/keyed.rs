@@ -5,6 +5,7 @@
 //! its commit's tag, and its other values follow from those.
 
 use std::collections::BTreeMap;
+use std::hash::Hasher;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
@@ -15,6 +16,7 @@ use arrow::array::{
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use siphasher::sip128::{Hasher128, SipHasher13};
 
 use crate::rows::{BLOCK, Lot, Tag, grams};
 use crate::schedule::Zipf;
@@ -108,6 +110,14 @@ impl Keys {
 
 fn uuid(number: u64) -> [u8; 16] {
     xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()).to_be_bytes()
+}
+
+/// A key's hash as `docs/format-data.md` gives it, with no help from the code that is checked.
+pub fn hash(number: u64) -> u128 {
+    let mut hasher = SipHasher13::new();
+    hasher.write(&16_u64.to_le_bytes());
+    hasher.write(&uuid(number));
+    hasher.finish128().as_u128()
 }
 
 /// The rows that a commit writes for these keys, of which there must be some.

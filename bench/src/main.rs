@@ -7,6 +7,7 @@
 //! ```
 
 mod actors;
+mod backdate;
 mod check;
 mod commands;
 mod keyed;

@@ -134,13 +134,15 @@ pub struct Read {
     pub seen: Result<Vec<Seen>, Failure>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Seen {
     pub table: usize,
     pub version: u64,
     pub rows: u64,
     /// In a plan, `rows` still counts those that changes by key took away from this version on.
     pub unresolved_from: Option<u64>,
+    /// Of the keys by which the plan would leave those rows out.
+    pub unresolved_keys: Option<Digest>,
     /// Of the rows themselves, if it read them.
     pub digest: Option<Digest>,
 }

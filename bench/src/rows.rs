@@ -131,6 +131,11 @@ impl Digest {
         Self::default().with(key ^ scramble(tag))
     }
 
+    /// Of a key's hash, whose rows are superseded below this id.
+    pub fn of_change(hash: u128, below: u64) -> Self {
+        Self::of_row(hash as u64 ^ (hash >> 64) as u64, below)
+    }
+
     fn with(self, id: u64) -> Self {
         self + Self { rows: 1, sum: scramble(id) }
     }

@@ -99,5 +99,13 @@ fn changes_check_out_until_their_records_are_doctored() -> Result<()> {
         std::fs::write(&file, lines.collect::<String>())?;
         assert_eq!(bench(folder.path(), &["check", "records"])?.0, Some(3), "a {fault} change");
     }
+    std::fs::write(&file, text)?;
+
+    // Its count of rows is still right.
+    let file = folder.path().join("records/analysts-0.jsonl");
+    let (text, keys) = (std::fs::read_to_string(&file)?, r#""unresolved_keys":{"rows":"#);
+    assert!(text.contains(keys), "no plan had unresolved changes");
+    std::fs::write(&file, text.replacen(keys, &format!("{keys}1"), 1))?;
+    assert_eq!(bench(folder.path(), &["check", "records"])?.0, Some(3), "a plan with other keys");
     Ok(())
 }

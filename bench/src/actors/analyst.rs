@@ -2,6 +2,7 @@
 //! and the keys of its unresolved changes.
 
 use std::collections::BTreeSet;
+use std::ops::Add;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -15,7 +16,7 @@ use super::{Process, together};
 use crate::past::PIN;
 use crate::plan::connect;
 use crate::record::{Read, Record, Seen, Sought, Warmth};
-use crate::rows::table_name;
+use crate::rows::{Digest, table_name};
 use crate::schedule::{chance, periodic};
 
 pub async fn analysts(process: &Arc<Process>) -> Result<()> {
@@ -78,8 +79,16 @@ async fn read(
         let plans = try_join_all(views.iter().map(|view| view.plan(&all))).await?;
         let seen = tables.iter().zip(views).zip(plans).map(|((table, view), plan)| {
             let rows = plan.files.iter().map(|live| live.file.rows).sum::<u64>() - plan.dead.len();
-            let unresolved_from = plan.superseded.map(|rows| rows.first_version());
-            Seen { table: *table, version: view.version(), rows, unresolved_from, digest: None }
+            let superseded = plan.superseded.as_deref();
+            let keys = superseded.map(|it| it.each().map(|(key, id)| Digest::of_change(key, id)));
+            Seen {
+                table: *table,
+                version: view.version(),
+                rows,
+                unresolved_from: superseded.map(|it| it.first_version()),
+                unresolved_keys: keys.map(|keys| keys.fold(Digest::default(), Add::add)),
+                digest: None,
+            }
         });
         Ok(seen.collect())
     };

@@ -15,11 +15,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use ledgerline::{Error, Lake};
+use ledgerline::{Error, Lake, Time};
 use ledgerline_bucket::Bucket;
 use tokio::task::JoinSet;
 
 pub use self::cast::{Part, Role, cast};
+use crate::backdate::Backdated;
 use crate::keyed::Keys;
 use crate::meter::Meter;
 use crate::past::Past;
@@ -80,6 +81,13 @@ impl Process {
     /// A lake that shares nothing, not even a connection.
     fn lake(&self) -> Result<Lake> {
         self.plan.open(self.bucket()?)
+    }
+
+    /// The same for a cleaner, to whom the history must look as old as it says.
+    fn cleaners_lake(&self) -> Result<Lake> {
+        // A store may round its dates down to a second, and the run's own are left alone.
+        let until = Time(0) + Duration::from_secs_f64(self.plan.start - 1.0);
+        self.plan.open(Arc::new(Backdated { inner: self.bucket()?, until }))
     }
 
     /// Gives up just before the process ends, so that what never finished is still written down.

@@ -59,6 +59,9 @@ async fn backlog(process: &Process, table: &Table) -> Result<()> {
     let covered = head.state.checkpoints.newest().map_or(0, |newest| newest.position);
     let lag = head.state.position - covered;
     process.gauge([("checkpoint_lag", lag as f64), ("small_files", small as f64)]);
+    if process.keys.is_some() {
+        process.gauge([("unresolved_keys", view.log_view().backlog() as f64)]);
+    }
     Ok(())
 }
 

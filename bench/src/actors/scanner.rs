@@ -58,11 +58,5 @@ async fn digest(table: &Table) -> ledgerline::Result<Seen> {
         let rows = keyed::read(&batch).map_err(|error| Error::InvalidInput(error.to_string()))?;
         digest = rows.fold(digest, |sum, row| sum + Digest::of_row(row.number, row.tag));
     }
-    Ok(Seen {
-        table: 0,
-        version: scan.version(),
-        rows: digest.rows,
-        unresolved_from: None,
-        digest: Some(digest),
-    })
+    Ok(Seen { version: scan.version(), rows: digest.rows, digest: Some(digest), ..Seen::default() })
 }

@@ -27,7 +27,7 @@ pub async fn upkeep(process: &Arc<Process>) -> Result<()> {
 
 /// All that it did is written down at the end, as one compaction and one cleanup.
 async fn maintain(process: Arc<Process>) -> Result<()> {
-    let (plan, maintainer) = (&process.plan, process.lake()?.maintainer());
+    let (plan, maintainer) = (&process.plan, process.cleaners_lake()?.maintainer());
     let (began, end) = (plan.now(), plan.sleep_until(plan.workload.duration_s));
     let failure = process.in_time(maintainer.run(end)).await.err();
     let MaintainReport { compaction, vacuum, failures, .. } = maintainer.report();
@@ -69,7 +69,7 @@ async fn compact(process: Arc<Process>, number: usize) -> Result<()> {
 }
 
 async fn clean_hot_table(process: Arc<Process>, rank: usize) -> Result<()> {
-    let (workload, lake) = (&process.plan.workload, process.lake()?);
+    let (workload, lake) = (&process.plan.workload, process.cleaners_lake()?);
     let mut chance = chance(process.plan.seed, "cleaner", rank as u64);
     for time in periodic(workload.upkeep.vacuum_every_s, workload.duration_s, &mut chance) {
         clean(&process, time, rank, vacuum(&lake, rank)).await;
@@ -79,7 +79,7 @@ async fn clean_hot_table(process: Arc<Process>, rank: usize) -> Result<()> {
 
 /// The lake's own log as often as a hot table, and the other tables in turn.
 async fn clean_the_rest(process: Arc<Process>) -> Result<()> {
-    let (workload, lake) = (&process.plan.workload, process.lake()?);
+    let (workload, lake) = (&process.plan.workload, process.cleaners_lake()?);
     let (upkeep, cold) = (&workload.upkeep, workload.lake.hot_tables..workload.lake.tables);
     let mut chance = chance(process.plan.seed, "cleaner of the rest", 0);
     let turns =

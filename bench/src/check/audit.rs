@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::replay::Replayed;
+use super::unresolved::Span;
 use crate::past::{PINNED_TICK, Past, TICKS};
 use crate::record::{Attempt, Outcome, Read, Records, Seen, Sought};
 use crate::rows::{Digest, Lot, Tag, Tally};
@@ -18,6 +19,8 @@ pub struct Found {
     pub tally: Tally,
     /// In place of a tally, if the table is changed by key.
     pub replayed: Option<Replayed>,
+    /// The keys that each of its plans should have carried.
+    pub unresolved: BTreeMap<Span, Digest>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -44,6 +47,7 @@ struct Model<'a> {
     digests: Vec<Digest>,
     /// How many rows each version after `base` took away by key.
     superseded: Vec<u64>,
+    unresolved: BTreeMap<Span, Digest>,
     /// By time: each acknowledgement, with the highest version acknowledged so far.
     acknowledged: Vec<(f64, u64)>,
 }
@@ -117,6 +121,7 @@ impl<'a> Audit<'a> {
         let (base, loaded) = (self.past.version(table, TICKS), self.past.loaded(table));
         let mut rows = self.past.rows(base);
         let mut model = Model { base, rows: vec![rows], ..Model::default() };
+        model.unresolved.clone_from(&found.unresolved);
         let mut blocks = HashMap::new();
         let commits = history(self.past, self.records, table, found);
         for ((version, tag), due) in commits.into_iter().zip(base + 1..) {
@@ -233,7 +238,7 @@ impl<'a> Audit<'a> {
             Err(_) => return,
         };
         self.verdict.reads += 1;
-        for &Seen { table, version, rows, unresolved_from, digest } in seen {
+        for &Seen { table, version, rows, unresolved_from, unresolved_keys, digest } in seen {
             let model = &self.tables[table];
             let earlier = model.acknowledged.partition_point(|(at, _)| *at < read.began - skew);
             let newest = model.acknowledged[..earlier].last().map_or(model.base, |(_, v)| *v);
@@ -252,6 +257,10 @@ impl<'a> Audit<'a> {
             let due = due.map(|rows| rows + unresolved.filter_map(taken).sum::<u64>());
             let since = version.checked_sub(model.base);
             let due_digest = since.and_then(|since| model.digests.get(since as usize)).copied();
+            let due_keys = unresolved_from.and_then(|it| model.unresolved.get(&(it, version)));
+            if unresolved_keys.as_ref() != due_keys {
+                self.wrong(format!("a plan of version {version} of t{table} had the wrong keys"));
+            }
             if digest.is_some() && digest != due_digest {
                 self.wrong(format!("a scan of version {version} of t{table} gave the wrong rows"));
             }

@@ -22,8 +22,8 @@ impl Run {
         run.commit(4, vec![merged], Some(3));
         run.found[0].tally.blocks.remove(&(0, 3));
         let seen = vec![
-            Seen { table: 0, version: 2, rows: 20, unresolved_from: None, digest: None },
-            Seen { table: 1, version: 1, rows: 10, unresolved_from: None, digest: None },
+            Seen { table: 0, version: 2, rows: 20, ..Seen::default() },
+            Seen { table: 1, version: 1, rows: 10, ..Seen::default() },
         ];
         let (sought, warmth) = (Sought::Snapshot, Warmth::Warm);
         run.records.reads.push(Read {
@@ -95,7 +95,7 @@ fn an_expired_version_is_as_the_observer_saw_it() {
 #[test]
 fn each_wrong_answer_is_named() {
     type Damage = fn(&mut Run);
-    let cases: [(&str, Damage); 16] = [
+    let cases: [(&str, Damage); 17] = [
         ("was saved as [9]", |run| run.ended(1).outcome = Outcome::Saved(vec![9])),
         ("was saved as [4], but is at [None]", |run| run.found[0].commits.truncate(3)),
         ("commit 1 twice", |run| run.found[0].commits.push((5, Some(1)))),
@@ -114,10 +114,10 @@ fn each_wrong_answer_is_named() {
         ("had 21 rows", |run| {
             run.seen()[0] = Seen { rows: 21, unresolved_from: Some(1), ..run.seen()[0] }
         }),
+        ("had the wrong keys", |run| run.seen()[0].unresolved_keys = Some(Digest::of(0, 1))),
         ("gave the wrong rows", |run| run.seen()[0].digest = Some(Digest::of(0, 20))),
         ("has half of 2", |run| {
-            run.seen()[1] =
-                Seen { table: 1, version: 0, rows: 0, unresolved_from: None, digest: None }
+            run.seen()[1] = Seen { table: 1, version: 0, rows: 0, ..Seen::default() }
         }),
         ("did not finish", |run| run.records.processes.extend([("writers-0".to_owned(), false)])),
     ];

@@ -2,6 +2,7 @@
 
 mod audit;
 mod replay;
+mod unresolved;
 
 use std::pin::pin;
 
@@ -30,7 +31,11 @@ pub async fn check(plan: &Plan, records: &Records, skew: f64) -> Result<Verdict>
     if let Some(keys) = Keys::of(&plan.workload) {
         let view = latest(&lake, &cut, 0).await?;
         let mut found = read_log(&view, 0).await?;
-        let replay = Replay::new(&keys, writes(&past, records, 0, &found));
+        let commits = writes(&past, records, 0, &found);
+        let seen = records.reads.iter().flat_map(|read| read.seen.iter().flatten());
+        let spans = seen.filter_map(|seen| Some((seen.unresolved_from?, seen.version))).collect();
+        found.unresolved = unresolved::digests(&keys, &commits, &spans);
+        let replay = Replay::new(&keys, commits);
         found.replayed = Some(compare(&view, replay, keys.end()).await?);
         return Ok(audit(&past, records, &[found], skew));
     }

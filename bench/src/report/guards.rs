@@ -127,7 +127,9 @@ impl Figures {
             let values = records.gauges.iter();
             values.filter_map(move |gauge| Some((gauge.at, *gauge.values.get(name)?)))
         };
-        for name in ["checkpoint_lag", "small_files", "garbage_files", "metadata_bytes"] {
+        for name in
+            ["checkpoint_lag", "small_files", "unresolved_keys", "garbage_files", "metadata_bytes"]
+        {
             self.set(format!("level.{name}_max"), series(name).map(|(_, v)| v).reduce(f64::max));
             self.set(format!("growth.{name}"), growth(workload, series(name)));
         }

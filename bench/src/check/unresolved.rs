@@ -1,0 +1,47 @@
+//! The keys that a plan must carry, by the writers' own records. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use itertools::Itertools;
+
+use crate::keyed::{self, Keys, Write};
+use crate::rows::{BLOCK, Digest, Lot, Tag};
+
+/// The first unresolved version of a plan, and its own.
+pub type Span = (u64, u64);
+
+/// For each span, the digest of the keys that its changes by key name. Each key counts once, with
+/// the first row id of the last change that names it. `commits` begin with version 1.
+pub fn digests(
+    keys: &Keys,
+    commits: &[Option<(Tag, Lot)>],
+    spans: &BTreeSet<Span>,
+) -> BTreeMap<Span, Digest> {
+    let lots = Vec::from_iter(commits.iter().map(|commit| commit.as_ref().map(|(_, lot)| lot)));
+    let added = |lot: &Lot| match lot.key_seed {
+        Some(_) => keys.writes(lot).filter(|(_, write)| *write == Write::Upsert).count() as u64,
+        None => (lot.blocks.end - lot.blocks.start) * BLOCK,
+    };
+    let ids = lots.iter().scan(0, |next, lot| {
+        let after = *next + lot.map_or(0, added);
+        Some(std::mem::replace(next, after))
+    });
+    let changes = Vec::from_iter((1..).zip(lots.iter().zip(ids)));
+
+    let mut digests = BTreeMap::new();
+    for (first, spans) in &spans.iter().chunk_by(|(first, _)| *first) {
+        let mut changes = changes.iter().skip_while(|(version, _)| *version < first).peekable();
+        let (mut last, mut digest) = (HashMap::new(), Digest::default());
+        for span in spans {
+            while let Some((_, (lot, below))) = changes.next_if(|(version, _)| *version <= span.1) {
+                let by_key = lot.filter(|lot| lot.key_seed.is_some());
+                for (number, _) in by_key.into_iter().flat_map(|lot| keys.writes(lot)) {
+                    let its = Digest::of_change(keyed::hash(number), *below);
+                    digest = digest + its - last.insert(number, its).unwrap_or_default();
+                }
+            }
+            digests.insert(*span, digest);
+        }
+    }
+    digests
+}
