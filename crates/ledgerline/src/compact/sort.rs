@@ -91,10 +91,10 @@ pub async fn sorted(
         let (taken, memory_bytes) = memory.take(sorts).await?;
         let memory_bytes = memory_bytes.max(least_bytes.load(Relaxed));
         let (fitting, mut lengths) = (Arc::new(AtomicUsize::new(usize::MAX)), Lengths::new());
-        let (found, needed) = (fitting.clone(), least_bytes.clone());
+        let (found, needed, keys) = (fitting.clone(), least_bytes.clone(), columns.to_vec());
         let measured = read().map(move |batch| {
             let batch = batch?;
-            lengths.add(&batch);
+            lengths.add(&batch, &keys);
             let batch_bytes = memory_bytes / BATCHES_IN_MEMORY;
             let least_bytes = lengths.longest().saturating_mul(ROWS_IN_MEMORY);
             needed.fetch_max(least_bytes, Relaxed);

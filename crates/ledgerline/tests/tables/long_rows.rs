@@ -3,6 +3,7 @@
 use ledgerline::CompactOptions;
 use ledgerline::arrow::array::{ArrayRef, ListArray, StringArray};
 use ledgerline::arrow::buffer::OffsetBuffer;
+use ledgerline::arrow::datatypes::Int8Type;
 
 use super::*;
 
@@ -54,4 +55,19 @@ async fn so_are_rows_whose_length_is_within_a_list() {
         Arc::new(ListArray::new(item, offsets, texts, None)) as _
     };
     sorts_in_8_mib(in_list, 2000, 10_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_are_rows_that_are_sorted_by_a_long_list_of_small_values() {
+    let lists = (0..100).rev().map(|first| Some((0..20_000).map(move |_| Some(first))));
+    let lists: ArrayRef = Arc::new(ListArray::from_iter_primitive::<Int8Type, _, _>(lists));
+    let (lake, rows) = (World::new(1).lake(), RecordBatch::try_from_iter([("l", lists)]).unwrap());
+    let table = lake.create_table("t", &rows.schema(), &TableOptions::default()).await.unwrap();
+    table.append(rows).await.unwrap();
+    let sort_by = vec!["l".to_owned()];
+    let options = CompactOptions { sort_by, sort_memory_bytes: 8 << 20, ..Default::default() };
+    table.compact(options).await.unwrap();
+    let sorted = table.scan(ScanOptions::default()).await.unwrap().collect().await.unwrap();
+    let lists = sorted.iter().flat_map(|batch| batch.column(0).as_list::<i32>().iter().flatten());
+    assert!(lists.map(|list| list.as_primitive::<Int8Type>().value(0)).eq(0..100));
 }
