@@ -1,6 +1,6 @@
 # Two lost segments passed for the end of the log, and vacuum deleted the later commits' files
 
-**Open.** Only in part: cleanup and `verify` notice any gap, but two cases of readers and writers remain, under Cost. `python/tests/test_lost_segments.py` has them as expected failures.
+**Open.** Only if the bookmark is lost with the segments, or had not been written yet. `test_and_one_that_has_taken_the_bookmark_too` is expected to fail.
 
 **Showed.** With two adjacent segments gone, a reader got an old version as the latest. Vacuum wrote its fence into the gap and took all later files for orphans, so putting the segments back no longer helped.
 
@@ -8,8 +8,13 @@
 
 **Fix.** A process that opens a log reads every position up to where the next checkpoint would have moved the hint, and must reach the record of the hint's checkpoint (`crates/log/src/read/end.rs`). Cleanup and `verify` also list the log, so for them a gap of any length shows (`crates/cleanup/src/end.rs`). Cleanup does so before it writes anything.
 
-**Test.** `crates/cleanup/tests/gaps.rs`, `test_a_recent_handle_on_a_folder_notices_a_gap`.
+That left a writer who had only just read the log, a long gap with no hint, and the very last segments. For those each log now has a *bookmark*, a small object that names its last segment (`crates/log/src/bookmark.rs`). A committer overwrites it after each win. Every read of the head and every claim that does not follow one at once fetches it at the same time, so it costs no round. A claim that it contradicts is not acknowledged, and no reader takes that segment.
 
-**Cost.** The first read of a log that is not being written just then, and any after a minute without one, takes up to 43 more gets, in one more round. Each vacuum of a log takes as many, and from 1 to 17 listings. Readers still never list, so a reader misses a gap that runs more than 44 positions past the last checkpoint if the hint is lost too. In a bucket, a process that has read the log within the minute goes by the hint and one more position, and within two seconds by neither. A committer that has been idle for a minute reads before it claims; a warmer one may still win a position that was both written and lost in that time. In a folder the span is 25 ms, and any read or commit after such a pause opens up to 45 more files. Nothing can show the loss of the very last segments, if no hint tells of them.
+**Test.** `crates/cleanup/tests/gaps.rs`, `python/tests/test_lost_segments.py`, `test_the_last_segment_of_a_table_is_lost`.
 
-**Tried.** The folder's rule would give nearly every commit to a bucket one more round and 45 gets, and would still leave the time between the look and the put. A put-if-absent cannot tell a position that was lost from one that was never written.
+**Cost.** The first read of a log that is not being written just then, and any after a minute without one (25 ms in a folder), takes up to 43 more gets, in one more round. Each vacuum of a log takes as many, and from 1 to 17 listings.
+The bookmark takes one get for each read and each claim, and at most one put for each segment: $5.40 a million segments at S3's prices. In a bucket no commit waits for the put, but `close` does, for up to two seconds. In a folder a commit waits for it, which is two more syncs. A new kind of object, which older lakes lack and need not have.
+
+**Tried.** Probing ahead beside each put would take 45 gets, and sparse probes miss a long gap with few segments after it. Neither shows the loss of the last segment.
+
+**No fix is possible** for the rest. Take one log that ended at a position, and another that went on and then lost all that told of that. A get of any key that can be worked out gives the same in both, yet one must be read and the other refused. One more bookmark only moves the question to its own loss. A listing shows what lies past a gap, if it does not lag, and so cleanup and `verify` list. A reader that listed would be no surer, since a listing may lag for any time.

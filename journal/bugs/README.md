@@ -55,7 +55,7 @@ One that is marked open may be so only in part, and its file says which.
 - A8: [`since=` misses an overwrite once the transaction has read](A8-since-after-a-read.md)
 - A9: [Two engines' upserts of one new key were both saved](A9-two-upserts-of-a-new-key.md) **Open**
 - A10: [Snapshot properties were accepted and dropped](A10-snapshot-properties.md)
-- A11: [`verify` passed a backup that lacked a table, or the lake's log](A11-verify-missed-a-whole-log.md) **Open**
+- A11: [`verify` passed a backup that lacked a table, or the lake's log](A11-verify-missed-a-whole-log.md)
 - A12: [`verify` passed over dropped tables, a dead writer's transaction, a lost floor, lost segments and imported rows](A12-verify-passed-over-things.md)
 - A13: [An imported file that was rewritten at the same length changed the past](A13-rewritten-import.md) **Open**
 - A14: [An import that could not list above its folder revived another table's rows](A14-import-that-cannot-look-above.md)
@@ -97,7 +97,7 @@ One that is marked open may be so only in part, and its file says which.
 - S3: [A node's debug log signed requests for its reader](S3-signatures-in-the-log.md)
 - S4: [The documented erasure left the row, if the maintainer was rewriting its file](S4-erasure-beside-the-maintainer.md)
 - S5: [Erased rows stayed: in a dropped table, behind an unfinished pin, after the grace was raised, and in a killed sort's files](S5-erased-rows-stayed.md)
-- S6: [By default any reader opened whatever address a writer had "imported", local paths too](S6-readers-opened-any-import.md) **Open**
+- S6: [By default any reader opened whatever address a writer had "imported", local paths too](S6-readers-opened-any-import.md)
 - S7: [A file or key set named under a clock far ahead outlived the bound on erasure](S7-named-far-ahead.md)
 
 ## Crashes and hangs
@@ -133,7 +133,7 @@ One that is marked open may be so only in part, and its file says which.
 - B2: [The retained past could not be read after 1,024 renames](B2-many-renames.md)
 - B3: [A reader with a fast clock was told that a pin in force had lapsed](B3-pin-and-fast-reader.md)
 - B4: [With only short-lived writers, opening a table read its whole log](B4-short-lived-writers.md)
-- B5: [One damaged table stopped the purge of others, and could not be dropped](B5-damaged-table.md) **Open**
+- B5: [One damaged table stopped the purge of others, and could not be dropped](B5-damaged-table.md)
 - B6: [A saved batch that is sent again is called a conflict](B6-saved-batch-called-conflict.md)
 - B7: [Ctrl-C in a write left no id to resolve](B7-ctrl-c-leaves-no-id.md)
 - B8: [An emptied table cannot be restored to a version of over 800,000 files](B8-restore-of-many-files.md)

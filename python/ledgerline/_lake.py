@@ -42,8 +42,8 @@ def open(
             progress is given up within it too.
         hedge: Whether to send a second copy of a slow request.
         allow_imports: The only folders or prefixes in which imported files may be read. By default
-            those are the lake's own bucket, or for a lake in a folder whatever its writers can
-            read, and whatever this handle imports.
+            those are whatever its writers can read in the lake's own bucket, or for a lake in a
+            folder on this machine, and whatever this handle imports.
     """
     options = {key: str(value) for key, value in (storage_options or {}).items()}
     if isinstance(allow_imports, str | os.PathLike):

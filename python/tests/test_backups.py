@@ -36,15 +36,29 @@ def test_a_whole_log_is_missing(lake, table, folder, lost, naming):
         lake.verify()
 
 
-@pytest.mark.xfail(reason="nothing else tells of a rename", strict=True)
-def test_the_last_segment_of_the_lake_log_held_a_rename(lake, table, folder):
+@pytest.mark.parametrize("has_bookmark", [True, False])
+def test_the_last_segment_of_the_lake_log_held_a_rename(lake, table, folder, has_bookmark):
     lake.close()
     before = set(folder.glob("lake/log/*/*"))
     with ll.open(folder) as lake:
         lake.rename_table("shipments", "loads")
     for segment in set(folder.glob("lake/log/*/*")) - before:
         segment.unlink()
+    if not has_bookmark:
+        (folder / "lake/end").unlink()
     assert_fails(folder, "lake/log/")
+
+
+def test_the_last_segment_of_a_table_is_lost(lake, table, folder):
+    table.append(rows(1))
+    lake.close()
+    max(folder.glob("tables/*/log/*/*"), key=lambda file: file.name).unlink()
+    assert_fails(folder, "tables/.*/log/")
+    with pytest.raises(ll.CorruptError):
+        ll.open(folder).table("shipments").scan().count()
+    # Whoever accepts the loss says so.
+    lose(folder, "tables/*/end")
+    assert ll.open(folder).table("shipments").append(rows(2)).version == 1
 
 
 def test_an_empty_place_is_no_backup(tmp_path):

@@ -50,10 +50,13 @@ def test_a_drop_leaves_a_sound_lake(folder, home, damage, is_known):
     lake.verify()
 
 
-@pytest.mark.xfail(reason="only its own log has its retention: see journal/bugs, B5")
-def test_a_table_that_is_damaged_after_its_drop_is_purged(folder, home):
+@pytest.mark.parametrize("damage", [spoil_floor, spoil_log, lose_log, shutil.rmtree])
+def test_a_table_that_is_damaged_after_its_drop_is_purged(folder, home, damage):
     with ll.open(folder) as lake:
         lake.drop_table("t")
-    spoil_log(home)
+    damage(home)
     time.sleep(1)
     assert ll.open(folder).vacuum(full=True).tables_purged == 1
+    assert not list(home.glob("data/*/*"))
+    ll.open(folder).vacuum(full=True)
+    ll.open(folder).verify()

@@ -4,10 +4,11 @@ import os
 import subprocess
 
 import ledgerline as ll
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from conftest import command, ids, rows
-from pyarrow.fs import S3FileSystem
+from pyarrow.fs import FileSelector, S3FileSystem
 
 
 @pytest.fixture
@@ -42,13 +43,43 @@ def test_a_writer_cannot_make_a_reader_open_its_local_files(shared_cluster, file
     assert writer.table("t").scan().files() == [str(file)]
 
 
-@pytest.mark.xfail(reason="a reader cannot know what its lake's writers may read in the bucket")
+def crc32c(content):
+    crc = 0xFFFFFFFF
+    for byte in content:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+def forge(store, lake, old, new):
+    """Edits the lake's segments, as any writer can."""
+    for found in store.get_file_info(FileSelector(f"{lake}/tables", recursive=True)):
+        if found.is_file and "/log/" in found.path:
+            frame = store.open_input_stream(found.path).read()
+            body = pa.input_stream(pa.py_buffer(frame[11:]), "zstd" if frame[10] else None).read()
+            rest = frame[8:10] + b"\0" + body.replace(old, new)
+            with store.open_output_stream(found.path) as out:
+                out.write(b"LDGL" + crc32c(rest).to_bytes(4, "little") + rest)
+
+
 def test_a_writer_cannot_make_a_reader_open_the_rest_of_its_bucket(shared_cluster):
     endpoint = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
     store = S3FileSystem(endpoint_override=endpoint, region="us-east-1")
-    pq.write_table(rows(1, 2), "corvid/private/rows.parquet", filesystem=store)
-    ll.open("s3://corvid/beside").import_files("t", "s3://corvid/private")
-    assert not is_read("s3://corvid/beside")
+    pq.write_table(rows(3, 4), "corvid/opened/rows.parquet", filesystem=store)
+    pq.write_table(rows(1, 2), "corvid/closed/rows.parquet", filesystem=store)
+    uri = "s3://corvid/beside"
+    with ll.open(uri) as lake:
+        lake.import_files("t", "s3://corvid/opened")
+    assert ids(ll.open(uri).table("t").scan()) == [3, 4]
+
+    # The writer names a file that it cannot read, and so cannot seal.
+    forge(store, "corvid/beside", b"corvid/opened/", b"corvid/closed/")
+    with pytest.raises(ll.CorruptError, match="changed since"):
+        is_read(uri)
+    forge(store, "corvid/beside", b"\xa4seal", b"\xa4none")
+    assert not is_read(uri)
+    assert is_read(uri, allow_imports=["s3://corvid/closed"])
 
 
 @pytest.mark.parametrize(
@@ -70,3 +101,9 @@ def test_a_shared_folder_lends_its_writers_no_private_file(
         path.chmod(mode)
     assert is_read(folder) == is_allowed
     assert is_read(folder, allow_imports=[file.parent])
+
+
+def test_a_file_that_cleanup_would_overwrite_is_not_imported(lake, folder, file):
+    (folder / "lake/inbox/0").mkdir(parents=True)
+    with pytest.raises(ll.InvalidInputError, match="the lake's own"):
+        lake.import_files("t", file.rename(folder / "lake/inbox/0/5"))

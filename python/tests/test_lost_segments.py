@@ -29,9 +29,16 @@ def table(folder):
     return table
 
 
-@pytest.mark.xfail(reason="a reader never lists, and probes only as far as the next checkpoint")
 def test_a_new_reader_notices_a_long_gap_with_no_hint(table, folder):
     append_and_lose(folder, 60)
+    with pytest.raises(ll.CorruptError):
+        ll.open(folder).table("t").scan().count()
+
+
+@pytest.mark.xfail(reason="nothing is left that a reader could find without a listing", strict=True)
+def test_and_one_that_has_taken_the_bookmark_too(table, folder):
+    append_and_lose(folder, 60)
+    next(folder.glob("tables/*/end")).unlink()
     with pytest.raises(ll.CorruptError):
         ll.open(folder).table("t").scan().count()
 
@@ -48,7 +55,6 @@ def test_a_recent_handle_on_a_folder_notices_a_gap(table, folder, lost, call):
     assert set(folder.glob("tables/*/log/*/*")) == segments
 
 
-@pytest.mark.xfail(reason="in a bucket, a committer that read the log within a minute just claims")
 def test_a_recent_writer_does_not_commit_into_a_gap_in_a_bucket(shared_cluster):
     endpoint = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
     store = S3FileSystem(endpoint_override=endpoint, region="us-east-1")

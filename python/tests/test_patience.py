@@ -117,3 +117,17 @@ def test_a_transfer_that_is_moving_outlasts_its_timeout_and_is_not_sent_again(ur
         writer.append(noise)
         assert reader.scan().to_arrow()["bytes"] == noise["bytes"]
     assert sum(carried) < 3.5 * noise.nbytes
+
+
+def test_behind_a_proxy_that_hides_an_uploads_progress_a_longer_timeout_is_enough(uri):
+    ll.open(uri).create_table("t", SCHEMA)
+
+    def hold(method, path, forward):
+        if method == "PUT" and "/data/" in path:
+            time.sleep(4)
+        return forward()
+
+    with gateway(store(), hold) as url:
+        with pytest.raises(ll.UnavailableError):
+            ll.open(uri, {"endpoint": url}, timeout=1).table("t").append(rows(1))
+        assert ll.open(uri, {"endpoint": url}, timeout=60).table("t").append(rows(2)).version == 1

@@ -114,7 +114,7 @@ def test_a_writer_waits_for_its_volume(tmp_path):
     assert table.version() == sent.version() == 1
 
 
-@pytest.mark.xfail(reason="an empty folder looks like the place for a new lake", strict=True)
+@pytest.mark.xfail(reason="with no note of a volume, it is the place for a new lake", strict=True)
 def test_a_new_handle_begins_no_lake_in_an_empty_mount_point(tmp_path):
     point = tmp_path / "mnt"
     with ll.open(point / "lake") as lake:

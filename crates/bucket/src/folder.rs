@@ -6,13 +6,15 @@
 //! an object with two links does the sync itself. Nobody waits for a frozen or dead writer.
 //!
 //! A sync that fails may have thrown the names away, and the next would then succeed with nothing
-//! left to write. So after one such failure a handle syncs nothing more, and so writes nothing more.
+//! left to write. So after one such failure no sync counts, and nothing more is written: see [`syncs`].
 //!
 //! Below the root no symbolic link is followed, so none can lead a write or a delete out of the lake.
 
 mod anchor;
 mod directory;
 mod gaps;
+mod syncs;
+pub(crate) mod volumes;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::{self, ErrorKind, Write};
@@ -162,7 +164,8 @@ impl Disk {
             None => parent.make_child(name).and_then(|()| parent.child(name)),
         };
         let attempt = || {
-            let chain = self.descend(folder, enter)?;
+            let mut chain = self.descend(folder, enter)?;
+            chain.last = chain.last.watched()?;
             make(&chain.last).map(|made| (chain, made))
         };
         for _ in 0..8 {
@@ -246,25 +249,6 @@ impl Disk {
         }
     }
 
-    /// Makes a folder's entries outlast a power cut, unless it is gone.
-    fn sync(&self, folder: &Directory) -> io::Result<()> {
-        if let Some(Err(error)) = if_present(folder.sync())? {
-            // Some file systems cannot sync a folder at all, which loses nothing.
-            if error.kind() == ErrorKind::InvalidInput {
-                return Err(error);
-            }
-            let _ = self.failed_sync.set(error.to_string());
-        }
-        self.check_syncs()
-    }
-
-    fn check_syncs(&self) -> io::Result<()> {
-        self.failed_sync.get().map_or(Ok(()), |why| {
-            let advice = "check the disk, mount it anew, and open the lake again";
-            Err(Away::error(format!("a folder could not be synced ({why}): {advice}")))
-        })
-    }
-
     /// If the sync fails, the object is out and so its mark must stay.
     fn finish(&self, folder: &str, chain: &Chain, mut draft: TempFile) -> io::Result<()> {
         self.settle(folder, chain).inspect_err(|_| draft.is_kept = true)
@@ -322,6 +306,7 @@ impl Disk {
         for (name, _) in drafts.entries()? {
             if let Ok(Some((_, written))) = drafts.file(&name)
                 && self.env.now().since(written) > ABANDONED
+                && name != syncs::note_in(&drafts)?
             {
                 let _ = drafts.remove_file(&name);
             }

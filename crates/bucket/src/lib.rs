@@ -31,6 +31,7 @@ use ledgerline_format::Time;
 pub use address::address;
 pub use env::Env;
 pub use folder::Folder;
+pub use folder::volumes::first_mount_of;
 pub use latency::Latency;
 pub use leaps::Uptime;
 pub use limiter::{CacheShare, ReadLimiter};

@@ -24,7 +24,10 @@ pub async fn verify_known(logs: &Logs, table: TableId) -> Result<()> {
 
 /// Fails if a table has a verdict from past the end of the lake log, which was read after it.
 pub fn check_has_verdicts(lake: &State, table: &State) -> Result<()> {
-    if table.table.mark.lake <= lake.position { Ok(()) } else { Err(cut_short(LogId::Lake, lake)) }
+    // A rename takes no version, so only its time tells of it.
+    let has_all =
+        table.table.mark.lake <= lake.position && table.table.named_at <= lake.newest_time();
+    if has_all { Ok(()) } else { Err(cut_short(LogId::Lake, lake)) }
 }
 
 /// Fails if a table lacks its part of a transaction, or the lake log lacks a table.

@@ -2,6 +2,8 @@
 //!
 //! Its log is shut, as a purge would shut it, and only then does the lake free its name. So no
 //! process that still holds the table can commit to it under a name that has passed to another.
+//!
+//! A table that is damaged after its drop is purged by what the lake log says of it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,12 +19,15 @@ use ledgerline_manifest::Shape;
 use crate::Options;
 use crate::agreement::verify_known;
 use crate::end::last_listed;
+use crate::listing::Listing;
 use crate::sweep::Sweep;
 
 /// No log has this position. Among the kept ones it says that the log was shut while damaged.
 const DAMAGED: Position = 0;
 /// A committer that keeps ahead for longer reads the floors at its next checkpoint.
 const CLAIMS: u64 = 64;
+/// A date that is further ahead came from a wrong node.
+const MISDATED: Duration = Duration::from_hours(1);
 /// Between one look at a log that seems damaged and the next.
 const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(1)];
 
@@ -123,10 +128,47 @@ impl Sweep<'_> {
         Ok(last)
     }
 
-    /// Whether a log that is gone was shut while damaged, and its files may yet be wanted. Its own
-    /// retention is unknown, so it gets the usual one.
-    pub async fn spares_damaged(&self, table: TableId, dropped: Time) -> Result<bool> {
+    /// Whether a log that is gone was shut while damaged, and its files may yet be wanted. If it
+    /// was damaged before its drop, its own retention is unknown, and it gets the usual one.
+    pub async fn spares_damaged(
+        &self,
+        table: TableId,
+        dropped: Time,
+        retention: Option<Duration>,
+    ) -> Result<bool> {
         let kept: IdSet = self.objects.read_named(&layout::kept(table.into())).await?;
-        Ok(kept.contains(DAMAGED) && self.now() < dropped + Definition::default().retention)
+        let retention = retention.unwrap_or(Definition::default().retention);
+        Ok(kept.contains(DAMAGED) && self.now() - retention < dropped)
+    }
+
+    /// Whether the lake log shows that nothing is left of a dropped table that anyone may read.
+    pub async fn is_due_though_damaged(
+        &self,
+        table: TableId,
+        dropped: Time,
+        retention: Option<Duration>,
+    ) -> Result<bool> {
+        let Some(then) = retention.map(|it| self.now() - it).filter(|then| dropped <= *then) else {
+            return Ok(false);
+        };
+        // The drop may have landed after its date (R13), but not after the segment that noted it.
+        let recent = then.next()..self.objects.now_or_later() + MISDATED;
+        let mut listing = Listing::all(table.into(), "log/");
+        while let Some(page) = listing.next(self.objects).await? {
+            if page.iter().any(|found| recent.contains(&found.modified)) {
+                return Ok(false);
+            }
+        }
+        let pins = crate::pins(self.logs).await?;
+        Ok(!pins.values().flat_map(|pin| pin.tables.values()).any(|(id, _)| *id == table))
+    }
+
+    /// Purges a table without reading its log.
+    pub async fn purge_damaged(&mut self, table: TableId) -> Result<()> {
+        if !self.options.dry_run {
+            self.shut().await?;
+            self.erase(None).await?;
+        }
+        self.forget(table).await
     }
 }

@@ -46,7 +46,7 @@ pub async fn vacuum_lake(
         done += 1;
         progress(done, tables.len() as u64);
     }
-    let rest = Box::pin(vacuum_lake_log(writer, options)).await;
+    let rest = vacuum_lake_log(writer, options).await;
     failure.map_or(Ok(()), Err)?;
     report += rest?;
     Ok(report)
@@ -56,6 +56,11 @@ pub async fn vacuum_lake(
 ///
 /// Here too a table that fails holds up no other, and the first error comes back at the end.
 pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report> {
+    // Boxed, or every caller up the stack would make room for it several times over.
+    Box::pin(vacuum_unnamed(writer, options)).await
+}
+
+async fn vacuum_unnamed(writer: &Writer, options: Options) -> Result<Report> {
     let head = writer.logs().lake().refresh().await?;
     if head.state.position == 0 {
         return Ok(Report::default());
@@ -80,7 +85,8 @@ pub async fn vacuum_lake_log(writer: &Writer, options: Options) -> Result<Report
         trimmed => trimmed,
     };
     for (table, since) in &catalog.dropped {
-        let purged = vacuum_dropped(writer, *table, *since, options).await;
+        let retention = catalog.retentions.get(table).copied();
+        let purged = vacuum_dropped(writer, *table, *since, retention, options).await;
         outcome = outcome.and(purged.map(|report| sweep.report += report));
     }
     if is_full {
@@ -99,17 +105,24 @@ async fn vacuum_dropped(
     writer: &Writer,
     table: TableId,
     since: Time,
+    retention: Option<Duration>,
     options: Options,
 ) -> Result<Report> {
     let mut sweep = Sweep::begin(writer, table.into(), options).await?;
-    match Box::pin(vacuum_table(writer, table, options)).await {
+    match vacuum_table(writer, table, options).await {
         // Another cleaner began to purge it, and may have died.
         Err(Error::NotFound(_)) if sweep.is_gone().await? => {
-            if !sweep.spares_damaged(table, since).await? {
+            if !sweep.spares_damaged(table, since, retention).await? {
                 sweep.erase(None).await?;
                 sweep.forget(table).await?;
             }
             Ok(sweep.report)
+        }
+        Err(Error::Corrupt { key, .. })
+            if layout::table_of(&key) == Some(table)
+                && Box::pin(sweep.is_due_though_damaged(table, since, retention)).await? =>
+        {
+            Box::pin(sweep.purge_damaged(table)).await.map(|()| sweep.report)
         }
         result => result,
     }

@@ -24,6 +24,11 @@ const PINS_AT_ONCE: usize = 32;
 
 /// Expires a table's old versions and pins, and deletes what nothing needs any more.
 pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> Result<Report> {
+    // Boxed, or every caller up the stack would make room for it several times over.
+    Box::pin(vacuum(writer, table, options)).await
+}
+
+async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Report> {
     let mut sweep = Sweep::begin(writer, table.into(), options).await?;
     let head = writer.logs().settled(&sweep.log).await?;
     let Some(definition) = head.state.table.definition.clone() else {
@@ -58,7 +63,6 @@ pub async fn vacuum_table(writer: &Writer, table: TableId, options: Options) -> 
     if let Err(error) = sweep.scrub_if_due(&head, due, &definition).await {
         sweep.excuse(error, &head).await?;
     }
-    // Boxed, or every caller up the stack would make room for it several times over.
     while Box::pin(sweep.round(table, due, &definition)).await? {}
     if let Err(error) = sweep.delete_unused_copies(table, copies).await {
         sweep.excuse(error, &head).await?;

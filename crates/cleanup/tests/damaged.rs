@@ -136,3 +136,24 @@ async fn a_drop_whose_verdict_is_late_is_not_called_a_failure() {
     assert!(matches!(outcome, Err(Error::Indeterminate(_))), "{outcome:?}");
     drop_table(&world.process().writer, "t").await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_that_is_damaged_after_its_drop_stays_for_its_own_retention_and_its_pins() {
+    const DAY: std::time::Duration = std::time::Duration::from_hours(24);
+    for (retention, pinned) in [(DAY * 100, MINUTE), (MINUTE, DAY * 100)] {
+        let world = World::new(1);
+        let process = world.process();
+        let table = process.create("t", retention, MINUTE).await;
+        process.append(table).await.unwrap();
+        process.pin("p", table, 1, pinned).await.unwrap();
+        drop_table(&process.writer, "t").await.unwrap();
+        process.writer.close().await;
+        damage(&world, table).await;
+        for (days, is_purged) in [(99, false), (2, true)] {
+            sleep(DAY * days).await;
+            let outcome = vacuum_lake_log(&world.process().writer, FULL).await;
+            assert_eq!(world.keys(table, "data/").await.is_empty(), is_purged, "{outcome:?}");
+        }
+        vacuum_lake_log(&world.process().writer, FULL).await.unwrap();
+    }
+}

@@ -22,8 +22,14 @@ async fn table_of(world: &World, commits: u64) -> (TableId, Position) {
     (table, process.logs.log(table).refresh().await.unwrap().state.position)
 }
 
-/// Without its hint, a log is read from the start.
+/// The bookmark goes too, so that the other proofs are tested.
 async fn lose(world: &World, log: LogId, positions: std::ops::Range<Position>) {
+    world.bucket.delete(&[layout::bookmark(log)]).await.unwrap();
+    lose_segments(world, log, positions).await;
+}
+
+/// Without its hint, a log is read from the start.
+async fn lose_segments(world: &World, log: LogId, positions: std::ops::Range<Position>) {
     let keys = positions.map(|position| layout::segment(log, position));
     world.bucket.delete(&Vec::from_iter(keys.chain([layout::hint(log)]))).await.unwrap();
 }
@@ -74,6 +80,7 @@ async fn the_hint_shows_that_the_last_segments_are_lost() {
     let after = head.state.checkpoints.newest().unwrap().position + 1..=last;
     let keys = Vec::from_iter(after.map(|position| layout::segment(table.into(), position)));
     world.bucket.delete(&keys).await.unwrap();
+    world.bucket.delete(&[layout::bookmark(table.into())]).await.unwrap();
     assert!(is_corrupt(world.process().files(table, Target::Latest).await));
 }
 
@@ -116,4 +123,31 @@ async fn nor_behind_a_gap_in_the_lake_log() {
     let before = world.keys_under("lake/log/").await;
     assert!(is_corrupt(vacuum_lake(&world.process().writer, FULL, |_, _| ()).await));
     assert_eq!(world.keys_under("lake/log/").await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_bookmark_stops_a_process_that_has_only_just_used_the_log() {
+    for (lost, kept) in [(1, 0), (1, 2), (2, 0), (2, 3), (60, 3)] {
+        let world = World::new(1);
+        let (table, _) = table_of(&world, 0).await;
+        let (reader, writer, other) = (world.process(), world.process(), world.process());
+        // Enough for it to hold the next position.
+        for _ in 0..4 {
+            writer.append(table).await.unwrap();
+        }
+        sleep(MINUTE / 600).await;
+        let last = reader.logs.log(table).refresh().await.unwrap().state.position;
+        for _ in 0..lost + kept {
+            other.append(table).await.unwrap();
+        }
+        other.writer.close().await;
+        sleep(MINUTE / 600).await;
+        lose_segments(&world, table.into(), last + 1..last + 1 + lost).await;
+        assert!(is_corrupt(reader.files(table, Target::Latest).await), "{lost} {kept}");
+        for _ in 0..2 {
+            assert!(writer.append(table).await.is_err(), "{lost} {kept}");
+        }
+        // The segment that the writer was not told of does not pass for the lost one.
+        assert!(is_corrupt(world.process().files(table, Target::Latest).await), "{lost} {kept}");
+    }
 }

@@ -25,9 +25,7 @@ async fn every_object_that_is_altered_or_lost_is_named() {
     assert_eq!((sound.commits, sound.files, sound.pins), (17, 13, 1));
 
     let mut keys = world.keys(table, "").await;
-    keys.retain(|key| !key.ends_with("hint"));
-    // The loss of the very last segment leaves no write set.
-    let last = ledgerline_format::layout::segment(table.into(), sound.segments);
+    keys.retain(|key| !key.ends_with("hint") && !key.ends_with("/end"));
     for key in &keys {
         let whole = world.bucket.get(key, None).await.unwrap().unwrap().bytes;
         let assert_named = async || {
@@ -41,10 +39,8 @@ async fn every_object_that_is_altered_or_lost_is_named() {
             world.bucket.put(key, whole.slice(..whole.len() - 1)).await.unwrap();
             assert_named().await;
         }
-        if *key != last {
-            world.bucket.delete(std::slice::from_ref(key)).await.unwrap();
-            assert_named().await;
-        }
+        world.bucket.delete(std::slice::from_ref(key)).await.unwrap();
+        assert_named().await;
         world.bucket.put(key, whole).await.unwrap();
     }
 }

@@ -121,7 +121,7 @@ impl Writer {
         if self.logs().lake().recent(Duration::from_secs(60)).await?.state.position == 0 {
             self.objects().test_racing_writes().await?;
         }
-        let naming = Naming { table, from: None, to: Some(name.to_owned()) };
+        let naming = Naming::new(table, None, Some(name));
         let (operation, definition) = (Operation::Create, Some(Arc::new(definition)));
         let create = Change { operation, definition, ..rows.into() };
         self.commit_naming(vec![Edit::blind(table, name, Some(create))], Some(naming)).await
@@ -131,7 +131,7 @@ impl Writer {
     pub async fn rename_table(&self, from: &str, to: &str) -> Result<()> {
         check_name(to)?;
         let table = self.table_id(from).await?;
-        let naming = Naming { table, from: Some(from.to_owned()), to: Some(to.to_owned()) };
+        let naming = Naming::new(table, Some(from), Some(to));
         self.commit_naming(vec![Edit::blind(table, from, None)], Some(naming)).await.map(drop)
     }
 
@@ -139,7 +139,7 @@ impl Writer {
     pub async fn drop_table(&self, name: &str) -> Result<()> {
         let table = self.table_id(name).await?;
         let change = Change { operation: Operation::Drop, ..Change::default() };
-        let naming = Naming { table, from: Some(name.to_owned()), to: None };
+        let naming = Naming::new(table, Some(name), None);
         self.commit_naming(vec![Edit::blind(table, name, Some(change))], Some(naming))
             .await
             .map(drop)
@@ -147,7 +147,7 @@ impl Writer {
 
     /// Has the lake take a table for dropped, by a verdict with no part. Its log must be gone.
     pub async fn free_name(&self, table: TableId, name: &str) -> Result<()> {
-        let naming = Naming { table, from: Some(name.to_owned()), to: None };
+        let naming = Naming::new(table, Some(name), None);
         let txn = TxnId { request: self.0.clients.begin(self.objects()), attempt: 0 };
         let since = self.logs().lake().refresh().await?.state.position;
         let ticket = Ticket { since, ahead: Vec::new(), time: Time::default(), untimed: 0 };
@@ -286,7 +286,7 @@ impl Writer {
     }
 
     async fn move_label(&self, naming: Option<&Naming>) {
-        let Some(Naming { table, from, to }) = naming else { return };
+        let Some(Naming { table, from, to, .. }) = naming else { return };
         let labels = [(from, None), (to, Some(table))];
         let changes =
             labels.iter().filter_map(|(name, id)| Some(self.logs().relabel(name.as_ref()?, *id)));

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_format::{
-    Answer, Ending, Error, LogId, Part, Proposal, Request, Result, Ticket, Transaction, TxnId,
-    Undecided, Verdict, Write,
+    Answer, Ending, Error, LogId, Naming, Part, Proposal, Request, Result, Ticket, Transaction,
+    TxnId, Undecided, Verdict, Write,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -137,7 +137,8 @@ impl Writer {
         if tickets.is_empty() {
             return Ok(answers);
         }
-        let proposal = Proposal::new(id, tables.clone(), &tickets, txn.naming.clone());
+        let naming = Box::pin(self.with_retention(txn.naming.clone())).await?;
+        let proposal = Proposal::new(id, tables.clone(), &tickets, naming);
         let may_commit = match inspection {
             _ if tickets.len() < tables.len() => Ok(false),
             Some(inspection) => Box::pin(self.inspect(id, &tables, inspection)).await,
@@ -163,6 +164,16 @@ impl Writer {
         // The tables are told of an abort first, so that it holds them up no longer.
         let answers = answers.await;
         may_commit.and(answers)
+    }
+
+    /// Gives a drop its table's retention. Once its part is placed, the last definition that the
+    /// table will ever have is in its log.
+    async fn with_retention(&self, mut naming: Option<Naming>) -> Result<Option<Naming>> {
+        if let Some(drop) = naming.as_mut().filter(|naming| naming.to.is_none()) {
+            let head = self.logs().log(drop.table).refresh().await?;
+            drop.retention = head.state.definitions().map(|it| it.retention).max();
+        }
+        Ok(naming)
     }
 
     /// Asks for a commit verdict, which must wait for those of the transactions ahead (R5). If they

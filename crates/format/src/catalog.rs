@@ -32,6 +32,16 @@ pub struct Naming {
     pub from: Option<String>,
     /// The name that it takes. None for a dropped table.
     pub to: Option<String>,
+    /// For a drop: no less than the table's retention, which its own log may one day fail to tell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention: Option<Duration>,
+}
+
+impl Naming {
+    /// One with no retention.
+    pub fn new(table: TableId, from: Option<&str>, to: Option<&str>) -> Self {
+        Self { table, from: from.map(Into::into), to: to.map(Into::into), retention: None }
+    }
 }
 
 /// A request for a commit verdict, made once all of a transaction's parts are saved.
@@ -146,6 +156,9 @@ pub struct Catalog {
     /// Dropped tables whose files remain, and when they were dropped.
     #[serde(with = "pairs")]
     pub dropped: OrdMap<TableId, Time>,
+    /// Their retentions, as far as their drops gave them.
+    #[serde(default, with = "pairs", skip_serializing_if = "OrdMap::is_empty")]
+    pub retentions: OrdMap<TableId, Duration>,
     /// The named pins.
     pub pins: OrdMap<String, NamedPin>,
     /// The declared namespaces, with their properties.
@@ -281,6 +294,12 @@ impl Catalog {
             Some(to) => drop(self.names.insert(to.clone(), naming.table)),
             None => drop(self.dropped.insert(naming.table, *time)),
         }
+        self.retentions.extend(naming.retention.map(|retention| (naming.table, retention)));
+    }
+
+    pub(crate) fn forget_table(&mut self, table: TableId) {
+        self.dropped.remove(&table);
+        self.retentions.remove(&table);
     }
 
     pub(crate) fn edit_namespace(&mut self, NamespaceEdit { name, to, .. }: &NamespaceEdit) {

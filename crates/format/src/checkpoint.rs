@@ -41,6 +41,16 @@ pub struct Root {
     pub stretch: Option<Arc<Stretch>>,
 }
 
+/// Tells of a segment that was written, so that its loss cannot pass for the end of the log.
+/// Overwritten at will: any copy may be old, but is true.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// Where the segment lay.
+    pub position: Position,
+    /// Its id.
+    pub segment: u64,
+}
+
 /// Where to start looking. Overwritten at will, and never trusted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Hint {

@@ -173,6 +173,7 @@ kinds! {
     b'G' => crate::WriteSet,
     b'F' => crate::Floor,
     b'H' => crate::Hint,
+    b'M' => crate::Bookmark,
     b'Q' => crate::Post,
     b'D' => crate::Board,
     b'T' => crate::TableId,

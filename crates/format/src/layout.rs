@@ -88,6 +88,11 @@ pub fn hint(log: LogId) -> String {
     format!("{}/hint", home(log))
 }
 
+/// The [bookmark](crate::Bookmark) of a log's last segment.
+pub fn bookmark(log: LogId) -> String {
+    format!("{}/end", home(log))
+}
+
 /// The list of a key index's runs. Overwritten at will: any copy may be old, but is true.
 pub fn index_root(table: TableId) -> String {
     format!("{}/index/root", home(table.into()))

@@ -47,7 +47,7 @@ pub use catalog::{
 pub use change::{
     Change, Commit, DataFile, LiveFile, Location, Mark, Operation, RowIds, Seal, Token,
 };
-pub use checkpoint::{Checkpoint, Checkpoints, Floor, Hint, Root, SCRUB_AGE, Step};
+pub use checkpoint::{Bookmark, Checkpoint, Checkpoints, Floor, Hint, Root, SCRUB_AGE, Step};
 pub use collect::{Collect, Reading};
 pub use definition::{
     Definition, Field, FormerName, Isolation, PartitionField, TimeUnit, Transform, Type,

@@ -259,11 +259,16 @@ impl State {
     ///
     /// Then it must add nothing to the log. Its checkpoints would lack the fields of that feature.
     pub fn check_writable(&self) -> Result<()> {
+        self.definitions().try_for_each(|definition| definition.check_writable())
+    }
+
+    /// The table's definition, and those in its queue.
+    pub fn definitions(&self) -> impl Iterator<Item = &Arc<crate::Definition>> {
         let queued = self.queue.iter().filter_map(|entry| match &entry.action {
             Action::Change(change) => change.definition.as_ref(),
             _ => None,
         });
-        queued.chain(&self.table.definition).try_for_each(|definition| definition.check_writable())
+        queued.chain(&self.table.definition)
     }
 
     /// Whether every request that it remembers was saved.
@@ -375,7 +380,7 @@ impl State {
             Action::ForgetPin(name, id) => self.catalog.forget_pin(name, *id),
             Action::Namespace(edit) => self.catalog.edit_namespace(edit),
             Action::ForgetNames(before) => self.catalog.forget_names(*before),
-            Action::Purged(table) => drop(self.catalog.dropped.remove(table)),
+            Action::Purged(table) => self.catalog.forget_table(*table),
         }
     }
 

@@ -31,7 +31,7 @@ pub(crate) struct Tenures {
 }
 
 impl Tenures {
-    pub fn note(&mut self, Naming { table, from, to }: &Naming, time: Time) {
+    pub fn note(&mut self, Naming { table, from, to, .. }: &Naming, time: Time) {
         let since = self.since.remove(table).unwrap_or_default();
         self.ended.extend(from.clone().map(|name| Tenure {
             name,

@@ -166,6 +166,6 @@ impl KeySource for TableView {
     }
 
     fn may_read(&self, live: &LiveFile) -> bool {
-        self.table().lake.may_read(&live.file.location)
+        self.table().lake.may_read(&live.file)
     }
 }

@@ -5,10 +5,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use ledgerline_bucket::{Bucket, Env, Objects, Policy, ReadLimiter};
+use ledgerline_bucket::{Bucket, Env, Objects, Policy, ReadLimiter, first_mount_of};
 use ledgerline_commit::Writer;
 use ledgerline_data::{Folder, Shape, Source, define};
-use ledgerline_format::Location;
+use ledgerline_format::{DataFile, Location};
 use ledgerline_keys::Indexes;
 use ledgerline_log::{Logs, Observed};
 use ledgerline_relay::{Network, Router};
@@ -26,9 +26,9 @@ const MEMORY: &str = "memory://";
 pub struct Options {
     /// Credentials and endpoints, as `object_store` names them. The environment fills in the rest.
     pub storage_options: BTreeMap<String, String>,
-    /// The folders or prefixes in which imported files may be read. By default those are the
-    /// lake's own bucket, or for a lake in a folder whatever its writers can read, and whatever
-    /// this handle imports.
+    /// The folders or prefixes in which imported files may be read. By default those are whatever
+    /// its writers can read in the lake's own bucket, or for a lake in a folder on this machine,
+    /// and whatever this handle imports.
     pub allow_imports: Option<Vec<String>>,
     /// How commits reach a committer.
     pub via: Via,
@@ -95,7 +95,9 @@ impl Options {
 
 /// What all spellings of a lake's address have in common, ending in a slash.
 fn address(uri: &str) -> Result<String> {
-    ledgerline_bucket::address(uri).map(with_slash)
+    let address = ledgerline_bucket::address(uri)?;
+    let mounted = address.starts_with('/').then(|| first_mount_of(address.as_ref()));
+    Ok(with_slash(mounted.and_then(|it| it.to_str().map(str::to_owned)).unwrap_or(address)))
 }
 
 /// A lake's URI or absolute path, ending in a slash. It keeps its scheme and its links, by which
@@ -292,11 +294,22 @@ impl Lake {
         self.writer().close().await;
     }
 
-    /// Where to read a data file from.
+    /// Where to read a committed data file from. Its reader must check its seal.
+    pub fn source_of(&self, table: TableId, file: &DataFile) -> Result<Source> {
+        self.locate(table, &file.location, file.seal.is_some())
+    }
+
+    /// Where to read a file from that has no seal.
     pub fn source(&self, table: TableId, location: &Location) -> Result<Source> {
+        self.locate(table, location, false)
+    }
+
+    fn locate(&self, table: TableId, location: &Location, is_sealed: bool) -> Result<Source> {
         let objects = self.logs().objects();
         match (location.key(table), location) {
-            (None, Location::Imported(uri)) => self.0.outside.source(uri, self.uri(), objects),
+            (None, Location::Imported(uri)) => {
+                self.0.outside.source(uri, is_sealed, self.uri(), objects)
+            }
             (key, _) => Ok(Source { objects: objects.clone(), key: key.unwrap_or_default() }),
         }
     }
@@ -310,8 +323,9 @@ impl Lake {
     }
 
     /// Whether [`Options::allow_imports`] lets this process read a data file.
-    pub(crate) fn may_read(&self, location: &Location) -> bool {
-        !matches!(location, Location::Imported(uri) if !self.0.outside.allows(uri, self.uri()))
+    pub(crate) fn may_read(&self, file: &DataFile) -> bool {
+        let Location::Imported(uri) = &file.location else { return true };
+        self.0.outside.allows(uri, file.seal.is_some(), self.uri())
     }
 
     /// Where a table's new data files go.

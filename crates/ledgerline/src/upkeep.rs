@@ -31,7 +31,7 @@ impl Table {
     }
 
     async fn verify_file(&self, file: DataFile) -> Result<()> {
-        let source = self.lake.source(self.id, &file.location)?;
+        let source = self.lake.source_of(self.id, &file)?;
         let key = source.key.clone();
         match check_file(source, &file).await? {
             rows if rows == file.rows => Ok(()),

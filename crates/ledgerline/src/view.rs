@@ -175,7 +175,7 @@ impl TableView {
         });
         let (table, view) = (self.table.clone(), Arc::new(self.clone()));
         let sources = stream::iter(files).map(move |live| {
-            let source = table.lake.source(table.id, &live.file.location)?;
+            let source = table.lake.source_of(table.id, &live.file)?;
             Ok((live, source))
         });
         let batches = reader.without(dead).at(self.positions.clone()).read_by_file(sources);

@@ -1,4 +1,4 @@
-//! The hint: a log's one overwritten object, which says where to start reading.
+//! The hint: an overwritten object that says where to start reading.
 //!
 //! It names a recent checkpoint in its first [`Hint::BYTES`], which is all that a committer fetches.
 //! On a busy log a summary follows: all that a reader needs, up to a recent position. A root holds an

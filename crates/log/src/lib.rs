@@ -9,6 +9,7 @@
 #![warn(clippy::disallowed_methods)]
 
 mod bases;
+mod bookmark;
 mod hint;
 mod log;
 mod logs;

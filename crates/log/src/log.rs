@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::bases::Bases;
+use crate::bookmark::Bookmarks;
 use crate::read::{Floors, Head, Need, Observed, long_away, on_own_task, stopping};
 
 /// A process that skims a log a third time within this span does better to follow it. Twice is no
@@ -62,6 +63,7 @@ pub struct Log {
     bases: Mutex<Bases>,
     told_definition: Mutex<Option<Arc<Definition>>>,
     pub(crate) last_floors: Mutex<Floors>,
+    pub(crate) bookmarks: Bookmarks,
 }
 
 impl Log {
@@ -81,6 +83,7 @@ impl Log {
             bases: Mutex::default(),
             told_definition: Mutex::default(),
             last_floors: Mutex::default(),
+            bookmarks: Bookmarks::default(),
         })
     }
 
@@ -100,14 +103,18 @@ impl Log {
     }
 
     /// As [`Self::refresh`], for a process that writes most of this log's segments itself. If the
-    /// log has not moved it takes two requests and not six, and otherwise a round longer.
+    /// log has not moved it takes three requests and not seven, and otherwise a round longer.
     pub async fn recheck(&self) -> Result<Arc<Head>> {
         let is_quiet = |head: &Arc<Head>| self.objects.now().since(head.state.time) > LIVELY;
         // A crowd does better to share one refresh.
         if let Some(head) = self.cached().filter(is_quiet)
             && self.staleness() < long_away(&self.objects)
             && let Ok(_alone) = self.rechecking.try_lock()
-            && let Ok(None) = self.segment(head.state.position + 1, Hedging::Prompt).await
+            && let Ok((None, bookmark)) = futures::try_join!(
+                self.segment(head.state.position + 1, Hedging::Prompt),
+                self.bookmark()
+            )
+            && self.check_bookmark(&head.state, bookmark).await.is_ok()
             && !self.floors(head.floors, Hedging::Prompt).await?.cover(head.state.position)
         {
             return Ok(head);

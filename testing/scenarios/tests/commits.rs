@@ -56,7 +56,8 @@ async fn a_storm_of_new_processes_makes_a_bounded_number_of_requests() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_quiet_writer_pays_one_put_and_an_idle_one_nothing() {
+async fn a_quiet_writer_pays_for_a_segment_and_its_bookmark_and_an_idle_one_nothing() {
+    const BOOKMARK: Duration = Duration::from_millis(200);
     let mut world = World::new(Profile::S3, 3);
     world.hedge = false;
     let me = world.process(Via::Inbox);
@@ -65,14 +66,16 @@ async fn a_quiet_writer_pays_one_put_and_an_idle_one_nothing() {
         for _ in 0..5 {
             me.append(&[table]).await.unwrap();
         }
+        // The last bookmark is written after its commit has returned.
+        sleep(BOOKMARK).await;
         world.take_counts();
         for _ in 0..10 {
-            sleep(Duration::from_millis(50)).await;
             me.append(&[table]).await.unwrap();
+            sleep(BOOKMARK).await;
         }
         sleep(idle).await;
         let counts = world.take_counts();
-        assert_eq!((counts.creates, counts.puts, counts.gets), (10, 0, 0));
+        assert_eq!((counts.creates, counts.puts, counts.gets), (10, 10, 10));
         table
     };
     warm_up_and_write_quietly("idle", Duration::from_secs(600)).await;
@@ -83,10 +86,11 @@ async fn a_quiet_writer_pays_one_put_and_an_idle_one_nothing() {
     for _ in 0..10 {
         me.append(&[table]).await.unwrap();
     }
+    // Only the first of them reads the bookmark.
     let polls = began.elapsed().as_millis() as u64 / 200 + 1;
     sleep(Duration::from_secs(600)).await;
     let counts = world.take_counts();
-    assert!((counts.creates, counts.puts) == (10, 0) && counts.gets <= polls, "{counts:?}");
+    assert!(counts.creates == 10 && counts.puts <= 10 && counts.gets <= polls + 1, "{counts:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,8 +12,7 @@ use std::time::SystemTime;
 use parking_lot::Mutex;
 
 use super::directory::Directory;
-use super::if_present;
-use crate::address::resolve;
+use super::{if_present, volumes};
 
 /// The folder that a lake has from its first write.
 pub const HOME: &str = "lake";
@@ -83,11 +82,15 @@ impl Anchor {
                 ));
             }
             if signs == Signs::default() {
-                refuse_absent_volume(path)?;
+                volumes::refuse_absent(path)?;
             }
             let mut latest = self.0.lock();
             if *latest == seen {
                 *latest = signs;
+                drop(latest);
+                if seen.root != signs.root {
+                    volumes::remember(path);
+                }
                 return root.ok_or_else(|| io::ErrorKind::NotFound.into());
             }
         }
@@ -97,36 +100,6 @@ impl Anchor {
     pub fn holds(&self) -> bool {
         self.0.lock().anchor.is_some()
     }
-}
-
-/// What a process that has seen no lake can tell of a place that looks new.
-fn refuse_absent_volume(root: &Path) -> io::Result<()> {
-    if let Some(link) = root.ancestors().find(|path| path.is_symlink() && !path.exists()) {
-        return Err(Away::error(format!("the link {} leads nowhere", link.display())));
-    }
-    let read = std::fs::read_to_string;
-    let Ok(expected) = read("/etc/fstab") else { return Ok(()) };
-    let Ok(mounted) = read("/proc/self/mounts") else { return Ok(()) };
-    match unmounted(&resolve(root), &expected, &mounted) {
-        Some(point) => Err(Away::error(format!("{point} is in /etc/fstab, but is not mounted"))),
-        None => Ok(()),
-    }
-}
-
-/// The mount point above `root` that one table of file systems expects, and the other lacks.
-fn unmounted(root: &Path, expected: &str, mounted: &str) -> Option<String> {
-    let points = |table: &str| {
-        let lines = table.lines().filter(|line| !line.trim_start().starts_with('#'));
-        let points = lines.filter_map(|line| line.split_whitespace().nth(1));
-        Vec::from_iter(points.map(|point| point.replace("\\040", " ")))
-    };
-    let mounted = points(mounted);
-    points(expected).into_iter().find(|point| {
-        let point = Path::new(point);
-        point.parent().is_some()
-            && root.starts_with(point)
-            && !mounted.iter().any(|other| Path::new(other) == point)
-    })
 }
 
 /// The cause of a [`crate::Failure::Away`].
@@ -141,19 +114,5 @@ impl Away {
 
     pub fn is(error: &io::Error) -> bool {
         error.get_ref().is_some_and(|cause| cause.is::<Self>())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_mount_point_with_nothing_mounted_is_no_place_for_a_new_lake() {
-        let expected = "# /dev/sdc /srv ext4\n/dev/sda / ext4\n/dev/sdb /srv/big\\040disk/ xfs\n";
-        let find = |root, mounted| unmounted(Path::new(root), expected, mounted);
-        assert_eq!(find("/srv/big disk/lake", "").unwrap(), "/srv/big disk/");
-        assert_eq!(find("/srv/big disk/lake", "/dev/sdb /srv/big\\040disk xfs rw 0 0"), None);
-        assert_eq!(find("/srv/big disks/lake", ""), None);
     }
 }

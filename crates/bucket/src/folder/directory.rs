@@ -121,6 +121,16 @@ impl Directory {
         if let Err(error) = super::tests::note_sync(self) {
             return Ok(Err(error));
         }
-        Ok(self.read(".")?.sync_all())
+        match fs::fsync(&self.0) {
+            // It was opened only to pass through.
+            Err(Errno::BADF) => Ok(self.read(".")?.sync_all()),
+            synced => Ok(synced.map_err(Into::into)),
+        }
+    }
+
+    /// The same directory, whose sync reports any write-back that fails from now on. Otherwise
+    /// another process's sync could be the only one to hear that our entry was lost.
+    pub fn watched(&self) -> io::Result<Self> {
+        self.read(".").map(Self)
     }
 }

@@ -71,14 +71,34 @@ fn a_sync_that_failed_is_not_made_good_by_one_that_works() {
     }
 }
 
+#[test]
+fn a_sync_that_failed_is_not_made_good_by_another_handle() {
+    let (_scratch, disk) = disk();
+    let Folder(other) = Folder::new(&disk.root);
+    other.create("other", b"0").unwrap();
+    SOUND_SYNCS.set(Some(0));
+    disk.create("a/b/c", b"1").unwrap_err();
+    let drafts = disk.root.join(DRAFTS);
+    let note = drafts.join(syncs::note_in(&Directory::root(&drafts).unwrap()).unwrap());
+    File::open(&note).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    other.sweep().unwrap();
+    assert!(other.read("a/b/c", None).is_err() && other.create("a/b/c", b"1").is_err());
+    assert!(other.replace("a/b/d", b"2").unwrap_err().to_string().contains("failed-sync"));
+    assert!(other.read("other", None).unwrap().is_some());
+    fs::remove_file(note).unwrap();
+    other.replace("a/b/d", b"2").unwrap();
+}
+
 /// Expected to fail: see `journal/bugs/failed-sync-of-a-folder.md`.
 #[test]
 #[should_panic(expected = "another handle believes its own sync")]
-fn a_sync_that_failed_is_not_made_good_by_another_handle() {
+fn nor_if_the_process_that_was_told_dies_at_once() {
     let (_scratch, disk) = disk();
-    disk.create("other", b"0").unwrap();
+    let draft = disk.draft(b"1").unwrap();
+    let link = |to: &Directory| draft.folder.hard_link(&draft.name, to, "c");
+    let (chain, ()) = disk.in_folder("a/b/", link).unwrap();
     SOUND_SYNCS.set(Some(0));
-    disk.create("a/b/c", b"1").unwrap_err();
+    chain.last.sync().unwrap().unwrap_err();
     let Folder(other) = Folder::new(&disk.root);
     assert!(other.read("a/b/c", None).is_err(), "another handle believes its own sync");
 }

@@ -3,6 +3,7 @@
 //! Nothing here decides what a segment says or what a request is answered. It has one duty to safety:
 //! each action is carried out as given, and reported as it ended.
 
+mod claim;
 mod tactics;
 mod upkeep;
 mod watchdog;
@@ -20,6 +21,7 @@ use ledgerline_format::{
 use ledgerline_log::{Floors, Head, Log};
 use tokio::time::timeout;
 
+use self::claim::claim;
 use self::tactics::Move;
 pub use self::tactics::{Orders, Stance, Tactics, write_time};
 use self::upkeep::Upkeep;
@@ -254,10 +256,10 @@ impl Committer {
             sent.iter().for_each(Delivery::bounced);
             return self.machine.handle(Event::PutFailed);
         }
-        let (objects, hedging) = (self.writer.objects().clone(), self.tactics.claiming(&segment));
-        let key = layout::segment(self.log.id(), segment.position);
+        let (writer, log) = (self.writer.clone(), self.log.clone());
+        let (hedging, staleness) = (self.tactics.claiming(&segment), self.tactics.staleness());
         self.start(async move {
-            let result = objects.claim(&key, codec::encode(&segment), hedging).await;
+            let result = claim(&writer, log, &segment, hedging, staleness).await;
             Done::Put(Box::new(segment), result)
         });
     }

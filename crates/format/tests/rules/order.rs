@@ -40,8 +40,10 @@ fn a_ticket_covers_the_commits_that_were_dated_ahead_of_their_segments() {
 /// Gives a table a name, or takes it away, at so many seconds.
 fn name_at(lake: &mut Log, second: u64, table: u64, from: Option<&str>, to: Option<&str>) {
     let (table, from, to) = (TableId(table), from.map(Into::into), to.map(Into::into));
-    let ruling =
-        Ruling::Commit { time: at(second), naming: Some(Naming { table, from, to }.into()) };
+    let ruling = Ruling::Commit {
+        time: at(second),
+        naming: Some(Naming { table, from, to, retention: None }.into()),
+    };
     let verdict = Verdict { txn: txn(second, 0), position: lake.state.position + 1, ruling };
     lake.write(at(second), |_, _| vec![Record::Verdict(verdict, [].into())]);
 }

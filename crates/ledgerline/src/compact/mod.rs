@@ -293,7 +293,7 @@ async fn unfinished(view: &TableView, doomed: &IdSet) -> Result<Error> {
     for live in view.files(&Filter::ALL).await? {
         if doomed.range_cardinality(live.row_range()) > 0 {
             // This fails for an imported file that the process may not read.
-            table.lake.source(table.id, &live.file.location)?;
+            table.lake.source_of(table.id, &live.file)?;
         }
     }
     Ok(Error::Unavailable(format!(

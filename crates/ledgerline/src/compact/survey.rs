@@ -150,7 +150,7 @@ async fn read_wear(view: &TableView, file: &Touched, dead: &IdSet) -> Result<(Fi
 
 /// An imported file that this process may not read stays as it is, and the rest are compacted.
 fn is_readable(view: &TableView, live: &LiveFile) -> bool {
-    view.table().lake().may_read(&live.file.location)
+    view.table().lake().may_read(&live.file)
 }
 
 /// Whether to look for worn files among the large ones too.

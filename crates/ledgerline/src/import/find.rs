@@ -57,6 +57,13 @@ pub async fn find(lake: &Lake, place: &str) -> Result<Folder> {
         let hint = hint.unwrap_or_default();
         return Err(Error::NotFound(format!("there is no file to import at {place}{hint}")));
     }
+    // Cleanup takes whatever it finds there for a post.
+    if let Ok(root) = absolute(lake.uri())
+        && let inbox = format!("{}/lake/inbox/", root.trim_end_matches('/'))
+        && folder.files.iter().any(|file| file.uri.starts_with(&inbox))
+    {
+        return Err(invalid(format!("{inbox} is the lake's own: move the files out of it")));
+    }
     refuse_enclosing_tables(&folder, folder.source(lake)?).await?;
     Ok(folder)
 }

@@ -48,21 +48,29 @@ impl Outside {
             && ends.into_iter().any(|end| trusted.contains(&uri[..end]))
     }
 
-    pub fn allows(&self, uri: &str, lake_uri: &str) -> bool {
+    pub fn allows(&self, uri: &str, is_sealed: bool, lake_uri: &str) -> bool {
         let is_under = |prefix: &String| {
             uri.strip_prefix(prefix).is_some_and(|rest| rest.split('/').all(|part| part != ".."))
         };
         match &self.allowed {
             Some(prefixes) => prefixes.iter().any(is_under),
             // Only an import opens a folder, to list it.
-            None => uri.ends_with('/') || self.trusts(uri) || is_within_reach(lake_uri, uri),
+            None => {
+                uri.ends_with('/') || self.trusts(uri) || is_within_reach(lake_uri, uri, is_sealed)
+            }
         }
     }
 
     /// Where to read `uri` from, for the lake at `lake_uri` whose own objects are `lake`.
-    pub fn source(&self, uri: &str, lake_uri: &str, lake: &Objects) -> Result<Source> {
+    pub fn source(
+        &self,
+        uri: &str,
+        is_sealed: bool,
+        lake_uri: &str,
+        lake: &Objects,
+    ) -> Result<Source> {
         ledgerline_bucket::refuse_credentials(uri)?;
-        if !self.allows(uri, lake_uri) {
+        if !self.allows(uri, is_sealed, lake_uri) {
             return Err(invalid(format!(
                 "this process may not read imported files at {uri}: name their folder with \
                  --allow-imports, or allow_imports in a program"
@@ -107,9 +115,9 @@ mod tests {
     #[test]
     fn only_what_lies_under_an_allowed_place_is_allowed() {
         let outside = Outside::new(Some(vec!["s3://b/old".to_owned()]), BTreeMap::new());
-        assert!(outside.allows("s3://b/old/day=1/a.parquet", ""));
+        assert!(outside.allows("s3://b/old/day=1/a.parquet", true, ""));
         for uri in ["s3://b/older/a", "s3://b/old/../a", "s3://c/old/a", "/etc/passwd", ""] {
-            assert!(!outside.allows(uri, ""), "{uri}");
+            assert!(!outside.allows(uri, true, ""), "{uri}");
         }
     }
 }

@@ -13,7 +13,10 @@ const WRITE: u32 = 2;
 const SEARCH: u32 = 1;
 
 /// Whether a process with a handle on the lake at `lake` may open `uri` by default.
-pub fn is_within_reach(lake: &str, uri: &str) -> bool {
+///
+/// Rights within a bucket are unknown to a reader. But a seal holds a file's checksums, which only a
+/// writer who could read the file can have given, and no row is decoded unless they match.
+pub fn is_within_reach(lake: &str, uri: &str, is_sealed: bool) -> bool {
     if is_in_a_table(uri) || uri.split('/').any(|part| part == "..") {
         return false;
     }
@@ -22,7 +25,10 @@ pub fn is_within_reach(lake: &str, uri: &str) -> bool {
         return true;
     }
     match absolute(lake) {
-        Ok(lake) if lake.contains("://") => uri.split('/').take(3).eq(lake.split('/').take(3)),
+        Ok(lake) if lake.contains("://") => {
+            uri.starts_with(&format!("{}/", lake.trim_end_matches('/')))
+                || is_sealed && uri.split('/').take(3).eq(lake.split('/').take(3))
+        }
         Ok(folder) => is_shared_with_writers(Path::new(&folder), uri).unwrap_or(false),
         Err(_) => false,
     }

@@ -44,12 +44,13 @@ async fn warm(world: &World, name: &str) -> Table {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_warm_append_is_an_upload_a_claim_and_at_most_a_floor_read() {
+async fn a_warm_append_is_an_upload_a_claim_its_bookmark_and_at_most_a_floor_read() {
     let world = World::new(1);
     let table = warm(&world, "t").await;
     let trace = trace(&world, table.append(rows(&[(1, 10)]))).await;
     assert_eq!((count(&trace, Verb::Put, "/data/"), count(&trace, Verb::Create, "/log/")), (1, 1));
-    assert_eq!(trace.len(), 2 + count(&trace, Verb::Get, "/floor/").min(1), "{trace:?}");
+    assert_eq!(count(&trace, Verb::Put, "/end"), 1);
+    assert_eq!(trace.len(), 3 + count(&trace, Verb::Get, "/floor/").min(1), "{trace:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -72,9 +73,10 @@ async fn a_transaction_that_only_appends_reads_the_table_s_head_once() {
     let joined = transaction.join(&table).unwrap();
     let first = trace(&world, joined.append(rows(&[(1, 10)]))).await;
     let home = format!("tables/{}/", table.id());
-    let reads = ["log/", "floor/"].map(|folder| count(&first, Verb::Get, &(home.clone() + folder)));
-    assert!(reads[0] + reads[1] <= look.len(), "{first:?}");
-    assert_eq!((first.len() - reads[0] - reads[1], count(&first, Verb::Put, "/data/")), (1, 1));
+    let reads = ["log/", "end", "floor/"].map(|it| count(&first, Verb::Get, &(home.clone() + it)));
+    let reads: usize = reads.iter().sum();
+    assert!(reads <= look.len(), "{first:?}");
+    assert_eq!((first.len() - reads, count(&first, Verb::Put, "/data/")), (1, 1));
     let second = trace(&world, joined.append(rows(&[(2, 20)]))).await;
     assert_eq!((second.len(), count(&second, Verb::Put, "/data/")), (1, 1));
 }

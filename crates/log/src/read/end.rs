@@ -1,11 +1,11 @@
 //! Telling the end of a log from a run of segments that the store has lost.
 //!
 //! Both begin with an empty position. What tells them apart is anything that was written later: a
-//! segment further on, or a hint.
+//! segment further on, a hint, or the [bookmark](crate::bookmark).
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Hint, Position, Result};
 
@@ -31,6 +31,12 @@ impl Log {
             futures::try_join!(self.hint_and_summary(), self.last_beyond(head))?;
         let hinted = hint.map(|hint| hint.checkpoint.position.saturating_add(1));
         Ok(hinted.max(summary.map(|summary| summary.state.position)).max(later).unwrap_or(0))
+    }
+
+    /// The head that `read` finds, unless the bookmark shows that segments are lost after it.
+    pub(super) async fn with_bookmark(&self, read: BoxFuture<'_, Result<Head>>) -> Result<Head> {
+        let (head, bookmark) = futures::try_join!(read, self.bookmark())?;
+        self.check_bookmark(&head.state, bookmark).await.map(|()| head)
     }
 
     /// Fails if a later segment is there while the one after `head` is not.

@@ -174,7 +174,7 @@ impl Log {
             }
             self.check_reaches(&head, hint).await.map(|()| head)
         };
-        match result.await {
+        match self.with_bookmark(Box::pin(result)).await {
             // Perhaps only the work of a paused writer, on positions that were trimmed.
             Err(Error::Corrupt { .. }) => {
                 self.open_to(self.floors(floors, Hedging::Normal).await?, Need::Whole, restarts)
@@ -199,7 +199,7 @@ impl Log {
                 let head = self.open_above(floors, need).await?;
                 self.check_no_gap(&head).await.map(|()| head)
             };
-            let result = result.await;
+            let result = self.with_bookmark(Box::pin(result)).await;
             if !matches!(result, Err(Error::Corrupt { .. })) {
                 return result;
             }

@@ -115,7 +115,7 @@ fn look_up(lake: &Ledger, floor: Position, part: Undecided) -> Lookup {
 }
 
 fn naming(table: usize, (from, to): (Option<&str>, Option<&str>)) -> Naming {
-    Naming { table: TableId(table as u64), from: from.map(Into::into), to: to.map(Into::into) }
+    Naming::new(TableId(table as u64), from, to)
 }
 
 impl World {

@@ -1,0 +1,50 @@
+//! Putting a segment, with the bookmark read beside it and written after it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use ledgerline_bucket::{Claim, Hedging};
+use ledgerline_format::{Bookmark, Result, Segment, codec, layout};
+use ledgerline_log::Log;
+use tokio::time::Instant;
+
+use crate::Writer;
+
+/// No rival has written a segment and its bookmark, and had the segment lost, in less time than this.
+const JUST_SEEN: Duration = Duration::from_millis(25);
+/// A put that takes longer was held up, so what was seen before it is old.
+const HELD_UP: Duration = Duration::from_millis(500);
+
+/// Puts a segment if its position is empty. A position that the store has lost is not won.
+/// The log was known to end before that position `staleness` ago.
+pub(super) async fn claim(
+    writer: &Writer,
+    log: Arc<Log>,
+    segment: &Segment,
+    hedging: Hedging,
+    staleness: Duration,
+) -> Result<Claim> {
+    let (objects, key) = (writer.objects(), layout::segment(log.id(), segment.position));
+    // Side by side, so that the look costs no round.
+    let look = OptionFuture::from((staleness >= JUST_SEEN).then(|| log.bookmark()));
+    let began = Instant::now();
+    let (claim, seen) = futures::join!(objects.claim(&key, codec::encode(segment), hedging), look);
+    if let Claim::Lost(winner) = claim? {
+        return Ok(Claim::Lost(winner));
+    }
+    let bookmark = match seen {
+        _ if began.elapsed() > HELD_UP => log.bookmark().await?,
+        seen => seen.transpose()?.flatten(),
+    };
+    log.check_won(segment, bookmark).await?;
+    let own = Bookmark { position: segment.position, segment: segment.id };
+    let written = async move { log.write_bookmark(own).await };
+    // A folder is quick, and may be copied or removed as soon as the call returns.
+    if objects.bucket().is_folder() {
+        written.await;
+    } else {
+        writer.spawn(written);
+    }
+    Ok(Claim::Won)
+}

@@ -1,0 +1,92 @@
+//! The bookmark: a second object that tells how far a log has got.
+//!
+//! A position that the store has lost looks like one that was never written, to a get and to a
+//! put-if-absent alike. So a committer notes each segment that it wins here, and whoever takes a
+//! position for the end of the log reads the bookmark at the same time.
+
+use std::time::Duration;
+
+use ledgerline_bucket::Hedging;
+use ledgerline_format::{Bookmark, Error, Result, Segment, State, codec, layout};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::Log;
+
+/// A process that is closing waits for its last bookmark, but not through an outage.
+const WRITTEN_WITHIN: Duration = Duration::from_secs(2);
+
+/// What a process has to tell of one log.
+#[derive(Debug, Default)]
+pub(crate) struct Bookmarks {
+    newest: Mutex<Bookmark>,
+    /// Held while one is sent, so that they land in order and a busy log skips some.
+    sent: tokio::sync::Mutex<Bookmark>,
+}
+
+impl Log {
+    /// The bookmark. One that is damaged counts as absent.
+    pub async fn bookmark(&self) -> Result<Option<Bookmark>> {
+        self.objects.read_advice(&layout::bookmark(self.id), Hedging::Prompt).await
+    }
+
+    /// Notes a segment that is in the bucket, or a later one. A failure leaves an older bookmark.
+    pub async fn write_bookmark(&self, bookmark: Bookmark) {
+        let newest = || {
+            let mut newest = self.bookmarks.newest.lock();
+            *newest = bookmark.max(*newest);
+            *newest
+        };
+        newest();
+        let mut sent = self.bookmarks.sent.lock().await;
+        if *sent < bookmark {
+            *sent = newest();
+            let (key, bytes) = (layout::bookmark(self.id), codec::encode(&*sent));
+            let _ = timeout(WRITTEN_WITHIN, self.objects.put(&key, bytes, Hedging::Idle)).await;
+        }
+    }
+
+    /// Fails if the log cannot be read on from `end`, though a bookmark tells of more.
+    /// As with any missing segment, a floor may explain that.
+    pub(crate) async fn check_bookmark(
+        &self,
+        end: &State,
+        bookmark: Option<Bookmark>,
+    ) -> Result<()> {
+        self.check_leads_to(Bookmark { position: end.position, segment: end.segment }, bookmark)
+            .await
+    }
+
+    /// Fails if a segment that has just been won took the place of one that was lost.
+    pub async fn check_won(&self, won: &Segment, bookmark: Option<Bookmark>) -> Result<()> {
+        let own = Bookmark { position: won.position, segment: won.id };
+        match self.check_leads_to(own, bookmark).await {
+            Err(Error::Corrupt { .. }) => {
+                // A position that cleanup emptied is the business of the committer's own rules (R1).
+                let floors = self.floors(self.known_floors(), Hedging::Normal).await?;
+                floors.cover(won.position).then_some(()).ok_or_else(|| self.replaced(own))
+            }
+            checked => checked,
+        }
+    }
+
+    async fn check_leads_to(&self, end: Bookmark, bookmark: Option<Bookmark>) -> Result<()> {
+        let Some(bookmark) = bookmark.filter(|it| it.position >= end.position && *it != end) else {
+            return Ok(());
+        };
+        if bookmark.position == end.position {
+            return Err(self.replaced(end));
+        }
+        // The log may just have grown since its end was seen.
+        match self.segment(end.position + 1, Hedging::Normal).await? {
+            Some(next) if next.parent == end.segment => Ok(()),
+            Some(_) => Err(self.replaced(end)),
+            None => Err(Error::missing(&layout::segment(self.id, end.position + 1))),
+        }
+    }
+
+    fn replaced(&self, Bookmark { position, .. }: Bookmark) -> Error {
+        let problem = "the segment that was first written there has been lost";
+        Error::corrupt(&layout::segment(self.id, position), problem)
+    }
+}

@@ -1,0 +1,71 @@
+"""Lakes on volumes that are really mounted and unmounted, in a namespace of the test's own."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+UNSHARE = ["unshare", "--map-root-user", "--mount"]
+PRELUDE = """
+import ledgerline as ll, os, pathlib, pytest, shutil, subprocess
+def sh(line): subprocess.run(line, shell=True, check=True)
+def create(place):
+    with ll.open(place) as lake:
+        lake.sql("CREATE TABLE t AS SELECT 1 AS id")
+sh("mkdir -p volume 'mount point' && mount --bind volume 'mount point'")
+"""
+
+
+@pytest.fixture
+def run(tmp_path):
+    try:
+        subprocess.run([*UNSHARE, "mount", "--bind", tmp_path, tmp_path], check=True, timeout=60)
+    except (OSError, subprocess.CalledProcessError):
+        pytest.skip("this machine lets no test mount anything")
+    env = {**os.environ, "XDG_STATE_HOME": str(tmp_path / "state")}
+    return lambda script: subprocess.run(
+        [*UNSHARE, sys.executable, "-c", PRELUDE + script],
+        cwd=tmp_path,
+        env=env,
+        check=True,
+        timeout=120,
+    )
+
+
+@pytest.mark.parametrize("place", ["mount point", "mount point/a/b"])
+def test_a_new_process_begins_no_lake_where_one_is_unmounted(run, tmp_path, place):
+    run(f"create({place!r})")
+    run(f"""
+sh("umount 'mount point'")
+for call in create, lambda place: ll.open(place).tables():
+    with pytest.raises(ll.UnavailableError, match="not mounted") as raised:
+        call({place!r})
+assert not os.listdir("mount point")
+create("mount point/another")
+os.remove(str(raised.value).split('"')[-2])
+create({place!r})
+""")
+
+
+def test_a_lake_can_be_deleted_and_begun_again(run):
+    run("""
+for _ in range(2):
+    create("mount point/a/b")
+    shutil.rmtree("mount point/a")
+""")
+
+
+def test_two_mounts_of_a_folder_are_one_lake(run):
+    run("""
+one, other = ll.open("volume/a"), ll.open("mount point/a")
+create("volume/a")
+with one.transaction() as txn:
+    txn.table(other.table("t")).append({"id": [2]})
+assert other.table("t").scan().count() == 2
+
+sh("mkdir cover && mount --bind cover volume")
+create("volume/a")
+with pytest.raises(ll.InvalidInputError), ll.open("volume/a").transaction() as txn:
+    txn.table(ll.open("mount point/a").table("t"))
+""")
