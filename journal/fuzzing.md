@@ -20,4 +20,7 @@ The first golden lake was too small to be a corpus: its manifests all fitted in 
 It is now written with tiny manifest shapes.
 
 Weak spots: an edit that changes a frame's length inside a manifest piece shifts the offsets and is caught by the
-checksum instead; relay calls and inbox posts are not in the corpus; nothing is guided by coverage.
+checksum instead; nothing is guided by coverage.
+
+Inbox posts and relays' calls carry the same requests. `golden/requests.rs` makes those from the golden lake's records, edits them in the same ways, and hands them to a committer or a coordinator.
+It also writes beside boards whose numbers are at their extremes. Neither found anything.

@@ -65,7 +65,7 @@ A cut does not make two readers agree. Let B be dated, then A be dated and land,
 
 A transaction also reads each table only when it first uses it, when it is too late to choose a cut that is fresh. So one that is serializable and writes nothing, which used to commit without a look,
 now checks that all it read still holds. That is the double collect, with a `ConflictError` in place of another round. It logs nothing. It also refuses a reader whose tables changed only after its last read, which a check at each read could spare at the cost of more requests.
-A transaction that is only write-serializable gets neither promise for its reads, and that includes one SQL statement that writes what it selects from several tables.
+A transaction that is only write-serializable gets neither promise for its reads, though [a SQL write has the effect of one snapshot](bugs/D7-write-from-two-moments.md).
 
 ## Names
 

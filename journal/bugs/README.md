@@ -11,7 +11,7 @@ One that is marked open may be so only in part, and its file says which.
 - D4: [A commit is saved that nobody can read](D4-unreadable-commits.md)
 - D5: [A gateway's empty 404 passed for a missing key](D5-empty-404.md)
 - D6: [A lake in a folder went on in an empty mount point](D6-empty-mount-point.md) **Open**
-- D7: [A SQL write reads its tables at different moments, and deletes valid rows](D7-write-from-two-moments.md) **Open**
+- D7: [A SQL write reads its tables at different moments, and deletes valid rows](D7-write-from-two-moments.md)
 - D8: [`since=` misses an appended or imported key](D8-since-misses-appends.md)
 - D9: [A computed NaN was less than every number, so `x < 0` deleted it](D9-computed-nan.md)
 - D10: [`(a, b) < (1, 10)` was true of nulls, and deleted them](D10-tuples-with-nulls.md)
@@ -158,7 +158,8 @@ One that is marked open may be so only in part, and its file says which.
 - [`ifnull(NULL, NULL)` and `nullif(NULL, NULL)` were refused where a number is wanted](calls-on-bare-nulls.md)
 - [The check failed when an engine loaded a pin that had just lapsed](check-took-a-lapsed-pin-for-a-bad-request.md)
 - [An upload in parts failed with "no such upload", though its object was saved](completed-upload-called-unknown.md)
-- [A program may abort at its end if a daemon thread is inside a pyarrow reader](daemon-thread-in-a-pyarrow-reader.md) **Open**
+- [Ctrl-C could give the id of an earlier try, or say that an `unpin` had done nothing](ctrl-c-gave-a-withdrawn-id.md)
+- [A program could abort at its end if a daemon thread was inside a pyarrow reader](daemon-thread-in-a-pyarrow-reader.md)
 - [A flipped bit in the older part of a store node's log went unnoticed](damage-to-a-rewritten-log.md)
 - [A damaged disk beside an old one lost saved writes, where the shard used to stop](damaged-disk-beside-an-old-one.md)
 - [A deeply nested `coalesce` failed in a fallback that it did not need](deep-coalesce-computes-its-fallback.md)
@@ -185,6 +186,7 @@ One that is marked open may be so only in part, and its file says which.
 - [`regr_avgx` of an infinity was NaN, and a constant correlated with anything](regression-mean-of-infinity.md)
 - [`~` matched any part of a text, and `SIMILAR TO` took no regular expression](regular-expressions.md)
 - [With disks nearly full, the store moved replicas to and fro without end](replicas-moved-to-and-fro.md)
+- [After Ctrl-C, `resolve` called a saved rename unsaved](saved-rename-called-unsaved.md)
 - [The short run of `meddling` was now and then undecided](short-run-ended-before-its-keeper.md)
 - [Small wrong answers of SQL, each next to one that was fixed](small-faults-of-sql.md)
 - [A snapshot could go back to before a commit that it had already read](snapshot-lost-a-verdict.md)

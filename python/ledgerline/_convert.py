@@ -70,12 +70,12 @@ def has_parts(rows: object) -> bool:
 
 
 def is_reader(rows: object) -> bool:
-    return _is(rows, "pyarrow", "RecordBatchReader")
+    return is_a(rows, "pyarrow", "RecordBatchReader")
 
 
 def _capsule(rows: Any) -> object:
     try:
-        if _is(rows, "pandas", "DataFrame") or not hasattr(rows, "__arrow_c_stream__"):
+        if is_a(rows, "pandas", "DataFrame") or not hasattr(rows, "__arrow_c_stream__"):
             rows = _to_arrow(rows)
         if _has_null_rows(rows):
             raise InvalidInputError("a whole row cannot be null: drop it, or make its fields null")
@@ -88,9 +88,9 @@ def _capsule(rows: Any) -> object:
 
 def _has_null_rows(rows: Any) -> bool:
     """A column of structs passes for rows, but its stream forgets which of them were null."""
-    if _is(rows, "polars", "Series"):
+    if is_a(rows, "polars", "Series"):
         return bool(rows.null_count())
-    if _is(rows, "pandas", "Series"):
+    if is_a(rows, "pandas", "Series"):
         return bool(rows.hasnans)
     nulls = getattr(rows, "null_count", 0)
     return isinstance(nulls, int) and nulls > 0
@@ -99,7 +99,7 @@ def _has_null_rows(rows: Any) -> bool:
 def _to_arrow(rows: Any) -> Any:
     import pyarrow as pa
 
-    if _is(rows, "pandas", "DataFrame"):
+    if is_a(rows, "pandas", "DataFrame"):
         # A named index is data. An unnamed one is only what filtering left behind.
         table = pa.Table.from_pandas(rows, preserve_index=any(rows.index.names))
         levels = map(rows.index.get_level_values, range(rows.index.nlevels))
@@ -123,7 +123,7 @@ def _to_arrow(rows: Any) -> Any:
 def _checked(table: Any, columns: Iterable[Any]) -> Any:
     """The table, if pyarrow has changed none of the Python values that it was made from."""
     for name, array, values in zip(table.column_names, table.columns, columns, strict=False):
-        if _is(getattr(values, "dtype", None), "pandas", "CategoricalDtype"):
+        if is_a(getattr(values, "dtype", None), "pandas", "CategoricalDtype"):
             _to_arrow({name: values.dtype.categories.to_series()})
         has_objects = str(getattr(values, "dtype", "object")) == "object"
         if has_objects and not hasattr(values, "type") and _may_be_changed(array.type):
@@ -161,7 +161,7 @@ def _check_values(name: str, array: Any, values: list[Any]) -> None:
 
 def _check_times(name: str, kind: Any, times: list[Any]) -> None:
     def sort(value: Any) -> tuple[bool, bool, bool]:
-        is_number = isinstance(value, numbers.Real) and not _is(value, "numpy", "timedelta64")
+        is_number = isinstance(value, numbers.Real) and not is_a(value, "numpy", "timedelta64")
         return is_number, isinstance(value, datetime), getattr(value, "tzinfo", None) is None
 
     if len(set(map(sort, times))) > 1:
@@ -177,7 +177,7 @@ def _check_times(name: str, kind: Any, times: list[Any]) -> None:
         raise InvalidInputError(f"the column {name!r} has nanoseconds: give it a type that has too")
 
 
-def _is(value: object, module: str, kind: str) -> bool:
+def is_a(value: object, module: str, kind: str) -> bool:
     return isinstance(value, getattr(sys.modules.get(module), kind, ()))
 
 

@@ -1,19 +1,11 @@
-"""Handing rows to a call, and knowing the sources that cannot give their rows again."""
+"""Handing rows to a call."""
 
 from __future__ import annotations
 
-import inspect
-import weakref
 from collections.abc import Iterator
 from typing import Any
 
-from . import _convert, _native
-from .errors import InvalidInputError
-
-spent: weakref.WeakSet[Any] = weakref.WeakSet()
-"""The readers and generators that were read to their end, or that a write has taken."""
-begun: weakref.WeakSet[Any] = weakref.WeakSet()
-"""Our own readers that have given a batch."""
+from . import _convert, _native, _spent
 
 
 def feed(call: _native.Feed, rows: Any, *, needs_all: bool = False) -> Any:
@@ -31,31 +23,22 @@ def feed(call: _native.Feed, rows: Any, *, needs_all: bool = False) -> Any:
             vars(error).setdefault("commit_ids", [])
             raise
         return call.finish()
+    except BaseException:
+        _spent.note_failure(rows)
+        raise
     finally:
         call.abandon()
 
 
-def _streams(rows: Any, needs_all: bool) -> Iterator[object]:
+def _streams(rows: Any, needs_all: bool, is_part: bool = False) -> Iterator[object]:
     """Whatever is lazy is iterated here, so that its exceptions reach the caller as they are."""
-    if not _convert.has_parts(rows):
+    must_give = needs_all and _spent.shows_use(rows)
+    _spent.claim(rows, needs_all)
+    if not (_convert.is_reader(rows) if is_part else _convert.has_parts(rows)):
         yield _convert.stream(rows)
         return
-    _claim(rows, needs_all)
     for part in rows:
-        if _convert.is_reader(part):
-            yield from _streams(part, needs_all)
-        else:
-            yield _convert.stream(part)
-
-
-def _claim(rows: Any, needs_all: bool) -> None:
-    """A source that was read already would pass for one with fewer rows, or with none."""
-    is_generator = inspect.isgenerator(rows)
-    if not is_generator and not _convert.is_reader(rows):
-        return
-    has_ended = is_generator and inspect.getgeneratorstate(rows) == inspect.GEN_CLOSED
-    if has_ended or rows in spent or (needs_all and rows in begun):
-        raise InvalidInputError(
-            "these rows have been read already, and can be read only once: make their source again"
-        )
-    spent.add(rows)
+        must_give = False
+        yield from _streams(part, needs_all, is_part=True)
+    if must_give:
+        raise _spent.refusal()

@@ -10,8 +10,9 @@ from typing import TYPE_CHECKING, Any, cast
 
 from . import _convert, _native
 from ._convert import Rows
-from ._feed import begun, feed, spent
+from ._feed import feed
 from ._records import Pin, Settings
+from ._spent import begun, spent
 
 if TYPE_CHECKING:
     import duckdb

@@ -1,6 +1,6 @@
 //! Turns errors into the exceptions of `ledgerline.errors`.
 
-use ledgerline::{CommitId, Error};
+use ledgerline::{CommitId, Error, Sent};
 use pyo3::import_exception;
 use pyo3::prelude::*;
 
@@ -35,24 +35,26 @@ pub fn raise(error: Error) -> PyErr {
     }
 }
 
-/// Stands for the id of a script that was stopped between its writes, as no commit speaks for it.
-const UNFINISHED: &str = "unfinished-script";
+/// Stands for the id of a call that was stopped between its steps, as no commit speaks for it.
+const UNFINISHED: &str = "unfinished-call";
 
 /// Reads what an exception gave as its `commit_id`.
 pub fn commit_id(text: &str) -> Result<CommitId, Error> {
     if text == UNFINISHED {
-        let problem = "the script was stopped part of the way: resolve each of `commit_ids`";
+        let problem = "the call was stopped part of the way: for a script, resolve each of \
+                       `commit_ids`, and for `unpin`, call it again";
         return Err(Error::Indeterminate(problem.to_owned()));
     }
     text.parse()
 }
 
 /// Tells the exception that interrupted a call which commits `resolve` has to settle.
-pub fn interrupted(py: Python<'_>, error: PyErr, sent: &[CommitId], has_more: bool) -> PyErr {
-    let (value, ids) = (error.value(py), Vec::from_iter(sent.iter().map(CommitId::to_string)));
+pub fn interrupted(py: Python<'_>, error: PyErr, ids: &[CommitId], sent: &Sent) -> PyErr {
+    let (value, ids) = (error.value(py), Vec::from_iter(ids.iter().map(CommitId::to_string)));
+    let is_unfinished = sent.has_steps() || sent.expects_more() && !ids.is_empty();
+    let id = if is_unfinished { Some(UNFINISHED) } else { ids.first().map(String::as_str) };
     // A signal's handler may raise anything, and that must arrive even if it takes no attributes.
-    let _ =
-        value.setattr("commit_id", ids.first().map(|id| if has_more { UNFINISHED } else { id }));
+    let _ = value.setattr("commit_id", id);
     let _ = value.setattr("commit_ids", &ids);
     if !ids.is_empty() {
         let note = format!("a commit may be saved: ask lake.resolve about {}", ids.join(", "));

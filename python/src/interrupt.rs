@@ -3,6 +3,9 @@
 //! On the main thread the signals' handlers are run, as in any other call. Python's other threads
 //! are not interrupted, as they never are. A library's own threads must not wait for the GIL, which
 //! their caller may hold, so for them a handler in front of Python's counts the presses.
+//!
+//! A program's own handler may not mean to stop anything. It runs only on the main thread, which the
+//! library may keep waiting for the stream. So under such a handler it takes a second press.
 #![allow(unsafe_code, reason = "signal handlers are C's")]
 
 use std::ffi::{c_int, c_void};
@@ -29,8 +32,9 @@ static BEHIND: AtomicUsize = AtomicUsize::new(0);
 
 pub struct Interrupts {
     main_thread: usize,
-    /// None if the program has a handler of its own, which may not mean to stop anything.
-    presses: Option<u64>,
+    /// The count of presses that were not meant for it, and how many more stop it.
+    presses: u64,
+    needed: u64,
     /// When a library's own thread last pulled it. None if Python has, which then saw to any press.
     rested: Option<Instant>,
     checked: Instant,
@@ -39,10 +43,11 @@ pub struct Interrupts {
 impl Interrupts {
     pub fn new(py: Python<'_>) -> PyResult<Self> {
         let main_thread = py.import("threading")?.call_method0("main_thread")?.getattr("ident")?;
-        let presses = has_usual_handler(py)?.then(count_presses);
+        count_presses();
         Ok(Self {
             main_thread: main_thread.extract()?,
-            presses,
+            presses: PRESSES.load(SeqCst),
+            needed: if has_usual_handler(py)? { 1 } else { 2 },
             rested: None,
             checked: Instant::now(),
         })
@@ -55,7 +60,7 @@ impl Interrupts {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         if self.rested.is_none_or(|since| since.elapsed() > IDLE) {
-            self.presses = self.presses.map(|_| PRESSES.load(SeqCst));
+            self.presses = PRESSES.load(SeqCst);
         }
         let mut work = pin!(work);
         while !self.is_interrupted() {
@@ -78,7 +83,14 @@ impl Interrupts {
             let check = |py: Python<'_>| py.check_signals().map_err(|it| raise_later(py, it));
             return Python::try_attach(check).is_some_and(|checked| checked.is_err());
         }
-        is_unknown_to_python() && self.presses.is_some_and(|seen| seen != PRESSES.load(SeqCst))
+        if !is_unknown_to_python() {
+            return false;
+        }
+        // Some handler has been set since the stream was made, and only Python knows which.
+        if count_presses() {
+            self.needed = 2;
+        }
+        PRESSES.load(SeqCst) - self.presses >= self.needed
     }
 }
 
@@ -115,20 +127,21 @@ fn raise_later(py: Python<'_>, error: PyErr) {
     }
 }
 
-/// Puts [`on_press`] in front of the present handler, and gives the count so far.
-fn count_presses() -> u64 {
+/// Puts [`on_press`] in front of the present handler. Says whether it had to.
+fn count_presses() -> bool {
     let ours = on_press as *const () as usize;
-    // SAFETY: zeros are a valid action. The GIL is held, so no other thread is here.
+    // SAFETY: zeros are a valid action. Two threads that race here make the same change.
     unsafe {
         let mut action: libc::sigaction = mem::zeroed();
         libc::sigaction(libc::SIGINT, ptr::null(), &raw mut action);
-        if ![ours, libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction) {
+        let is_missing = ![ours, libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction);
+        if is_missing {
             BEHIND.store(action.sa_sigaction, SeqCst);
             (action.sa_sigaction, action.sa_flags) = (ours, action.sa_flags | libc::SA_SIGINFO);
             libc::sigaction(libc::SIGINT, &raw const action, ptr::null_mut());
         }
+        is_missing
     }
-    PRESSES.load(SeqCst)
 }
 
 extern "C" fn on_press(signal: c_int, about: *mut libc::siginfo_t, context: *mut c_void) {

@@ -1,6 +1,8 @@
 //! `ledgerline._native`: the Rust API, made blocking. The public classes are in `../ledgerline`.
 
 mod capsule;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod daemon;
 mod errors;
 mod feed;
 mod interrupt;

@@ -30,6 +30,8 @@ impl Threads {
     pub fn get(_attached: Python<'_>) -> PyResult<&'static Self> {
         // Locked only with the GIL held, as it is during a fork, so a child never finds it locked.
         static CURRENT: Mutex<Option<&Threads>> = Mutex::new(None);
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        crate::daemon::guard_this_thread();
         let mut current = CURRENT.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(threads) = current.filter(|threads| threads.owner == process::id()) {
             return Ok(threads);
@@ -67,8 +69,7 @@ pub fn wait<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> Py
         let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
         let ended = py.detach(|| runtime.block_on(slice));
         // Also when it has ended, or Python would raise the exception next, with no word of a commit.
-        let has_more = sent.expects_more();
-        let explain = |error| sent.inspect(|ids| interrupted(py, error, ids, has_more));
+        let explain = |error| sent.inspect(|ids| interrupted(py, error, ids, &sent));
         py.check_signals().map_err(explain)?;
         if let Ok(result) = ended {
             return Ok(result);

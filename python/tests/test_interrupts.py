@@ -114,7 +114,9 @@ def test_a_program_s_own_handler_runs_once_and_its_exception_arrives(handlers):
     assert output(program, LOOP, handlers) == "1"
 
 
-@pytest.mark.xfail(reason="only Python's usual handler stops a library's own thread", strict=False)
+@pytest.mark.xfail(
+    reason="the handler cannot run, so nothing says what one press means", strict=False
+)
 def test_a_program_s_own_handler_stops_what_duckdb_pulls():
     program = """
         import duckdb
@@ -132,3 +134,33 @@ def test_a_program_s_own_handler_stops_what_duckdb_pulls():
         duckdb.connect(config={"threads": 8}).from_arrow(rows).fetchall()
     """
     output(program, LOOP)
+
+
+PRESSED = """
+    import duckdb
+    duckdb.sql("SET enable_progress_bar = false")
+    def press():
+        for count in range(1, int(sys.argv[2]) + 1):
+            while time.process_time() < start + count / 2:
+                time.sleep(0.01)
+            os.kill(os.getpid(), signal.SIGINT)
+    signal.signal(signal.SIGINT, lambda *_: None)
+    stream = pa.RecordBatchReader.from_stream(lake.sql(sys.argv[1]))
+    exec(sys.argv[3])
+    start = time.process_time()
+    threading.Thread(target=press, daemon=True).start()
+    signal.alarm(120)
+    try:
+        print(*duckdb.from_arrow(stream).fetchone())
+    except Exception as error:
+        print("interrupted" in str(error).lower())
+"""
+
+
+@pytest.mark.parametrize("later", ["", "signal.signal(signal.SIGINT, lambda *_: None)"])
+def test_a_second_press_stops_what_duckdb_pulls_under_any_handler(later):
+    assert output(PRESSED, LOOP, 2, later) == "True"
+
+
+def test_one_press_that_a_program_s_own_handler_takes_stops_nothing():
+    assert output(PRESSED, LOOP.replace("3000000", "5000"), 1, "") == "0"

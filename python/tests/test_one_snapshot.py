@@ -100,30 +100,91 @@ def test_no_table_goes_past_a_transaction_that_another_has_to_leave_out(lake):
     assert ids(lake.table("lines").scan()) == [1, 2]
 
 
-def test_a_write_from_tables_that_were_read_apart_is_refused_if_they_are_no_snapshot(lake):
+def read_apart(lake, isolation="write-serializable"):
+    """It has line 2 without its order. Line 5 came after both, and line 9 has no order."""
     create(lake)
-    sound, skewed = lake.transaction(), lake.transaction()
-    sound.table("lines").scan().count()
-    skewed.table("orders").scan().count()
+    lake.table("orders").append(rows(5))
+    lake.table("lines").append(rows(9))
+    transaction = lake.transaction(isolation)
+    transaction.table("orders").scan().count()
     order(lake, 2)
-    sound.table("orders").scan().count()
-    skewed.table("lines").scan().count()
+    lake.table("lines").append(rows(5))
+    transaction.table("lines").scan().count()
+    order(lake, 3)
+    return transaction
+
+
+JOINED = "FROM lines JOIN orders USING (id)"
+
+
+@pytest.mark.parametrize(
+    ("statement", "lines", "orphans"),
+    [
+        (f"DELETE {ORPHANS}", [1, 2, 3, 5], []),
+        (f"INSERT INTO orphans SELECT * {ORPHANS}", [1, 2, 3, 5, 9], [9]),
+        (f"INSERT INTO orphans (id) SELECT id {JOINED} WHERE id <> 5", [1, 2, 3, 5, 9], [1]),
+        (f"INSERT INTO orphans (id) SELECT id {JOINED} WHERE id <> 2", [1, 2, 3, 5, 9], [1, 5]),
+        (
+            f"INSERT INTO orphans (id, depot) SELECT id, now()::TEXT {JOINED} WHERE id = 1",
+            [1, 2, 3, 5, 9],
+            [1],
+        ),
+        (
+            "UPDATE lines SET id = 7 FROM orders WHERE lines.id = orders.id AND orders.id = 1",
+            [2, 3, 5, 7, 9],
+            [],
+        ),
+        (
+            "MERGE INTO lines USING orders ON lines.id = orders.id "
+            "WHEN NOT MATCHED BY SOURCE THEN UPDATE SET id = 0",
+            [0, 1, 2, 3, 5],
+            [],
+        ),
+        (f"DELETE FROM lines WHERE id IN (5, 9); DELETE {ORPHANS}", [1, 2, 3], []),
+        (f"INSERT INTO orders (id) VALUES (9); DELETE {ORPHANS}", [1, 2, 3, 5, 9], []),
+    ],
+)
+def test_a_transaction_may_read_busy_tables_apart_and_then_write_from_both(
+    lake, statement, lines, orphans
+):
+    with read_apart(lake) as transaction:
+        transaction.sql(statement)
+        assert 2 not in ids(transaction.table("orders").scan())
+    assert (ids(lake.table("lines").scan()), ids(lake.table("orphans").scan())) == (lines, orphans)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        f"INSERT INTO orphans (id) SELECT id {JOINED}",
+        "DELETE FROM lines WHERE id IN (SELECT id FROM orders)",
+        # It would take away the line of an order that it has not seen.
+        "INSERT OVERWRITE lines SELECT * FROM orders",
+    ],
+)
+def test_a_write_from_tables_that_were_read_apart_is_refused_if_the_moment_matters(lake, statement):
     with pytest.raises(ll.ConflictError):
-        skewed.sql(f"DELETE {ORPHANS}")
-    sound.sql(f"DELETE {ORPHANS}")
-    sound.commit()
-    assert ids(lake.table("lines").scan()) == [1, 2]
+        read_apart(lake).sql(statement)
 
 
-@pytest.mark.xfail(reason="each is read at its own time", raises=ll.ConflictError, strict=True)
-def test_a_transaction_may_read_busy_tables_apart_and_then_write_from_both(lake):
+def test_a_write_from_tables_that_were_read_apart_has_its_own_error(lake):
+    with pytest.raises(ll.InvalidInputError, match="nothing"):
+        read_apart(lake).sql(f"DELETE {ORPHANS} AND nothing = 1")
+
+
+def test_a_serializable_write_from_tables_that_were_read_apart_is_still_checked(lake):
+    with pytest.raises(ll.ConflictError), read_apart(lake, "serializable") as transaction:
+        transaction.sql(f"DELETE {ORPHANS}")
+
+
+def test_tables_that_were_read_apart_in_the_order_of_their_writes_are_a_snapshot(lake):
     create(lake)
     with lake.transaction() as transaction:
-        transaction.table("orders").scan().count()
-        order(lake, 2)
         transaction.table("lines").scan().count()
-        transaction.sql(f"DELETE {ORPHANS}")
-    assert ids(lake.table("lines").scan()) == [1, 2]
+        order(lake, 2)
+        transaction.table("orders").scan().count()
+        transaction.sql("INSERT INTO orphans SELECT * FROM orders EXCEPT SELECT * FROM lines")
+    assert ids(lake.table("orphans").scan()) == [2]
 
 
 def test_upkeep_between_two_reads_refuses_nothing(lake):

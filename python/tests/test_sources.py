@@ -1,5 +1,9 @@
 """The code that makes a write's rows may do anything, and a write may be stopped at any time."""
 
+import contextlib
+import gc
+import io
+import itertools
 import json
 import os
 import signal
@@ -7,9 +11,14 @@ import subprocess
 import sys
 import threading
 import time
+import weakref
 
 import ledgerline as ll
+import pandas
+import polars
 import pyarrow as pa
+import pyarrow.dataset
+import pyarrow.parquet as pq
 import pytest
 from conftest import SCHEMA, command, ids, rows, wait_until
 from gateway import gateway
@@ -81,13 +90,11 @@ def test_the_source_of_apply_may_write_while_the_clock_is_being_read(shared_clus
     assert (lake.table("parcels").scan().count(), ids(lake.table("audit").scan())) == (71, [1])
 
 
-UNDER_PYARROW = pytest.param(
-    "pa.RecordBatchReader.from_batches(rows.schema, batches())",
-    marks=pytest.mark.xfail(reason="pyarrow aborts if Python ends a thread beneath its reader"),
+@pytest.mark.parametrize(
+    "source",
+    ["batches()", "pa.RecordBatchReader.from_batches(rows.schema, batches())"],
+    ids=["generator", "reader"],
 )
-
-
-@pytest.mark.parametrize("source", ["batches()", UNDER_PYARROW], ids=["generator", "reader"])
 def test_a_program_may_end_while_a_daemon_thread_is_making_rows(source):
     program = """
         import ledgerline as ll, pyarrow as pa, sys, threading, time
@@ -108,6 +115,26 @@ def test_a_program_may_end_while_a_daemon_thread_is_making_rows(source):
         feeding.wait()
         time.module_state = SlowToGo()"""
     python(program, source)
+
+
+def test_a_program_may_end_while_a_daemon_thread_is_inside_our_reader():
+    python("""
+        import ledgerline as ll, sys, threading, time
+        reader, inside = ll.open("memory://").sql("SELECT 1").to_batches(), threading.Event()
+
+        def linger(frame, *_):
+            while frame.f_code.co_name == "_reader":
+                inside.set()
+                time.sleep(0.01)
+
+        class SlowToGo:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.5)
+
+        threading.setprofile(linger)
+        threading.Thread(target=reader.read_all, daemon=True).start()
+        assert inside.wait(60)
+        time.module_state = SlowToGo()""")
 
 
 def test_a_child_may_be_forked_during_the_first_query():
@@ -163,11 +190,99 @@ def test_a_source_that_is_spent_is_refused(table, write):
     assert table.version() == 1
 
 
-@pytest.mark.xfail(reason="it looks like a source with no rows", strict=True)
-@pytest.mark.parametrize("make", [pa.Table.to_reader, lambda rows: iter([rows])])
-def test_a_source_that_was_spent_elsewhere_empties_no_table(table, make):
+def parquet(rows):
+    pq.write_table(rows, file := pa.BufferOutputStream())
+    return pq.ParquetFile(pa.BufferReader(file.getvalue()))
+
+
+def ipc(rows):
+    with pa.ipc.new_stream(file := pa.BufferOutputStream(), rows.schema) as writer:
+        writer.write_table(rows)
+    return pa.ipc.open_stream(file.getvalue())
+
+
+def csv(rows):
+    return pandas.read_csv(
+        io.StringIO(rows.select(["id"]).to_pandas().to_csv(index=False)), chunksize=1
+    )
+
+
+def frames(rows):
+    return [rows.slice(at, 1) for at in range(rows.num_rows)]
+
+
+READ_ONCE = {
+    "list": lambda rows: iter(frames(rows)),
+    "tuple": lambda rows: iter(tuple(frames(rows))),
+    "dict": lambda rows: iter(dict(enumerate(frames(rows))).values()),
+    "map": lambda rows: map(pa.table, frames(rows)),
+    "filter": lambda rows: filter(len, frames(rows)),
+    "chain": lambda rows: itertools.chain(frames(rows)),
+    "generator": lambda rows: (rows.slice(at, 1) for at in range(rows.num_rows)),
+    "parquet": lambda rows: parquet(rows).iter_batches(1),
+    "dataset": lambda rows: pyarrow.dataset.dataset(rows).to_batches(batch_size=1),
+    "ipc": ipc,
+    "pandas": csv,
+}
+WRAPPERS = {
+    "bare": lambda source: source,
+    "generator": lambda source: (part for part in source),
+    "map": lambda source: map(lambda part: part, source),
+}
+
+
+@pytest.mark.parametrize("wrapper", WRAPPERS)
+@pytest.mark.parametrize("kind", READ_ONCE)
+def test_a_source_that_was_spent_elsewhere_empties_no_table_and_an_empty_one_does(
+    table, kind, wrapper
+):
     table.append(rows(1))
+    make, wrap = READ_ONCE[kind], WRAPPERS[wrapper]
     list(source := make(rows(2)))
+    # Such a wrapper holds only a new iterator over the reader.
+    if kind != "ipc" or wrapper == "bare":
+        with pytest.raises(ll.InvalidInputError, match="read already"):
+            table.overwrite(wrap(source))
+    assert table.version() == 1
+    table.overwrite(wrap(make(rows(2, 3))))
+    assert ids(table.scan()) == [2, 3]
+    table.overwrite(wrap(make(rows())))
+    assert ids(table.scan()) == []
+
+
+@pytest.mark.parametrize("kind", READ_ONCE)
+def test_no_retry_saves_what_a_failed_write_left_of_an_iterator(table, kind):
+    source = READ_ONCE[kind](rows(1, 2, 3))
+    with pytest.raises(ll.InvalidInputError, match="outside"):
+        table.overwrite(source, "id > 1")
+    for write in table.overwrite, table.append:
+        with pytest.raises(ll.InvalidInputError, match="read already"):
+            write(source)
+    assert table.version() == 0
+
+
+def test_the_iterator_of_a_failed_write_is_not_kept(table):
+    source = iter([first := rows(1), rows(2)])
+    held = weakref.ref(first)
+    with contextlib.suppress(ll.InvalidInputError):
+        table.overwrite(source, "id > 1")
+    del source, first
+    gc.collect()
+    table.append(rows(3))
+    assert held() is None
+
+
+def test_a_stream_that_one_overwrite_took_does_not_empty_the_table_in_the_next(table):
+    table.overwrite(source := polars.from_arrow(rows(1, 2)).lazy().collect_batches())
+    with pytest.raises(ll.InvalidInputError, match="read already"):
+        table.overwrite(source)
+    assert ids(table.scan()) == [1, 2]
+
+
+@pytest.mark.xfail(reason="Arrow's readers do not say whether they were read", strict=True)
+def test_a_reader_that_was_spent_elsewhere_empties_no_table(table):
+    table.append(rows(1))
+    list(source := rows(2).to_reader())
     with pytest.raises(ll.InvalidInputError):
         table.overwrite(source)
 
@@ -257,6 +372,67 @@ def test_ctrl_c_in_a_write_gives_the_id_to_resolve(shared_cluster, tmp_path, way
             child.kill()
     assert (lake.resolve(said["commit_id"]) is not None) == is_saved
     assert ids(table.scan()) == [1] * is_saved
+
+
+AFTERWARDS = """if True:
+    import signal, sys, ledgerline as ll
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    lake = ll.open(sys.argv[1], via="direct")
+    table = lake.table("t")
+    try:
+        exec(sys.argv[2])
+    except KeyboardInterrupt as error:
+        table.append({"id": [1]})
+        print(error.commit_id)"""
+
+
+def interrupt_at(is_held, run):
+    """What a program prints, if it gets Ctrl-C during the first such request."""
+    first, pressed = threading.Lock(), threading.Event()
+
+    def hold(method, path, forward):
+        if method == "PUT" and is_held(path):
+            if first.acquire(blocking=False):
+                child.send_signal(signal.SIGINT)
+                pressed.set()
+            pressed.wait()
+            if run[0] == command():  # It hears of the press in a task, which could come too late.
+                child.wait()
+        return forward()
+
+    with gateway(os.environ["AWS_ENDPOINT_URL"].split(",")[0], hold) as url:
+        env = os.environ | {"AWS_ENDPOINT_URL": url}
+        child = subprocess.Popen(run, env=env, stdout=subprocess.PIPE, text=True)
+        try:
+            return child.communicate(timeout=60)[0].strip(), child.returncode
+        finally:
+            child.kill()
+
+
+def test_ctrl_c_as_a_rename_ends_gives_an_id_that_outlasts_the_next_write(shared_cluster, tmp_path):
+    lake = ll.open(f"s3://corvid/{tmp_path.name}")
+    lake.create_table("t", SCHEMA)
+    run = [sys.executable, "-c", AFTERWARDS, lake.uri, "lake.rename_table('t', 'renamed')"]
+    commit_id, _ = interrupt_at(lambda path: "/labels/" in path, run)
+    assert lake.tables() == ["renamed"]
+    assert lake.resolve(commit_id) is not None
+
+
+@pytest.mark.parametrize("way", ["python", "command"])
+def test_ctrl_c_in_unpin_does_not_say_that_nothing_was_done(shared_cluster, tmp_path, way):
+    lake = ll.open(f"s3://corvid/{tmp_path.name}")
+    lake.create_table("t", SCHEMA)
+    lake.snapshot().pin("audit")
+    run = {
+        "python": [sys.executable, "-c", AFTERWARDS, lake.uri, "lake.unpin('audit')"],
+        "command": [command(), "--lake", lake.uri, "--no-hedge", "unpin", "audit"],
+    }
+    commit_id, code = interrupt_at(lambda path: "/log/" in path, run[way])
+    if way == "command":
+        assert code == 11
+    else:
+        with pytest.raises(ll.IndeterminateError, match="call it again"):
+            lake.resolve(commit_id)
 
 
 def test_ctrl_c_while_rows_are_made_says_that_nothing_was_saved(table):

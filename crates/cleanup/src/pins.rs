@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline_bucket::Hedging;
-use ledgerline_commit::{Writer, explain};
+use ledgerline_commit::{Sent, Writer, explain};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
     Action, Error, LogId, NamedPin, Pin, Pinned, Refusal, Result, TableId, Time, codec,
@@ -116,6 +116,7 @@ async fn pin_until(
 pub async fn unpin(writer: &Writer, name: &str) -> Result<()> {
     let lake = writer.logs().lake().refresh().await?;
     let named = lake.state.catalog.pins.get(name).ok_or_else(|| no_such_pin(name))?;
+    Sent::begin_steps();
     // The name goes last, so that a second call can finish what a first one began.
     let unpinned = release(writer, named).and_then(|()| forget(writer, name, named)).await;
     unpinned.map_err(|error| match error {

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use arrow::error::ArrowError;
-use ledgerline::{CommitId, Error};
+use ledgerline::{CommitId, Error, Sent};
 use serde_json::json;
 
 pub const EXIT_CODES: &str = "\
@@ -30,10 +30,14 @@ pub enum Failure {
 
 impl Failure {
     /// What Ctrl-C means for work that has sent these commits, and may have meant to send more.
-    pub fn interrupted(sent: &[CommitId], expects_more: bool) -> Self {
-        match sent {
+    pub fn interrupted(ids: &[CommitId], sent: &Sent) -> Self {
+        match ids {
+            [] if sent.has_steps() => {
+                Error::Indeterminate("interrupted, perhaps half way: run it again".to_owned())
+                    .into()
+            }
             [] => io::Error::other("interrupted, and nothing was saved").into(),
-            [id] if !expects_more => Error::CommitUnknown(*id).into(),
+            [id] if !sent.expects_more() => Error::CommitUnknown(*id).into(),
             ids => {
                 let ids = Vec::from_iter(ids.iter().map(CommitId::to_string)).join(", ");
                 Error::Indeterminate(format!(

@@ -83,7 +83,7 @@ fn exit_on_ctrl_c(sent: Sent, as_json: bool) -> io::Result<()> {
     tokio::spawn(async move {
         if ctrl_c.recv().await.is_some() {
             sent.inspect(|ids| {
-                process::exit(Failure::interrupted(ids, sent.expects_more()).report(as_json).into())
+                process::exit(Failure::interrupted(ids, &sent).report(as_json).into())
             });
         }
     });

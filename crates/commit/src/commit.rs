@@ -207,15 +207,16 @@ impl Writer {
         let deadline = Instant::now() + self.options().timeout;
         let deliver = self.deliver_one(log, write, &delivery);
         let unknown = |_| Error::CommitUnknown(id);
-        let outcome = match self.conclude(id, &[log], deadline, &delivery, deliver).await? {
-            Ending::Refused(_, refusal) => Err(refusal),
-            Ending::Forgotten if self.find_request(id).await.map_err(unknown)?.is_none() => {
-                return Err(timed_out());
+        match self.conclude(id, &[log], deadline, &delivery, deliver).await? {
+            Ending::Refused(_, refusal) => {
+                self.0.clients.end(id.request);
+                Ok(Err(refusal))
             }
-            _ => Ok(read.await.map_err(unknown)?),
-        };
-        self.0.clients.end(id.request);
-        Ok(outcome)
+            Ending::Forgotten if self.find_request(id).await.map_err(unknown)?.is_none() => {
+                Err(timed_out())
+            }
+            _ => read.await.map(Ok).map_err(unknown),
+        }
     }
 
     async fn commit_naming(&self, edits: Vec<Edit>, naming: Option<Naming>) -> Result<Saved> {

@@ -51,7 +51,9 @@ impl Writer {
         let logs = Vec::from_iter(edits.iter().map(|edit| edit.table.into()));
         let deliver = self.deliver(&txn, inspection, &delivery);
         let ending = self.conclude(id, &logs, deadline, &delivery, deliver).await?;
-        if ending != Ending::Forgotten {
+        // No history shows a rename, so the log's memory of its client is all that can tell of it.
+        let is_unlisted = kind == CommitKind::Record && matches!(ending, Ending::Saved(_));
+        if ending != Ending::Forgotten && !is_unlisted {
             self.0.clients.end(request);
         }
         Ok((id, ending))
@@ -67,11 +69,26 @@ impl Writer {
         deliver: impl Future<Output = Result<Ending>>,
     ) -> Result<Ending> {
         Sent::note(id);
+        let ending = self.end_in_time(id, logs, deadline, delivery, deliver).await;
+        match ending {
+            Ok(Ending::Saved(_) | Ending::Forgotten) | Err(Error::CommitUnknown(_)) => {}
+            // The call may send it again under a new id, for which this one must not be taken.
+            _ => Sent::forget(id),
+        }
+        ending
+    }
+
+    async fn end_in_time(
+        &self,
+        id: CommitId,
+        logs: &[LogId],
+        deadline: Instant,
+        delivery: &Delivery,
+        deliver: impl Future<Output = Result<Ending>>,
+    ) -> Result<Ending> {
         let error = match timeout_at(deadline, deliver).await {
             Ok(Ok(ending)) => {
-                if matches!(ending, Ending::Refused(..)) {
-                    Sent::forget(id);
-                } else {
+                if !matches!(ending, Ending::Refused(..)) {
                     self.0.overdue.wait(deadline).await;
                 }
                 return Ok(ending);
@@ -126,7 +143,8 @@ pub(crate) fn timed_out() -> Error {
 /// An id is a *client*, which is a random number, and a sequence number. A log remembers only the
 /// last request of each client, so a client is reused once its request has been saved or refused.
 /// That keeps the log's memory as small as the number of requests under way. A client whose request
-/// has an unknown outcome is never reused, so that the log keeps that outcome.
+/// has an unknown outcome is never reused, so that the log keeps that outcome. Nor is one whose
+/// request was saved and took no version: an interrupted caller may yet ask after it.
 #[derive(Debug, Default)]
 pub(crate) struct Clients {
     /// The last request of each client that is free.

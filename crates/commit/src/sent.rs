@@ -12,7 +12,11 @@ tokio::task_local! {
 
 /// The commits that some work has sent, and that were not refused. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub struct Sent(Arc<Mutex<Vec<CommitId>>>, Arc<AtomicBool>);
+pub struct Sent {
+    ids: Arc<Mutex<Vec<CommitId>>>,
+    expects_more: Arc<AtomicBool>,
+    has_steps: Arc<AtomicBool>,
+}
 
 impl Sent {
     /// Runs `work`, and notes each of its commits before any copy of it leaves.
@@ -22,24 +26,37 @@ impl Sent {
 
     /// Shows them, oldest first. The work sends no other until `look` returns.
     pub fn inspect<T>(&self, look: impl FnOnce(&[CommitId]) -> T) -> T {
-        look(&self.0.lock())
+        look(&self.ids.lock())
     }
 
     /// Whether the work has more to commit after its present step, so that no id speaks for all of it.
     pub fn expects_more(&self) -> bool {
-        self.1.load(Ordering::SeqCst)
+        self.expects_more.load(Ordering::SeqCst)
     }
 
     /// Says so of the work that calls this.
     pub fn expect_more(more: bool) {
-        let _ = WATCHER.try_with(|sent| sent.1.store(more, Ordering::SeqCst));
+        let _ = WATCHER.try_with(|sent| sent.expects_more.store(more, Ordering::SeqCst));
+    }
+
+    /// Whether the work has begun steps that take effect one by one, and that have no ids.
+    pub fn has_steps(&self) -> bool {
+        self.has_steps.load(Ordering::SeqCst)
+    }
+
+    /// Says so of the work that calls this.
+    pub fn begin_steps() {
+        let _ = WATCHER.try_with(|sent| {
+            let _no_inspection = sent.ids.lock();
+            sent.has_steps.store(true, Ordering::SeqCst);
+        });
     }
 
     pub(crate) fn note(id: CommitId) {
-        let _ = WATCHER.try_with(|sent| sent.0.lock().push(id));
+        let _ = WATCHER.try_with(|sent| sent.ids.lock().push(id));
     }
 
     pub(crate) fn forget(id: CommitId) {
-        let _ = WATCHER.try_with(|sent| sent.0.lock().retain(|other| *other != id));
+        let _ = WATCHER.try_with(|sent| sent.ids.lock().retain(|other| *other != id));
     }
 }

@@ -52,6 +52,7 @@ mod writers;
 
 pub use changes::Changes;
 pub use compact::{CompactOptions, CompactReport, Compactor, Effort};
+pub use draft::together::Apart;
 pub use edit::{Edit, Editing, Named};
 pub use history::HistoryEntry;
 pub use import::{ImportOptions, ImportReport};

@@ -12,8 +12,8 @@ use tokio::sync::{MappedMutexGuard, MutexGuard};
 use crate::draft::{self, Draft, Keyed, SharedCut, together};
 use crate::stage::Stager;
 use crate::{
-    Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Snapshot,
-    Staged, Table, TableId, TableView, Token, Version, invalid,
+    Apart, Commit, Edit, Editing, Error, Expression, Isolation, Lake, Result, Rows, Scan, Snapshot,
+    Staged, Table, TableId, TableView, Time, Token, Version, invalid,
 };
 
 /// Empty once the transaction has ended.
@@ -91,13 +91,27 @@ impl Transaction {
     /// The views of these tables, as one snapshot: no commit is in them without those before it.
     ///
     /// That cannot be if it has read two of them apart, and they changed in between. Then it gives
-    /// what it read, or if something is `to_write` from them, a conflict.
-    pub async fn views(&self, names: &[String], to_write: bool) -> Result<Vec<TableView>> {
+    /// what it read, and says so.
+    pub async fn views(&self, names: &[String]) -> Result<(Vec<TableView>, Option<Apart>)> {
         let tables = try_join_all(names.iter().map(|name| self.table(name))).await?;
-        match self.fix_versions(&tables).await? {
-            Some(conflict) if to_write => Err(conflict),
-            _ => try_join_all(tables.iter().map(TransactionTable::view)).await,
+        let apart = self.fix_versions(&tables).await?;
+        Ok((try_join_all(tables.iter().map(TransactionTable::view)).await?, apart))
+    }
+
+    /// Its writes to these tables, laid over one of the snapshots [around](Apart::around) what it
+    /// read. None if a table had other columns then, or is not retained.
+    pub async fn views_at(&self, names: &[String], time: Time) -> Result<Option<Vec<TableView>>> {
+        let tables = try_join_all(names.iter().map(|name| self.table(name))).await?;
+        let ids = Vec::from_iter(tables.iter().map(|it| it.table.id));
+        let others = match Box::pin(self.cut.get(&self.lake).await?.views_at(&ids, time)).await {
+            Err(Error::NotFound(_) | Error::Expired(_)) => return Ok(None),
+            others => others?,
+        };
+        let mut views = Vec::new();
+        for (table, other) in tables.iter().zip(others) {
+            views.push(table.draft().await?.view_over(other).await?);
         }
+        Ok(views.into_iter().collect())
     }
 
     /// Chooses the versions of these tables now, so that [`Self::views`] finds them one snapshot
@@ -109,7 +123,7 @@ impl Transaction {
         self.fix_versions(&tables).await.map(drop)
     }
 
-    async fn fix_versions(&self, tables: &[TransactionTable]) -> Result<Option<Error>> {
+    async fn fix_versions(&self, tables: &[TransactionTable]) -> Result<Option<Apart>> {
         let (cut, mut held) = (self.cut.get(&self.lake).await?, drafts_of(tables).await?);
         let mut drafts = Vec::from_iter(held.iter_mut().map(|draft| &mut **draft));
         Box::pin(together::read_together(cut, &mut drafts)).await

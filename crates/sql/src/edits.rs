@@ -29,9 +29,12 @@ use crate::{claims, failed, invalid, lookups, unsupported};
 const BRANCH: &str = "_branch";
 
 /// Gives the number of rows that were inserted, updated or deleted.
-pub async fn apply(change: Change, table: &TransactionTable, engine: &Engine) -> Result<u64> {
-    let view = table.view().await?;
-    engine.add(TARGET, WithIds::new(&view))?;
+pub async fn apply(
+    change: Change,
+    view: TableView,
+    table: &TransactionTable,
+    engine: &Engine,
+) -> Result<u64> {
     let (old, new) = (old_columns(&change, &view), new_columns(&change, &view));
     let plan = plan(&change, &view, &old, &new, engine).await?;
     // Two merges that insert the same thing meet at its key. Without one, nothing else tells.
@@ -62,6 +65,11 @@ pub async fn apply(change: Change, table: &TransactionTable, engine: &Engine) ->
     table.edit(how, edits.boxed()).await
 }
 
+/// The query whose rows are all that a change would do.
+pub async fn effect(change: &Change, view: &TableView, engine: &Engine) -> Result<LogicalPlan> {
+    plan(change, view, &[ROW_ID_COLUMN.to_owned()], &new_columns(change, view), engine).await
+}
+
 /// The more is known of the rows that go, the fewer needless conflicts. But a delete should read
 /// little more than its condition needs, and the keys that it claims.
 fn old_columns(change: &Change, view: &TableView) -> Vec<String> {
@@ -87,6 +95,7 @@ async fn plan(
     new: &[String],
     engine: &Engine,
 ) -> Result<LogicalPlan> {
+    engine.add(TARGET, WithIds::new(view))?;
     // DataFusion resolves the user's expressions as the items of a SELECT, which is then replaced.
     let mut items = vec![ast::Expr::value(ast::Value::Null)];
     for branch in &change.branches {

@@ -7,6 +7,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
 use datafusion::catalog::{MemoryCatalogProviderList, TableProvider};
 use datafusion::common::{DFSchema, TableReference};
+use datafusion::execution::context::ExecutionProps;
 use datafusion::execution::{FunctionRegistry, SessionStateBuilder};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, cast, ident};
 use datafusion::physical_plan::{PhysicalExpr, SendableRecordBatchStream};
@@ -65,10 +66,21 @@ impl Engine {
 
     /// Its rows are computed when they are read. It refuses a plan with any effect of its own.
     pub fn answer(&self, plan: LogicalPlan) -> Result<Answer> {
+        self.answer_at(plan, &self.clock())
+    }
+
+    /// The same, with `now()` as it was at some [`Self::clock`].
+    pub fn answer_at(&self, plan: LogicalPlan, clock: &ExecutionProps) -> Result<Answer> {
         let reading = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false);
         reading.with_allow_statements(false).verify_plan(&plan).map_err(failed)?;
         let plan = catch_unwind(AssertUnwindSafe(|| settle(plan))).map_err(unwound).flatten();
-        Ok(Answer::query(DataFrame::new(self.0.state(), plan.map_err(failed)?)))
+        let mut state = self.0.state();
+        state.execution_props_mut().query_execution_start_time = clock.query_execution_start_time;
+        Ok(Answer::query(DataFrame::new(state, plan.map_err(failed)?)))
+    }
+
+    pub fn clock(&self) -> ExecutionProps {
+        self.0.state().execution_props().clone()
     }
 
     /// A plan as it will be run.

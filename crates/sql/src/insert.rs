@@ -20,7 +20,7 @@ use crate::engine::Engine;
 use crate::statement::plain_name;
 use crate::{failed, invalid, refuse, unsupported};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Insert {
     pub table: String,
     pub how: InsertOp,

@@ -8,6 +8,7 @@ mod aggregates;
 mod alter;
 mod ambiguity;
 mod answer;
+mod apart;
 mod change;
 mod claims;
 mod correlated;

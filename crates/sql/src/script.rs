@@ -15,6 +15,8 @@ use crate::{Answer, Session, Statement, parse};
 #[derive(Debug)]
 pub struct Script {
     statements: VecDeque<Statement>,
+    /// How many have been begun.
+    begun: usize,
     has_written: bool,
     /// Whether the open transaction has been told which tables its writes will read together.
     has_looked_ahead: bool,
@@ -22,7 +24,12 @@ pub struct Script {
 
 impl From<Vec<Statement>> for Script {
     fn from(statements: Vec<Statement>) -> Self {
-        Self { statements: statements.into(), has_written: false, has_looked_ahead: false }
+        Self {
+            statements: statements.into(),
+            begun: 0,
+            has_written: false,
+            has_looked_ahead: false,
+        }
     }
 }
 
@@ -47,6 +54,7 @@ impl Script {
     pub async fn run_next(&mut self, session: &mut Session) -> Result<Option<Answer>> {
         self.look_ahead(session).await;
         let Some(next) = self.statements.pop_front() else { return Ok(None) };
+        self.begun += 1;
         let (writes, is_commit) = (may_write(&next), matches!(next.kind, Kind::Commit));
         // A write that has yet to be sent counts too, once another has gone before it.
         Sent::expect_more(writes && self.has_written || self.statements.iter().any(may_write));
@@ -76,6 +84,8 @@ impl Script {
     }
 
     fn explain(&self, error: Error, session: &Session) -> Error {
+        let place = self.begun;
+        let after_writes = |error| after_writes(format!("statement {place}: {error}"));
         match error {
             // Its owner has yet to commit, so nothing is saved. Only a retry of the call does harm.
             Error::Unavailable(_) if self.has_written => after_writes(error),
@@ -84,8 +94,8 @@ impl Script {
             // To resolve it as saved would pass for word of the whole script.
             Error::CommitUnknown(id) if self.statements.iter().any(may_write) => {
                 Error::Indeterminate(format!(
-                    "the script stopped at a statement that may have been saved, as commit {id}. \
-                     Those after it did not run"
+                    "the script stopped at statement {place}, which may have been saved, as commit \
+                     {id}. Those after it did not run"
                 ))
             }
             _ => error,

@@ -15,7 +15,7 @@ use crate::insert::Insert;
 use crate::stack::with_room;
 use crate::statement::Kind;
 use crate::tables::{Scope, Wanted};
-use crate::{Answer, Script, Statement, edits, invalid};
+use crate::{Answer, Script, Statement, apart, edits, invalid};
 
 /// One user's statements, in turn. Dropping it rolls back any transaction that it began.
 #[derive(Debug)]
@@ -128,7 +128,7 @@ impl Session {
         let (lake, engine) = (&self.lake, Engine::new()?);
         match (kind, &self.scope) {
             (Kind::Query(query), scope) => {
-                let notes_reads = wanted.load(lake, scope, &engine, false).await?;
+                let notes_reads = wanted.load(lake, scope, &engine).await?;
                 let answer = engine.answer(engine.plan(*query).await?)?;
                 if notes_reads {
                     // Its rows may be fetched after the commit, which must know of them by then.
@@ -145,7 +145,7 @@ impl Session {
             (_, Scope::Snapshot(_)) => Err(invalid("a snapshot can only be read")),
             (Kind::Alter(alter), _) => alter.run(lake, &engine).await.map(|()| Answer::nothing()),
             (Kind::Create(create), scope) => {
-                wanted.load(lake, scope, &engine, true).await?;
+                wanted.load(lake, scope, &engine).await?;
                 create.run(lake, &engine).await.map(|()| Answer::nothing())
             }
             (Kind::Drop { table, if_exists }, _) => match lake.drop_table(&table).await {
@@ -168,7 +168,8 @@ impl Session {
 
 /// Makes a write within a transaction, and counts its rows.
 async fn stage(write: Kind, wanted: Wanted, within: &Transaction, engine: &Engine) -> Result<u64> {
-    wanted.load(within.lake(), &Scope::Transaction(within.clone()), engine, true).await?;
+    let views = Box::pin(apart::views_for(&write, &wanted, within, engine)).await?;
+    wanted.load_with(within.lake(), &views, engine).await?;
     match write {
         Kind::Insert(rows) => {
             let table = within.table(&rows.table).await?;
@@ -176,7 +177,11 @@ async fn stage(write: Kind, wanted: Wanted, within: &Transaction, engine: &Engin
         }
         Kind::Change(change) => {
             let table = within.table(&change.table).await?;
-            edits::apply(*change, &table, engine).await
+            let view = match wanted.among(&views, &change.table) {
+                Some(view) => view.clone(),
+                None => table.view().await?,
+            };
+            edits::apply(*change, view, &table, engine).await
         }
         _ => Err(invalid("this transaction is ended by whoever began it, not by SQL")),
     }

@@ -80,33 +80,41 @@ impl Wanted {
         lake.snapshot(Some(&names), None).await?.transaction(Isolation::default()).await
     }
 
+    /// The tables for which it names no version.
+    pub fn names(&self) -> Vec<String> {
+        Vec::from_iter(self.current.iter().cloned())
+    }
+
     /// Gives them all to `engine`. Those of one time, or of none, are one snapshot.
     ///
     /// Says whether a transaction must be told what is read from them.
-    pub async fn load(
-        self,
-        lake: &Lake,
-        scope: &Scope,
-        engine: &Engine,
-        to_write: bool,
-    ) -> Result<bool> {
-        let names = Vec::from_iter(self.current);
-        let views = scope.views(lake, &names, to_write).await?;
-        let notes_reads = views.iter().any(TableView::notes_reads);
-        for (name, view) in names.iter().zip(views) {
-            engine.add(name, view)?;
+    pub async fn load(&self, lake: &Lake, scope: &Scope, engine: &Engine) -> Result<bool> {
+        let views = scope.views(lake, &self.names()).await?;
+        self.load_with(lake, &views, engine).await?;
+        Ok(views.iter().any(TableView::notes_reads))
+    }
+
+    /// The same, given the views of [`Self::names`].
+    pub async fn load_with(&self, lake: &Lake, views: &[TableView], engine: &Engine) -> Result<()> {
+        for (name, view) in self.current.iter().zip(views) {
+            engine.add(name, view.clone())?;
         }
-        for (name, version) in self.versions {
-            let view = lake.table(&name).await?.view(Target::Version(version)).await?;
-            engine.add(&at_version(&name, version), view)?;
+        for (name, version) in &self.versions {
+            let view = lake.table(name).await?.view(Target::Version(*version)).await?;
+            engine.add(&at_version(name, *version), view)?;
         }
-        for (time, names) in self.times {
-            let (names, as_of) = (Vec::from_iter(names), engine.time(time.clone()).await?);
+        for (time, names) in &self.times {
+            let (names, as_of) = (Vec::from_iter(names.clone()), engine.time(time.clone()).await?);
             for (name, view) in lake.snapshot(Some(&names), Some(as_of)).await?.tables() {
-                engine.add(&at_time(name, &time), view.clone())?;
+                engine.add(&at_time(name, time), view.clone())?;
             }
         }
-        Ok(notes_reads)
+        Ok(())
+    }
+
+    /// The one of these views that is of `name`.
+    pub fn among<'a>(&self, views: &'a [TableView], name: &str) -> Option<&'a TableView> {
+        self.current.iter().zip(views).find_map(|(it, view)| (it == name).then_some(view))
     }
 
     fn note(&mut self, factor: &mut TableFactor) -> Result<()> {
@@ -161,12 +169,12 @@ fn name_repeats(body: &mut SetExpr) {
 }
 
 impl Scope {
-    async fn views(&self, lake: &Lake, names: &[String], to_write: bool) -> Result<Vec<TableView>> {
+    async fn views(&self, lake: &Lake, names: &[String]) -> Result<Vec<TableView>> {
         let snapshot = match self {
             _ if names.is_empty() => return Ok(Vec::new()),
             Self::Latest => &lake.snapshot(Some(names), None).await?,
             Self::Snapshot(snapshot) => snapshot,
-            Self::Transaction(transaction) => return transaction.views(names, to_write).await,
+            Self::Transaction(transaction) => return Ok(transaction.views(names).await?.0),
         };
         names.iter().map(|name| snapshot.table(name).cloned()).collect()
     }

@@ -4,8 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_bucket::{Bucket, Hedging};
+use ledgerline_commit::Sent;
 use ledgerline_format::{
     Action, Change, CommitId, Definition, Error, Fence, Filter, Floor, LogId, NamespaceEdit,
     OUTCOME_MEMORY, Operation, Record, Segment, TableId, Token, codec, layout,
@@ -148,6 +150,40 @@ async fn a_claim_whose_caller_cannot_read_on_is_resolved_as_saved() {
     let id = unknown(me.writer.commit_record_then(table.into(), claim(1), read).await);
     me.append(&[table]).await.unwrap();
     assert!(me.writer.resolve(id).await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_call_that_takes_no_version_is_still_resolved_after_its_writers_next_commits() {
+    let me = World::new(Profile::S3, 9).process(Via::Direct);
+    let (table, sent) = (me.create("t").await, Sent::default());
+    let edit = NamespaceEdit { name: "n".to_owned(), from: None, to: Some([].into()) };
+    let calls = async {
+        me.writer.rename_table("t", "u").await.unwrap();
+        me.writer.commit_record(table.into(), claim(1)).await.unwrap().unwrap();
+        me.writer.commit_record(LogId::Lake, Action::Namespace(edit)).await.unwrap().unwrap();
+    };
+    sent.watch(calls).await;
+    me.append(&[table]).await.unwrap();
+    fence(&me, LogId::Lake).await;
+    let ids = sent.inspect(<[_]>::to_vec);
+    assert_eq!(ids.len(), 3);
+    for id in ids {
+        assert!(me.writer.resolve(id).await.unwrap().is_some(), "{id}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_was_withdrawn_does_not_stand_for_the_one_that_is_sent_next() {
+    let me = World::new(Profile::S3, 10).process(Via::Direct);
+    let (table, sent) = (me.create("t").await, Sent::default());
+    let edits = vec![edit(table, me.staged(table).await)];
+    let object = || async { Err(Error::InvalidInput("not yet".to_owned())) }.boxed();
+    let call = async {
+        me.writer.commit_if(edits.clone(), &object).await.unwrap_err();
+        me.writer.commit(edits).await.unwrap()
+    };
+    let saved = sent.watch(call).await;
+    assert_eq!(sent.inspect(<[_]>::to_vec), [saved.id]);
 }
 
 #[tokio::test(start_paused = true)]

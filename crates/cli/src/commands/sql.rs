@@ -78,7 +78,7 @@ impl Sql {
             let result = tokio::select! {
                 result = sent.watch(work) => result,
                 _ = tokio::signal::ctrl_c() => {
-                    Err(sent.inspect(|ids| Failure::interrupted(ids, sent.expects_more())))
+                    Err(sent.inspect(|ids| Failure::interrupted(ids, &sent)))
                 }
             };
             if let Err(failure) = result {

@@ -1,17 +1,41 @@
 //! Reading several tables of a transaction as one snapshot.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use ledgerline_log::{Cut, View};
 
 use super::Draft;
-use crate::{Error, Reason, Result};
+use crate::{Error, Reason, Result, TableView, Time};
+
+/// Of tables that a transaction has read apart, at versions that are no snapshot.
+#[derive(Clone, Debug)]
+pub struct Apart {
+    /// For a write whose effect that would falsify.
+    pub conflict: Error,
+    /// The times of the nearest snapshots: the last that holds nothing more than was read, and the
+    /// first that holds all of it.
+    pub around: [Time; 2],
+}
 
 impl Draft {
     /// The version that it has read, or is bound to.
     fn fixed(&self) -> Option<&View> {
         self.base.as_ref().or(self.start.as_ref())
+    }
+
+    /// Its writes, laid over another version than the one that it has read. None if that has other columns.
+    pub async fn view_over(&self, other: View) -> Result<Option<TableView>> {
+        let own = self.peek().await?;
+        if own.definition().revision != other.definition.revision {
+            return Ok(None);
+        }
+        let mut view = TableView::new(self.table.clone(), other);
+        (view.overlay, view.reads) = (own.overlay, own.reads);
+        // There the rows of a file that it has removed may lie in others.
+        Arc::make_mut(&mut view.overlay).killed |= &self.removed_live;
+        Ok(Some(view))
     }
 }
 
@@ -31,8 +55,8 @@ pub fn unite(drafts: &mut [&mut Draft]) {
 }
 
 /// Fixes the versions of those that have read nothing, so that all are one snapshot. If the others
-/// were read apart and are none, gives the conflict that a write from them has.
-pub async fn read_together(cut: &Cut, drafts: &mut [&mut Draft]) -> Result<Option<Error>> {
+/// were read apart and are none, it says so.
+pub async fn read_together(cut: &Cut, drafts: &mut [&mut Draft]) -> Result<Option<Apart>> {
     if drafts.iter().tuple_combinations().all(|(a, b)| a.together.contains(&b.table.id)) {
         return Ok(None);
     }
@@ -42,8 +66,8 @@ pub async fn read_together(cut: &Cut, drafts: &mut [&mut Draft]) -> Result<Optio
     let found = cut.views_together(&read, &wanted).await?;
 
     let fixed = drafts.iter().filter(|draft| draft.fixed().is_some());
-    let conflict = fixed.zip(found.missed).find_map(|(draft, missed)| {
-        let missed = missed?;
+    let conflict = fixed.zip(&found.missed).find_map(|(draft, missed)| {
+        let missed = (*missed)?;
         let mut apart = read.iter().filter(|(table, _)| !draft.together.contains(table));
         let (table, version) = (draft.table.name().to_owned(), missed.version);
         let conflict = Error::Conflict { table, version, reason: Reason::ReadChanged };
@@ -53,5 +77,8 @@ pub async fn read_together(cut: &Cut, drafts: &mut [&mut Draft]) -> Result<Optio
     if conflict.is_none() {
         unite(drafts);
     }
-    Ok(conflict)
+    let first_missed = found.missed.iter().flatten().map(|mark| mark.time).min();
+    let last_read = drafts.iter().filter_map(|draft| Some(draft.fixed()?.mark.time)).max();
+    let around = first_missed.zip(last_read).map(|(a, b)| [Time(a.0.saturating_sub(1)), b]);
+    Ok(conflict.zip(around).map(|(conflict, around)| Apart { conflict, around }))
 }

@@ -17,10 +17,10 @@ use crate::{DAY, Objects, carry_on, load, open, releases, transcript};
 
 const THREADS: usize = 6;
 
-static LAKE: LazyLock<Objects> =
+pub static LAKE: LazyLock<Objects> =
     LazyLock::new(|| load(&releases().last().unwrap().join("lake"), ""));
 
-fn config(cases: u32) -> Config {
+pub fn config(cases: u32) -> Config {
     let mut config = Config { failure_persistence: None, ..Config::default() };
     if std::env::var_os("PROPTEST_CASES").is_none() {
         (config.cases, config.rng_seed) = (cases, RngSeed::Fixed(1));
@@ -36,7 +36,7 @@ fn metadata(wanted: impl Fn(&str) -> bool) -> impl Strategy<Value = String> {
 thread_local!(static PANICS: Cell<usize> = const { Cell::new(0) });
 
 /// Also fails on a panic in a task, which Tokio would turn into an error, and on a hang.
-fn run<T>(work: impl Future<Output = T>) -> T {
+pub fn run<T>(work: impl Future<Output = T>) -> T {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = std::panic::take_hook();

@@ -4,6 +4,7 @@
 mod fuzz;
 mod make;
 mod mutate;
+mod requests;
 
 use std::collections::BTreeMap;
 use std::fmt::Write;

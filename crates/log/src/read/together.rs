@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use ledgerline_format::{Commit, Mark, Result, TableId, Time, Version};
+use ledgerline_format::{Commit, Mark, Position, Result, TableId, Time, Version};
 
 use crate::{Cut, Target, View};
 
@@ -61,5 +61,18 @@ impl Cut {
         }
         missed.truncate(read.len());
         Ok(Together { views, missed })
+    }
+
+    /// One snapshot of these tables, at a time no later than one of their commits.
+    ///
+    /// It may hold transactions that were decided after this cut.
+    pub async fn views_at(&self, tables: &[TableId], time: Time) -> Result<Vec<View>> {
+        let logs = &self.logs;
+        let (heads, _) = logs.heads_at_one_time(tables.to_vec()).await?;
+        let view = async |table: &TableId| {
+            let (log, head) = (logs.log(*table), heads[table].clone());
+            logs.view_in(&log, head, Target::AsOf(time), Position::MAX).await
+        };
+        try_join_all(tables.iter().map(view)).await
     }
 }

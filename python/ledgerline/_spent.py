@@ -1,0 +1,109 @@
+"""Knowing the sources that cannot give their rows again.
+
+One that was read already would pass for one with fewer rows, or with none.
+"""
+
+from __future__ import annotations
+
+import gc
+import inspect
+import sys
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+from . import _convert
+from .errors import InvalidInputError
+
+spent: weakref.WeakSet[Any] = weakref.WeakSet()
+"""The readers and generators that were read to their end, or that a write has taken."""
+begun: weakref.WeakSet[Any] = weakref.WeakSet()
+"""Our own readers that have given a batch."""
+_failed: dict[int, object] = {}
+"""Python's own iterators that a failed write has taken, by id. They allow no weak reference."""
+
+_DEEPEST = 8
+
+
+def refusal() -> InvalidInputError:
+    return InvalidInputError(
+        "these rows have been read already, and can be read only once: make their source again"
+    )
+
+
+def claim(rows: Any, needs_all: bool) -> None:
+    """Refuses a source that is known to be spent, and notes that this one now is."""
+    _forget_failures()
+    if not _is_read_once(rows):
+        return
+    if _is_spent(rows) or (needs_all and _is_weak(rows) and rows in begun):
+        raise refusal()
+    # Any other iterator may be a queue's, which has more to give later.
+    if hasattr(rows, "gi_frame") or hasattr(rows, "__arrow_c_stream__"):
+        _note(rows)
+
+
+def note_failure(rows: Any) -> None:
+    """The rows that a failed write took are gone, so a retry must not save only the rest."""
+    if _is_pythons(rows):
+        _failed[id(rows)] = rows
+    elif _is_pandas(rows):
+        _note(rows)
+
+
+def shows_use(rows: Any, depth: int = 0) -> bool:
+    """Whether it, or what it draws on, has been read. If it gives nothing, that is then why."""
+    if not _is_read_once(rows) or depth > _DEEPEST:
+        return False
+    if _is_spent(rows):
+        return True
+    if inspect.isgenerator(rows):
+        if inspect.getgeneratorstate(rows) != inspect.GEN_CREATED:
+            return True
+        sources = list(inspect.getgeneratorlocals(rows).values())
+    elif isinstance(rows, map | zip):
+        sources = list(rows.__reduce__()[1])
+    elif _is_pythons(rows) and gc.is_tracked(rows):
+        sources = [it for it in gc.get_referents(rows) if it is not type(rows)]
+        if not sources:  # These let go of what they read when they come to its end.
+            return True
+    elif _convert.is_a(rows, "pyarrow.ipc", "RecordBatchStreamReader"):
+        return bool(rows.stats.num_record_batches)
+    else:
+        return _is_pandas(rows) and bool(getattr(rows, "_currow", 0))
+    return any(shows_use(it, depth + 1) for it in sources)
+
+
+def _is_read_once(rows: Any) -> bool:
+    return isinstance(rows, Iterator) or _convert.is_reader(rows)
+
+
+def _is_spent(rows: Any) -> bool:
+    # A generator that has ended has no frame, be it Python's or Cython's, as pyarrow's are.
+    has_ended = getattr(rows, "gi_frame", True) is None
+    return has_ended or id(rows) in _failed or (_is_weak(rows) and rows in spent)
+
+
+def _is_pythons(rows: Any) -> bool:
+    is_native = type(rows).__module__ in ("builtins", "itertools")
+    return is_native and isinstance(rows, Iterator) and not _is_weak(rows)
+
+
+def _is_pandas(rows: Any) -> bool:
+    return _convert.is_a(rows, "pandas.io.parsers", "TextFileReader")
+
+
+def _is_weak(rows: Any) -> bool:
+    return bool(type(rows).__weakrefoffset__) and type(rows).__hash__ is not None
+
+
+def _note(rows: Any) -> None:
+    if _is_weak(rows):
+        spent.add(rows)
+
+
+def _forget_failures() -> None:
+    """Of those that nobody else holds: the two references are the dict's and the argument."""
+    for key in list(_failed):
+        if sys.getrefcount(_failed.get(key)) <= 2:
+            _failed.pop(key, None)
