@@ -183,6 +183,7 @@ One that is marked open may be so only in part, and its file says which.
 - [In an outage, opening a table took twice its timeout](opening-timed-out-twice.md)
 - [A signal's handler ran twice, or its exception was lost, while another library read a stream](own-handler-runs-twice.md)
 - [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
+- [A program hung at its end if a library was reading ahead, and Ctrl-C did not stop DuckDB over `to_batches()`](read-ahead-at-exit.md)
 - [`regr_avgx` of an infinity was NaN, and a constant correlated with anything](regression-mean-of-infinity.md)
 - [`~` matched any part of a text, and `SIMILAR TO` took no regular expression](regular-expressions.md)
 - [With disks nearly full, the store moved replicas to and fro without end](replicas-moved-to-and-fro.md)

@@ -234,6 +234,7 @@ os.register_at_fork(before=_native.prepare_to_fork)
 
 @atexit.register
 def _close_all() -> None:
+    _native.end_reads()
     for lake in list(_lakes):
         lake._opened[1].begin_closing()
     _native.wait_for_closing(_PATIENCE_AT_CLOSE)

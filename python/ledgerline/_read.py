@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import sys
 import weakref
 from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
@@ -58,8 +59,13 @@ class Result:
 
         def batches() -> Iterator[pyarrow.RecordBatch]:
             note(begun)
-            for capsule in iter(self._source.cursor().next, None):
-                yield from _reader(capsule)
+            cursor = self._source.cursor()
+            try:
+                # With no Python code above this, it is a library's own thread that pulls.
+                while capsule := cursor.next(sys._getframe().f_back is None):
+                    yield from _reader(capsule)
+            finally:
+                del cursor  # The work stops at once, though the library may keep the traceback.
             note(spent)
 
         reader = pyarrow.RecordBatchReader.from_batches(self.schema, batches())

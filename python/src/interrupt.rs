@@ -6,6 +6,9 @@
 //!
 //! A program's own handler may not mean to stop anything. It runs only on the main thread, which the
 //! library may keep waiting for the stream. So under such a handler it takes a second press.
+//!
+//! The program's end stops such reads too. A library that reads ahead waits for its thread at exit,
+//! and that thread would never get the GIL again.
 #![allow(unsafe_code, reason = "signal handlers are C's")]
 
 use std::ffi::{c_int, c_void};
@@ -25,7 +28,16 @@ use crate::runtime::SIGNAL_INTERVAL;
 
 /// A press while the stream lay unread for this long was meant for something else.
 const IDLE: Duration = Duration::from_secs(1);
+/// At exit, how long libraries must have left their streams alone, and the most that it waits for that.
+const QUIET: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_secs(3);
 
+/// How many times the reads that were under way have been ended.
+static ENDINGS: AtomicU64 = AtomicU64::new(0);
+/// How many streams are open that a library's own thread has pulled.
+static LENT: AtomicUsize = AtomicUsize::new(0);
+/// Counts the turns that libraries' own threads have taken at waiting.
+static TURNS: AtomicU64 = AtomicU64::new(0);
 static PRESSES: AtomicU64 = AtomicU64::new(0);
 /// The address of the handler that was there before.
 static BEHIND: AtomicUsize = AtomicUsize::new(0);
@@ -35,6 +47,8 @@ pub struct Interrupts {
     /// The count of presses that were not meant for it, and how many more stop it.
     presses: u64,
     needed: u64,
+    endings: u64,
+    is_lent: bool,
     /// When a library's own thread last pulled it. None if Python has, which then saw to any press.
     rested: Option<Instant>,
     checked: Instant,
@@ -48,32 +62,42 @@ impl Interrupts {
             main_thread: main_thread.extract()?,
             presses: PRESSES.load(SeqCst),
             needed: if has_usual_handler(py)? { 1 } else { 2 },
+            endings: ENDINGS.load(SeqCst),
+            is_lent: false,
             rested: None,
             checked: Instant::now(),
         })
     }
 
-    /// Waits for `work`, on any thread.
+    /// Waits for `work`, on any thread, which may be a library's own.
     pub fn wait<T>(
         &mut self,
         runtime: &Runtime,
+        is_librarys: bool,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         if self.rested.is_none_or(|since| since.elapsed() > IDLE) {
             self.presses = PRESSES.load(SeqCst);
         }
         let mut work = pin!(work);
-        while !self.is_interrupted() {
+        while !self.is_interrupted(is_librarys) {
             let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
             if let Ok(result) = runtime.block_on(slice) {
-                self.rested = is_unknown_to_python().then(Instant::now);
+                self.rested = is_librarys.then(Instant::now);
                 return result;
             }
         }
         Err(Error::Unavailable("the read was interrupted".to_owned()))
     }
 
-    fn is_interrupted(&mut self) -> bool {
+    fn is_interrupted(&mut self, is_librarys: bool) -> bool {
+        if is_librarys {
+            LENT.fetch_add(usize::from(!mem::replace(&mut self.is_lent, true)), SeqCst);
+            TURNS.fetch_add(1, SeqCst);
+            if self.endings != ENDINGS.load(SeqCst) {
+                return true;
+            }
+        }
         if self.checked.elapsed() < SIGNAL_INTERVAL {
             return false;
         }
@@ -83,7 +107,7 @@ impl Interrupts {
             let check = |py: Python<'_>| py.check_signals().map_err(|it| raise_later(py, it));
             return Python::try_attach(check).is_some_and(|checked| checked.is_err());
         }
-        if !is_unknown_to_python() {
+        if !is_librarys {
             return false;
         }
         // Some handler has been set since the stream was made, and only Python knows which.
@@ -94,8 +118,27 @@ impl Interrupts {
     }
 }
 
-/// Whether this thread is a library's own.
-fn is_unknown_to_python() -> bool {
+impl Drop for Interrupts {
+    fn drop(&mut self) {
+        LENT.fetch_sub(usize::from(self.is_lent), SeqCst);
+    }
+}
+
+/// Ends the reads that libraries' own threads are making, and waits for those threads to leave.
+#[pyfunction]
+pub fn end_reads(py: Python<'_>) {
+    ENDINGS.fetch_add(1, SeqCst);
+    let (began, mut turns) = (Instant::now(), 0);
+    while LENT.load(SeqCst) > 0
+        && mem::replace(&mut turns, TURNS.load(SeqCst)) != turns
+        && began.elapsed() < PATIENCE
+    {
+        py.detach(|| std::thread::sleep(QUIET));
+    }
+}
+
+/// Whether this thread is a library's own, and is not running Python for it.
+pub fn is_unknown_to_python() -> bool {
     // SAFETY: any thread may call it, without the GIL.
     unsafe { ffi::PyGILState_GetThisThreadState() }.is_null()
 }

@@ -19,6 +19,8 @@ mod _native {
     #[pymodule_export]
     use crate::feed::Feed;
     #[pymodule_export]
+    use crate::interrupt::end_reads;
+    #[pymodule_export]
     use crate::lake::{Lake, Snapshot, Transaction, wait_for_closing};
     #[pymodule_export]
     use crate::read::{Cursor, Source, View, schema_metadata};

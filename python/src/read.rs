@@ -13,7 +13,7 @@ use pyo3::prelude::*;
 use crate::capsule::{Capsule, export_schema, export_stream};
 use crate::errors::{invalid, raise};
 use crate::feed::Feed;
-use crate::interrupt::Interrupts;
+use crate::interrupt::{Interrupts, is_unknown_to_python};
 use crate::runtime::{Local, Threads, run};
 use crate::sql::Answer;
 use crate::values::json;
@@ -138,7 +138,7 @@ impl Source {
         let next = move || {
             let _for_destructors = runtime.enter();
             let read = batches.get_mut().and_then(|rows| {
-                let read = interrupts.wait(runtime, rows.try_next());
+                let read = interrupts.wait(runtime, is_unknown_to_python(), rows.try_next());
                 // The work stops at once, though the library may keep the stream.
                 read.inspect_err(|error| *rows = stream::repeat(Err(error.clone())).boxed().fuse())
             });
@@ -158,8 +158,8 @@ impl Source {
         in_memory(py, run(py, batches.try_collect())?, &self.schema)
     }
 
-    fn cursor(&self) -> PyResult<Cursor> {
-        let batches = Local::new(self.batches()?.fuse().boxed().into());
+    fn cursor(&self, py: Python<'_>) -> PyResult<Cursor> {
+        let batches = Local::new((self.batches()?.fuse().boxed(), Interrupts::new(py)?).into());
         Ok(Cursor { schema: self.schema.clone(), batches })
     }
 }
@@ -168,14 +168,23 @@ impl Source {
 #[pyclass(frozen, module = "ledgerline._native")]
 pub struct Cursor {
     schema: SchemaRef,
-    batches: Local<tokio::sync::Mutex<Batches>>,
+    batches: Local<tokio::sync::Mutex<(Batches, Interrupts)>>,
 }
 
 #[pymethods]
 impl Cursor {
-    fn next<'py>(&self, py: Python<'py>) -> PyResult<Option<Capsule<'py>>> {
-        let batches = self.batches.get()?;
-        let batch = run(py, async { batches.lock().await.try_next().await })?;
+    /// `is_librarys` says that a library has called Python for this, on a thread of its own.
+    fn next<'py>(&self, py: Python<'py>, is_librarys: bool) -> PyResult<Option<Capsule<'py>>> {
+        let (runtime, batches) = (&Threads::get(py)?.runtime, self.batches.get()?);
+        let batch = if is_librarys {
+            let pull = || {
+                let (batches, interrupts) = &mut *batches.blocking_lock();
+                interrupts.wait(runtime, true, batches.try_next())
+            };
+            py.detach(pull).map_err(raise)?
+        } else {
+            run(py, async { batches.lock().await.0.try_next().await })?
+        };
         batch.map(|batch| in_memory(py, vec![batch], &self.schema)).transpose()
     }
 }

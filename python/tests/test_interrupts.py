@@ -40,6 +40,7 @@ CASES = {
     "pyarrow": (LOOP, "pa.table(rows)"),
     "endless": ("SELECT 1 FROM range(9000000000000000) WHERE value % 8192 = 0", "pa.table(rows)"),
     "duckdb": (LOOP, "duckdb.from_arrow(rows).fetchall()"),
+    "batches": (LOOP, "duckdb.from_arrow(rows.to_batches()).fetchall()"),
     "polars": (LOOP, "polars.DataFrame(rows)"),
 }
 
@@ -164,3 +165,15 @@ def test_a_second_press_stops_what_duckdb_pulls_under_any_handler(later):
 
 def test_one_press_that_a_program_s_own_handler_takes_stops_nothing():
     assert output(PRESSED, LOOP.replace("3000000", "5000"), 1, "") == "0"
+
+
+@pytest.mark.parametrize("reader", ["rows.to_batches()", "pa.RecordBatchReader.from_stream(rows)"])
+def test_a_program_may_end_while_a_library_reads_ahead(reader):
+    program = """
+        from pyarrow.dataset import Scanner
+        rows = lake.sql("SELECT * FROM range(9000000000000000) WHERE value < 20000")
+        ahead = Scanner.from_batches(eval(sys.argv[1])).to_reader()
+        print(ahead.read_next_batch().num_rows > 0)
+        signal.alarm(60)
+    """
+    assert output(program, reader) == "True"
