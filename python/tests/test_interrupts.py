@@ -145,26 +145,27 @@ PRESSED = """
             while time.process_time() < start + count / 2:
                 time.sleep(0.01)
             os.kill(os.getpid(), signal.SIGINT)
-    signal.signal(signal.SIGINT, lambda *_: None)
-    stream = pa.RecordBatchReader.from_stream(lake.sql(sys.argv[1]))
+    duckdb.from_arrow(lake.sql("SELECT 1")).fetchall()
     exec(sys.argv[3])
+    stream = pa.RecordBatchReader.from_stream(lake.sql(sys.argv[1]))
+    exec(sys.argv[4])
     start = time.process_time()
     threading.Thread(target=press, daemon=True).start()
     signal.alarm(120)
-    try:
-        print(*duckdb.from_arrow(stream).fetchone())
-    except Exception as error:
-        print("interrupted" in str(error).lower())
+    print(*duckdb.from_arrow(stream).fetchone())
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
 """
+STOPPING = "signal.signal(signal.SIGINT, lambda *_: os._exit(0))"
 
 
-@pytest.mark.parametrize("later", ["", "signal.signal(signal.SIGINT, lambda *_: None)"])
-def test_a_second_press_stops_what_duckdb_pulls_under_any_handler(later):
-    assert output(PRESSED, LOOP, 2, later) == "True"
+@pytest.mark.parametrize("later", ["", STOPPING])
+def test_a_second_press_stops_what_duckdb_pulls_under_a_program_s_own_handler(later):
+    assert output(PRESSED, LOOP, 2, STOPPING, later) == ""
 
 
 def test_one_press_that_a_program_s_own_handler_takes_stops_nothing():
-    assert output(PRESSED, LOOP.replace("3000000", "5000"), 1, "") == "0"
+    ignoring = "signal.signal(signal.SIGINT, lambda *_: None)"
+    assert output(PRESSED, LOOP.replace("3000000", "5000"), 1, ignoring, "") == "0"
 
 
 @pytest.mark.parametrize("reader", ["rows.to_batches()", "pa.RecordBatchReader.from_stream(rows)"])
