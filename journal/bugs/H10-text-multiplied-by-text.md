@@ -8,6 +8,6 @@ seconds, and a constant of 10 MB that was selected or joined to each of 8,000 ro
 **Fix.** Every function whose result can be a product of its arguments is measured row by row before it runs; the list was made from all of DataFusion's functions.
 If a replacement's worst case would not fit, the matches are counted. A large constant asks for its memory wherever it is copied for each row (`language/constants.rs`).
 
-**Test.** `test_memory.py`: `text_that_is_multiplied_by_text_is_refused`, with 18 cases, and `a_long_value_that_is_not_multiplied_is_not_refused`.
+**Test.** `test_memory.py`: `text_that_is_multiplied_by_text_is_refused`, and `a_long_value_that_is_not_multiplied_is_not_refused`.
 
 **Cost.** One more pass over the lengths of those functions' arguments. `array_replace_all` and `regexp_match` go by their worst case.

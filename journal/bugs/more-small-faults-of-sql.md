@@ -12,9 +12,11 @@
 | `1 \| 2 & 4` was 1, and `SELECT kg ISNULL` gave `kg` | The parser's precedence, and a name | `language/dialect.rs` |
 | `SELECT 'all', count(*) ... GROUP BY ALL` had no row for no rows | The constant was a key | `sql/src/grouping.rs` |
 | `array_agg(kg ORDER BY 1, id)` went by the table's first column | The constant was taken for its number | Refused, in `language/clauses.rs` |
+| `'[a, b]'` was stored as a list of that one text, and a number as its bytes in memory | Arrow's casts guess | Refused, in `language/casts.rs` |
+| The difference of two instants was refused if both their units and their zones differed | The planner finds no common type | `language/arithmetic.rs` |
 | `lpad` with a negative length in a column panicked | It asked for room for it | `language/sizes.rs` |
 | `count(DISTINCT seen), count(DISTINCT seen::DATE)` was refused | Aggregates are told apart by names without their casts | `language/planner.rs` |
 
-**Test.** `python/tests/test_sql_functions.py`, and the fuzzer's `Functions` way.
+**Test.** `python/tests/test_sql_functions.py`, and the fuzzer's `Function` ways.
 
 **Cost.** A series of dates whose step is not a literal of whole days gives timestamps. An aggregate of a cast has the cast in its name.

@@ -2,7 +2,7 @@
 
 | **Showed** | **Cause** | **Fix** |
 |---|---|---|
-| `array_agg` over a frame was backwards | The window was run backwards to save a sort | `sql/src/forwards.rs` |
+| `array_agg` over a frame was backwards | The window was run backwards to save a sort | `sql/src/moving.rs` |
 | `kg > '-nan'` held for every number | An implied cast kept the sign | `language/peers.rs` |
 | `'6'::INTERVAL` was six months, and `'1234'` a time just after midnight | Arrow guesses a unit | Refused, in `language/spans.rs` |
 | `lag` took a null offset for 0, and cut its default | DataFusion casts both | `language/mod.rs` |

@@ -59,6 +59,7 @@ MULTIPLIED = {
     "concat": f"length(concat({LONGER}, value)) FROM range(8000)",
     "joined": f"length({LONGER} || value) FROM range(8000)",
     "appended": "cardinality(array_append(range(1000000), value)) FROM range(8000)",
+    "fixed width": "arrow_cast(nullif(s, s)::BYTEA, 'FixedSizeBinary(2000000000)') FROM t",
     "compared": "value > ALL (range(1000000)) FROM range(8000)",
 }
 
@@ -66,6 +67,19 @@ MULTIPLIED = {
 @pytest.mark.parametrize("case", MULTIPLIED)
 def test_text_that_is_multiplied_by_text_is_refused(case):
     assert "more memory" in answer(f"SELECT {MULTIPLIED[case]}", ROOM)
+
+
+@pytest.mark.parametrize(
+    ("start", "part", "count"),
+    [
+        ("SELECT 1", " UNION ALL SELECT 1", 60_000),
+        ("SELECT 1", "; COMMIT", 200_000),
+        ("VALUES (1)", ",(1)", 500_000),
+    ],
+    ids=["unions", "statements", "rows"],
+)
+def test_text_that_is_too_long_to_parse_is_refused(start, part, count):
+    assert "too long for the memory" in answer(start + part * count, ROOM)
 
 
 def test_a_long_value_that_is_not_multiplied_is_not_refused():

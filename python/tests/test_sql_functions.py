@@ -33,6 +33,7 @@ def lake():
         f"SELECT id, due = {LATE}, due IN ({LATE}, '2020-01-01'), due > {LATE} FROM days",
         f"SELECT id, due BETWEEN {LATE} AND {LATE}, coalesce(nullif(due, due), {LATE}) FROM days",
         f"DELETE FROM days WHERE due = {LATE}; SELECT * FROM days",
+        "SELECT (DATE '9999-12-31' + id)::TEXT::DATE - due FROM days",
         f"UPDATE days SET due = {LATE}; SELECT * FROM days",
         f"CREATE TABLE n AS SELECT {{'a': '', 'd': due}} AS s FROM days WHERE id = 1;"
         f"UPDATE n SET s = {{'a': {LATE}, 'd': {LATE}}}; SELECT * FROM n",
@@ -90,6 +91,8 @@ def test_statistics_of_infinities_and_of_huge_numbers(lake, over):
         "SELECT -depot AS depot, count(*) FROM loads GROUP BY depot ORDER BY depot + 1",
         "SELECT depot, sum(kg) AS kg FROM loads GROUP BY depot ORDER BY sum(kg)",
         "SELECT depot, sum(kg) AS kg FROM loads GROUP BY depot ORDER BY max(kg)",
+        "SELECT * REPLACE (-id AS id) FROM loads ORDER BY id + 1",
+        "(SELECT -id AS id FROM loads) ORDER BY id + 1",
         "SELECT id::TEXT FROM parcels ORDER BY id",
         "DELETE FROM loads WHERE id IN (SELECT 6 - id AS id FROM loads ORDER BY id * 1 LIMIT 1);"
         "SELECT id FROM loads ORDER BY id",
@@ -104,12 +107,15 @@ def test_a_name_within_a_sort_key_is_first_the_tables(lake, query):
 def test_distinct_rows_are_not_sorted_by_what_they_lack(lake):
     with pytest.raises(ll.InvalidInputError, match="DISTINCT"):
         lake.sql("SELECT DISTINCT depot FROM loads ORDER BY kg + 1")
+    with pytest.raises(ll.InvalidInputError, match="unnest"):
+        lake.sql("SELECT unnest([2, 1]) AS id FROM loads ORDER BY id + 1")
 
 
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT 'all', count(*) + 1 FROM loads WHERE id > 9 GROUP BY ALL",
+        "SELECT 'all', count(*) + 1, (SELECT max(kg) FROM bids) FROM loads"
+        " WHERE id > 9 GROUP BY ALL",
         "SELECT id, CASE WHEN id > 2 THEN kg ELSE '7' END, ifnull(kg, '1') FROM loads",
         "SELECT count(DISTINCT seen), count(DISTINCT seen::DATE), max(kg), max(kg::TEXT) FROM bids",
         "SELECT max(kg) OVER (), max(kg::TEXT) OVER () FROM bids",
@@ -119,6 +125,7 @@ def test_distinct_rows_are_not_sorted_by_what_they_lack(lake):
         "SELECT floor(log(kg * 100)), floor(log(10, kg * 100.0)) FROM bids",
         "SELECT round(1e308, 2), trunc(1e308, 5), round(1.005::REAL, 2)",
         "SELECT id, round(kg * 1e280, 20), round(kg::REAL, 1) FROM parcels WHERE kg > 1e9",
+        "SELECT (seen::TIMESTAMP(3) AT TIME ZONE 'Asia/Kolkata') - seen::TIMESTAMPTZ FROM bids",
         "SELECT 1 | 2 & 4, 1 + 2 || 'a', 'a' || 1 + 2",
         r"SELECT regexp_replace('a cab', '(a)', '$5 \10 \\1 $') ",
         r"SELECT regexp_replace(zip, 'a', zip, 'g') FROM (VALUES ('a$1'), ('$a')) v (zip)",
@@ -163,6 +170,13 @@ def test_ifnull_keeps_the_digits_of_an_integer(lake):
 def test_what_would_be_ordered_wrongly_is_refused(lake, value):
     with pytest.raises(ll.InvalidInputError):
         lake.sql(f"SELECT {value} FROM loads")
+
+
+@pytest.mark.parametrize(("kind", "value"), [("TEXT[]", "'[a, b]'"), ("INT[]", "1"), ("BYTEA", "1")])
+def test_a_value_is_not_guessed_to_be_a_list_or_bytes(lake, kind, value):
+    lake.sql(f"CREATE TABLE kept (v {kind})")
+    with pytest.raises(ll.InvalidInputError, match="cannot become"):
+        lake.sql(f"INSERT INTO kept VALUES ({value})")
 
 
 def test_isnull_is_not_taken_for_a_name(lake):

@@ -8,10 +8,9 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, WindowFunctionDefinition};
 
 use crate::extreme::Extreme;
-use crate::forwards::Forwards;
 use crate::mean::MeanDuration;
 use crate::moments::Statistic;
-use crate::moving::Moving;
+use crate::moving::{Moving, Way};
 use crate::percentile::Percentile;
 
 /// How the names begin of the aggregates that keep running totals.
@@ -45,7 +44,7 @@ pub fn replace(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             false
         }
         "array_agg" | "string_agg" if has_frame => {
-            *function = Arc::new(Forwards(function.clone()).into());
+            *function = Arc::new(Moving(function.clone(), Way::Forwards).into());
             false
         }
         "median" | "percentile_cont" if gives.is_floating() => {
@@ -62,7 +61,7 @@ pub fn replace(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     };
     // Even a frame that only grows may be run backwards.
     if has_frame && cannot_subtract {
-        *function = Arc::new(Moving(function.clone()).into());
+        *function = Arc::new(Moving(function.clone(), Way::Queued).into());
     }
     Ok(expr)
 }

@@ -91,19 +91,26 @@ fn has_only_totals(items: &[SelectItem]) -> bool {
     struct Totals {
         found: bool,
         open: usize,
+        subqueries: usize,
     }
     impl Visitor for Totals {
         type Break = ();
 
         fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
-            if self.open == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            self.subqueries += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            self.subqueries -= 1;
+            ControlFlow::Continue(())
         }
 
         fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
             self.open += usize::from(is_aggregate(expr));
-            self.found |= self.open > 0;
+            self.found |= self.open > 0 && self.subqueries == 0;
             let is_key = matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-            if is_key && self.open == 0 {
+            if is_key && self.open + self.subqueries == 0 {
                 ControlFlow::Break(())
             } else {
                 ControlFlow::Continue(())

@@ -16,7 +16,6 @@ mod create;
 mod edits;
 mod engine;
 mod extreme;
-mod forwards;
 mod grouping;
 mod insert;
 mod lookups;

@@ -1,4 +1,4 @@
-//! Sums, averages and deviations of floats over a frame that moves.
+//! Aggregates over a frame that moves: lists of its rows, and sums and deviations of floats.
 //!
 //! DataFusion subtracts a row that leaves the frame from a running total. Floats cannot be taken
 //! back so: one NaN, infinity or outlier would spoil every later row. Here nothing is subtracted.
@@ -16,9 +16,18 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_plan::PhysicalExpr;
 
-/// An aggregate whose state is small, and can be read any number of times.
+/// The same aggregate, but for how it follows a frame.
 #[derive(Debug, PartialEq, Eq, Hash)]
-pub struct Moving(pub Arc<AggregateUDF>);
+pub struct Moving(pub Arc<AggregateUDF>, pub Way);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Way {
+    /// For one that lists the rows. If they come sorted the other way, DataFusion would run the
+    /// window backwards, and so list each frame backwards too.
+    Forwards,
+    /// For one whose state is small, and can be read any number of times.
+    Queued,
+}
 
 impl AggregateUDFImpl for Moving {
     fn name(&self) -> &str {
@@ -46,6 +55,9 @@ impl AggregateUDFImpl for Moving {
     }
 
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if self.1 == Way::Forwards {
+            return self.0.create_sliding_accumulator(args);
+        }
         if args.is_distinct {
             return not_impl_err!("DISTINCT over a sliding window");
         }
@@ -61,7 +73,10 @@ impl AggregateUDFImpl for Moving {
     }
 
     fn reverse_expr(&self) -> ReversedUDAF {
-        ReversedUDAF::Identical
+        match self.1 {
+            Way::Forwards => ReversedUDAF::NotSupported,
+            Way::Queued => ReversedUDAF::Identical,
+        }
     }
 }
 

@@ -79,7 +79,7 @@ impl VisitorMut for Prepare {
     type Break = ();
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
-        if let SetExpr::Select(select) = &*query.body
+        if let Some(select) = select_of(&query.body)
             && !matches!(select.distinct, Some(ast::Distinct::On(_)))
             && let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) =
                 &mut query.order_by
@@ -90,11 +90,25 @@ impl VisitorMut for Prepare {
     }
 }
 
+/// Brackets around it make no difference, unless it has an order or a limit of its own.
+fn select_of(body: &SetExpr) -> Option<&ast::Select> {
+    match body {
+        SetExpr::Query(it) if it.order_by.is_none() && it.limit_clause.is_none() => {
+            select_of(&it.body)
+        }
+        other => other.as_select(),
+    }
+}
+
 fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
     let (mut aliases, mut casts) = (Vec::new(), BTreeSet::new());
     for item in &select.projection {
         match item {
             SelectItem::ExprWithAlias { expr, alias } => aliases.push((alias, bare(expr))),
+            SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) => {
+                let replaced = options.opt_replace.iter().flat_map(|it| &it.items);
+                aliases.extend(replaced.map(|it| (&it.column_name, bare(&it.expr))));
+            }
             // The planner gives a cast the name of its column.
             SelectItem::UnnamedExpr(ast::Expr::Cast { expr, .. }) => casts.extend(name_of(expr)),
             _ => {}
@@ -223,9 +237,14 @@ pub fn resolved(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut resolve = |part: Expr| {
         let value = part.clone().transform(|it| look_up(it, input.schema()));
         let Transformed { data: value, transformed: true, .. } = value? else {
-            // No table has the name, so it is the result's.
-            return Ok(parts(&part)
-                .map_or(Transformed::no(part.clone()), |(_, name)| Transformed::yes(ident(name))));
+            return match parts(&part) {
+                Some((_, name)) if is_lost(name, input) => {
+                    plan_err!("to sort by {name} beside unnest, give the result another name")
+                }
+                // No table has the name, so it is the result's.
+                Some((_, name)) => Ok(Transformed::yes(ident(name))),
+                None => Ok(Transformed::no(part)),
+            };
         };
         let column = match values.iter().position(|it| it.clone().unalias() == value) {
             Some(at) => shown[at].clone(),
@@ -248,6 +267,13 @@ pub fn resolved(plan: LogicalPlan) -> Result<LogicalPlan> {
     sort.input = LogicalPlan::Projection(Projection::try_new(all, input.clone())?).into();
     let shown = shown.into_iter().map(Expr::Column).collect();
     Projection::try_new(shown, LogicalPlan::Sort(sort).into()).map(LogicalPlan::Projection)
+}
+
+/// Whether the tables have a column of this name that was dropped before their lists were unnested.
+fn is_lost(name: &str, input: &LogicalPlan) -> bool {
+    let LogicalPlan::Unnest(unnest) = input else { return false };
+    let mut tables = unnest.input.inputs().into_iter();
+    tables.any(|it| it.schema().has_column_with_unqualified_name(name) || is_lost(name, it))
 }
 
 /// The table and the column of a hidden name.

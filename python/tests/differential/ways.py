@@ -2,9 +2,12 @@
 
 import warnings
 
+import duckdb
 import duckdb_extensions
+import ledgerline as ll
 import polars as pl
 import pyarrow as pa
+import pytest
 from pyiceberg import expressions as iceberg
 from pyiceberg.catalog.rest import RestCatalog
 
@@ -32,7 +35,7 @@ class Way:
     columns = COLUMNS
 
     def __init__(self, lake, oracle, url):
-        self.lake, self.oracle = lake, oracle
+        self.lake, self.oracle, self.url = lake, oracle, url
 
     def matching(self, case):
         return self.oracle.sql(f"SELECT id FROM t WHERE {case.sql(theirs=True)}").to_arrow_table()
@@ -61,7 +64,14 @@ class Query(Way):
         return Grammar(chance, cls.columns).grow("query")
 
     def expected(self, case):
-        return self.oracle.sql(case.sql(theirs=True)).to_arrow_table()
+        rows = self.oracle.sql(case.sql(theirs=True))
+        # On the way to Arrow, DuckDB lets an interval's hours wrap beyond 292 years. Days do not.
+        span = "to_days((epoch_us(#{0}) // {1})::INT) + to_microseconds(epoch_us(#{0}) % {1})"
+        columns = (
+            span.format(at, 86_400 * 10**6) if kind == "INTERVAL" else f"#{at}"
+            for at, kind in enumerate(map(str, rows.types), 1)
+        )
+        return rows.project(", ".join(columns)).to_arrow_table()
 
     def found(self, case):
         return self.lake.sql(case.sql()).to_arrow()
@@ -143,6 +153,30 @@ class CornerDelete(Delete):
         return Grammar(chance, cls.columns, bare=True).grow("corner")
 
 
+class FunctionQuery(Query):
+    """lake.sql({sql!r})"""
+
+    @classmethod
+    def case(cls, chance):
+        return Grammar(chance, cls.columns).grow("function_query")
+
+
+class FunctionChange(Change):
+    """lake.sql({sql!r})"""
+
+    @classmethod
+    def case(cls, chance):
+        return Grammar(chance, cls.columns).grow("function_change")
+
+
+class FunctionDelete(Delete):
+    """t.delete({sql!r})"""
+
+    @classmethod
+    def case(cls, chance):
+        return Grammar(chance, cls.columns, bare=True).grow("tested")
+
+
 class Update(Way):
     """t.update(...) of {sql}"""
 
@@ -207,7 +241,17 @@ class DuckDB(Way):
     expected = Way.matching
 
     def found(self, case):
-        return self.engine.sql(f"SELECT id FROM t WHERE {case.sql(theirs=True)}").to_arrow_table()
+        query = f"SELECT id FROM t WHERE {case.sql(theirs=True)}"
+        try:
+            return self.engine.sql(query).to_arrow_table()
+        except duckdb.InternalException as error:
+            # Some subqueries break DuckDB's connection over any Arrow data. Others are our fault.
+            self.__init__(self.lake, self.oracle, self.url)
+            with connect() as plain, pytest.raises(duckdb.InternalException):
+                for name in "ts":
+                    plain.register(name, self.oracle.table(name).to_arrow_table())
+                plain.sql(query).fetchall()
+            raise ll.InvalidInputError("DuckDB fails on pyarrow's own tables too") from error
 
 
 class DuckDBByCatalog(DuckDB):
@@ -216,7 +260,8 @@ class DuckDBByCatalog(DuckDB):
     columns = columns_without(*NOT_FOR_ICEBERG)
 
     def __init__(self, lake, oracle, url):
-        self.oracle, self.engine = oracle, connect()
+        Way.__init__(self, lake, oracle, url)
+        self.engine = connect()
         for extension in ["httpfs", "avro", "iceberg"]:
             duckdb_extensions.import_extension(extension, con=self.engine)
             self.engine.load_extension(extension)

@@ -41,6 +41,10 @@ pub fn widen(mut binary: BinaryExpr, left: &DataType, right: &DataType) -> Resul
     if *op == Divide && is_inexact {
         convert(one, left, &Float64)?;
         convert(other, right, &Float64)?;
+    } else if let (Timestamp(a, Some(_)), Timestamp(b, Some(_))) = (left, right) {
+        // The planner finds no common type if both their units and their zones differ.
+        convert(one, left, &timestamp(*a.max(b), true))?;
+        convert(other, right, &timestamp(*a.max(b), true))?;
     } else if matches!(op, Plus | Minus) && is_span(left) != is_span(right) {
         let ((time, kind), (span, length)) = match is_span(right) {
             true => ((one, left), (other, right)),

@@ -61,6 +61,9 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             "{from} cannot become {to}: quote a date, or use to_timestamp or extract(epoch ...)"
         );
     }
+    if within(&from, to, &is_guess) {
+        return plan_err!("{from} cannot become {to}: write a list in brackets, or bytes as X'01'");
+    }
     if within(&from, to, &drops_field) {
         return plan_err!("{from} has a field that {to} lacks");
     }
@@ -118,6 +121,12 @@ pub fn check_unasked(from: &DataType, to: &DataType) -> Result<()> {
 /// Arrow would take a date, text or a timestamp without a zone for the clock in the other's zone.
 fn reads_in_zone(from: &DataType, to: &DataType) -> bool {
     in_utc(to).is_some() && !matches!(from, Timestamp(_, Some(_)) | DataType::Null)
+}
+
+/// Arrow would make a list of one item of `'[a, b]'`, and bytes of a number as they lie in memory.
+fn is_guess(from: &DataType, to: &DataType) -> bool {
+    let is_single = !from.is_null() && item_of(from).is_none();
+    (is_single && item_of(to).is_some()) || (from.is_numeric() && to.is_binary())
 }
 
 /// Structs are cast by name, so a misspelt field would be lost.

@@ -15,8 +15,6 @@ use super::casts::within;
 use super::kernel::Kernel;
 use crate::conform::{cast, item_of};
 
-const DAY_LENGTH: usize = "2027-01-01".len();
-
 /// Readies a value for its cast, if that makes a date of any text in it.
 pub fn prepare(value: &mut Expr, from: &DataType, to: &DataType) {
     if within(from, to, &reads_day) {
@@ -34,10 +32,6 @@ struct WrittenDays(DataType);
 
 impl Kernel for WrittenDays {
     const NAME: &str = "written_days";
-
-    fn gives(&self, given: &[DataType]) -> DataType {
-        given[0].clone()
-    }
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         days(&arguments[0], &self.0)
@@ -72,6 +66,6 @@ fn days(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 
 /// Text that is no time is left for the cast to judge.
 fn day(text: &str) -> &str {
-    let is_time = |it: &&str| it.len() > DAY_LENGTH && string_to_datetime(&chrono::Utc, it).is_ok();
-    Some(text.trim()).filter(is_time).and_then(|it| it.get(..DAY_LENGTH)).unwrap_or(text)
+    let day = text.trim().split_once(['T', 't', ' ']).map(|(day, _)| day);
+    day.filter(|_| string_to_datetime(&chrono::Utc, text.trim()).is_ok()).unwrap_or(text)
 }

@@ -4,6 +4,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef};
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
@@ -32,11 +33,24 @@ pub fn with_parser<T>(text: &str, work: impl FnOnce(Parser<'_>) -> T) -> Result<
         ..=FEW_OPERATORS => 0,
         _ => STACK_BYTES + operators * STACK_BYTES_PER_OPERATOR,
     };
-    if memory::check((operators * 2 * size_of::<ast::Expr>()) as u64).is_err() {
+    if memory::check(tokens.iter().map(|it| parsed_bytes(&it.token)).sum::<usize>() as u64).is_err() {
         return Err(ParserError::ParserError("it is too long for the memory that is left".into()));
     }
     let parser = Parser::new(&Ledgerline).with_tokens_with_locations(tokens);
     Ok(stacker::maybe_grow(bytes, bytes, || work(parser)))
+}
+
+/// About what the parser makes of a token, in lists that may have room for as much again.
+fn parsed_bytes(token: &Token) -> usize {
+    match token {
+        Token::Word(word) if matches!(word.keyword, Keyword::SELECT | Keyword::VALUES) => {
+            4 * size_of::<ast::SetExpr>() + size_of::<ast::Select>()
+        }
+        Token::SemiColon => 4 * size_of::<ast::Statement>(),
+        Token::LParen => 4 * size_of::<ast::Expr>(),
+        _ if *token == Token::Comma || may_be_operator(token) => 2 * size_of::<ast::Expr>(),
+        _ => 0,
+    }
 }
 
 fn may_be_operator(token: &Token) -> bool {

@@ -3,7 +3,6 @@
 use std::ops::ControlFlow;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::Expr;
@@ -162,10 +161,6 @@ struct Same;
 
 impl Kernel for Same {
     const NAME: &str = "same";
-
-    fn gives(&self, given: &[DataType]) -> DataType {
-        given[0].clone()
-    }
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         Ok(arguments[0].clone())

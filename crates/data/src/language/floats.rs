@@ -89,10 +89,6 @@ struct OneNan;
 impl Kernel for OneNan {
     const NAME: &str = "one_nan";
 
-    fn gives(&self, given: &[DataType]) -> DataType {
-        given[0].clone()
-    }
-
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         usual(&arguments[0])
     }
@@ -104,10 +100,6 @@ struct Arithmetic(Operator);
 
 impl Kernel for Arithmetic {
     const NAME: &str = "float_arithmetic";
-
-    fn gives(&self, given: &[DataType]) -> DataType {
-        given[0].clone()
-    }
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let (left, right) = (&arguments[0], &arguments[1]);

@@ -19,7 +19,10 @@ use super::constants;
 pub trait Kernel: Debug + Eq + Hash + Send + Sync + Sized + 'static {
     const NAME: &str;
 
-    fn gives(&self, given: &[DataType]) -> DataType;
+    /// Most give what they are given first.
+    fn gives(&self, given: &[DataType]) -> DataType {
+        given[0].clone()
+    }
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef>;
 

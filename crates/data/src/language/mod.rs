@@ -75,6 +75,7 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::ScalarFunction(call) if is_cast(call) => {
             let from = call.args[0].get_type(schema)?;
             let to = Expr::ScalarFunction(call.clone()).get_type(schema)?;
+            sizes::check_width(&to)?;
             days::prepare(&mut call.args[0], &from, &to);
         }
         Expr::ScalarFunction(call) => {

@@ -116,10 +116,6 @@ struct FirstKnown(Vec<Expr>);
 impl Kernel for FirstKnown {
     const NAME: &str = "first_known";
 
-    fn gives(&self, given: &[DataType]) -> DataType {
-        given[0].clone()
-    }
-
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let schema = Arc::new(by_place(arguments.iter().map(|it| it.data_type().clone())));
         let rows = RecordBatch::try_new(schema.clone(), arguments.to_vec())?;

@@ -93,10 +93,6 @@ struct Extreme {
 impl Kernel for Extreme {
     const NAME: &str = "extreme";
 
-    fn gives(&self, given: &[DataType]) -> DataType {
-        given[0].clone()
-    }
-
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let keys = arguments.iter().map(rows).collect::<Result<Vec<_>>>()?;
         let choice = |row| {

@@ -71,10 +71,6 @@ struct Replacement;
 impl Kernel for Replacement {
     const NAME: &str = "replacement";
 
-    fn gives(&self, given: &[DataType]) -> DataType {
-        given[0].clone()
-    }
-
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let texts = cast(&arguments[0], &DataType::Utf8)?;
         let texts = texts.as_string::<i32>().iter().map(|text| text.map(respelt));

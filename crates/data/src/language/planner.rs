@@ -22,7 +22,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, Tim
 use super::casts::timestamp;
 use super::kernel::Kernel;
 use super::last::LastTouches;
-use super::pushdown::{CarefulLimits, CarefulPushDown};
+use super::pushdown::careful;
 use super::quantified::Unsettled;
 use super::{arithmetic, depth};
 
@@ -56,12 +56,7 @@ pub fn session() -> &'static SessionState {
 }
 
 fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    type Rule = Arc<dyn OptimizerRule + Send + Sync>;
-    let careful: [Rule; _] =
-        [Arc::new(CarefulPushDown::default()), Arc::new(CarefulLimits::default())];
-    let ours =
-        |rule: Rule| careful.iter().find(|it| it.name() == rule.name()).cloned().unwrap_or(rule);
-    Optimizer::new().rules.into_iter().map(ours).chain([Arc::new(LastTouches) as _]).collect()
+    Optimizer::new().rules.into_iter().map(careful).chain([Arc::new(LastTouches) as _]).collect()
 }
 
 /// Conditions are not moved a second time. No scan of ours would take one at that stage.

@@ -15,10 +15,24 @@ use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 /// names a column twice, an expression doubles at each. It may grow by this many terms.
 const MOST_GROWTH: usize = 256;
 
-#[derive(Debug, Default)]
-pub struct CarefulPushDown(PushDownFilter);
+type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+type Rewritten = Result<Transformed<LogicalPlan>>;
+/// Rewrites a plan, or hands it to the rule.
+type Guard = fn(LogicalPlan, &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten;
 
-impl OptimizerRule for CarefulPushDown {
+/// Puts a guard before a rule that needs one.
+pub fn careful(rule: Rule) -> Rule {
+    match rule.name() {
+        name if name == PushDownFilter::new().name() => Arc::new(Careful(rule, conditions)),
+        name if name == PushDownLimit::new().name() => Arc::new(Careful(rule, limits)),
+        _ => rule,
+    }
+}
+
+#[derive(Debug)]
+struct Careful(Rule, Guard);
+
+impl OptimizerRule for Careful {
     fn name(&self) -> &str {
         self.0.name()
     }
@@ -27,11 +41,12 @@ impl OptimizerRule for CarefulPushDown {
         self.0.apply_order()
     }
 
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        config: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Rewritten {
+        self.1(plan, &|plan| self.0.rewrite(plan, config))
+    }
+}
+
+fn conditions(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
         // The rule takes a stack of filters as one.
         let (mut input, mut terms) = (&plan, Vec::new());
         while let LogicalPlan::Filter(filter) = input {
@@ -40,7 +55,7 @@ impl OptimizerRule for CarefulPushDown {
         }
         let (free, held): (Vec<_>, Vec<_>) = terms.into_iter().partition(|it| may_pass(it, input));
         let Some(held) = conjunction(held.into_iter().cloned()) else {
-            return self.0.rewrite(plan, config);
+            return rule(plan);
         };
         let Some(free) = conjunction(free.into_iter().cloned()) else {
             return Ok(Transformed::no(plan));
@@ -48,7 +63,6 @@ impl OptimizerRule for CarefulPushDown {
         // The optimiser comes to the lower of the two next.
         let lower = LogicalPlan::Filter(Filter::try_new(free, Arc::new(input.clone()))?);
         Ok(Transformed::yes(LogicalPlan::Filter(Filter::try_new(held, lower.into())?)))
-    }
 }
 
 /// Whether a condition on a plan's rows may be left to the rule.
@@ -94,24 +108,8 @@ fn count(expr: &Expr, counts: impl Fn(&Expr) -> bool) -> usize {
     found
 }
 
-#[derive(Debug, Default)]
-pub struct CarefulLimits(PushDownLimit);
-
-impl OptimizerRule for CarefulLimits {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        self.0.apply_order()
-    }
-
-    /// In search of a join, the rule writes a sort's keys out in the terms of each step below it.
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        config: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
+/// In search of a join, the rule writes a sort's keys out in the terms of each step below it.
+fn limits(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
         let (mut step, mut is_sorted, mut copies) = (&plan, false, 1_usize);
         loop {
             step = match step {
@@ -127,8 +125,7 @@ impl OptimizerRule for CarefulLimits {
                     input
                 }
                 _ if copies > MOST_GROWTH => return Ok(Transformed::no(plan)),
-                _ => return self.0.rewrite(plan, config),
+                _ => return rule(plan),
             };
         }
-    }
 }

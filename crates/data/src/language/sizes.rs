@@ -6,18 +6,19 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::compute::kernels::length::length;
-use arrow::datatypes::DataType::{self, Date32, Float64, Int64, Interval, Timestamp};
+use arrow::datatypes::DataType::{self, Date32, FixedSizeBinary, Float64, Int64, Interval, Timestamp};
 use arrow::datatypes::{Float64Type, Int64Type, IntervalMonthDayNanoType};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
-use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::common::{Result, ScalarValue, plan_err, resources_err};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
+use super::casts::within;
 use super::kernel::Around;
 use super::spans::nanoseconds_in;
 use crate::conform::item_of;
-use crate::memory::{self, BATCH_ROWS};
+use crate::memory::{self, BATCH_ROWS, TOO_LITTLE};
 
 /// A result is copied as it is built, and again as it is handed on.
 const COPIES: f64 = 4.0;
@@ -52,6 +53,14 @@ pub fn settle(mut expr: Expr) -> Result<Expr> {
         _ => {}
     }
     Ok(expr)
+}
+
+/// Even a null of a fixed width takes all of it.
+pub fn check_width(kind: &DataType) -> Result<()> {
+    let is_wide = |part: &DataType, _: &DataType| {
+        matches!(part, FixedSizeBinary(width) if check(f64::from(*width) * BATCH_ROWS as f64).is_err())
+    };
+    if within(kind, kind, &is_wide) { resources_err!("{TOO_LITTLE}") } else { Ok(()) }
 }
 
 fn constant(value: &Expr) -> Option<ScalarValue> {

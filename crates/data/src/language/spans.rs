@@ -11,11 +11,8 @@ use arrow::datatypes::{
     DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
 };
 use arrow::temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY};
-use datafusion::common::utils::take_function_args;
 use datafusion::common::{Result, exec_datafusion_err, exec_err, plan_err};
-use datafusion::logical_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
-};
+use datafusion::logical_expr::Expr;
 
 use super::casts::within;
 use super::kernel::Kernel;
@@ -32,9 +29,7 @@ pub enum Months {
 
 /// The length of an interval, with days of 24 hours. It fails unless `unit` holds it exactly.
 pub fn to_duration(interval: &Expr, unit: TimeUnit, months: Months) -> Expr {
-    let takes = vec![DataType::Interval(IntervalUnit::MonthDayNano)];
-    let signature = Signature::exact(takes, Volatility::Immutable);
-    ScalarUDF::from(ToDuration { unit, months, signature }).call(vec![interval.clone()])
+    ToDuration { unit, months }.of([interval.clone()])
 }
 
 pub fn nanoseconds_in(unit: TimeUnit) -> i64 {
@@ -93,7 +88,6 @@ impl Kernel for WithUnits {
 struct ToDuration {
     unit: TimeUnit,
     months: Months,
-    signature: Signature,
 }
 
 impl ToDuration {
@@ -111,24 +105,17 @@ impl ToDuration {
     }
 }
 
-impl ScalarUDFImpl for ToDuration {
-    fn name(&self) -> &str {
-        "to_duration"
+impl Kernel for ToDuration {
+    const NAME: &str = "to_duration";
+
+    fn gives(&self, _: &[DataType]) -> DataType {
+        DataType::Duration(self.unit)
     }
 
-    fn signature(&self) -> &Signature {
-        &self.signature
-    }
-
-    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(DataType::Duration(self.unit))
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let [intervals] = take_function_args(self.name(), call.args)?;
-        let intervals = intervals.into_array(call.number_rows)?;
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        let intervals = cast(&arguments[0], &DataType::Interval(IntervalUnit::MonthDayNano))?;
         let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
         let ticks: Int64Array = intervals.try_unary(|interval| self.ticks(interval))?;
-        Ok(cast(&(Arc::new(ticks) as _), &DataType::Duration(self.unit))?.into())
+        Ok(cast(&(Arc::new(ticks) as _), &DataType::Duration(self.unit))?)
     }
 }

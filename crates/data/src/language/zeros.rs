@@ -2,7 +2,6 @@
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::nullif;
-use arrow::datatypes::DataType;
 use datafusion::common::float_semantics::{has_float_leaf, normalize_floats};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator};
@@ -47,10 +46,6 @@ struct OneZero;
 impl Kernel for OneZero {
     const NAME: &str = "one_zero";
 
-    fn gives(&self, given: &[DataType]) -> DataType {
-        given[0].clone()
-    }
-
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         Ok(normalize_floats(&arguments[0]))
     }
@@ -61,10 +56,6 @@ struct NullIf;
 
 impl Kernel for NullIf {
     const NAME: &str = "null_if_equal";
-
-    fn gives(&self, given: &[DataType]) -> DataType {
-        given[0].clone()
-    }
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let (value, other) = (&arguments[0], &arguments[1]);
