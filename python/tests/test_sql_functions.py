@@ -172,7 +172,9 @@ def test_what_would_be_ordered_wrongly_is_refused(lake, value):
         lake.sql(f"SELECT {value} FROM loads")
 
 
-@pytest.mark.parametrize(("kind", "value"), [("TEXT[]", "'[a, b]'"), ("INT[]", "1"), ("BYTEA", "1")])
+@pytest.mark.parametrize(
+    ("kind", "value"), [("TEXT[]", "'[a, b]'"), ("INT[]", "1"), ("BYTEA", "1")]
+)
 def test_a_value_is_not_guessed_to_be_a_list_or_bytes(lake, kind, value):
     lake.sql(f"CREATE TABLE kept (v {kind})")
     with pytest.raises(ll.InvalidInputError, match="cannot become"):

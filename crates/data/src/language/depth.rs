@@ -33,7 +33,8 @@ pub fn with_parser<T>(text: &str, work: impl FnOnce(Parser<'_>) -> T) -> Result<
         ..=FEW_OPERATORS => 0,
         _ => STACK_BYTES + operators * STACK_BYTES_PER_OPERATOR,
     };
-    if memory::check(tokens.iter().map(|it| parsed_bytes(&it.token)).sum::<usize>() as u64).is_err() {
+    if memory::check(tokens.iter().map(|it| parsed_bytes(&it.token)).sum::<usize>() as u64).is_err()
+    {
         return Err(ParserError::ParserError("it is too long for the memory that is left".into()));
     }
     let parser = Parser::new(&Ledgerline).with_tokens_with_locations(tokens);

@@ -47,22 +47,22 @@ impl OptimizerRule for Careful {
 }
 
 fn conditions(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
-        // The rule takes a stack of filters as one.
-        let (mut input, mut terms) = (&plan, Vec::new());
-        while let LogicalPlan::Filter(filter) = input {
-            terms.splice(..0, split_conjunction(&filter.predicate));
-            input = &filter.input;
-        }
-        let (free, held): (Vec<_>, Vec<_>) = terms.into_iter().partition(|it| may_pass(it, input));
-        let Some(held) = conjunction(held.into_iter().cloned()) else {
-            return rule(plan);
-        };
-        let Some(free) = conjunction(free.into_iter().cloned()) else {
-            return Ok(Transformed::no(plan));
-        };
-        // The optimiser comes to the lower of the two next.
-        let lower = LogicalPlan::Filter(Filter::try_new(free, Arc::new(input.clone()))?);
-        Ok(Transformed::yes(LogicalPlan::Filter(Filter::try_new(held, lower.into())?)))
+    // The rule takes a stack of filters as one.
+    let (mut input, mut terms) = (&plan, Vec::new());
+    while let LogicalPlan::Filter(filter) = input {
+        terms.splice(..0, split_conjunction(&filter.predicate));
+        input = &filter.input;
+    }
+    let (free, held): (Vec<_>, Vec<_>) = terms.into_iter().partition(|it| may_pass(it, input));
+    let Some(held) = conjunction(held.into_iter().cloned()) else {
+        return rule(plan);
+    };
+    let Some(free) = conjunction(free.into_iter().cloned()) else {
+        return Ok(Transformed::no(plan));
+    };
+    // The optimiser comes to the lower of the two next.
+    let lower = LogicalPlan::Filter(Filter::try_new(free, Arc::new(input.clone()))?);
+    Ok(Transformed::yes(LogicalPlan::Filter(Filter::try_new(held, lower.into())?)))
 }
 
 /// Whether a condition on a plan's rows may be left to the rule.
@@ -110,22 +110,22 @@ fn count(expr: &Expr, counts: impl Fn(&Expr) -> bool) -> usize {
 
 /// In search of a join, the rule writes a sort's keys out in the terms of each step below it.
 fn limits(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
-        let (mut step, mut is_sorted, mut copies) = (&plan, false, 1_usize);
-        loop {
-            step = match step {
-                LogicalPlan::Limit(limit) if !is_sorted => &limit.input,
-                LogicalPlan::Sort(sort) => {
-                    is_sorted = true;
-                    &sort.input
-                }
-                LogicalPlan::SubqueryAlias(alias) if is_sorted => &alias.input,
-                LogicalPlan::Projection(Projection { expr, input, .. }) if is_sorted => {
-                    let uses = expr.iter().map(|it| count(it, |it| matches!(it, Expr::Column(_))));
-                    copies = copies.saturating_mul(uses.fold(1, usize::max));
-                    input
-                }
-                _ if copies > MOST_GROWTH => return Ok(Transformed::no(plan)),
-                _ => return rule(plan),
-            };
-        }
+    let (mut step, mut is_sorted, mut copies) = (&plan, false, 1_usize);
+    loop {
+        step = match step {
+            LogicalPlan::Limit(limit) if !is_sorted => &limit.input,
+            LogicalPlan::Sort(sort) => {
+                is_sorted = true;
+                &sort.input
+            }
+            LogicalPlan::SubqueryAlias(alias) if is_sorted => &alias.input,
+            LogicalPlan::Projection(Projection { expr, input, .. }) if is_sorted => {
+                let uses = expr.iter().map(|it| count(it, |it| matches!(it, Expr::Column(_))));
+                copies = copies.saturating_mul(uses.fold(1, usize::max));
+                input
+            }
+            _ if copies > MOST_GROWTH => return Ok(Transformed::no(plan)),
+            _ => return rule(plan),
+        };
+    }
 }

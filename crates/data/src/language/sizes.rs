@@ -6,7 +6,9 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::compute::kernels::length::length;
-use arrow::datatypes::DataType::{self, Date32, FixedSizeBinary, Float64, Int64, Interval, Timestamp};
+use arrow::datatypes::DataType::{
+    self, Date32, FixedSizeBinary, Float64, Int64, Interval, Timestamp,
+};
 use arrow::datatypes::{Float64Type, Int64Type, IntervalMonthDayNanoType};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::{Result, ScalarValue, plan_err, resources_err};
@@ -57,9 +59,7 @@ pub fn settle(mut expr: Expr) -> Result<Expr> {
 
 /// Even a null of a fixed width takes all of it.
 pub fn check_width(kind: &DataType) -> Result<()> {
-    let is_wide = |part: &DataType, _: &DataType| {
-        matches!(part, FixedSizeBinary(width) if check(f64::from(*width) * BATCH_ROWS as f64).is_err())
-    };
+    let is_wide = |part: &DataType, _: &DataType| matches!(part, FixedSizeBinary(width) if check(f64::from(*width) * BATCH_ROWS as f64).is_err());
     if within(kind, kind, &is_wide) { resources_err!("{TOO_LITTLE}") } else { Ok(()) }
 }
 
