@@ -1,5 +1,6 @@
 //! The thread that owns every replica's Raft state.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
@@ -163,6 +164,7 @@ impl Driver {
         match event {
             Event::Shard(shard, input) => {
                 if let Input::Message(_, message) = &input {
+                    self.dismiss_if_stranded(shard)?;
                     self.ensure(shard, Some(message.from))?;
                 }
                 match (self.members.get_mut(&shard), input) {
@@ -188,6 +190,7 @@ impl Driver {
     }
 
     fn standing(&mut self, shard: ShardId, asker: NodeId) -> Result<Standing> {
+        self.dismiss_if_stranded(shard)?;
         let Some(member) = self.members.get_mut(&shard) else {
             let term = self.dismissed.get(&shard).map_or(0, |record| record.term);
             return Ok(Standing {
@@ -241,6 +244,16 @@ impl Driver {
             self.members.insert(shard, Member::new(self.node.clone(), shard, log, 0, contact)?);
         }
         Ok(())
+    }
+
+    fn dismiss_if_stranded(&mut self, shard: ShardId) -> Result<()> {
+        match self.members.entry(shard) {
+            Entry::Occupied(member) if member.get().is_stranded()? => {
+                let member = member.remove();
+                self.dismiss(shard, member)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn dismiss(&mut self, shard: ShardId, mut member: Member) -> Result<()> {

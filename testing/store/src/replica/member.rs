@@ -130,9 +130,23 @@ impl Member {
 
     /// Not while it may lack what it acknowledged, nor among voters that the shard has long left.
     fn may_stand(&self) -> bool {
+        !self.is_behind() && !self.is_among_leavers()
+    }
+
+    fn is_among_leavers(&self) -> bool {
         let newest = self.node.map().members(self.shard);
-        let left = self.raft.store().members.voters.iter().filter(|node| !newest.contains(**node));
-        !self.is_behind() && left.count() < 2
+        self.raft.store().members.voters.iter().filter(|node| !newest.contains(**node)).count() >= 2
+    }
+
+    /// Such a replica may belong to a second store, whose entries would pass for the real ones.
+    fn has_only_known_founders(&self) -> bool {
+        self.raft.store().members.index == 1 && self.last().has_past()
+    }
+
+    /// Whether the shard left its founders with no word of it in this log. Then the log is either
+    /// a second store's, or ends before a change that was committed without it, and is not needed.
+    pub fn is_stranded(&self) -> Result<bool> {
+        Ok(self.has_only_known_founders() && self.is_among_leavers() && !self.standing()?.changing)
     }
 
     /// A tick that starts no election. Holding back the requests for votes would not do: a late
@@ -244,6 +258,13 @@ impl Member {
 
     fn step(&mut self, mut message: Message) {
         let Some(floor) = self.floor else { return };
+        // Gossip must first tell how the shard came to a later node, and so whether we are stranded.
+        if self.has_only_known_founders()
+            && !self.raft.store().members.contains(message.from)
+            && !self.node.map().members(self.shard).contains(message.from)
+        {
+            return;
+        }
         match message.msg_type {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
                 if (Mark { term: message.log_term, index: message.index }) < floor.last =>
@@ -298,7 +319,7 @@ impl Member {
     fn steer(&mut self, members_index: u64, step: Step) {
         let settled =
             self.raft.store().members.index == members_index && !self.raft.raft.has_pending_conf();
-        if !self.leads() || !settled {
+        if !self.leads() || !settled || self.is_among_leavers() {
             return;
         }
         tracing::info!(shard = self.shard, ?step, "placing");

@@ -8,7 +8,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Bytes, BytesMut};
 use futures::{SinkExt, StreamExt, stream};
-use hyper::header::{CONTENT_ENCODING, CONTENT_LENGTH, HeaderMap, HeaderValue};
+use hyper::header::{CONTENT_ENCODING, CONTENT_LENGTH, HeaderMap, HeaderValue, TRANSFER_ENCODING};
 use md5::{Digest, Md5};
 use s3s::checksum::ChecksumHasher;
 use s3s::dto::StreamingBlob;
@@ -20,6 +20,7 @@ use super::call::{Call, check, unknown, wait_until};
 use super::offered::CHECKSUMS;
 use crate::map::ShardId;
 use crate::node::Node;
+use crate::server::BodyCopy;
 use crate::shard::{Answer, Blob, Body, CHUNK_BYTES, Chunk, Command, Id, Object, Query};
 
 const CHUNKS_IN_FLIGHT: usize = 4;
@@ -50,6 +51,11 @@ impl Digests {
         Self { headers, trailers: request.trailing_headers.take(), md5: Md5::new(), others }
     }
 
+    fn update(&mut self, bytes: &[u8]) {
+        self.md5.update(bytes);
+        self.others.update(bytes);
+    }
+
     fn announced_bytes(&self) -> usize {
         let length = self.headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok());
         length.and_then(|length| length.parse().ok()).unwrap_or(0)
@@ -66,6 +72,10 @@ impl Digests {
                 InvalidRequest,
                 "The body is in chunks, but not signed as such."
             ));
+        }
+        // HTTP takes such a request for one with no body, whatever follows its head.
+        if ![CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|name| self.headers.contains_key(name)) {
+            return Err(s3_error!(MissingContentLength));
         }
         let differs = |length: &HeaderValue| {
             length.to_str().ok().and_then(|it| it.parse().ok()) != Some(size)
@@ -107,6 +117,14 @@ impl Digests {
         }
         Ok(hex::encode(md5))
     }
+}
+
+/// For a body that s3s has already parsed.
+pub fn verify_parsed<T>(request: &mut S3Request<T>) -> S3Result<()> {
+    let (mut digests, copy) = (Digests::of(request), request.extensions.remove::<BodyCopy>());
+    let bytes = std::mem::take(&mut *copy.unwrap_or_default().0.lock());
+    digests.update(&bytes);
+    digests.verify(bytes.len() as u64).map(drop)
 }
 
 /// The names of the trailers that must follow a body.
@@ -180,8 +198,7 @@ pub async fn store(
         if size > LARGEST_BODY_BYTES {
             return Err(s3_error!(EntityTooLarge));
         }
-        digests.md5.update(&frame);
-        digests.others.update(&frame);
+        digests.update(&frame);
         buffer.extend_from_slice(&frame);
         while buffer.len() > CHUNK_BYTES as usize {
             staging.push(buffer.split_to(CHUNK_BYTES as usize).freeze()).await?;

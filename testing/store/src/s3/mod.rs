@@ -117,7 +117,7 @@ impl S3 for Front {
     ) -> Reply<DeleteObjectsOutput> {
         let first = request.input.delete.objects.first().map_or("", |object| &object.key);
         let call = self.call(Verb::Delete, &request.input.bucket, first);
-        let result = objects::delete_many(&call, request.input).await;
+        let result = objects::delete_many(&call, request).await;
         call.finish(result).await
     }
 

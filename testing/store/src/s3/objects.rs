@@ -135,7 +135,12 @@ pub async fn delete(call: &Call) -> S3Result<DeleteObjectOutput> {
     Ok(DeleteObjectOutput::default())
 }
 
-pub async fn delete_many(call: &Call, input: DeleteObjectsInput) -> S3Result<DeleteObjectsOutput> {
+pub async fn delete_many(
+    call: &Call,
+    mut request: S3Request<DeleteObjectsInput>,
+) -> S3Result<DeleteObjectsOutput> {
+    body::verify_parsed(&mut request)?;
+    let input = request.input;
     let (bucket, objects) = (input.bucket, input.delete.objects);
     if !(1..=LARGEST_DELETE).contains(&objects.len())
         || objects.iter().any(|object| object.key.len() > 1024)

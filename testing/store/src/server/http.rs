@@ -10,7 +10,7 @@ use hyper::body::Body as _;
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::server::conn::http1;
-use hyper::{Request, Response};
+use hyper::{Method, Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
 use s3s::service::S3Service;
@@ -159,8 +159,11 @@ impl Site {
         if request.body().is_end_stream() {
             return self.dispatch(request.map(|_| s3s::Body::empty())).await;
         }
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
         let body = SharedBody::new(body, head.headers.contains_key(EXPECT));
+        if head.method == Method::POST {
+            head.extensions.insert(body.keep_copy());
+        }
         let request = Request::from_parts(head, s3s::Body::http_body(body.clone()));
         let mut response = self.dispatch(request).await?;
         if !body.finish().await {

@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 pub use self::caller::Caller;
+pub use self::unread::BodyCopy;
 use crate::cloud::{Cloud, CloudChange, Throttle};
 use crate::disk::{self, Disk};
 use crate::keys::KeyFlags;

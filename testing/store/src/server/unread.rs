@@ -27,15 +27,30 @@ struct State {
     /// The client sends nothing until we ask, which reading does.
     is_held_back: bool,
     has_ended: bool,
+    copy: Option<BodyCopy>,
 }
+
+/// What has been read of a body. s3s hands over only what it has made of some, and checks no digest.
+#[derive(Clone, Default)]
+pub struct BodyCopy(pub Arc<Mutex<Vec<u8>>>);
 
 impl SharedBody {
     pub fn new(body: Incoming, expects_continue: bool) -> Self {
-        Self(Arc::new(Mutex::new(State { body, is_held_back: expects_continue, has_ended: false })))
+        Self(Arc::new(Mutex::new(State {
+            body,
+            is_held_back: expects_continue,
+            has_ended: false,
+            copy: None,
+        })))
+    }
+
+    pub fn keep_copy(&self) -> BodyCopy {
+        self.0.lock().copy.insert(BodyCopy::default()).clone()
     }
 
     /// Discards whatever is left, and says whether the connection can take another request.
     pub async fn finish(mut self) -> bool {
+        self.0.lock().copy = None;
         if self.is_end_stream() {
             return true;
         }
@@ -65,6 +80,9 @@ impl Body for SharedBody {
         let frame = Pin::new(&mut state.body).poll_frame(cx);
         state.is_held_back = false;
         state.has_ended |= matches!(frame, Poll::Ready(None));
+        if let (Some(copy), Poll::Ready(Some(Ok(frame)))) = (&state.copy, &frame) {
+            copy.0.lock().extend(frame.data_ref().into_iter().flatten());
+        }
         frame
     }
 

@@ -5,8 +5,11 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use serde_json::{Value, json};
 
-use crate::harness::{BINARY, Cluster, assert_not_forgotten, copy_folder, create, eventually, get};
+use crate::harness::{
+    BINARY, Cluster, Objects, assert_not_forgotten, copy_folder, create, eventually, get,
+};
 
 async fn lone_founder_returns(with_old_disk: bool) {
     let mut cluster = Cluster::up("--nodes 1 --shards 1").await;
@@ -110,6 +113,40 @@ async fn founders_that_were_told_of_no_later_node_wait_and_step_down_when_one_ca
         eventually("the real store", async || matches!(get(&client, "key").await, Ok(Some(_))))
             .await;
     }
+}
+
+/// With two later nodes, a lost founder stays a voter, and the real leader writes to its replacement.
+#[tokio::test]
+async fn a_second_stores_log_does_not_pass_for_the_real_one() {
+    let mut cluster = Cluster::up("--nodes 3 --shards 1 --dead-after 2s").await;
+    create(&cluster.client(1), "key", "saved").await.unwrap();
+    cluster.info = cluster.run("add --nodes 2").await;
+    cluster.kill(&[2]).await;
+    let has_moved = async || {
+        let held = [cluster.replicas(4).await, cluster.replicas(5).await].concat();
+        let voters = |it: &Value| it["members"]["voters"].as_array().unwrap().clone();
+        held.iter().map(voters).any(|it| it.len() == 3 && !it.contains(&2.into()))
+    };
+    eventually("one move", has_moved).await;
+    cluster.kill(&[3]).await;
+    let knows = async |node| {
+        cluster.replicas(node).await.iter().any(|it| it["members"]["voters"] == json!([1, 4, 5]))
+    };
+    eventually("another", async || knows(4).await && knows(5).await).await;
+    cluster.kill(&[1]).await;
+    (4..=5).for_each(|node| cluster.signal(node, Signal::STOP));
+    for node in 1..=3 {
+        fs::remove_dir_all(cluster.folder(node)).unwrap();
+        cluster.start(node, forget_later_nodes).await;
+    }
+    let client = cluster.client(1);
+    eventually("a second store", async || get(&client, "key").await.is_ok()).await;
+    Objects(0..100, 1).write(&client).await;
+
+    (4..=5).for_each(|node| cluster.signal(node, Signal::CONT));
+    eventually("the real store", async || matches!(get(&client, "key").await, Ok(Some(_)))).await;
+    let is_real = |it: &Value| it["last_index"].as_u64() < Some(100);
+    eventually("no other log", async || cluster.replicas(1).await.iter().all(is_real)).await;
 }
 
 #[tokio::test]

@@ -16,6 +16,8 @@ use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline-store");
+/// A header that has [`Cluster::ask`] leave out the body's length.
+pub const NO_LENGTH: &str = "x-length: none";
 
 /// A cluster is several busy processes, so few run at once however many test threads there are.
 static CLUSTERS: Semaphore = Semaphore::const_new(5);
@@ -129,11 +131,14 @@ impl Cluster {
         let (id, signature) = (self.text("access_key_id"), hex::encode(signature));
         let mut lines = vec![
             format!("{method} /corvid/{target} HTTP/1.1\r\nhost: store\r\nconnection: close"),
-            format!("x-amz-date: {now}\r\ncontent-length: {}", body.len()),
+            format!("x-amz-date: {now}"),
             format!(
                 "authorization: AWS4-HMAC-SHA256 Credential={id}/{scope}, SignedHeaders=host, Signature={signature}"
             ),
         ];
+        if !headers.contains(&NO_LENGTH) {
+            lines.push(format!("content-length: {}", body.len()));
+        }
         lines.extend(own_payload.is_none().then(|| format!("x-amz-content-sha256: {payload}")));
         lines.extend(headers.iter().map(|header| header.to_string()));
         let (mut stream, mut reply) = (self.connect(1).await, Vec::new());

@@ -1,6 +1,6 @@
 //! What the store does not implement, or did not get whole, changes nothing.
 
-use crate::harness::{Cluster, create, get};
+use crate::harness::{Cluster, NO_LENGTH, create, get};
 
 #[tokio::test]
 async fn unknown_parameters_and_headers_are_refused() {
@@ -61,5 +61,17 @@ async fn a_streamed_body_is_stored_only_if_it_is_whole() {
     assert_eq!(cluster.ask("PUT", "key", &["content-encoding: aws-chunked"], whole).await, 400);
     assert_eq!(get(&cluster.client(1), "key").await.unwrap(), None);
     assert_eq!(put(5, whole).await, 200);
+    assert_eq!(get(&cluster.client(1), "key").await.unwrap().unwrap(), "saved");
+}
+
+#[tokio::test]
+async fn a_put_with_no_length_or_a_garbled_list_of_deletes_changes_nothing() {
+    let cluster = Cluster::up("--nodes 1").await;
+    create(&cluster.client(1), "key", "saved").await.unwrap();
+    assert_eq!(cluster.ask("PUT", "key", &[NO_LENGTH], "").await, 411);
+    let list = "<Delete><Object><Key>key</Key></Object></Delete>";
+    for digest in ["content-md5: AAAAAAAAAAAAAAAAAAAAAA==", "x-amz-checksum-crc32: AAAAAA=="] {
+        assert_eq!(cluster.ask("POST", "?delete=", &[digest], list).await, 400);
+    }
     assert_eq!(get(&cluster.client(1), "key").await.unwrap().unwrap(), "saved");
 }
