@@ -40,6 +40,8 @@ impl Disk {
         }
         fs::create_dir_all(folder.join(KEYSPACES))?;
         let log = Logs::open(&folder.join("data"))?;
+        // A process may have been killed between making a log file and syncing its name.
+        sync_folder(&folder.join("data/log"))?;
         folder.join(KEYSPACES).canonicalize()?.ancestors().take(5).try_for_each(sync_folder)?;
         Ok(Self {
             folder: folder.to_owned(),

@@ -137,6 +137,7 @@ impl Keyspace {
             std::mem::take(&mut *unflushed)
         };
         self.tree.flush(&flushing, self.oldest_needed())?;
+        self.sync_value_folder()?;
         self.flushed_index.fetch_max(sealed.index, SeqCst);
         self.unflushed_bytes.fetch_sub(sealed.bytes, SeqCst);
         self.wants_compaction.store(true, SeqCst);
@@ -200,7 +201,13 @@ impl Keyspace {
             *self.moves.0.lock() = Moves::out_of(&self.tree, files)?;
         }
         self.tree.major_compact(TABLE_BYTES, self.oldest_needed())?;
-        Ok(true)
+        self.sync_value_folder().map(|()| true)
+    }
+
+    /// The engine syncs a new value file, but not its name.
+    fn sync_value_folder(&self) -> Result<()> {
+        let folder = fs::File::open(self.folder().join("blobs"));
+        Ok(folder.and_then(|folder| folder.sync_all()).map_err(lsm_tree::Error::Io)?)
     }
 
     /// Files that were merged away stay on the disk until the shard's view is renewed.

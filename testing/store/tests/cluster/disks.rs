@@ -266,6 +266,8 @@ async fn a_folder_is_kept_for_a_last_write_that_was_never_flushed() {
     let before = batches();
     create(&cluster.client(1), "late", "saved").await.unwrap();
     eventually("a batch after that of the write", async || batches() > before + 1).await;
+    // One of the two may have been on its way already.
+    tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(trimmed_to(&cluster).await, None, "only trimming the log saved the commit index");
     assert_is_kept(&mut cluster, &backup, garble_objects).await;
 }
