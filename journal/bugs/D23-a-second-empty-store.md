@@ -10,9 +10,9 @@
 
 - `--added` names them. A cluster with one founder does not grow without it.
 - `--added-file` names a list of them. `cluster up` puts it in every command and `cluster add` keeps the list, so even a command from before the cluster grew will do.
-- Later nodes call every founder twice a second, and a node with no such file waits 3 s for that. Before, it was a race between an election and a call to a random node.
+- Later nodes call every founder twice a second, and a node with no such file waits 3 s for that. Before, an election raced a call to a random node, and won 10 times in 25. Now it won none.
 
-A replica never stands among voters of whom two have left, and steps down if it leads them.
+A replica never stands among voters of whom two have left, and steps down if it leads them. What a second store wrote [is kept out of the real one](second-store-mixed-with-the-first.md).
 
 **Test.** `testing/store/tests/cluster/founders.rs`. `test_founders_that_know_of_no_later_node_start_no_second_store` shows the open case, and is expected to fail.
 

@@ -188,6 +188,7 @@ One that is marked open may be so only in part, and its file says which.
 - [`~` matched any part of a text, and `SIMILAR TO` took no regular expression](regular-expressions.md)
 - [With disks nearly full, the store moved replicas to and fro without end](replicas-moved-to-and-fro.md)
 - [After Ctrl-C, `resolve` called a saved rename unsaved](saved-rename-called-unsaved.md)
+- [Replicas of a second, empty store took the places of the real one's](second-store-mixed-with-the-first.md)
 - [The short run of `meddling` was now and then undecided](short-run-ended-before-its-keeper.md)
 - [Small wrong answers of SQL, each next to one that was fixed](small-faults-of-sql.md)
 - [A snapshot could go back to before a commit that it had already read](snapshot-lost-a-verdict.md)
@@ -195,5 +196,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A statement of very many unions or rows ended a process whose memory is limited](text-too-long-to-parse.md)
 - [SQL stored text with an offset in a `DATE` as its day in UTC](text-with-an-offset-in-a-date.md)
 - [Spark's `TRUNCATE` reported success, and left rows that were older than it](truncate-from-a-cached-table.md)
+- [The store obeyed a garbled list of deletes, and a put with no length emptied its object](unchecked-deletes-and-lengths.md)
 - [A PyIceberg append that had lost a key took minutes to fail](vain-retries-of-an-append.md)
+- [A loss of power could leave the store without files that it had synced](value-files-names-not-synced.md)
 - [Vacuum passed over a table whose log was lost, and trimmed the verdicts that it might need](verdicts-of-a-lost-log.md)
