@@ -1,23 +1,39 @@
 # Between processes, a snapshot may hold a write without one that came just before it
 
-**Open.** No fix was found that a commit could afford.
+**Open.** A fix was built, but it doubles the wait of a plain commit, and cannot keep up with ten times the load.
 
 **Showed.** One process commits to `a` through a committer whose clock is a little fast. Once that is acknowledged, another process that has read nothing commits to `z`.
 A snapshot at the second commit's time has it and lacks the first. The window is the difference of the two clocks: milliseconds if machines keep time, at most 4 s, and up to 15 minutes while a whole store is wrong by that much.
-
-A writer's own reads order its commits only if their dates are under 10 s ahead of its committer's (R9). So one committer to which the whole store seems minutes behind breaks that order too.
-The simulation's seed 1099520000749 showed it at `6f27532`, and such seeds still fail. No fix was tried: refusing those commits would let one misdated table stop its readers' writes to all others.
+Such a store also broke the order of a writer's own reads and writes, as the simulation's seed 1099520000749 showed.
 
 **Cause.** Order between tables goes by dates. The second writer learns of the first outside the lake, so nothing carries the first date to it.
+And a committer ignored a date that a writer did carry, if it was 10 s ahead.
 
-**Fix.** None. A job that reads the table which it follows is ordered after it, whatever the clocks say within 10 s.
+**Fix.** It now follows one that is up to an hour ahead (R9), which is further than any one wrong clock can put it in a bucket. That seed passes with this change alone.
+So a job that reads the table which it follows is ordered after it.
 
-**Test.** `test_a_snapshot_holds_what_another_process_had_committed_before`, and `test_a_snapshot_holds_what_a_writer_had_read_however_it_was_dated`, which are expected to fail. In the seeds whose whole store is minutes behind, the simulation allows that much more between processes.
+**Test.** `a_write_follows_what_it_read_though_the_store_misled_both_committers`, `test_a_snapshot_holds_what_a_writer_had_read_however_it_was_dated`, and the mutant `r9-follows-only-ten-seconds`.
+That test's case of a day, and `test_a_snapshot_holds_what_another_process_had_committed_before`, are expected to fail.
 
-**Cost.** None.
+**Cost.** A date that is up to an hour ahead spreads to the tables that its readers write, until it comes. Their history stays that much longer, and reads at the present time are [refused](A42-present-misses-commits.md) meanwhile.
 
-**Tried.** These were reasoned about, and not built.
+**No fix is possible** for a date that is further ahead, as only a folder can have. If `a` is dated next month and its reader then writes `z`, a snapshot at tomorrow cannot have `a`.
+Order demands that it lacks `z`, and reading by time that it has `z`. Following that date would misdate a whole lake for a month, since nearly every writer reads the lake log.
 
-- *Waiting out the doubt before acknowledging.* A store tells the time to a second, and its nodes differ, so each commit would wait for seconds where it now takes a tenth of one.
-- *One object that every commit raises and reads.* That is a second hot key for the whole lake, with no compare-and-swap to raise it by.
-- *Reading until no table has moved* needs no clock, but [one busy writer starves it](../ordered.md), and it does nothing for a snapshot at a time.
+Nor can a reader alone mend the order between processes, even of the latest snapshot. Let X commit to `a` and Y to `z`, each touching only its own table. Either may have been acknowledged before the other began,
+with the clocks set so that every byte and date is the same. A snapshot with just one of them is wrong in one of those histories. So it needs both or neither, and on busy tables there is always a next such pair:
+[reading until nothing moves](../ordered.md) was built, and refused 16 snapshots of 20 beside one writer. So commits must either wait out the clocks' error, which is seconds, or all meet in one object.
+
+**Tried.** The lake log is such an object, so every commit was made a transaction, whose verdict is dated after all earlier ones (R8). That is one line in `Writer::deliver`.
+With clocks 1.9 s apart, pairs out of order fell from 20 of 20 to none. `testing/scenarios/examples/waits.rs` gave its price, in simulated time with S3's latencies and CPU free:
+
+| Load | Median wait, ms | p99, ms | Puts a commit |
+|---|--:|--:|--:|
+| One writer | 39 → 131 | 93 → 230 | 1.4 → 3.8 |
+| 300 a second on 200 tables with two relays: the hottest | 60 → 107 | 181 → 191 | 1.6 → 2.5 |
+| The same: the other tables | 40 → 92 | 170 → 212 | |
+| The same with no relay: the hottest | 309 → 333 | 584 → 507 | 3.1 → 3.9 |
+| 3,000 a second on 2,000 tables with four relays: the hottest, after 4 s | **105 → 9,176**, and growing | 231 → 12,180 | 1.1 → 1.9 |
+
+With real processes [a transaction took 0.7 s where an append took 0.1](../../docs/guarantees.md). One process would coordinate every commit of the lake, no table could be written while the lake log is damaged or held up,
+and each writer that died would hold up its table until its part was aborted. Every user would pay that to close a window which, among machines that keep time, is shorter than a commit. It was not kept.

@@ -1,15 +1,15 @@
 # Retention, grace and pins ended early after a pause or under a slow store
 
-**Open.** Only if a commit is paused and a node that is behind dates it too: `test_a_paused_commit_that_a_slow_node_dates_shortens_no_retention` is expected to fail.
+**Open.** Only if a commit is paused, a node that is behind dates it, and its committer ends before it has noted the pause: that case of `test_a_paused_commit_that_a_slow_node_dates_shortens_no_retention` is expected to fail.
 
 **Showed.** A writer was paused with its segment in hand, and the version that it replaced expired as the commit landed. A paused drop could be purged at once. A store ten minutes behind, or a machine suspended that long, ended five minutes of retention, grace or a pin at once.
 
 **Cause.** Each lifetime ran from one date, taken before the thing was sent. A suspended machine heard of the time only from new objects, and a quiet table has none.
 
-**Fix.** R13: retention runs from the latest of a segment's date, its committer's disbelieved clock and the store's date of the object. Any later segment vouches for an earlier one, so a date a year ahead holds nothing up. In a folder a segment is dated by its link and not its draft. Every reply's `Date` can now dispute the clock; an upload whose name proves stale is written again, and a pin that was held up is made again.
+**Fix.** R13: retention runs from the latest of a segment's date, its committer's disbelieved clock and the store's date of the object. Any later segment vouches for an earlier one, so a date a year ahead holds nothing up. A committer whose segment lands over 2 s late notes when, under `late/`, so a node that is behind cannot hide the pause. In a folder a segment is dated by its link and not its draft. Every reply's `Date` can now dispute the clock; an upload whose name proves stale is written again, and a pin that was held up is made again.
 
-**Test.** `crates/cleanup/tests/lifetimes.rs` and `python/tests/test_clocks.py`. The simulation now judges retention by the true time of landing, and has a whole store that is minutes behind. The mutant is `r13-pause-counts`. One that ignored the committer's own clock was not caught in 15 minutes of seeds, and is not kept: only `a_store_that_was_behind_shortens_no_retention` guards that clause.
+**Test.** `crates/cleanup/tests/lifetimes.rs` and `python/tests/test_clocks.py`. The simulation now judges retention by the true time of landing, and has a whole store that is minutes behind. The mutants are `r13-pause-counts` and `r13-late-note-is-ignored`. One that ignored the committer's own clock was not caught in 15 minutes of seeds, and is not kept: only `a_store_that_was_behind_shortens_no_retention` guards that clause.
 
-**Cost.** A vacuum that expires versions reads about 40 more segments. Segments and named pins gain an optional field. A copy of a lake has new dates, so its history stays for one more retention. If a node that is behind dates a segment that was paused for even longer, nothing shows it, and retention still loses that node's error.
+**Cost.** A vacuum that expires versions reads about 40 more segments. Segments and named pins gain an optional field. A copy of a lake has new dates, so its history stays for one more retention. A late segment costs one more put, which only `close` waits for. A vacuum that expires versions looks for one note, and a full sweep lists them.
 
 **Tried.** Letting the cleaner's own first sight start the retention needs no other witness, but then no first vacuum would delete anything. It was not built.

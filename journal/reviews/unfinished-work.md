@@ -18,6 +18,6 @@ Its journal, its Python package and its new tests were searched, and its finding
 | A slow disk of the store goes on leading | Left, as speed |
 
 **Two audits never ended** (seeds 1099511644830 and 3302829906035). Both were replayed at `1e6a1d0`, and nothing hung. Faults had left 700 to 1,000 outcomes unknown, and the audit resolves those one after another, at about 0.1 s each,
-within its 120 s. One was still answering when its time ran out, and the other had reached its reads. The audit here is the same, so about one seed in 60,000 may raise this false alarm. It was left as it is.
+within its 120 s. One was still answering when its time ran out, and the other had reached its reads. The audit now resolves them side by side, as it does the known ones, within the same 120 s.
 
 **"One resolve failure is unexplained."** The commit has no seed, log or other word of it, so it could not be replayed, and it stays unexplained. Both the resolving of changes by key and its reservations were rewritten there.

@@ -91,15 +91,29 @@ def test_vacuums_of_a_folder_under_a_fast_clock_end_nothing(folder, run_ahead, a
     lake.table("t").append(rows(4))
 
 
-@pytest.mark.xfail(reason="it looks like time passing: journal/bugs/D36-fast-clock-in-a-folder.md")
-@pytest.mark.parametrize("after", ["a restart", "another leap"])
-def test_nor_does_a_fast_clock_end_anything_after(folder, run_ahead, after):
+def restart(folder):
+    """Makes the lake's note of its machine one from an earlier start."""
+    note = folder / "lake/probes/starts"
+    note.write_text("earlier " + note.read_text().split(" ", 1)[1])
+
+
+def test_nor_does_a_clock_that_is_fast_from_the_machines_start(folder, run_ahead):
     with ll.open(folder) as lake:
         lake.create_table("t", SCHEMA, retention=DAY).append(rows(1))
-    if after == "a restart":
-        (folder / "lake/probes/starts").unlink(missing_ok=True)
-    else:
-        run_ahead(30 * DAY, folder, "vacuum")
+        lake.snapshot().pin("audit", ttl=DAY)
+    # This machine's real start must seem to come after the lake last saw it.
+    ahead = 60 * DAY + int(time.clock_gettime(time.CLOCK_BOOTTIME))
+    for _ in range(2):
+        restart(folder)
+        assert not any(run_ahead(ahead, folder, "vacuum", "--full").values())
+    assert run_ahead(ahead, folder, "pins")
+
+
+@pytest.mark.xfail(reason="it looks like time passing: journal/bugs/D36-fast-clock-in-a-folder.md")
+def test_nor_does_a_fast_clock_end_anything_after_another_leap(folder, run_ahead):
+    with ll.open(folder) as lake:
+        lake.create_table("t", SCHEMA, retention=DAY).append(rows(1))
+    run_ahead(30 * DAY, folder, "vacuum")
     assert run_ahead(60 * DAY, folder, "vacuum")["versions_expired"] == 0
 
 
@@ -107,7 +121,7 @@ def test_a_folder_takes_writes_after_a_fast_clock_that_nothing_could_tell(folder
     with ll.open(folder) as lake:
         for name in "ab":
             lake.create_table(name, SCHEMA).append(rows(1))
-    # As after a restart of the machine.
+    # As if somebody had vouched for the clock.
     (folder / "lake/probes/starts").unlink(missing_ok=True)
     assert run_ahead(90 * DAY, folder, "vacuum")["versions_expired"] == 2
 
@@ -157,11 +171,16 @@ def test_a_machine_that_was_suspended_learns_the_time_from_any_reply(uri, what):
     assert began - before.timestamp() > 9 * MINUTE
 
 
-@pytest.mark.xfail(reason="both dates are early: journal/bugs/D14-lifetimes-end-early.md")
-def test_a_paused_commit_that_a_slow_node_dates_shortens_no_retention(uri):
+NO_WITNESS = pytest.mark.xfail(reason="no witness is left: journal/bugs/D14-lifetimes-end-early.md")
+
+
+@pytest.mark.parametrize("writer", ["lives", pytest.param("dies", marks=NO_WITNESS)])
+def test_a_paused_commit_that_a_slow_node_dates_shortens_no_retention(uri, writer):
     thaw = []
 
     def paused_and_behind(method, path, forward):
+        if method == "PUT" and "/late/" in path and writer == "dies":
+            return s3_error(403, "AccessDenied")
         if method == "PUT" and "/log/" in path:
             thaw.append(time.monotonic() + 8)
             time.sleep(max(0, thaw[0] - time.monotonic()))
@@ -255,12 +274,17 @@ def test_a_snapshot_holds_what_another_process_had_committed_before(folder, run_
     assert lake.snapshot(as_of=then).versions == {"a": 1, "z": 1}
 
 
-@pytest.mark.xfail(reason="R9 stops at 10 s: journal/bugs/B11-order-between-processes.md")
-def test_a_snapshot_holds_what_a_writer_had_read_however_it_was_dated(folder, run_ahead):
+TOO_FAR = pytest.mark.xfail(
+    reason="R9 stops at an hour: journal/bugs/B11-order-between-processes.md"
+)
+
+
+@pytest.mark.parametrize("ahead", [40, 30 * MINUTE, pytest.param(DAY, marks=TOO_FAR)])
+def test_a_snapshot_holds_what_a_writer_had_read_however_it_was_dated(folder, run_ahead, ahead):
     with ll.open(folder) as lake:
         for name in "az":
             lake.create_table(name, SCHEMA)
-    run_ahead(40, folder, "sql", "INSERT INTO a (id) VALUES (1)")
+    run_ahead(ahead, folder, "sql", "INSERT INTO a (id) VALUES (1)")
     lake = ll.open(folder)
     then = lake.table("z").append(lake.table("a").scan()).timestamp
     assert lake.table("a").at().timestamp() < then

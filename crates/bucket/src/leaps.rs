@@ -4,6 +4,9 @@
 //! of when the machine started, as its wall clock would have it. If that moves forward, the clock has
 //! *leapt*: it is wrong now, or else it was wrong before, or the machine was paused. Nothing tells
 //! which, so cleanup goes on as if the newest leap had not happened.
+//!
+//! Only that clock says how long the machine was switched off, so a restart is a leap too: from
+//! when the lake last saw the machine, to when it seems to have started again.
 
 use std::time::Duration;
 
@@ -15,6 +18,8 @@ use crate::clock::{ERROR, MOST_SKEW};
 const DOUBTED_FOR: Duration = Duration::from_hours(7 * 24);
 /// How long cleanup waits for a clock that leapt out of the blue to be set right.
 const AWAITED_FOR: Duration = Duration::from_hours(1);
+/// How old the note's last sight of the machine may grow.
+const SEEN_EVERY: Duration = Duration::from_hours(1);
 
 /// How long a machine has been up, sleep included.
 #[derive(Clone, Debug)]
@@ -46,17 +51,22 @@ pub struct Starts {
     since: Duration,
     /// Whether no other leap was in doubt then.
     is_lone: bool,
+    /// The uptime at which the machine was last seen. Zero until it is seen after this start.
+    seen: Duration,
 }
 
 impl Starts {
     /// What to believe, now that the wall clock says `wall`.
     pub fn after(earlier: Option<Self>, up: &Uptime, wall: Time) -> Self {
         let newest = wall - up.elapsed;
-        let fresh = Self { trusted: newest, newest, since: up.elapsed, is_lone: true };
+        let fresh =
+            Self { trusted: newest, newest, since: up.elapsed, is_lone: true, seen: up.elapsed };
         let Some(old) = earlier else { return fresh };
         let is_settled = old.lead().is_zero() || up.elapsed > old.since + DOUBTED_FOR;
         let is_same = newest.since(old.newest).max(old.newest.since(newest)) <= ERROR;
         if is_same {
+            let is_recent = !old.seen.is_zero() && up.elapsed <= old.seen + SEEN_EVERY;
+            let old = if is_recent { old } else { Self { seen: up.elapsed, ..old } };
             return if is_settled { Self { trusted: old.newest, ..old } } else { old };
         }
         // A clock that leaps again and again is that of a machine which is often paused.
@@ -76,21 +86,23 @@ impl Starts {
     }
 
     pub fn encode(&self, up: &Uptime) -> String {
-        let Self { trusted, newest, since, is_lone } = self;
-        format!("{} {} {} {} {is_lone}", up.boot, trusted.0, newest.0, since.as_secs())
+        let Self { trusted, newest, since, is_lone, seen } = self;
+        let (since, seen) = (since.as_secs(), seen.as_secs());
+        format!("{} {} {} {since} {is_lone} {seen}", up.boot, trusted.0, newest.0)
     }
 
-    /// None if it is damaged, or from another start or another machine.
+    /// None if it is damaged. One from another start says that this start followed at once.
     pub fn decode(bytes: &[u8], up: &Uptime) -> Option<Self> {
         let words = Vec::from_iter(str::from_utf8(bytes).ok()?.split(' '));
-        let [boot, trusted, newest, since, is_lone] = words[..] else { return None };
-        let starts = Self {
-            trusted: Time(trusted.parse().ok()?),
-            newest: Time(newest.parse().ok()?),
-            since: Duration::from_secs(since.parse::<u32>().ok()?.into()),
-            is_lone: is_lone.parse().ok()?,
-        };
-        (boot == up.boot).then_some(starts)
+        let [boot, trusted, newest, since, is_lone, seen] = words[..] else { return None };
+        let seconds = |word: &str| Some(Duration::from_secs(word.parse::<u32>().ok()?.into()));
+        let (trusted, newest) = (Time(trusted.parse().ok()?), Time(newest.parse().ok()?));
+        let (since, is_lone, seen) = (seconds(since)?, is_lone.parse().ok()?, seconds(seen)?);
+        if boot == up.boot {
+            return Some(Self { trusted, newest, since, is_lone, seen });
+        }
+        let (trusted, newest) = (trusted + seen, newest + seen);
+        Some(Self { trusted, newest, since: Duration::ZERO, is_lone, seen: Duration::ZERO })
     }
 }
 
@@ -102,15 +114,31 @@ mod tests {
 
     /// The lead in days after each look, given as the day of uptime and the days that the clock is ahead.
     fn leads(looks: &[(u32, i64)]) -> Vec<u64> {
+        leads_through_restarts(&Vec::from_iter(looks.iter().map(|&(day, ahead)| ("a", day, ahead))))
+    }
+
+    /// Each look names a start, and gives the day of uptime and the day on which it seems to have been.
+    fn leads_through_restarts(looks: &[(&str, u32, i64)]) -> Vec<u64> {
         let mut note = String::new();
-        let look = |&(day, ahead): &(u32, i64)| {
-            let up = Uptime { boot: "a".to_owned(), elapsed: DAY * day };
-            let wall = Time((20_000 + ahead) * 86_400_000_000) + up.elapsed;
+        let look = |&(boot, day, started): &(&str, u32, i64)| {
+            let up = Uptime { boot: boot.to_owned(), elapsed: DAY * day };
+            let wall = Time((20_000 + started) * 86_400_000_000) + up.elapsed;
             let starts = Starts::after(Starts::decode(note.as_bytes(), &up), &up, wall);
             note = starts.encode(&up);
             starts.lead().as_secs() / 86_400
         };
         looks.iter().map(look).collect()
+    }
+
+    #[test]
+    fn the_time_that_a_machine_seems_to_have_been_off_is_doubted_like_a_leap() {
+        let leads = leads_through_restarts;
+        assert_eq!(leads(&[("a", 1, 0), ("a", 9, 0), ("b", 1, 39), ("b", 9, 39)]), [0, 0, 30, 0]);
+        // Its clock is set right, or it is restarted under the same wrong one.
+        assert_eq!(leads(&[("a", 9, 0), ("b", 1, 39), ("b", 2, 9)]), [0, 30, 0]);
+        assert_eq!(leads(&[("a", 9, 0), ("b", 1, 39), ("c", 1, 40)]), [0, 30, 30]);
+        // One that is off every other day is late by a day, and another that was up all along by nothing.
+        assert_eq!(leads(&[("a", 1, 0), ("b", 1, 2), ("c", 1, 4), ("d", 6, 0)]), [0, 1, 1, 0]);
     }
 
     #[test]

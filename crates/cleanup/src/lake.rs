@@ -139,6 +139,7 @@ impl Sweep<'_> {
         let retained = self.retained(retained).await?;
         if is_full {
             self.sweep_inbox(head, retained.as_ref()).await?;
+            self.sweep_late_notes(head).await?;
         }
         // Posts hold whole transactions, and go only once a checkpoint covers their taking.
         let covered = retained.as_ref().map(|retained| retained.root.state.cursors.clone());

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Checkpoint, Error, Mark, Record, Result, Ruling, TableId, Time, Verdict, Version,
+    Checkpoint, Error, Late, LogId, Mark, Position, Record, Result, Ruling, TableId, Time, Verdict,
+    Version, layout,
 };
 use ledgerline_log::{Head, Target};
 
-use crate::sweep::Sweep;
+use crate::listing::Listing;
+use crate::sweep::{Kind, Sweep};
 
 impl Sweep<'_> {
     /// The version that was the latest one retention ago. Those before it may go.
@@ -50,7 +52,26 @@ impl Sweep<'_> {
             matches!(record, Record::Verdict(Verdict { ruling: Ruling::Commit { time, .. }, .. }, tables)
                 if *time == mark.time && tables.iter().any(|it| self.log.id() == (*it).into()))
         };
-        Ok(segment.is_some_and(|it| it.landed_by() <= then && it.records.iter().any(decides)))
+        Ok(segment.is_some_and(|it| it.landed_by() <= then && it.records.iter().any(decides))
+            && !self.was_late(LogId::Lake, mark.lake, then).await?)
+    }
+
+    /// Whether a segment's committer has noted that it may have landed after `then`.
+    async fn was_late(&self, log: LogId, position: Position, then: Time) -> Result<bool> {
+        let key = layout::late(log, position);
+        Ok(self
+            .objects
+            .read_advice(&key, Hedging::Idle)
+            .await?
+            .is_some_and(|Late { by }| by > then))
+    }
+
+    /// Deletes those notes of segments that are trimmed.
+    pub async fn sweep_late_notes(&mut self, head: &Head) -> Result<()> {
+        let Some(floor) = head.floors.checkpoint() else { return Ok(()) };
+        let end = layout::late(self.log.id(), floor.position.saturating_add(1));
+        let listing = Listing::all(self.log.id(), layout::LATE).before(end);
+        self.delete_listed(Kind::Metadata, listing, |_, _| true).await
     }
 
     /// The newest version up to `most` that had landed by `then`, or else the oldest retained.
@@ -63,17 +84,7 @@ impl Sweep<'_> {
         let mut from = self.log.checkpoint_where(head, is_before).await?;
         let (mut until, mut stride) = (head.state.position, 1);
         loop {
-            let (mut replay, mut found) = (self.log.replay(head, from), None);
-            'replay: while let Some(run) = replay.next().await? {
-                for (segment, &version) in run.segments.iter().zip(&run.versions) {
-                    if segment.landed_by() <= then {
-                        found = Some(version.min(most));
-                    }
-                    if found == Some(most) || segment.time > then || segment.position >= until {
-                        break 'replay;
-                    }
-                }
-            }
+            let found = self.landed_from(head, from, until, most, then).await?;
             let earlier = from.filter(|it| it.number > lowest && it.mark.version > fenced);
             let (None, Some(start)) = (found, earlier) else {
                 return Ok(found.unwrap_or(0).max(fenced));
@@ -82,5 +93,35 @@ impl Sweep<'_> {
             from = self.log.checkpoint_where(head, |it| it.number <= number).await?;
             (until, stride) = (start.position, stride.saturating_mul(2));
         }
+    }
+
+    /// The same, by the segments between a checkpoint and a position. None if none had landed.
+    async fn landed_from(
+        &self,
+        head: &Head,
+        from: Option<Checkpoint>,
+        until: Position,
+        most: Version,
+        then: Time,
+    ) -> Result<Option<Version>> {
+        let (mut replay, mut last) = (self.log.replay(head, from), None);
+        let mut before = from.map_or(0, |it| it.mark.version).min(most);
+        'replay: while let Some(run) = replay.next().await? {
+            for (segment, &version) in run.segments.iter().zip(&run.versions) {
+                let has_landed = segment.landed_by() <= then;
+                if has_landed {
+                    last = Some((segment.position, before, version.min(most)));
+                }
+                if has_landed && before == most || segment.time > then || segment.position >= until
+                {
+                    break 'replay;
+                }
+                before = version.min(most);
+            }
+        }
+        // A segment is dated after its parent has landed, so only the last rests on the store's word.
+        let Some((position, before, version)) = last else { return Ok(None) };
+        let is_late = before < version && self.was_late(self.log.id(), position, then).await?;
+        Ok(Some(if is_late { before } else { version }))
     }
 }

@@ -64,7 +64,9 @@ impl<'a> Sweep<'a> {
     pub fn must_wait(&self) -> bool {
         let must_wait = self.objects.has_just_leapt();
         if must_wait {
-            tracing::warn!("this machine's clock has just leapt ahead, so cleanup waits an hour");
+            tracing::warn!(
+                "this machine's clock is far ahead of when the lake last saw it, as after a leap or a restart, so cleanup waits an hour"
+            );
         }
         must_wait
     }

@@ -188,6 +188,7 @@ impl Sweep<'_> {
         }
         if self.is_full(state) {
             self.sweep_inbox(&round.head, round.retained.as_ref()).await?;
+            self.sweep_late_notes(&round.head).await?;
         }
         Ok(oldest < due)
     }

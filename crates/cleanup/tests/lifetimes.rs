@@ -11,7 +11,7 @@ use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Verb};
 use ledgerline_cleanup::{Options, pin_named, vacuum_lake, vacuum_lake_log, vacuum_table};
 use ledgerline_format::layout::{self, Area};
-use ledgerline_format::{Action, Error, Fence, FileName, Location};
+use ledgerline_format::{Action, Error, Fence, FileName, Location, LogId};
 use ledgerline_log::Target;
 use tokio::time::{Instant, sleep};
 
@@ -97,6 +97,44 @@ async fn a_node_that_is_far_behind_does_not_hide_a_pause() {
     assert_eq!(cleaner.vacuum(table).await.data_files, 0);
     sleep(MINUTE * 6).await;
     assert_eq!(cleaner.vacuum(table).await.data_files, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_node_that_is_behind_by_just_as_long_as_the_pause() {
+    for home in ["tables/", "lake/"] {
+        let world = World::new(1);
+        let (writer, cleaner) = (world.process(), world.process());
+        let table = writer.create("t", MINUTE * 5, DAY).await;
+        let first = writer.append(table).await.unwrap();
+        stall_segments(&writer, home, MINUTE * 6);
+        let log = if home == "lake/" {
+            writer.writer.drop_table("t").await.unwrap();
+            LogId::Lake
+        } else {
+            writer.compact(table).await.unwrap();
+            table.into()
+        };
+        let last = writer.logs.log(log).refresh().await.unwrap().state.position;
+        let misdated = layout::segment(log, last);
+        cleaner.faulty.script(move |_, key| (key == misdated).then_some(Fault::Misdated(-360)));
+
+        sleep(MINUTE * 4).await;
+        assert_eq!(vacuum_all(&cleaner).await.data_files, 0, "{home}");
+        cleaner.files(table, Target::Version(first)).await.unwrap();
+        sleep(MINUTE * 2).await;
+        assert_eq!(vacuum_all(&cleaner).await.data_files, 1, "{home}");
+
+        // The note goes once its segment has.
+        let notes = format!("{}/{}", layout::home(log), layout::LATE);
+        assert_eq!(world.keys_under(&notes).await.len(), 1);
+        for _ in 0..4 {
+            sleep(DAY * 2).await;
+            vacuum_all(&cleaner).await;
+        }
+        let is_trimmed = world.keys_under(&layout::segment(log, last)).await.is_empty();
+        assert_eq!(world.keys_under(&notes).await.is_empty(), is_trimmed, "{home}");
+        assert!(is_trimmed || log == LogId::Lake);
+    }
 }
 
 #[tokio::test(start_paused = true)]

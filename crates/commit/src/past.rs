@@ -3,6 +3,8 @@
 //! A commit is dated before it is sent, and may land any time later. On a quiet table nothing shows
 //! that one is on its way. So a reader that finds no segment dated after its time writes one, which
 //! *closes* that time: the stalled commit loses its position, and is dated again.
+//!
+//! A reader that may not write can only give such a commit a moment to land.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,10 +21,21 @@ use crate::Writer;
 const SKEW: Duration = Duration::from_secs(4);
 /// A caller who asks for a time this recent by its own clock means the present.
 const PRESENT: Duration = Duration::from_secs(60);
+/// Nearly every commit lands within this long of its date, a second try included.
+const LANDING: Duration = Duration::from_secs(1);
 /// Each read after the second needs a change of names to have landed meanwhile.
 const MOST_READS: usize = 6;
 const MOST_RECORDS: usize = 16;
 const LOGS_AT_ONCE: usize = 64;
+
+/// What came of closing a time.
+enum Closing {
+    Done,
+    /// It has yet to come.
+    TooSoon,
+    /// This process may only read.
+    Denied,
+}
 
 impl Writer {
     /// [`ledgerline_log::Logs::view_named`], for good.
@@ -63,7 +76,7 @@ impl Writer {
         }
         let asked = self.objects().env().now();
         for _ in 0..MOST_READS {
-            let lake = self.logs().lake().cached();
+            let (began, lake) = (self.objects().now_or_earlier(), self.logs().lake().cached());
             let found = match read().await {
                 Err(error) if !matches!(error, Error::NotFound(_)) => return Err(error),
                 found => found,
@@ -83,47 +96,56 @@ impl Writer {
                 let newest = newest.unwrap_or(self.logs().observed().newest());
                 check_present(time, asked, newest.since(self.objects().env().now()))?;
             }
-            if open.is_empty() || !Box::pin(self.close_all(open, time)).await? {
+            if open.is_empty() {
                 return found;
+            }
+            match Box::pin(self.close_all(open, time)).await? {
+                Closing::Done => {}
+                Closing::Denied if began < time + LANDING => {
+                    let now = self.objects().now_or_earlier();
+                    sleep((time + LANDING).since(now).min(LANDING + SKEW)).await;
+                    return read().await;
+                }
+                Closing::Denied | Closing::TooSoon => return found,
             }
         }
         Err(still_open())
     }
 
-    /// False if that cannot be done: the time has yet to come, or this process may only read.
-    async fn close_all(&self, logs: BTreeSet<LogId>, time: Time) -> Result<bool> {
+    async fn close_all(&self, logs: BTreeSet<LogId>, time: Time) -> Result<Closing> {
+        if is_to_come(time, self.objects().now_or_later()) {
+            return Ok(Closing::TooSoon);
+        }
         // A denial may pass. But one that has lasted once is not waited out again.
         if self.0.was_denied.load(Relaxed) && self.objects().refuses_a_write().await {
-            return Ok(false);
+            return Ok(Closing::Denied);
         }
         self.0.was_denied.store(false, Relaxed);
         let closes = Vec::from_iter(logs.into_iter().map(|log| self.close_log(log, time)));
         let closes = stream::iter(closes).buffer_unordered(LOGS_AT_ONCE);
         match closes.try_collect::<Vec<bool>>().await {
-            Ok(closed) => Ok(!closed.contains(&false)),
+            Ok(closed) if closed.contains(&false) => Ok(Closing::TooSoon),
+            Ok(_) => Ok(Closing::Done),
             Err(Error::Denied(_)) => {
                 self.0.was_denied.store(true, Relaxed);
-                Ok(false)
+                Ok(Closing::Denied)
             }
-            Err(Error::Unsupported(_)) => Ok(false),
+            Err(Error::Unsupported(_)) => Ok(Closing::Denied),
             Err(error) => Err(error),
         }
     }
 
+    /// False if the time, or the lake, has yet to come.
     async fn close_log(&self, id: LogId, time: Time) -> Result<bool> {
         let (objects, log) = (self.objects(), self.logs().log(id));
-        let is_to_come = |now: Time| time > now + SKEW / 2;
         for records in 0..MOST_RECORDS {
-            if records == 0 && is_to_come(objects.now_or_later()) {
-                return Ok(false);
-            }
             let head = self.logs().settled(&log).await?;
             // A reader does not found a lake.
             if head.state.complete_to() >= time || head.state.position == 0 {
                 return Ok(head.state.position > 0);
             }
             objects.prepare_to_stamp().await?;
-            if is_to_come(objects.now()) {
+            if is_to_come(time, objects.now()) {
                 return Ok(false);
             }
             // Its committer may be another process, whose clock is a little behind.
@@ -134,6 +156,10 @@ impl Writer {
         }
         Err(still_open())
     }
+}
+
+fn is_to_come(time: Time, now: Time) -> bool {
+    time > now + SKEW / 2
 }
 
 /// If the log is dated ahead of the caller's clock, then commits that it has seen saved are dated

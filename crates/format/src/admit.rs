@@ -16,8 +16,9 @@ use crate::{
 pub const CLOCK_LEAD: Duration = Duration::from_secs(60);
 
 /// A commit is dated at most this far ahead of its segment, to follow what its writer had seen (R9).
-/// Committers' clocks are closer than this, so a time that is further ahead is wrong, and stops here.
-pub const ORDER_LEAD: Duration = Duration::from_secs(10);
+/// A store is believed up to 15 minutes either way, so even then committers' clocks are closer than
+/// this. A time that is further ahead stops here: it would keep other tables' history until it came.
+pub const ORDER_LEAD: Duration = Duration::from_hours(1);
 
 /// What to do with a request.
 #[derive(Debug)]

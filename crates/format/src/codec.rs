@@ -169,6 +169,7 @@ macro_rules! kinds {
 
 kinds! {
     b'S' => crate::Segment,
+    b'O' => crate::Late,
     b'R' => crate::Root,
     b'G' => crate::WriteSet,
     b'F' => crate::Floor,

@@ -68,6 +68,14 @@ pub fn segment_at(key: &str) -> Option<(LogId, Position)> {
     (segment(log, position) == key).then_some((log, position))
 }
 
+/// The folder, within a log's home, of the notes that segments landed late.
+pub const LATE: &str = "late/";
+
+/// The note that the segment at a position landed late.
+pub fn late(log: LogId, position: Position) -> String {
+    format!("{}/{LATE}{position:020}", home(log))
+}
+
 /// A floor. They count from 0.
 pub fn floor(log: LogId, number: u64) -> String {
     format!("{}/floor/{number}", home(log))

@@ -63,7 +63,7 @@ pub use inbox::{Board, PROMISE, Post};
 pub use limits::{DEEPEST_NESTING, check_limits};
 pub use list::List;
 pub use manifest::{Layer, Layers, Manifest, Piece, Run, SetEdit, Summary, Totals};
-pub use record::{Action, Fence, Lane, Part, Pin, Pinned, Record, Refusal, Segment, Swept};
+pub use record::{Action, Fence, Lane, Late, Part, Pin, Pinned, Record, Refusal, Segment, Swept};
 pub use request::{Answer, Basis, Question, Request, Ticket, Undecided, Write};
 pub use reservation::{LEASE, Reservation, Reservations};
 pub use sets::{Attached, IdSet, KEYS_PER_OBJECT, KeySet, Set};

@@ -47,8 +47,8 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// It had landed by this time, and so had all before it, though its committer paused and one
-    /// clock was wrong (R13).
+    /// All segments before it had landed by this time, though committers paused and one clock was
+    /// wrong. So had this one, unless it has a [`Late`] note (R13).
     pub fn landed_by(&self) -> Time {
         const ROUNDING_AND_SKEW: Duration = Duration::from_secs(4);
         if self.stored + ROUNDING_AND_SKEW < self.time {
@@ -58,6 +58,13 @@ impl Segment {
         let doubt = self.latest.map_or(Duration::ZERO, |latest| latest.since(self.time));
         self.time.max(self.stored) + doubt
     }
+}
+
+/// A committer's note that its segment landed well after its date, whatever the store says (R13).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Late {
+    /// It had landed by this time.
+    pub by: Time,
 }
 
 /// A decision that a committer took.

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_bucket::testing::{Profile, Verb};
+use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{Floor, TableId, codec, layout};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
@@ -42,6 +42,27 @@ async fn a_write_is_dated_after_all_that_its_process_had_committed_or_read() {
             };
             assert!(me.append(mine).await.unwrap().marks[0].time > seen.time, "{mine:?} {reads}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_follows_what_it_read_though_the_store_misled_both_committers() {
+    let world = World::new(Profile::S3, 1);
+    let tables = create(&world.process(Via::Direct), 3).await;
+    sleep(Duration::from_hours(1)).await;
+    let misled = |seconds| {
+        let process = world.process(Via::Direct);
+        process
+            .bucket
+            .script(move |verb, _| (verb == Verb::Get).then_some(Fault::Misdated(seconds)));
+        process
+    };
+    let (ahead, behind) = (misled(14 * 60), misled(-14 * 60));
+    for mine in [&tables[1..2], &tables[1..]] {
+        let seen = ahead.append(&tables[..1]).await.unwrap().marks[0];
+        assert!(seen.time > world.env().now() + Duration::from_mins(13));
+        behind.logs.view(tables[0], Target::Latest).await.unwrap();
+        assert!(behind.append(mine).await.unwrap().marks[0].time > seen.time, "{mine:?}");
     }
 }
 

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
@@ -9,6 +10,7 @@ use ledgerline_format::{Error, TableId, Time, Version};
 use ledgerline_log::Target;
 use ledgerline_relay::Via;
 use ledgerline_scenarios::{Process, World};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -66,6 +68,34 @@ async fn no_stalled_write_changes_a_time_that_has_been_read() {
         let ((), (then, first)) = tokio::join!(stalled, early);
         let again = read(&world.process(Via::Direct), tables[0], then, way).await;
         assert_eq!(first, again, "write {write}, way {way}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_may_not_write_lets_the_commits_of_its_moment_land() {
+    for (count, way) in [(1, 0), (1, 2), (2, 0), (2, 1), (2, 2)] {
+        let world = World::new(Profile::S3, 1);
+        let (writer, guest) = (world.process(Via::Direct), world.process(Via::Direct));
+        let tables = [writer.create("a").await, writer.create("b").await];
+        guest.bucket.script(|verb, _| (verb != Verb::Get).then_some(Fault::Rejected));
+        // The first read of the two has yet to learn that it may not write.
+        for _ in 0..2 {
+            sleep(SECOND * 5).await;
+            let (dated, folder) = (Arc::new(Notify::new()), ["tables/", "lake/log/"][count - 1]);
+            let tell = dated.clone();
+            writer.bucket.script(move |verb, key| {
+                let is_slow = verb == Verb::Create && key.starts_with(folder);
+                is_slow.then(|| tell.notify_one()).map(|()| Fault::Stall(SECOND * 7 / 10))
+            });
+            let early = async {
+                dated.notified().await;
+                let then = world.env().now() + Duration::from_millis(1);
+                (then, read(&guest, tables[0], then, way).await)
+            };
+            let (saved, (then, first)) = tokio::join!(writer.append(&tables[..count]), early);
+            assert!(saved.unwrap().marks[0].time <= then);
+            assert_eq!(first, read(&guest, tables[0], then, way).await, "{count} {way}");
+        }
     }
 }
 

@@ -208,9 +208,11 @@ async fn keep_relay(world: Arc<World>, address: u64, is_shared: bool) {
 /// With nothing but the bucket left, settles every unknown outcome and reads every table.
 async fn audit(world: &Arc<World>) -> Result<()> {
     let resolver = Client::new(&Process::start(world, Role::Writer(Via::Direct)));
-    while !world.history().unknown.is_empty() {
-        insist(&resolver, || resolver.resolve_one()).await;
-    }
+    // There may be a thousand, so they are not asked after one by one.
+    let unknown = std::mem::take(&mut world.history().unknown);
+    join_all(unknown.iter().map(|write| insist(&resolver, || resolver.resolve_write(*write))))
+        .await;
+    world.history().known.extend(unknown);
     let (known, records) = {
         let history = world.history();
         (history.known.clone(), history.unknown_records.clone())

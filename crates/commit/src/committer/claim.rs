@@ -9,6 +9,7 @@ use ledgerline_format::{Bookmark, Result, Segment, codec, layout};
 use ledgerline_log::Log;
 use tokio::time::Instant;
 
+use super::late::note_if_late;
 use crate::Writer;
 
 /// No rival has written a segment and its bookmark, and had the segment lost, in less time than this.
@@ -33,6 +34,7 @@ pub(super) async fn claim(
     if let Claim::Lost(winner) = claim? {
         return Ok(Claim::Lost(winner));
     }
+    note_if_late(writer, log.id(), segment);
     let bookmark = match seen {
         _ if began.elapsed() > HELD_UP => log.bookmark().await?,
         seen => seen.transpose()?.flatten(),

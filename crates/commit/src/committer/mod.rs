@@ -4,6 +4,7 @@
 //! each action is carried out as given, and reported as it ended.
 
 mod claim;
+mod late;
 mod tactics;
 mod upkeep;
 mod watchdog;

@@ -38,18 +38,29 @@ impl Evidence<'_> {
     }
 
     /// When the retention of the version before a commit begins: by the true time, once the commit
-    /// has landed. If the store may date that too early, only the time of the call is sure.
+    /// has landed. If the store may date that too early, only a committer's note can make up for it.
     fn landed(&self, table: TableId, commit: &Commit) -> Time {
         let sent = commit.write.map(|write| self.history.writes[write].sent - CLOCK_ERROR);
         let dated = commit.mark.time.max(sent.unwrap_or_default());
-        if self.plan.hazards.may_store_be_behind() {
-            return dated;
-        }
-        let verdict = Some(commit.mark.lake).filter(|position| *position > 0);
-        let verdict = verdict.map(|position| written(self.past, LogId::Lake, position));
-        dated
-            .max(written(self.past, table.into(), commit.position))
-            .max(verdict.unwrap_or_default())
+        let landed = |(log, position)| {
+            let (at, note) = (written(self.past, log, position), layout::late(log, position));
+            let is_noted = self.past.lives.contains_key(&note) && !self.past.missed.contains(&note);
+            match self.plan.hazards.may_store_be_behind() {
+                true => is_noted.then(|| at - CLOCK_ERROR),
+                false => Some(at),
+            }
+        };
+        let verdict = Some((LogId::Lake, commit.mark.lake)).filter(|(_, position)| *position > 0);
+        let segments = verdict.into_iter().chain([(table.into(), commit.position)]);
+        segments.filter_map(landed).fold(dated, Time::max)
+    }
+
+    /// How much too early a commit may be dated: as far as its committer knew the store to be
+    /// behind its own clock, if the store really was. It cannot tell which of the two is wrong.
+    pub(super) fn believed_lag(&self, table: TableId, commit: &Commit) -> Duration {
+        let segment = &self.truth.tables[&table].segments[commit.position as usize - 1];
+        let doubt = segment.latest.map_or(Duration::ZERO, |latest| latest.since(segment.time));
+        doubt.min(self.plan.hazards.believed_lag())
     }
 
     /// Whether a version could expire by `time`, under a retention that had been set by then.
@@ -121,12 +132,12 @@ pub fn fences(evidence @ Evidence { truth, .. }: &Evidence, past: &Past) -> Find
 }
 
 /// A commit is dated about when it was made, unless the whole store is behind and is believed.
-pub fn dates(Evidence { truth, history, plan, .. }: &Evidence) -> Finding {
+pub fn dates(evidence @ Evidence { truth, history, .. }: &Evidence) -> Finding {
     for (table, commit) in truth.commits() {
         let Some(write) = commit.write else { continue };
         let early = history.writes[write].sent.since(commit.mark.time);
         require!(
-            early <= CLOCK_ERROR * 2 + plan.hazards.believed_lag(),
+            early <= CLOCK_ERROR * 2 + evidence.believed_lag(table, commit),
             "{table} dates write {write} {early:?} before it was sent"
         );
     }

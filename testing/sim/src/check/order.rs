@@ -27,19 +27,19 @@ impl Evidence<'_> {
 /// No snapshot holds a write and lacks a commit that its writer knew of, or that anyone had known
 /// of for longer than clocks can differ.
 pub fn snapshots(evidence: &Evidence) -> Finding {
-    let Evidence { truth, history, plan, .. } = evidence;
-    // A store that is believed while it is minutes behind puts committers that much further
-    // apart: see `journal/bugs/B11-order-between-processes.md`.
-    let apart = CLOCKS_APART + plan.hazards.believed_lag();
+    let Evidence { truth, history, .. } = evidence;
     for read @ Read { began, .. } in evidence.reads_by(Way::Snapshot) {
         let held = BTreeMap::from_iter(read.seen().map(|(table, it)| (table, it.mark.version)));
         let is_lacking = |it: &&Observation| held.get(&it.table).is_some_and(|at| *at < it.version);
         let lacking = Vec::from_iter(history.observations.iter().filter(is_lacking));
         let commits = held.iter().flat_map(|(table, version)| {
-            truth.commits_of(*table).iter().take(*version as usize + 1)
+            truth.commits_of(*table).iter().take(*version as usize + 1).map(|it| (*table, it))
         });
-        for number in commits.filter_map(|commit| commit.write) {
+        for (table, commit) in commits {
+            let Some(number) = commit.write else { continue };
             let write = &history.writes[number];
+            // See `journal/bugs/B11-order-between-processes.md`.
+            let apart = CLOCKS_APART + evidence.believed_lag(table, commit);
             let came_before = |it: &&&Observation| {
                 it.process == write.process && it.moment < write.began
                     || it.time + apart < write.sent
