@@ -192,6 +192,7 @@ One that is marked open may be so only in part, and its file says which.
 - [The short run of `meddling` was now and then undecided](short-run-ended-before-its-keeper.md)
 - [Small wrong answers of SQL, each next to one that was fixed](small-faults-of-sql.md)
 - [A snapshot could go back to before a commit that it had already read](snapshot-lost-a-verdict.md)
+- [A store node went on telling a wrong time after its clock was set right](store-date-stayed-ahead.md)
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)
 - [A statement of very many unions or rows ended a process whose memory is limited](text-too-long-to-parse.md)
 - [SQL stored text with an offset in a `DATE` as its day in UTC](text-with-an-offset-in-a-date.md)

@@ -3,16 +3,18 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use futures::TryFutureExt;
 use futures::future::join;
 use hyper::body::Body as _;
 use hyper::body::Incoming;
-use hyper::header::{CONNECTION, EXPECT, HeaderValue};
+use hyper::header::{CONNECTION, DATE, EXPECT, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::{Method, Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
+use s3s::dto::{Timestamp, TimestampFormat};
 use s3s::service::S3Service;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -134,7 +136,7 @@ impl Site {
         let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
             caller.silence.cancel();
             request.extensions_mut().insert(caller.clone());
-            Box::pin(self.clone().answer(request))
+            Box::pin(self.clone().answer(request).map_ok(dated))
         });
         let mut connection = pin!(
             http1::Builder::new()
@@ -186,4 +188,15 @@ impl Site {
             _ => Err(io::ErrorKind::ConnectionAborted.into()),
         }
     }
+}
+
+/// Clients go by this date. hyper's own never goes back, so it outlasts a clock that was ahead.
+fn dated(mut response: Response<s3s::Body>) -> Response<s3s::Body> {
+    let mut date = Vec::new();
+    if Timestamp::from(SystemTime::now()).format(TimestampFormat::HttpDate, &mut date).is_ok()
+        && let Ok(date) = HeaderValue::from_bytes(&date)
+    {
+        response.headers_mut().insert(DATE, date);
+    }
+    response
 }
