@@ -86,7 +86,7 @@ One that is marked open may be so only in part, and its file says which.
 - A39: [A streamed body that stopped short replaced the object](A39-streamed-body-cut-short.md)
 - A40: [Filters through Spark and DuckDB's Iceberg reader missed NaN and -0.0](A40-nan-through-engines.md)
 - A40: [Filters through `to_duckdb` missed NaN and -0.0](A40-nan-through-to-duckdb.md)
-- A41: [Spark's changelog repeated an earlier delete, and a stream from a time gave earlier appends](A41-changelog-and-streams-from-a-time.md)
+- A41: [Spark's changelog repeated an earlier delete, and a stream from a time gave earlier appends](A41-changelog-and-streams-from-a-time.md) **Open**
 - A42: [While the store was ahead, a read at the present time missed saved commits](A42-present-misses-commits.md)
 - A43: [An overwrite with a spent reader emptied the table](A43-spent-reader.md) **Open**
 
@@ -196,6 +196,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)
 - [A statement of very many unions or rows ended a process whose memory is limited](text-too-long-to-parse.md)
 - [SQL stored text with an offset in a `DATE` as its day in UTC](text-with-an-offset-in-a-date.md)
+- [Trino's insert doubled a key that it had found free](trino-doubled-a-key.md)
 - [Spark's `TRUNCATE` reported success, and left rows that were older than it](truncate-from-a-cached-table.md)
 - [The store obeyed a garbled list of deletes, and a put with no length emptied its object](unchecked-deletes-and-lengths.md)
 - [A PyIceberg append that had lost a key took minutes to fail](vain-retries-of-an-append.md)

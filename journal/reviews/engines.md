@@ -32,3 +32,23 @@ Not tried at all: a change of day, large copies, and DuckDB beside hundreds of t
 - D2, D19, A33: imports in 16 forms, most of them nested or old, read by DuckDB and PyIceberg and rewritten by PyIceberg. But for the struct above, each was right or refused.
 
 **Not attacked.** D16, D17, D18, A35, A36 and A41.
+
+## A third look
+
+**Found and fixed.**
+- [Trino's insert doubled a key that it had found free](../bugs/trino-doubled-a-key.md).
+- A job's own snapshot property that is named like a partition's path, as `partitions.day=2027-01-31`, was still [dropped](../bugs/A10-snapshot-properties.md).
+
+**Found, and left.** Spark's asynchronous planner of streams, which is off by default, waits for ever unless it is given a limit on files. It looks for a file of the last snapshot, and ours has none. The documents now say so.
+A job's own property that has the very name of an engine's description, such as `app-id`, is dropped as that is.
+
+**Held.**
+- D16 and D17: 40 commits, each sent to three catalogs at once, beside renames and unending full sweeps. None that a catalog had refused was saved, none was saved twice, and the table verified.
+- D18: three columns widened, and restored back and forth five times, with and without loads between. Five filters in Spark, DuckDB and PyIceberg gave a native scan's rows each time.
+- A35: Spark's `min`, `max` and `count` of 20 kinds of column, native and imported, were the same from bounds as from rows. So were some with dead rows, after compaction, and under other settings of metrics.
+- A36: nine ways to give a default, in three engines, `false` and the empty string among them. Each was refused.
+- A change of day, under a moved clock. Across midnight and a full sweep lay a `MERGE`, two overwrites and a `TRUNCATE` by Spark, its stream, a reading and a writing transaction of DuckDB's, and PyIceberg's delete and overwrites. Each gave the right rows.
+- Trino: filters on 20 kinds of column and on NaN, -0.0 and null; its maintenance commands, which are refused or change nothing; and an append or an upsert before each request of its `TRUNCATE` and `DELETE`.
+  The compatibility kit fails just the cases that are listed.
+
+**Not attacked.** Large copies, and DuckDB beside hundreds of transactions a second.

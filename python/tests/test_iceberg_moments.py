@@ -142,26 +142,53 @@ def test_a_duckdb_query_beside_transactions_finds_its_tables_alike(catalog):
         writer.result()
 
 
+def append_too_many(table):
+    """So many that the first five share a snapshot. Gives the millisecond of each."""
+    for id in range(260):
+        time.sleep(0.003)
+        since = table.append(rows(id)).timestamp - datetime.fromtimestamp(0, UTC)
+        yield since // timedelta(milliseconds=1)
+
+
 def check_appends_that_share_a_snapshot(spark, catalog, folder):
-    """A load finds too many for one each. A stream starts just where it is told to, or fails."""
-    table, name, times = catalog.lake.create_table("many", SCHEMA), "lake.default.many", []
+    """A stream starts just where it is told to, or fails."""
+    table, name = catalog.lake.create_table("many", SCHEMA), "lake.default.many"
     table.append(rows(-1))
     start = catalog.load("many").current_snapshot().snapshot_id
-    for id in range(260):
-        time.sleep(0.002)
-        since = table.append(rows(id)).timestamp - datetime.fromtimestamp(0, UTC)
-        times.append(since // timedelta(milliseconds=1))
 
-    def follow(since):
-        return spark.call("follow", name, folder / f"many{since}", {"stream-from-timestamp": since})
+    def follow(since, stream=None):
+        checkpoint = folder / f"many{stream or since}"
+        return spark.call("follow", name, checkpoint, {"stream-from-timestamp": since})
 
-    for since in times[0] + 1, times[4]:
+    assert follow(2**62, "early") == []
+    times = list(append_too_many(table))
+    for since, stream in (times[0] + 1, None), (times[4], None), (times[2], "early"):
         with pytest.raises(EngineError, match=f"stream-from-{times[0]}-or-{times[4] + 1}"):
-            follow(since)
+            follow(since, stream)
     assert follow(times[0]) == spark.call("appended", name, start) == list(range(260))
-    assert follow(times[258]) == [258, 259]
+    assert follow(times[4] + 1) == list(range(5, 260))
     spark.call("overwrite_checked", name, "SELECT -2L id, '' depot, 1D kg", "id < 0", start)
     assert ids(table.scan()) == [-2, *range(260)]
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.xfail(reason="it passes the guard at which it should start", raises=AssertionError)
+def test_a_stream_that_plans_ahead_starts_at_a_time_that_was_to_come(catalog, tmp_path, monkeypatch):
+    monkeypatch.setenv("MASTER", "local[1]")
+    table = catalog.lake.create_table("t", SCHEMA)
+
+    def follow(since):
+        options = {"stream-from-timestamp": since, "async-micro-batch-planning-enabled": True}
+        options["streaming-max-files-per-micro-batch"] = 1000
+        return spark.call("follow", "lake.default.t", tmp_path / "stream", options)
+
+    with start_spark(catalog, tmp_path) as spark:
+        follow(2**62)
+        with contextlib.suppress(EngineError):
+            read = follow(list(append_too_many(table))[2])
+            if missed := set(range(2, 260)) - set(read):
+                pytest.fail(f"it missed {missed}")
+            assert read == list(range(2, 260))
 
 
 @pytest.mark.timeout(600)

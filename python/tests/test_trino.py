@@ -1,10 +1,12 @@
 """Trino beside native writers. It needs Java 25, in JAVA25_HOME."""
 
+import contextlib
 import os
 
 import pytest
 from conftest import SCHEMA, ids, rows
-from engines import JVM, ROOT, TOKEN, Engine, by_id, racing
+from engines import JVM, ROOT, TOKEN, Engine, EngineError, by_id, racing
+from gateway import gateway
 
 pytestmark = [pytest.mark.engines, pytest.mark.timeout(900)]
 
@@ -62,3 +64,25 @@ def test_trino(catalog, tmp_path):
             assert trino.sql("SELECT count(*) FROM scans")[0][0] > acknowledged
         assert ids(scans.scan()) == [-1, *done]
         assert trino.sql("SELECT * FROM scans ORDER BY id") == values(scans.scan())
+
+
+def test_an_insert_of_a_key_that_it_found_free_does_not_double_it(catalog, tmp_path):
+    """An upsert of the key comes before the insert's first request, then its second, and so on."""
+    requests, turn = [], 0
+
+    def meddle(method, path, forward):
+        if "/tables/" in path:
+            requests.append(method)
+            if len(requests) == turn:
+                table.upsert(rows(3))
+        return forward()
+
+    with gateway(catalog.url, meddle) as catalog.url, start_trino(catalog, tmp_path) as trino:
+        for turn in range(1, 5):
+            table = catalog.lake.create_table(f"t{turn}", SCHEMA, key=["id"])
+            table.append(rows(1))
+            requests.clear()
+            with contextlib.suppress(EngineError):
+                trino.sql(f"""INSERT INTO t{turn} SELECT 3, 'riga', 1
+                              WHERE NOT EXISTS (SELECT 1 FROM t{turn} WHERE id = 3)""")
+            assert ids(table.scan()) == [1, 3], requests

@@ -13,6 +13,8 @@
 //! server, whichever versions it happened to serve, and a stream that has caught up rests on the
 //! current snapshot, which is never forgotten.
 
+use std::time::Duration;
+
 use ledgerline::{Operation as Native, Time, Version};
 use ledgerline_format::Change;
 use serde::{Deserialize, Serialize};
@@ -113,19 +115,29 @@ pub fn id_of_guard(guarded: SnapshotId) -> SnapshotId {
     guarded ^ 1
 }
 
-/// The history with a *guard* after each snapshot that has appends of several times.
+/// The history with a *guard* before each snapshot that has appends of several times.
 ///
-/// Spark's stream from a time among those would start at the next snapshot, and miss the later of
-/// them. The guard is that next one. A stream that comes to a `replace` passes it unread, but one
-/// that starts there opens its manifest, which is missing and whose name says what to do. It claims
-/// to hold only old files, so Spark's checks of a rewrite leave it shut. PyIceberg's would not.
+/// Spark's stream starts at the oldest snapshot after its time, or at the newest of that very time.
+/// For any time among those appends, that is the guard. A stream that comes to a `replace` passes it
+/// unread, but one that starts there opens its manifest, which is missing and whose name says what
+/// to do. It claims to hold only old files, so Spark's checks of a rewrite leave it shut. PyIceberg's
+/// would not. Two more, which are empty, are the starts for the times on either side.
 pub fn with_guards(history: &[Snapshot]) -> Vec<Snapshot> {
-    let with_guard = |guarded: &Snapshot| {
-        let (id, operation) = (id_of_guard(guarded.id), Operation::Replace);
-        let guard = guarded.until.map(|time| Snapshot { id, time, operation, ..guarded.clone() });
-        [guarded.clone()].into_iter().chain(guard)
-    };
-    history.iter().flat_map(with_guard).collect()
+    let mut shown = Vec::new();
+    for (guarded, next) in history.iter().zip(1..) {
+        let Some(until) = guarded.until else {
+            shown.push(guarded.clone());
+            continue;
+        };
+        let (id, after) = (guarded.id, until + Duration::from_millis(1));
+        let empty = |id, time| Snapshot { id, time, operation: Operation::Replace, ..guarded.clone() };
+        shown.extend([empty(id ^ 2, guarded.time), empty(id_of_guard(id), until)]);
+        shown.push(Snapshot { time: after, ..guarded.clone() });
+        if history.get(next).is_none_or(|next| next.time.0 / 1000 > after.0 / 1000) {
+            shown.push(empty(id ^ 3, after));
+        }
+    }
+    shown
 }
 
 /// The history after a load has added `new`, less all up to the last that is not `usable`.

@@ -210,7 +210,7 @@ impl Catalog {
                 let Some(insert) = Insert::of(now, &change, claims) else {
                     return Ok(Some(Prepared::new(now.table(), change, None, uploads)));
                 };
-                let basis = Some(Basis { version: seen.basis, read: None });
+                let basis = Some(Basis { version: seen.of_keys(client, wish), read: None });
                 let append =
                     Prepared::new(now.table(), insert.claim(change).await?, basis, uploads);
                 return Ok(Some(Prepared { insert: Some(insert), ..append }));

@@ -14,6 +14,8 @@ pub const QUERY: &str = "spark.sql.streaming.queryId";
 pub const BATCH: &str = "spark.sql.streaming.epochId";
 /// Every snapshot of Spark's has this.
 pub const SPARK: &str = "spark.app.id";
+/// Every snapshot of Trino's has this.
+pub const TRINO: &str = "trino_query_id";
 
 const ACTED_ON: [&str; 5] = ["operation", "replace-partitions", REPLACES, QUERY, BATCH];
 /// What engines say of themselves and of their work, unasked.
@@ -32,7 +34,7 @@ const DESCRIPTIONS: [&str; 16] = [
     "partition-summaries-included",
     SPARK,
     "spark.app.name",
-    "trino_query_id",
+    TRINO,
     "trino_user",
 ];
 /// Counts of files and rows are named by one of each of these.
