@@ -173,7 +173,9 @@ def check_appends_that_share_a_snapshot(spark, catalog, folder):
 
 @pytest.mark.timeout(600)
 @pytest.mark.xfail(reason="it passes the guard at which it should start", raises=AssertionError)
-def test_a_stream_that_plans_ahead_starts_at_a_time_that_was_to_come(catalog, tmp_path, monkeypatch):
+def test_a_stream_that_plans_ahead_starts_at_a_time_that_was_to_come(
+    catalog, tmp_path, monkeypatch
+):
     monkeypatch.setenv("MASTER", "local[1]")
     table = catalog.lake.create_table("t", SCHEMA)
 

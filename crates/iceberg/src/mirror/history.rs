@@ -130,7 +130,8 @@ pub fn with_guards(history: &[Snapshot]) -> Vec<Snapshot> {
             continue;
         };
         let (id, after) = (guarded.id, until + Duration::from_millis(1));
-        let empty = |id, time| Snapshot { id, time, operation: Operation::Replace, ..guarded.clone() };
+        let empty =
+            |id, time| Snapshot { id, time, operation: Operation::Replace, ..guarded.clone() };
         shown.extend([empty(id ^ 2, guarded.time), empty(id_of_guard(id), until)]);
         shown.push(Snapshot { time: after, ..guarded.clone() });
         if history.get(next).is_none_or(|next| next.time.0 / 1000 > after.0 / 1000) {
