@@ -22,17 +22,19 @@ So a long run still reports about one case in 30,000, each of which must be read
 
 **Attacked.** Over a thousand expressions and statements against DuckDB, over extreme values: the functions of numbers, text, times and lists, casts from text,
 operators' precedence, aggregates, sorts, recursive queries, and about 150 updates, deletes, inserts and merges. Scripts with a failing query, in and out of transactions (A3).
-Sixty statements that are very deep, long or wide, in a process of limited memory (H17, H10).
+Sixty statements that are very deep, long or wide, in a process of limited memory (H17, H10). Seven small files that decode to 4 GB (H14).
 
 **Held.** A failing query stopped every script. No statement overflowed a stack. No update, delete or merge took a wrong row through a join or a subquery:
 what DataFusion cannot join is refused, though often in its own words. Text files refuse a time in a date.
 
 **Found and fixed.** [Regular expressions](../bugs/backslash-and-dollar-in-regular-expressions.md), [sort keys](../bugs/distinct-sorted-by-an-expression.md),
-[statistics](../bugs/regression-mean-of-infinity.md), [long statements](../bugs/text-too-long-to-parse.md) and [smaller faults](../bugs/more-small-faults-of-sql.md),
+[statistics](../bugs/regression-mean-of-infinity.md), [long statements](../bugs/text-too-long-to-parse.md), [long lists](../bugs/H14-long-repeated-text.md) and [smaller faults](../bugs/more-small-faults-of-sql.md),
 some of them in the fix of [the nulls of lists](../bugs/nulls-in-lists.md) or beside it. The fuzzer's `Function` ways now write these classes.
 They at once found a fault in the fix of dates, which refused a year after 9999.
 
 **No fault.** `(a, b) NOT IN (SELECT ...)` beside a null is as the standard says, and is tested against SQLite. `-0.4e0` is stored in an unsigned column as 0,
 since it rounds to that, and `-0.6e0` is refused. What differs from DuckDB as PostgreSQL does is listed in `docs/sql.md`.
 
-**Not followed up.** A query with 1,500 windows and a merge with 5,000 clauses each took over 25 s to plan. Of H14, only the code that sizes batches was read.
+**Not followed up.** A query with 1,500 windows and a merge with 5,000 clauses each took over 25 s to plan.
+An import of 4 GB of long text, and one of 24 GB, each peaked at up to 1.4 GB in Python. That is what glibc's arenas keep: with `MALLOC_ARENA_MAX=1` the first took 90 MB.
+H14's fixes of claims and of the catalog's ranges were not attacked.

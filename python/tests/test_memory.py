@@ -133,6 +133,31 @@ def test_long_repeated_text_is_read_in_short_batches(lake, tmp_path, skew):
     assert max(size for _, size in batches) < 70 << 20
 
 
+def write_lists(path, ends):
+    notes = pa.DictionaryArray.from_arrays(pa.array([0] * ends[-1], pa.int32()), ["x" * 100_000])
+    lists = pa.ListArray.from_arrays(pa.array(ends, pa.int32()), notes)
+    pq.write_table(pa.table({"notes": lists}), path, store_schema=False)
+    return str(path)
+
+
+def test_lists_of_long_text_are_read_in_short_batches_though_most_are_empty(lake, tmp_path):
+    lake.import_files("t", write_lists(tmp_path / "old.parquet", [0] * 20_000 + [*range(0, 3001, 20)]))
+    batches = [(it.num_rows, it.nbytes) for it in lake.table("t").scan().to_batches()]
+    assert sum(rows for rows, _ in batches) == 20_150
+    assert max(size for _, size in batches) < 70 << 20
+
+
+def test_a_row_that_no_batch_can_hold_is_not_imported(tmp_path):
+    program = """
+        allow(1500)
+        try:
+            ll.open(sys.argv[1]).import_files("notes", sys.argv[2])
+        except ll.InvalidInputError as error:
+            print(error)
+    """
+    assert "2 GiB" in output(program, tmp_path / "lake", write_lists(tmp_path / "old.parquet", [0, 40_000]))
+
+
 def test_the_sorts_of_a_compaction_share_their_memory(lake, folder):
     notes = pa.array(["x" * 20_000]).take([0] * 3000)
     rows = pa.table({"id": range(3000, 0, -1), "note": notes})

@@ -319,7 +319,7 @@ impl Footer {
         let decoded = decode(&self.source.key, || {
             let columns = ProjectionMask::roots(self.metadata.parquet_schema(), roots);
             let row_group = self.metadata.metadata().row_group(group);
-            let batch_rows = rows_at_once(&Arc::new(fetched.clone()), row_group, &columns);
+            let batch_rows = rows_at_once(&Arc::new(fetched.clone()), row_group, &columns)?;
             let builder =
                 ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, self.metadata.clone())
                     .with_batch_size(batch_rows.min(CHECKED_ROWS));

@@ -351,7 +351,7 @@ impl Group {
         decode(&footer.source.key, || {
             let columns = ProjectionMask::roots(metadata.parquet_schema(), roots.iter().copied());
             let group = metadata.metadata().row_group(self.index);
-            let batch_rows = rows_at_once(&Arc::new(fetched.clone()), group, &columns);
+            let batch_rows = rows_at_once(&Arc::new(fetched.clone()), group, &columns)?;
             let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(fetched, metadata)
                 .with_row_groups(vec![self.index])
                 .with_projection(columns)

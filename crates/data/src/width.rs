@@ -7,6 +7,9 @@ use std::sync::Arc;
 use parquet::arrow::ProjectionMask;
 use parquet::basic::{Encoding, Type};
 use parquet::column::page::{Page, PageReader};
+use parquet::column::reader::ColumnReaderImpl;
+use parquet::data_type::ByteArrayType;
+use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
@@ -16,13 +19,17 @@ const USUAL_BYTES: u64 = 8 << 20;
 /// What it takes if its rows all have the longest of the values that repeat.
 const MOST_BYTES: u64 = 64 << 20;
 
-/// At least one.
+/// In a column of lists that may come to more than this, the longest row is looked for.
+const LONG_LISTS_BYTES: u64 = 256 << 20;
+
+/// At least one. Fails if a row has more text in one column than any batch can hold.
 pub fn rows_at_once(
     file: &Arc<impl ChunkReader + 'static>,
     group: &RowGroupMetaData,
     wanted: &ProjectionMask,
-) -> usize {
+) -> Result<usize> {
     let (mut usual, mut most) = (0_u64, 0_u64);
+    let rows = group.num_rows().unsigned_abs().max(1);
     let columns = group.columns().iter().enumerate();
     for (_, column) in columns.filter(|(leaf, _)| wanted.leaf_included(*leaf)) {
         let values = column.num_values().unsigned_abs();
@@ -33,12 +40,20 @@ pub fn rows_at_once(
         if column.column_type() == Type::BYTE_ARRAY && text.is_none_or(|it| it > USUAL_BYTES) {
             // A page that cannot be read is for the decoder to report.
             let longest = longest_repeated(file, column, text.is_none()).unwrap_or_default();
-            most = most.saturating_add(values.saturating_mul(longest));
+            let mut bytes = values.saturating_mul(longest);
+            // A few of the rows may have all the items.
+            if column.column_descr().max_rep_level() > 0 && text.unwrap_or(bytes) > LONG_LISTS_BYTES {
+                let row = longest_row(file, column).unwrap_or_default();
+                if i32::try_from(row).is_err() {
+                    return Err(ParquetError::General("a row has over 2 GiB in one column".into()));
+                }
+                bytes = bytes.max(rows.saturating_mul(row));
+            }
+            most = most.saturating_add(bytes);
         }
     }
-    let rows = group.num_rows().unsigned_abs().max(1);
     let within = |budget: u64, bytes: u64| budget / bytes.div_ceil(rows).max(1);
-    within(USUAL_BYTES, usual).min(within(MOST_BYTES, most)).max(1) as usize
+    Ok(within(USUAL_BYTES, usual).min(within(MOST_BYTES, most)).max(1) as usize)
 }
 
 fn fixed_bytes(column: &ColumnChunkMetaData) -> u64 {
@@ -79,4 +94,17 @@ fn longest_repeated(
         }
     }
     Some(longest as u64)
+}
+
+/// What the texts of the longest row come to. They are not copied out of their pages here.
+fn longest_row(file: &Arc<impl ChunkReader + 'static>, column: &ColumnChunkMetaData) -> Option<u64> {
+    let pages = Box::new(SerializedPageReader::new(file.clone(), column, 0, None).ok()?);
+    let mut rows = ColumnReaderImpl::<ByteArrayType>::new(column.column_descr_ptr(), pages);
+    let (mut defined, mut repeated, mut texts, mut longest) = (vec![], vec![], vec![], 0);
+    while rows.read_records(1, Some(&mut defined), Some(&mut repeated), &mut texts).ok()?.2 > 0 {
+        longest = longest.max(texts.drain(..).map(|text| text.len() as u64).sum());
+        defined.clear();
+        repeated.clear();
+    }
+    Some(longest)
 }
