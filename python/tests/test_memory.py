@@ -141,7 +141,9 @@ def write_lists(path, ends):
 
 
 def test_lists_of_long_text_are_read_in_short_batches_though_most_are_empty(lake, tmp_path):
-    lake.import_files("t", write_lists(tmp_path / "old.parquet", [0] * 20_000 + [*range(0, 3001, 20)]))
+    lake.import_files(
+        "t", write_lists(tmp_path / "old.parquet", [0] * 20_000 + [*range(0, 3001, 20)])
+    )
     batches = [(it.num_rows, it.nbytes) for it in lake.table("t").scan().to_batches()]
     assert sum(rows for rows, _ in batches) == 20_150
     assert max(size for _, size in batches) < 70 << 20
@@ -155,7 +157,9 @@ def test_a_row_that_no_batch_can_hold_is_not_imported(tmp_path):
         except ll.InvalidInputError as error:
             print(error)
     """
-    assert "2 GiB" in output(program, tmp_path / "lake", write_lists(tmp_path / "old.parquet", [0, 40_000]))
+    assert "2 GiB" in output(
+        program, tmp_path / "lake", write_lists(tmp_path / "old.parquet", [0, 40_000])
+    )
 
 
 def test_the_sorts_of_a_compaction_share_their_memory(lake, folder):

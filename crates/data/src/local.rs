@@ -37,8 +37,9 @@ pub fn read_local(
         let rows = metadata.metadata().file_metadata().num_rows();
         let (shared, all) = (Arc::new(file.try_clone()?), ProjectionMask::all());
         let mut groups = metadata.metadata().row_groups().iter();
-        let batch_rows =
-            groups.try_fold(batch_rows, |most, it| rows_at_once(&shared, it, &all).map(|it| it.min(most)))?;
+        let batch_rows = groups.try_fold(batch_rows, |most, it| {
+            rows_at_once(&shared, it, &all).map(|it| it.min(most))
+        })?;
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
         builder.with_batch_size(batch_rows).build().map(|decoder| (decoder, rows))
     };

@@ -42,7 +42,8 @@ pub fn rows_at_once(
             let longest = longest_repeated(file, column, text.is_none()).unwrap_or_default();
             let mut bytes = values.saturating_mul(longest);
             // A few of the rows may have all the items.
-            if column.column_descr().max_rep_level() > 0 && text.unwrap_or(bytes) > LONG_LISTS_BYTES {
+            if column.column_descr().max_rep_level() > 0 && text.unwrap_or(bytes) > LONG_LISTS_BYTES
+            {
                 let row = longest_row(file, column).unwrap_or_default();
                 if i32::try_from(row).is_err() {
                     return Err(ParquetError::General("a row has over 2 GiB in one column".into()));
@@ -97,7 +98,10 @@ fn longest_repeated(
 }
 
 /// What the texts of the longest row come to. They are not copied out of their pages here.
-fn longest_row(file: &Arc<impl ChunkReader + 'static>, column: &ColumnChunkMetaData) -> Option<u64> {
+fn longest_row(
+    file: &Arc<impl ChunkReader + 'static>,
+    column: &ColumnChunkMetaData,
+) -> Option<u64> {
     let pages = Box::new(SerializedPageReader::new(file.clone(), column, 0, None).ok()?);
     let mut rows = ColumnReaderImpl::<ByteArrayType>::new(column.column_descr_ptr(), pages);
     let (mut defined, mut repeated, mut texts, mut longest) = (vec![], vec![], vec![], 0);
