@@ -213,15 +213,20 @@ async fn search_history(log: &Arc<Log>, head: &Head, id: CommitId) -> Result<Opt
         let checkpoint = log.checkpoint_where(head, |c| c.number <= middle).await?;
         let checkpoint = checkpoint.ok_or_else(trimmed)?;
         let root = log.root(checkpoint).await?;
-        let Root { state, .. } = root.ok_or_else(|| Error::missing(&log.root_key(checkpoint)))?;
+        let Root { state, manifest, .. } = root.ok_or_else(|| Error::missing(&log.root_key(checkpoint)))?;
         let Mark { version, time, .. } = checkpoint.mark;
         match state.answer(&Request::Withdraw(id.request)) {
             Some(Answer::Saved(mark)) => return Ok(Some(mark)),
             Some(Answer::Refused(_)) => return Ok(None),
             // This checkpoint refuses the request as too old, and yet predates it. So it never got in.
             Some(_) if time < id.request.stamp - CLOCK_LEAD => return Ok(None),
+            // A log is trimmed within its retention if nothing came after the create.
             Some(_) if Some(checkpoint) == floor => {
-                return Err(too_late(id, "that part of its table's history has expired"));
+                return match manifest.last.as_ref().filter(|last| last.request == id.request) {
+                    Some(last) => Ok(Some(last.mark)),
+                    None if version == 0 => Ok(None),
+                    None => Err(too_late(id, "that part of its table's history has expired")),
+                };
             }
             Some(_) => (numbers.end, last) = (middle, version),
             // A checkpoint from before the table's creation also says version 0, but does not cover it.

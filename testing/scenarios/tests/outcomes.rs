@@ -216,6 +216,27 @@ async fn a_commit_is_resolved_in_few_requests_until_its_history_is_trimmed() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_table_that_has_only_been_created_answers_for_its_trimmed_log() {
+    let world = World::new(Profile::Express, 11);
+    let (me, other) = (world.process(Via::Direct), world.process(Via::Direct));
+    let created = me.writer.create_table("t", ledgerline_scenarios::definition()).await.unwrap();
+    let table = created.id.table;
+    let append = edit(table, me.staged(table).await);
+    cut_off(&me, false);
+    let unsaved = unknown(me.writer.commit(vec![append]).await);
+    for _ in 0..50 {
+        fence(&other, table.into()).await;
+    }
+    let head = other.logs.log(table).refresh().await.unwrap();
+    let floor = codec::encode(&Floor::At(head.state.checkpoints.newest().unwrap()));
+    world.memory.put(&layout::floor(table.into(), 0), floor).await.unwrap();
+    other.append(&[table]).await.unwrap();
+    let resolver = world.process(Via::Direct).writer;
+    assert_eq!(resolver.resolve(created.id).await, Ok(Some(created.marks[0])));
+    assert_eq!(resolver.resolve(unsaved).await, Ok(None));
+}
+
 /// Does what a later release would: gives the table a writer feature.
 async fn upgrade(world: &World, table: TableId) {
     let Process { logs, writer, .. } = world.process(Via::Direct);
