@@ -187,6 +187,7 @@ One that is marked open may be so only in part, and its file says which.
 - [`regr_avgx` of an infinity was NaN, and a constant correlated with anything](regression-mean-of-infinity.md)
 - [`~` matched any part of a text, and `SIMILAR TO` took no regular expression](regular-expressions.md)
 - [With disks nearly full, the store moved replicas to and fro without end](replicas-moved-to-and-fro.md)
+- [`resolve` could not tell of a new, idle table's commits within their retention](resolve-on-an-empty-table.md)
 - [After Ctrl-C, `resolve` called a saved rename unsaved](saved-rename-called-unsaved.md)
 - [Replicas of a second, empty store took the places of the real one's](second-store-mixed-with-the-first.md)
 - [The short run of `meddling` was now and then undecided](short-run-ended-before-its-keeper.md)
