@@ -213,7 +213,8 @@ async fn search_history(log: &Arc<Log>, head: &Head, id: CommitId) -> Result<Opt
         let checkpoint = log.checkpoint_where(head, |c| c.number <= middle).await?;
         let checkpoint = checkpoint.ok_or_else(trimmed)?;
         let root = log.root(checkpoint).await?;
-        let Root { state, manifest, .. } = root.ok_or_else(|| Error::missing(&log.root_key(checkpoint)))?;
+        let Root { state, manifest, .. } =
+            root.ok_or_else(|| Error::missing(&log.root_key(checkpoint)))?;
         let Mark { version, time, .. } = checkpoint.mark;
         match state.answer(&Request::Withdraw(id.request)) {
             Some(Answer::Saved(mark)) => return Ok(Some(mark)),
