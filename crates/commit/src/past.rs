@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_bucket::Objects;
 use ledgerline_format::{Action, Error, LogId, Result, TableId, Time};
 use ledgerline_log::{Target, View};
 use tokio::time::sleep;
@@ -21,6 +22,8 @@ use crate::Writer;
 const SKEW: Duration = Duration::from_secs(4);
 /// A caller who asks for a time this recent by its own clock means the present.
 const PRESENT: Duration = Duration::from_secs(60);
+/// Machines that keep time are much closer than this.
+const IN_STEP: Duration = Duration::from_millis(500);
 /// Nearly every commit lands within this long of its date, a second try included.
 const LANDING: Duration = Duration::from_secs(1);
 /// Each read after the second needs a change of names to have landed meanwhile.
@@ -94,7 +97,7 @@ impl Writer {
             if !views.iter().any(|view| view.mark.time == time) {
                 let newest = views.iter().map(|view| view.reach.newest).max();
                 let newest = newest.unwrap_or(self.logs().observed().newest());
-                check_present(time, asked, newest.since(self.objects().env().now()))?;
+                check_present(self.objects(), time, asked, newest)?;
             }
             if open.is_empty() {
                 return found;
@@ -164,15 +167,20 @@ fn is_to_come(time: Time, now: Time) -> bool {
 
 /// If the log is dated ahead of the caller's clock, then commits that it has seen saved are dated
 /// after what it takes for the present. Nothing tells which of the two clocks is wrong.
-fn check_present(time: Time, asked: Time, lead: Duration) -> Result<()> {
-    if lead <= SKEW || !(asked - PRESENT..asked + SKEW).contains(&time) {
+fn check_present(objects: &Objects, time: Time, asked: Time, newest: Time) -> Result<()> {
+    let wall = objects.env().now();
+    // A small lead puts only the very present in doubt. It may also have run out since the commit,
+    // and then only this process's own reading of the store's clock shows it.
+    let recent = if newest.since(wall) > SKEW { PRESENT } else { SKEW };
+    let lead = newest.max(objects.now()).since(wall);
+    if newest <= time || lead <= IN_STEP || !(asked - recent..asked + SKEW).contains(&time) {
         return Ok(());
     }
     Err(Error::Unavailable(format!(
-        "saved commits are dated {} s ahead of this machine's clock, so a read at its present time \
+        "saved commits are dated {:.1} s ahead of this machine's clock, so a read at its present time \
          would miss them: set the clock that is wrong, or read the latest version, or at a commit's \
          own timestamp",
-        lead.as_secs()
+        lead.as_secs_f64()
     )))
 }
 

@@ -158,6 +158,29 @@ async fn a_read_at_the_present_never_misses_a_commit_that_the_store_dated_ahead(
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_if_the_store_is_only_a_few_seconds_ahead() {
+    let mut world = World::new(Profile::S3, 1);
+    let right = world.env();
+    let ahead = ledgerline_bucket::Env::seeded(0, move || right.now() + SECOND * 3);
+    world.memory = ledgerline_bucket::Memory::new(ahead).into();
+    let me = world.process(Via::Direct);
+    let table = me.create("a").await;
+    sleep(SECOND * 60).await;
+    let saved = me.append(&[table]).await.unwrap().marks[0];
+    let is_refused = async |reader: &Process, time| {
+        let view = reader.writer.view_opened_as(table, "a", Target::AsOf(time)).await;
+        matches!(view, Err(Error::Unavailable(_)))
+    };
+
+    assert!(is_refused(&world.process(Via::Direct), world.env().now()).await);
+    assert!(!is_refused(&me, world.env().now() - SECOND * 10).await);
+    sleep(saved.time.since(world.env().now()) - SECOND / 10).await;
+    assert!(is_refused(&me, world.env().now()).await);
+    sleep(SECOND).await;
+    assert_eq!(read(&me, table, world.env().now(), 2).await["a"], (table, saved.version));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_snapshot_is_whole_though_its_process_saw_half_of_a_transaction_meanwhile() {
     let world = World::new(Profile::S3, 1);
     let (writer, reader) = (world.process(Via::Direct), world.process(Via::Direct));
