@@ -12,4 +12,8 @@
 
 **Cost.** A vacuum that expires versions reads about 40 more segments. Segments and named pins gain an optional field. A copy of a lake has new dates, so its history stays for one more retention. A late segment costs one more put, which only `close` waits for. A vacuum that expires versions looks for one note, and a full sweep lists them.
 
-**Tried.** Letting the cleaner's own first sight start the retention needs no other witness, but then no first vacuum would delete anything. It was not built.
+**Tried.** A prompt segment on a right node, and a paused one on a slow node whose committer died, are the same bytes with the same date. So cleanup was made to trust no segment's own date, and to go only by a later segment, which is dated after its parent has landed.
+The open case then passed. But no table's last commit let the version before it expire until a retention after the *next* write or vacuum, and dry runs never foretold it. 8 of the 31 tests of vacuums and lifetimes failed. That makes erasure late on every quiet table, and it was not kept.
+
+One way is left, and was not built. A committer could vouch for a prompt segment by its [bookmark](D28-lost-segments.md), and whoever finds its parent without one could write the late note in its place.
+Expiry would then rest on a put that is allowed to fail, and on every successor's looking before it overwrites the bookmark.

@@ -14,7 +14,8 @@ use crate::search::{Promise, Protocol, Remarks};
 use crate::work::{self, Work};
 
 /// Where the clocks of each table's committers stand. The lake's and the reader's stand at zero.
-const CLOCKS: [Time; 3] = [Time(1000), Time(0), Time(0)];
+/// Half an hour is as far apart as a store that is believed can put them.
+const CLOCKS: [Time; 3] = [Time(30 * 60 * 1_000_000), Time(0), Time(0)];
 
 /// A writer's commits in order, each with the tables that it appends to.
 pub type Script = &'static [&'static [usize]];
