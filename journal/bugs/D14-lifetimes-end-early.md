@@ -8,7 +8,7 @@
 
 **Fix.** R13: retention runs from the latest of a segment's date, its committer's disbelieved clock and the store's date of the object. Any later segment vouches for an earlier one, so a date a year ahead holds nothing up. A committer whose segment lands over 2 s late notes when, under `late/`, so a node that is behind cannot hide the pause. In a folder a segment is dated by its link and not its draft. Every reply's `Date` can now dispute the clock; an upload whose name proves stale is written again, and a pin that was held up is made again.
 
-**Test.** `crates/cleanup/tests/lifetimes.rs` and `python/tests/test_clocks.py`. The simulation now judges retention by the true time of landing, and has a whole store that is minutes behind. The mutants are `r13-pause-counts` and `r13-late-note-is-ignored`. One that ignored the committer's own clock was not caught in 15 minutes of seeds, and is not kept: only `a_store_that_was_behind_shortens_no_retention` guards that clause.
+**Test.** `crates/cleanup/tests/lifetimes.rs` and `python/tests/test_clocks.py`. The simulation now judges retention by the true time of landing, and has a whole store that is minutes behind. The mutant is `r13-pause-counts`. One that ignored late notes was not caught in 10 minutes of seeds, and is not kept: `nor_does_a_node_that_is_behind_by_just_as_long_as_the_pause` guards them. One that ignored the committer's own clock was not caught in 15 minutes of seeds, and is not kept: only `a_store_that_was_behind_shortens_no_retention` guards that clause.
 
 **Cost.** A vacuum that expires versions reads about 40 more segments. Segments and named pins gain an optional field. A copy of a lake has new dates, so its history stays for one more retention. A late segment costs one more put, which only `close` waits for. A vacuum that expires versions looks for one note, and a full sweep lists them.
 
