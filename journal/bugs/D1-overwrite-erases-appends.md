@@ -33,5 +33,5 @@ For a client with no token, a handle that loads again is given another folder fo
 
 **No fix is possible** for the rest, short of refusing ordinary statements. Iceberg 1.12 builds such a commit from the load that it makes just before, whichever handle it is: the parent, the folder, the summary and the manifests' headers.
 Of the answer that opened the handle there remain its token, its settings for the bucket, which never reach the catalog, and its manifests' codec, which has no room for a version. Headers, the prefix and connections belong to the whole client. A client that began with no token ignores a table's.
-So a query, an append, and a `TRUNCATE` that a second append overtakes send what the lost case sends, and must take the first append. With the cache, an `INSERT` and then a `TRUNCATE` send what an `INSERT` during the overwrite does, through one handle.
+So a query, an append, and a `TRUNCATE` that a second append overtakes send what the lost case sends, and must take the first append. With the cache, an `INSERT` and then a `TRUNCATE` send what an `INSERT` during the overwrite does, through one handle. A real Spark lost both that row and a native one so; with no cache, the same overwrite was refused.
 To refuse both would refuse `TRUNCATE`, and the delete of old files, in any session that had used the table before.

@@ -40,7 +40,8 @@ Not tried at all: a change of day, large copies, and DuckDB beside hundreds of t
 - A job's own snapshot property that is named like a partition's path, as `partitions.day=2027-01-31`, was still [dropped](../bugs/A10-snapshot-properties.md).
 
 **Found, and left.** Spark's asynchronous planner of streams, which is off by default, waits for ever unless it is given a limit on files. It looks for a file of the last snapshot, and ours has none. The documents now say so.
-A job's own property that has the very name of an engine's description, such as `app-id`, is dropped as that is.
+A job's own property that has the very name of an engine's description, such as `app-id`, is dropped as that is. PyIceberg's `inspect.entries()` raises, as it expects the sizes of columns, which a manifest may leave out and ours do.
+DuckDB still says that a table does not exist if a query names a time in the hour before its last commit. That is its own wording for a snapshot that it finds too new, which is what keeps a twin from giving the wrong rows.
 
 **Held.**
 - D16 and D17: 40 commits, each sent to three catalogs at once, beside renames and unending full sweeps. None that a catalog had refused was saved, none was saved twice, and the table verified.
@@ -48,6 +49,8 @@ A job's own property that has the very name of an engine's description, such as 
 - A35: Spark's `min`, `max` and `count` of 20 kinds of column, native and imported, were the same from bounds as from rows. So were some with dead rows, after compaction, and under other settings of metrics.
 - A36: nine ways to give a default, in three engines, `false` and the empty string among them. Each was refused.
 - A change of day, under a moved clock. Across midnight and a full sweep lay a `MERGE`, two overwrites and a `TRUNCATE` by Spark, its stream, a reading and a writing transaction of DuckDB's, and PyIceberg's delete and overwrites. Each gave the right rows.
+- The notes of loads: Spark's cached statements and its two threads, with every request sent to the other of two catalogs.
+- PyIceberg's overwrite of an empty range, past an update, a restore, an overwrite and a compaction that brought a row into it. Each was refused.
 - Trino: filters on 20 kinds of column and on NaN, -0.0 and null; its maintenance commands, which are refused or change nothing; and an append or an upsert before each request of its `TRUNCATE` and `DELETE`.
   The compatibility kit fails just the cases that are listed.
 

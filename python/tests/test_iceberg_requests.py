@@ -93,3 +93,14 @@ def test_a_range_takes_little_memory_and_what_is_plain_in_it_counts(catalog, cos
     assert (send(catalog, change), ids(native.scan())) == (204, [2, 3])
     status = Path(f"/proc/{catalog.process.pid}/status").read_text()
     assert int(status.split("VmHWM:")[1].split()[0]) < 400_000
+
+
+def test_an_engine_may_send_back_all_the_properties_that_it_was_shown(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    engine = catalog.load("t")
+    with pytest.raises(RESTError, match="the catalog decides"), engine.transaction() as transaction:
+        transaction.set_properties({"write.update.isolation-level": "serializable"})
+    with engine.transaction() as transaction:
+        transaction.set_properties(engine.properties | {"team": "north"})
+    assert catalog.lake.table("t").settings().properties == {"team": "north"}

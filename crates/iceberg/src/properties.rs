@@ -88,6 +88,8 @@ pub fn check(wanted: &Properties, shown: &Properties) -> Result<()> {
     let is_echo = |key: &str, value: &str| {
         [DATA_PATH, METADATA_PATH].contains(&key)
             && shown.get(key).is_some_and(|ours| table(ours) == table(value))
+            // PyIceberg is shown this for any table.
+            || (key, value) == (UPDATE_ISOLATION, "serializable") && wanted.contains_key(DATA_PATH)
     };
     let mut wanted =
         wanted.iter().filter(|(key, value)| *key != NAME_MAPPING && !is_echo(key, value));
