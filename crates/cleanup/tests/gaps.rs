@@ -5,11 +5,11 @@ mod common;
 
 use common::{FULL, HOUR, MINUTE, World};
 use ledgerline_bucket::Bucket;
-use ledgerline_bucket::testing::Listing;
+use ledgerline_bucket::testing::{Fault, Listing, Verb};
 use ledgerline_cleanup::{vacuum_lake, vacuum_table};
 use ledgerline_format::{Error, LogId, Position, TableId, layout};
 use ledgerline_log::Target;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// A table with so many commits, and its last position.
 async fn table_of(world: &World, commits: u64) -> (TableId, Position) {
@@ -149,5 +149,28 @@ async fn the_bookmark_stops_a_process_that_has_only_just_used_the_log() {
         }
         // The segment that the writer was not told of does not pass for the lost one.
         assert!(is_corrupt(world.process().files(table, Target::Latest).await), "{lost} {kept}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bookmark_that_is_held_up_delays_no_commit_and_does_no_harm_when_it_lands() {
+    let world = World::new(1);
+    let process = world.process();
+    process.faulty.script(|verb, key| {
+        (verb == Verb::Put && key.ends_with("/end")).then_some(Fault::Stall(HOUR))
+    });
+    let (table, began) = (process.create("t", MINUTE, MINUTE).await, Instant::now());
+    for _ in 0..20 {
+        process.append(table).await.unwrap();
+    }
+    assert!(began.elapsed() < MINUTE / 60);
+    process.writer.close().await;
+    assert!(began.elapsed() < MINUTE / 6);
+    for _ in 0..2 {
+        sleep(HOUR * 2 / 3).await;
+        let other = world.process();
+        other.append(table).await.unwrap();
+        vacuum_table(&other.writer, table, FULL).await.unwrap();
+        other.verify(table).await.unwrap();
     }
 }

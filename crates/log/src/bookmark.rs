@@ -81,7 +81,14 @@ impl Log {
         match self.segment(end.position + 1, Hedging::Normal).await? {
             Some(next) if next.parent == end.segment => Ok(()),
             Some(_) => Err(self.replaced(end)),
-            None => Err(Error::missing(&layout::segment(self.id, end.position + 1))),
+            None => {
+                let problem = format!(
+                    "it is missing: put it back, or if it and all after it are lost for good, \
+                     delete {} to go on without them",
+                    layout::bookmark(self.id)
+                );
+                Err(Error::corrupt(&layout::segment(self.id, end.position + 1), problem))
+            }
         }
     }
 
