@@ -13,8 +13,8 @@ That left a writer who had only just read the log, a long gap with no hint, and 
 **Test.** `crates/cleanup/tests/gaps.rs`, `python/tests/test_lost_segments.py`, `test_the_last_segment_of_a_table_is_lost`.
 
 **Cost.** The first read of a log that is not being written just then, and any after a minute without one (25 ms in a folder), takes up to 43 more gets, in one more round. Each vacuum of a log takes as many, and from 1 to 17 listings.
-The bookmark takes one get for each read and each claim, and at most one put for each segment: $5.40 a million segments at S3's prices. In a bucket no commit waits for the put, but `close` does, for up to two seconds. In a folder a commit waits for it, which is two more syncs. A new kind of object, which older lakes lack and need not have.
+The bookmark takes one get for each read and each claim, and at most one put for each segment: $5.40 a million segments at S3's prices. In a bucket no commit waits for the put, but `close` does, for up to two seconds. In a folder a commit waits for it, which is two more syncs. A copy of a live lake whose bookmark is newer than its log is refused until that is deleted. A new kind of object, which older lakes lack and need not have.
 
-**Tried.** Probing ahead beside each put would take 45 gets, and sparse probes miss a long gap with few segments after it. Neither shows the loss of the last segment.
+**Tried.** Reading the bookmark beside every claim, even one that follows a read or a win at once, cut the commits that an overloaded store took in simulation from 608 to 399. Probing ahead beside each put would take 45 gets, and sparse probes miss a long gap with few segments after it. Neither shows the loss of the last segment.
 
 **No fix is possible** for the rest. Take one log that ended at a position, and another that went on and then lost all that told of that. A get of any key that can be worked out gives the same in both, yet one must be read and the other refused. One more bookmark only moves the question to its own loss. A listing shows what lies past a gap, if it does not lag, and so cleanup and `verify` list. A reader that listed would be no surer, since a listing may lag for any time.

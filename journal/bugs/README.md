@@ -170,6 +170,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A folder's failed sync was tried again and then believed](failed-sync-of-a-folder.md) **Open**
 - [A store's replica that fell far behind with its merges could not be opened again](flushes-outran-merges.md)
 - [SQL cut a fraction or a time when it stored it, so `SET kg = kg * 1.19` saved 11 for 11.9](fractions-cut-when-stored.md)
+- [Cleanup overwrote a file that was imported from the lake's inbox](import-from-the-inbox.md)
 - [`x IN (VALUES (7), (9))` was refused with a planner's error](in-a-list-of-values.md)
 - [An overwrite doubled a row, if the note of its load was put back](late-note-of-a-load.md)
 - [`DISTINCT` or `GROUP BY` under `LATERAL` gave a group several times](lateral-groups-repeated.md)

@@ -22,3 +22,12 @@
 The key index's test and `vacuum.rs` are as strict as before: a dropped table now has one more floor, because its versions expire before its purge.
 The simulation's `Verifier` may list, as `verify` must, and its auditor still may not.
 Its check of order had been skipped when the store was minutes behind, in seeds that used to have it. It runs there again, with that lag as slack between processes and none within one.
+
+## A second hunt
+
+- B8 held: an emptied table in a folder was restored by a real segment of 52 MB (8,800 files of 400 columns), through the inbox, and then read and vacuumed.
+- S7 was only read, against each way in which a redated file or set is committed before, between or after the fences. Nothing was found.
+- A value that had been a key, a partition, an item of a list, a staged row, a refused write and a condition was in no object after its erasure.
+- Seven processes wrote, read, vacuumed, verified, renamed and dropped for 70 s with no retention, in a folder and in the store. None got an error, so [the bookmark](../bugs/D28-lost-segments.md) raised no false alarm.
+- Lakes within another's folders were left alone by its vacuum.
+- Found: [cleanup overwrote a file that was imported from the lake's inbox](../bugs/import-from-the-inbox.md).

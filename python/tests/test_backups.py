@@ -54,7 +54,7 @@ def test_the_last_segment_of_a_table_is_lost(lake, table, folder):
     lake.close()
     max(folder.glob("tables/*/log/*/*"), key=lambda file: file.name).unlink()
     assert_fails(folder, "tables/.*/log/")
-    with pytest.raises(ll.CorruptError, match="delete tables/.*/end"):
+    with pytest.raises(ll.CorruptError, match=r"delete tables/.*/end"):
         ll.open(folder).table("shipments").scan().count()
     # Whoever accepts the loss says so.
     lose(folder, "tables/*/end")
