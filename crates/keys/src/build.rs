@@ -26,6 +26,9 @@ const PROBE_EVERY: Duration = Duration::from_hours(1);
 const PROBES_AT_ONCE: usize = 16;
 /// A job of fewer entries never waits behind large ones.
 const LARGE_JOB: u64 = 256 << 10;
+const STEPS_AT_ONCE: usize = crate::LARGE_JOBS_AT_ONCE;
+/// A build is not cut into steps of fewer sorts than this.
+const LEAST_INPUTS: usize = 4;
 
 /// What a process remembers as the builder of one index.
 #[derive(Debug)]
@@ -82,8 +85,12 @@ impl Index {
         }
         // Small files are soon merged and deleted, which a long build must not come too late for.
         files.sort_by_key(|live| live.file.rows);
-        // A long build is saved in steps, each of which takes one merge.
-        let (most_rows, mut indexed) = ((sizes.sort_entries * MOST_INPUTS) as u64, 0);
+        // A long build is saved in steps, each of which takes one merge. Several go at once, since
+        // until they are done each resolve has to read every key.
+        let all = files.iter().map(|live| live.file.rows).fold(0, u64::saturating_add);
+        let [least, most] = [LEAST_INPUTS, MOST_INPUTS].map(|it| (it * sizes.sort_entries) as u64);
+        let (most_rows, mut steps) =
+            ((all / (2 * STEPS_AT_ONCE as u64)).clamp(least, most), vec![]);
         while !files.is_empty() {
             let mut rows = 0_u64;
             let fitting = files.iter().take_while(|live| {
@@ -91,11 +98,15 @@ impl Index {
                 rows <= most_rows
             });
             let count = fitting.count().max(1);
-            let run = self.build(live, files.drain(..count).cloned().collect(), source).await?;
-            indexed += run.entries();
-            self.publish(live, Some(run)).await?;
+            steps.push(self.step(live, files.drain(..count).cloned().collect(), source));
         }
-        Ok(indexed)
+        stream::iter(steps).buffer_unordered(STEPS_AT_ONCE).try_collect::<()>().await?;
+        Ok(all)
+    }
+
+    async fn step(&self, live: &Live, files: Vec<LiveFile>, source: &impl KeySource) -> Result<()> {
+        let run = Box::pin(self.build(live, files, source)).await?;
+        self.publish(live, Some(run)).await.map(drop)
     }
 
     /// Does one merge, if the root that [`Self::extend`] left calls for any. Says whether it did.
