@@ -6,7 +6,7 @@
 
 **Fix.** Rows are measured on their way in. If the longest that could share a batch would take over a sixteenth of the memory, the sort starts again with shorter batches. A guess from the first rows or from the average would fail where long rows come last, or sort together.
 If eight of the longest row do not fit, it also takes that much memory: three rows of 200 MB still failed without this.
-A list that is sorted by counts for 20 bytes more for each value, as the sorter encodes them apart: 2,000 lists of 100,000 small numbers failed too.
+Lists and structs that are sorted by are encoded first, as a column that the sorter counts: 600 lists of 100,000 small numbers failed too. Shorter batches alone did not mend that when the rows came from many files.
 
 **Test.** `long_rows_are_sorted_in_little_memory`, `so_are_rows_that_would_each_fill_half_of_it`, `so_are_rows_whose_length_is_within_a_list`, `so_are_rows_that_are_sorted_by_a_long_list_of_small_values`.
 

@@ -5,9 +5,6 @@ use std::ops::Range;
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::DataType;
 
-/// The sorter encodes each value within a list that it sorts by apart, in up to so many bytes more.
-const ENCODED_ITEM_BYTES: usize = 20;
-
 /// How many rows were seen of each length, rounded up to a power of two.
 pub struct Lengths([usize; usize::BITS as usize]);
 
@@ -16,14 +13,9 @@ impl Lengths {
         Self([0; _])
     }
 
-    pub fn add(&mut self, batch: &RecordBatch, sort_by: &[String]) {
-        let keys = sort_by.iter().filter_map(|name| batch.column_by_name(name));
-        let keys =
-            keys.filter(|key| key.data_type().is_nested()).map(|key| (key, ENCODED_ITEM_BYTES));
-        let columns = Vec::from_iter(batch.columns().iter().map(|column| (column, 0)).chain(keys));
+    pub fn add(&mut self, batch: &RecordBatch) {
         for row in 0..batch.num_rows() {
-            let bytes: usize =
-                columns.iter().map(|(it, more)| bytes_of(it, row..row + 1, *more)).sum();
+            let bytes: usize = batch.columns().iter().map(|it| bytes_of(it, row..row + 1)).sum();
             self.0[bytes.next_power_of_two().ilog2() as usize] += 1;
         }
     }
@@ -49,31 +41,23 @@ impl Lengths {
     }
 }
 
-/// About what these values take in memory, for the types that a table's columns are read as,
-/// with `more` for each value within a list or a map.
-fn bytes_of(array: &dyn Array, values: Range<usize>, more: usize) -> usize {
+/// About what these values take in memory, for the types that a table's columns are read as.
+fn bytes_of(array: &dyn Array, values: Range<usize>) -> usize {
     let within = |offsets: &[i32]| offsets[values.start] as usize..offsets[values.end] as usize;
-    let items =
-        |array: &dyn Array, items: Range<usize>| items.len() * more + bytes_of(array, items, more);
     let nested = match array.data_type() {
         DataType::Utf8 => within(array.as_string::<i32>().offsets()).len(),
         DataType::Binary => within(array.as_binary::<i32>().offsets()).len(),
         DataType::List(_) => {
             let list = array.as_list::<i32>();
-            items(list.values(), within(list.offsets()))
+            bytes_of(list.values(), within(list.offsets()))
         }
-        DataType::Map(..) => items(array.as_map().entries(), within(array.as_map().offsets())),
+        DataType::Map(..) => bytes_of(array.as_map().entries(), within(array.as_map().offsets())),
         DataType::Struct(_) => {
-            return array
-                .as_struct()
-                .columns()
-                .iter()
-                .map(|it| bytes_of(it, values.clone(), more))
-                .sum();
+            return array.as_struct().columns().iter().map(|it| bytes_of(it, values.clone())).sum();
         }
         DataType::FixedSizeList(_, length) => {
-            let (all, length) = (array.as_fixed_size_list().values(), *length as usize);
-            return items(all, values.start * length..values.end * length);
+            let (items, length) = (array.as_fixed_size_list().values(), *length as usize);
+            return bytes_of(items, values.start * length..values.end * length);
         }
         DataType::FixedSizeBinary(length) => return values.len() * *length as usize,
         other => return values.len() * other.primitive_width().unwrap_or(1),

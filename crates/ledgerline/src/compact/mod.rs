@@ -5,6 +5,7 @@
 
 mod job;
 mod lengths;
+mod nested;
 mod plan;
 mod sort;
 mod survey;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::error::DataFusionError;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::lengths::Lengths;
+use super::nested::Encoder;
 use crate::{Result, from_datafusion, invalid, to_datafusion};
 
 const BATCH_ROWS: usize = 4096;
@@ -75,11 +77,29 @@ impl PartitionStream for Input {
 }
 
 /// Ascending with nulls last, and in load order among equals.
-///
+pub async fn sorted(
+    read: impl Fn() -> Batches,
+    schema: SchemaRef,
+    columns: &[String],
+    memory: &Memory,
+    sorts: usize,
+) -> Result<Batches> {
+    let Some(encoder) = Encoder::new(&schema, columns) else {
+        return sorted_as_read(read, schema, columns, memory, sorts).await;
+    };
+    let (read, key) = (|| encoder.encode(read()), [encoder.column.clone()]);
+    let batches = sorted_as_read(read, encoder.schema.clone(), &key, memory, sorts).await?;
+    let without_key = |mut batch: RecordBatch| {
+        batch.remove_column(batch.num_columns() - 1);
+        batch
+    };
+    Ok(batches.map_ok(without_key).boxed())
+}
+
 /// The sorter fixes the rows of a batch before it has seen any, and the longest may end up together.
 /// So if too many turn out long, it starts again with shorter batches, and a new call of `read`.
 /// It is one of `sorts` that share the memory, but for long rows it waits until it has all of it.
-pub async fn sorted(
+async fn sorted_as_read(
     read: impl Fn() -> Batches,
     schema: SchemaRef,
     columns: &[String],
@@ -91,10 +111,10 @@ pub async fn sorted(
         let (taken, memory_bytes) = memory.take(sorts).await?;
         let memory_bytes = memory_bytes.max(least_bytes.load(Relaxed));
         let (fitting, mut lengths) = (Arc::new(AtomicUsize::new(usize::MAX)), Lengths::new());
-        let (found, needed, keys) = (fitting.clone(), least_bytes.clone(), columns.to_vec());
+        let (found, needed) = (fitting.clone(), least_bytes.clone());
         let measured = read().map(move |batch| {
             let batch = batch?;
-            lengths.add(&batch, &keys);
+            lengths.add(&batch);
             let batch_bytes = memory_bytes / BATCHES_IN_MEMORY;
             let least_bytes = lengths.longest().saturating_mul(ROWS_IN_MEMORY);
             needed.fetch_max(least_bytes, Relaxed);
