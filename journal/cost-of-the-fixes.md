@@ -24,4 +24,4 @@ The machine's cores waited for its host's for 21, 9 and 39 s in the old build's 
 One difference flatters the new build. In its `corvid` runs vacuum expired nothing (`vacuum.did_nothing`). The likely cause is that the benchmark backdates its history,
 and retention now [runs from when a commit landed](bugs/D14-lifetimes-end-early.md). The benchmark now shows its cleaners the history's own dates, which it did not in these runs.
 
-`changes` was not run in turn with the old build. [H5](bugs/H5-reads-under-upserts.md) has its two single runs.
+`changes` was not run in turn with the old build. [H5](bugs/H5-reads-under-upserts.md) has its single runs.

@@ -1,27 +1,35 @@
 # Under 300 upserts a second, most reads never ended
 
-**Open.** On 100 million rows the maintainer falls behind, and the workload's readers with it. `a_maintainer_merges_small_files_while_it_builds_an_index` shows one cause, and is expected to fail.
+**Showed.** In `changes` on 3 million rows, 445 of 517 reads never ended, and their process grew to 4.5 GB. After a first fix they all ended there. But on 100 million rows, on an idle machine,
+443 were refused and 185 unfinished, of 1,104. The analysts took 7.1 GB, their last third 1.67 times their middle, and small files reached 35,840.
 
-**Showed.** In `changes` on 3 million rows, 445 of 517 reads never ended, and their process grew to 4.5 GB.
+**Cause.** At first, a plan turned every unresolved key into a row id. The rest fed each other:
 
-**Cause.** A plan turned every unresolved key into a row id. That took most of the index or all of the keys, and thousands of small files, for each reader. Nothing bounded how many did so at once.
+| Cause | Fix |
+|---|---|
+| A plan opened thousands of files, and nothing bounded how many did so at once | A plan carries the keys and opens no file. What needs ids (a whole count, an engine's load, a restore) takes one of four turns |
+| The maintainer did nothing else while it built an index, merged no new file during a long rewrite, and did not resolve during a vacuum | It waits 3 s for a build, which then goes on behind. Resolves and merges of small files go on beside the long chores. A heavy backlog is resolved again after a second |
+| The build was one chain of requests, which read 23 to 46 MB a second. Until it ended, each resolve read every key | Four steps of it go at once, and read 83 to 106 MB a second |
+| Past a million keys, another writer began to resolve every 4 s. Together they took 4 cores and 10 GB, and slowed each other | A resolver reserves the backlog, and the other writers pass |
+| A plan unpacked millions of dead rows and sorted its keys on the thread that makes all requests: three fifths of that process's work | Other threads do both. Layers of dead rows are united newest first, so the heaviest is gone through once |
+| Any number of plans held megabytes each, and every handle cached up to 64 MiB of pieces that were soon replaced | Sixteen heavy plans are made at once. A process's handles on a lake share 512 MiB of cache, with at least 1 MiB each |
 
-**Fix.** A plan carries the keys and opens no file, and a count with a filter reads by them as a scan does. What needs ids (a whole count, an engine's load, a restore) takes one of four turns that a process has for a lake, and holds nothing while it waits. A resolver needs no turn. A search passes over an upsert's file if none of its keys has changed since.
+Single runs of `changes` on 100 million rows, on a machine whose load was three to eight times its 32 cores. Waits there mean little.
 
-One run of each, on an idle machine of 32 cores, with ten plans a second from 300 handles on one thread:
+| | Reads that were right | Refused or unfinished | Most small files | Most unresolved keys | Analysts' GB, and growth |
+|---|---|---|---|---|---|
+| The `s3` profile, before the build had steps side by side | 405 | 911 | 13,651 | 5.0 million | 4.5, 1.39 |
+| The `s3` profile | 1,320 | 0 | 4,900 | 1.7 million | 4.1, 1.20 |
+| A folder, before the same | 1,320 | 0 | 2,582 | 0.6 million | 3.1, 1.81 |
 
-| `changes` | 3 million rows, 90 s | 100 million rows, 120 s, `rest_s=15` |
-|---|---|---|
-| Reads that were right, and wrong | 995, 0 | 476, 0 |
-| Refused, and unfinished 20 s after the end | 0, 0 | **443, 185** |
-| Scans that ended | 6 of 6 | 5 of 5 |
-| The analysts' memory, and its last third over its middle | 4.9 GB, 1.07 | **7.1 GB, 1.67** |
-| Compactions, and the most small files | 45, 6,843 | **2, 35,840** |
+In the last two the analysts were short of processor time, and their memory rose with the reads that were waiting: each holds its version's recent commits. In the folder it was 1.3 GB until they began to wait.
 
-The second run was not profiled. Its maintainer had half the usual time to index the table first, and it neither resolves nor compacts until it has. In the first, a warm read still took 2.7 s at the median, and the memory comes to 16 MB for each handle.
+**Test.** `crates/ledgerline/tests/tables/crowds.rs`, and `a_crowd_of_handles_shares_the_memory_for_caches`. Only the benchmark shows the steps of a build, and which thread unpacks.
+The benchmark holds a plan's rows and its keys against the writers' own records.
 
-**Test.** `crates/ledgerline/tests/tables/crowds.rs` counts the files that are opened. The benchmark's check of a plan changed with the plan: its rows must be the version's, plus exactly those that the replay says its unresolved changes took.
+**Cost.** `Plan` has a field `superseded`, and its `dead` no longer has those rows. A fifth count waits, and is refused after a minute; a seventeenth heavy plan after 30 s.
+A hot table is resolved about twice as often. A first build of a large index takes up to four times 200 MB, and leaves more runs to merge. More than eight handles have smaller caches.
+A resolve of over 4 s writes a record every 4 s, and a writer's resolve two more. A plan still costs about 20 ns for each dead row, and a maintainer that is short of processor time still falls behind.
+One that has left an idle table alone for minutes comes late to a sudden stream, and a writer resolves meanwhile.
 
-**Cost.** `Plan` has a field `superseded`, and its `dead` no longer has those rows. A fifth count waits, and is refused after a minute.
-
-**Tried.** Commit `1e6a1d0` gave resolving and small merges a task each, and had counts learn their rows from later resolves, which changes the format. Ten plans a second of 100 million rows still saturated one thread there. Neither was taken over.
+**Tried.** Commit `1e6a1d0` also had counts learn their rows from later resolves, which changes the format. That was not taken over.

@@ -106,7 +106,7 @@ One that is marked open may be so only in part, and its file says which.
 - H2: [A transaction hung if a write's generator read the same table](H2-write-fed-by-its-own-table.md)
 - H3: [`apply` hung if its generator wrote, and other threads' writes with it](H3-apply-fed-by-a-writer.md)
 - H4: [A full compaction never ended beside a stream of deletes](H4-full-compaction-never-ends.md)
-- H5: [Under 300 upserts a second, most reads never ended](H5-reads-under-upserts.md) **Open**
+- H5: [Under 300 upserts a second, most reads never ended](H5-reads-under-upserts.md)
 - H6: [In an outage, N threads on one handle waited N timeouts](H6-threads-time-out-in-turn.md)
 - H7: [On a slow link large reads and writes failed, whatever the timeout](H7-slow-link.md)
 - H8: [One vacuum under a fast clock shut a folder's tables until that date](H8-fence-ahead.md)
