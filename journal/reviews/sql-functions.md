@@ -24,7 +24,9 @@ So a long run still reports about one case in 30,000, each of which must be read
 operators' precedence, aggregates, sorts, recursive queries, and about 150 updates, deletes, inserts and merges. Scripts with a failing query, in and out of transactions (A3).
 Sixty statements that are very deep, long or wide, in a process of limited memory (H17, H10). Seven small files that decode to 4 GB (H14).
 
-**Held.** A failing query stopped every script. No statement overflowed a stack. No update, delete or merge took a wrong row through a join or a subquery:
+2,392 comparisons of thirteen types with constants, over a file for each value, and 19 queries over 400,000 rows.
+
+**Held.** No file was wrongly skipped. A failing query stopped every script. No statement overflowed a stack. No update, delete or merge took a wrong row through a join or a subquery:
 what DataFusion cannot join is refused, though often in its own words. Text files refuse a time in a date.
 
 **Found and fixed.** [Regular expressions](../bugs/backslash-and-dollar-in-regular-expressions.md), [sort keys](../bugs/distinct-sorted-by-an-expression.md),

@@ -1,6 +1,7 @@
 """Functions, operators and sorts that DataFusion by itself gets wrong, against DuckDB."""
 
 import sqlite3
+from datetime import time
 
 import duckdb
 import ledgerline as ll
@@ -179,6 +180,27 @@ def test_a_value_is_not_guessed_to_be_a_list_or_bytes(lake, kind, value):
     lake.sql(f"CREATE TABLE kept (v {kind})")
     with pytest.raises(ll.InvalidInputError, match="cannot become"):
         lake.sql(f"INSERT INTO kept VALUES ({value})")
+
+
+def test_text_is_not_cut_to_the_time_of_day_that_it_meets(lake):
+    table = lake.create_table("gates", pa.schema([("opens", pa.time32("s"))]))
+    table.append(pa.table({"opens": [time(12, 30), None]}, table.scan().schema))
+    counts = {
+        "opens = '12:30:00'": 1,
+        "opens = '12:30:00.5'": 0,
+        "opens < '12:30:00.5'": 1,
+        "opens + INTERVAL '0.5 seconds' > opens": 1,
+        "opens IN ('12:30:00.5', '01:00:00')": 0,
+        "coalesce(opens, '12:30:00.5') > '12:30:00'": 1,
+    }
+    assert {where: table.scan(where=where).count() for where in counts} == counts
+    with pytest.raises(ll.InvalidInputError, match="cut"):
+        table.scan(where="[opens] = ['12:30:00.5']")
+
+
+def test_a_bin_may_start_between_the_ticks_of_its_value(lake):
+    start = "date_bin(INTERVAL '1.5 seconds', '1970-01-01 00:00:02'::TIMESTAMP(0))"
+    assert lake.sql(f"SELECT extract(epoch FROM {start}) AS v").to_arrow()["v"].to_pylist() == [1.5]
 
 
 def test_isnull_is_not_taken_for_a_name(lake):

@@ -1,7 +1,7 @@
 //! `+`, `-`, `*`, `/` and `%` that lose nothing. DataFusion's wrap integers, cut a decimal's
 //! quotient short, and drop the hours that are added to a date.
 
-use arrow::datatypes::DataType::{Date32, Duration, Float64, Int32, Int64, Interval, Timestamp};
+use arrow::datatypes::DataType::{Date32, Duration, Float64, Int32, Int64, Interval, Time32, Time64, Timestamp};
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::Operator::{Divide, Minus, Multiply, Plus};
@@ -56,6 +56,7 @@ pub fn widen(mut binary: BinaryExpr, left: &DataType, right: &DataType) -> Resul
             Timestamp(own, zone) if *own < unit && !is_whole_days(span) => {
                 convert(time, kind, &timestamp(unit, zone.is_some()))?;
             }
+            Time32(_) => convert(time, kind, &Time64(TimeUnit::Microsecond))?,
             _ => {}
         }
         if let (Timestamp(own, _), Duration(_)) = (kind, length) {

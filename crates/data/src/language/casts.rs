@@ -113,6 +113,8 @@ pub fn check_unasked(from: &DataType, to: &DataType) -> Result<()> {
         plan_err!("a number cannot stand for a {to}: a date needs quotes, as in '2027-01-09'")
     } else if within(from, to, &|from, to| matches!((from, to), (Duration(_), Interval(_)))) {
         plan_err!("a duration cannot meet an interval here")
+    } else if within(from, to, &|from, to| from.is_string() && matches!(to, Time32(_))) {
+        plan_err!("text would be cut to meet a {to}: cast it to TIME")
     } else {
         Ok(())
     }

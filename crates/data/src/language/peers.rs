@@ -39,8 +39,7 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
     let number = numbers.cloned().reduce(|a, b| comparison_coercion(&a, &b).unwrap_or(a));
     let day = kinds.iter().find(|kind| **kind == Date32);
     let has_duration = kinds.iter().any(|kind| matches!(kind, Duration(_)));
-    let mut clocks = kinds.iter().filter(|kind| matches!(kind, Time32(_) | Time64(_)));
-    let mixes_clocks = clocks.next().is_some_and(|first| clocks.any(|other| other != first));
+    let clock = finest_clock(&kinds);
     let nested = BTreeSet::from_iter(kinds.iter().filter(|kind| kind.is_nested()));
     if purpose == Purpose::Compare {
         nested.iter().try_for_each(|kind| check_key(kind))?;
@@ -50,9 +49,7 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
             (_, Some(float), _) if kind.is_decimal() => convert(peer, kind, float)?,
             (Timestamp(..) | Date32, _, Some(time)) => convert(peer, kind, time)?,
             (_, _, Some(time)) if kind.is_string() => convert(peer, kind, time)?,
-            (Time32(_) | Time64(_), ..) if mixes_clocks => {
-                convert(peer, kind, &Time64(TimeUnit::Nanosecond))?
-            }
+            (Time32(_) | Time64(_), ..) => convert(peer, kind, clock.as_ref().unwrap_or(kind))?,
             (Duration(_), ..) => convert(peer, kind, &Duration(span))?,
             (Interval(_), ..) if purpose == Purpose::Compare => {
                 **peer = to_duration(peer, span, Months::ThirtyDays);
@@ -64,7 +61,7 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
             }
             // DataFusion would keep the sign of '-nan', and a `CASE` would make text of the others.
             _ if kind.is_string() => {
-                if let Some(to) = float.or(day).or(number.as_ref()) {
+                if let Some(to) = float.or(day).or(clock.as_ref()).or(number.as_ref()) {
                     **peer = casts::settle(cast(std::mem::take(*peer), to.clone()), schema)?;
                 }
             }
@@ -91,6 +88,18 @@ fn finest_time(kinds: &[DataType]) -> Option<DataType> {
     let is_mixed = kinds.iter().any(|kind| *kind != kinds[0]);
     let is_zoned = kinds.iter().any(|kind| matches!(kind, Timestamp(_, Some(_))));
     is_mixed.then(|| timestamp(unit, is_zoned))
+}
+
+/// DataFusion would cut text to the unit of the time of day that it meets.
+fn finest_clock(kinds: &[DataType]) -> Option<DataType> {
+    let units = kinds.iter().filter_map(|kind| match kind {
+        Time32(unit) | Time64(unit) => Some(*unit),
+        _ => None,
+    });
+    let unit = units.max()?.max(TimeUnit::Microsecond);
+    let mut known = kinds.iter().filter(|kind| !kind.is_null());
+    let first = known.next()?;
+    known.any(|kind| kind != first).then_some(Time64(unit))
 }
 
 /// DataFusion would make intervals of durations, and compare their months, days and rest in turn.

@@ -191,9 +191,10 @@ fn with_texts_read(mut values: Vec<Expr>, schema: &DFSchema) -> Vec<Expr> {
     let kinds = Vec::from_iter(values.iter().filter_map(|value| value.get_type(schema).ok()));
     let times = kinds.iter().filter_map(|kind| match kind {
         Timestamp(unit, zone) => Some(timestamp(TimeUnit::Microsecond.max(*unit), zone.is_some())),
+        Time32(unit) | Time64(unit) => Some(Time64(TimeUnit::Microsecond.max(*unit))),
         _ => None,
     });
-    let other = kinds.iter().find(|it| matches!(it, Boolean | Date32 | Time32(_) | Time64(_)));
+    let other = kinds.iter().find(|it| matches!(it, Boolean | Date32));
     if let Some(kind) = times.max().or(other.cloned()) {
         let is_text = |it: &&mut Expr| it.as_literal().is_some_and(|it| it.data_type().is_string());
         for text in values.iter_mut().filter(is_text) {

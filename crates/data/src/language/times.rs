@@ -5,6 +5,7 @@ use arrow::datatypes::DataType::{self, Date32, Duration, Float64, Int64, Timesta
 use arrow::datatypes::TimeUnit;
 use arrow::temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::functions::datetime::date_bin;
 use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{
@@ -43,6 +44,15 @@ pub fn call(name: &str, arguments: &[Expr], schema: &DFSchema) -> Result<Option<
             }
             Ok(Some(cast(cast(micros, Int64), timestamp(TimeUnit::Microsecond, true))))
         }
+        // The start of a bin may lie between two of the value's ticks.
+        ("date_bin", [stride, value, origin @ ..]) => match value.get_type(schema)? {
+            Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone) => {
+                let value = cast(value.clone(), timestamp(TimeUnit::Microsecond, zone.is_some()));
+                let arguments = [&[stride.clone(), value], origin].concat();
+                settle_operation(date_bin().call(arguments), schema).map(Some)
+            }
+            _ => Ok(None),
+        },
         _ => Ok(None),
     }
 }
