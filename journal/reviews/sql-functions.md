@@ -5,8 +5,9 @@
 | Commit | Seeds | Cases | Agreed | Refused by us | Refused by DuckDB | Reported as different |
 |---|---|---|---|---|---|---|
 | `d57103c`, optimised | 71001 to 71110, in the eleven ways that need no catalog | 217,800 | 215,904 | 1,398 | 23 | 25, of 475 that differed |
+| `64384b1`, debug | 73001 to 73037, in nine ways, the three `Function` ways among them | 44,700 | 44,320 | 373 | 6 | 1: DuckDB rounded a decimal in a union |
 
-No seed was over its limit of refusals. Most refusals are of the year 9999 beside nanoseconds. None of the differences was a wrong answer of ours:
+No seed was over its limit of refusals. Most refusals are of the year 9999 beside nanoseconds. None of the first run's differences was a wrong answer of ours:
 
 | Reported | Whose fault | Now |
 |---|---|---|
@@ -16,7 +17,7 @@ No seed was over its limit of refusals. Most refusals are of the year 9999 besid
 | 2 | DuckDB rounds a decimal to meet the other side of a set operation | Left |
 | 3 | DuckDB against itself: it folds away a mistyped cast over Arrow data and not over its own, and types a null constant otherwise | Left |
 
-So a long run still reports about one case in 30,000, each of which must be read.
+So a long run still reports about one case in 35,000, each of which must be read.
 
 ## By hand
 
