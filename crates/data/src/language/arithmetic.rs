@@ -1,7 +1,9 @@
 //! `+`, `-`, `*`, `/` and `%` that lose nothing. DataFusion's wrap integers, cut a decimal's
 //! quotient short, and drop the hours that are added to a date.
 
-use arrow::datatypes::DataType::{Date32, Duration, Float64, Int32, Int64, Interval, Time32, Time64, Timestamp};
+use arrow::datatypes::DataType::{
+    Date32, Duration, Float64, Int32, Int64, Interval, Time32, Time64, Timestamp,
+};
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::Operator::{Divide, Minus, Multiply, Plus};
