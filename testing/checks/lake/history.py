@@ -106,6 +106,11 @@ class History:
         """A true time before which the version cannot have been saved."""
         return self._sent[table].before(version + 1)
 
+    def seconds_held(self):
+        """For how long the rig kept the maintainers frozen, because its notes were late."""
+        spells = zip(self.events["held"], self.events["released"], strict=False)
+        return sum(end["at"] - start["at"] for start, end in spells)
+
     def clocks_were_wrong(self):
         names = {fault["name"] for fault in self.events["fault"]}
         return any(name.startswith(("skew", "wrong", "leap")) for name in names)

@@ -17,7 +17,9 @@ from ..record import now
 from . import rows
 from .actors import Actor
 from .client import Client, failure, new_tag
+from .keepers import row
 from .readers import Analyst
+from .scenes import OVERWRITE, Director
 from .tables import BANKS, BUSY, COUNTERS, YARDS
 
 TIMEOUT = 30
@@ -130,6 +132,14 @@ class EngineClient(Client):
         self._commit({name: draft}, began, facts | {"saw": {name: version_of(table)}})
 
     def _commit(self, drafts, began, facts):
+        uploads = list(_uploads(drafts.values())) if self.careless else []
+        if not self._post(drafts, self._sending(began, facts)) and uploads:
+            for io, upload in uploads:
+                with suppress(OSError):
+                    io.delete(upload)
+            self.note("tidied", files=len(uploads))
+
+    def request(self, drafts):
         """PyIceberg has no call for several tables, so its drafts are posted by hand."""
         changes = [
             CommitTableRequest(
@@ -142,17 +152,12 @@ class EngineClient(Client):
         path, body = f"namespaces/default/tables/{next(iter(drafts))}", changes[0]
         if changes[1:]:
             path, body = "transactions/commit", f'{{"table-changes": [{",".join(changes)}]}}'
-        uploads = list(_uploads(drafts.values())) if self.careless else []
-        if not self._post(path, body, self._sending(began, facts)) and uploads:
-            for io, upload in uploads:
-                with suppress(OSError):
-                    io.delete(upload)
-            self.note("tidied", files=len(uploads))
+        return self._catalog._session.post(self._catalog.url(path), body.encode())
 
-    def _post(self, path, body, attempt):
+    def _post(self, drafts, attempt):
         """Gives nothing unless the commit is known to be saved."""
         try:
-            reply = self._catalog._session.post(self._catalog.url(path), body.encode())
+            reply = self.request(drafts)
         except requests.RequestException as error:
             facts = failure(error) | {"error": "CommitUnknownError"}
             return self.note("reply", attempt=attempt, outcome="unknown", **facts)
@@ -233,6 +238,36 @@ class BulkWriter(Actor):
         if self._filled:
             self.client.connect()
             self.client.add_to_many(BULKY, *keys)
+
+
+class Overwriter(Director):
+    """Overwrites as Spark does: it reads by one load, and moves its snapshot onto a later one.
+
+    The row that was appended between them must stay, though another catalog may get the commit.
+    """
+
+    scene = OVERWRITE
+    speaks = EngineClient
+
+    def play(self):
+        name, table = self.create()
+        table.append(row(1))
+        self.client.connect()
+        read = self.client.load(name)
+        table.append(row(2))
+        self.client.connect()
+        later = self.client.load(name)
+        later.metadata.properties.update(read.properties)  # they name the folder for its files
+        with translated():
+            draft = later.transaction()
+            draft.overwrite(pa.Table.from_pylist(row(3), later.schema().as_arrow()))
+        allowed = {"saved": [[2, 3]], "refused": [[1, 2]], "unknown": [[2, 3], [1, 2]]}
+        try:
+            reply = self.client.request({name: draft})
+            told = "saved" if reply.ok else _outcome(reply)["outcome"]
+        except requests.RequestException:
+            told = "unknown"
+        return self.tags(name), allowed[told]
 
 
 class EngineAnalyst(Analyst):

@@ -124,7 +124,8 @@ def notes(options):
 
 def played(options):
     """Likewise, the scenes."""
-    return [kind.scene for kind in scenes.DIRECTORS if _mine(options, options.directors)]
+    native = [kind.scene for kind in scenes.DIRECTORS if _mine(options, options.directors)]
+    return native + [scenes.OVERWRITE] * bool(options.engines and options.directors)
 
 
 def keeps_notes(options):
@@ -145,7 +146,7 @@ def cast(options, kind):
         from . import iceberg  # only these need PyIceberg
 
         counts = dict.fromkeys([iceberg.EngineWriter, iceberg.EngineAnalyst], options.engines)
-        counts |= {iceberg.BulkWriter: int(options.bulk > 0)}
+        counts |= {iceberg.BulkWriter: int(options.bulk > 0), iceberg.Overwriter: options.directors}
         return [(who, number) for who, count in counts.items() for number in range(count)]
     counts = _streams(options) | {
         actors.Merger: options.mergers,

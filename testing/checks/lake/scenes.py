@@ -22,6 +22,7 @@ from .tables import LONG, SCHEMA
 
 PLAIN = {"compression": "none"}  # so that a value can be found in a file's bytes
 RENEWED = 15  # seconds by which a compactor has renewed its reservation
+OVERWRITE = "engine's overwrite"  # played in `iceberg.py`, as it needs PyIceberg
 
 
 class Director(Actor):

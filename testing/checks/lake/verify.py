@@ -429,6 +429,10 @@ def _doubts(history, trimmed):
     wanted = {scene for load in history.events["load"] for scene in load.get("scenes", [])}
     for scene in wanted - {event["scene"] for event in history.events["scene"]}:
         yield f"the scene `{scene}` was never played to its end"
+    for began, ended in zip(history.events["load"], history.events["load ended"], strict=False):
+        held, lasted = history.seconds_held(), ended["at"] - began["at"]
+        if held > lasted / 2:
+            yield f"the rig kept the maintainers frozen for {held:.0f} s of {lasted:.0f}"
     meddled = history.events["meddled"]
     for mode in {e["mode"] for e in meddled} - {e["mode"] for e in meddled if e["counts"]}:
         yield f"the meddlers' `{mode}` met no request"
@@ -480,6 +484,7 @@ def _figures(history):
     figures["uploads that engines deleted"] = sum(e["files"] for e in history.events["tidied"])
     figures["past states read again"] = len(history.events["reread"])
     figures["things sought after frozen cleaners"] = len(history.events["sought"])
+    figures["seconds that maintainers were held"] = round(history.seconds_held())
     figures["verified"] = len(history.events["verified"])
     return figures
 

@@ -42,7 +42,7 @@ class Faults:
         self.recorder, self.options = recorder, options
         self.random = random.Random(options.seed)
         self.servers, self._frozen = list(servers), {}
-        self._held, self._must_hold = [], None
+        self._held, self._must_hold, self._is_holding = [], None, False
         self._errors = defaultdict(lambda: itertools.cycle(meddling.WRONG_BY))
 
     def run(self, names, seconds):
@@ -66,12 +66,16 @@ class Faults:
         self._held, self._must_hold = processes, condition
 
     def _hold(self):
-        for process in self._held if self._held and self._must_hold() else []:
+        was_holding, self._is_holding = self._is_holding, bool(self._held) and self._must_hold()
+        if self._is_holding != was_holding:
+            self.recorder.note("held" if self._is_holding else "released")
+        for process in self._held if self._is_holding else []:
             process.freeze()
             self._frozen[process] = max(self._frozen.get(process, 0), monotonic() + 1)
 
     def thaw_all(self):
         self._held = []
+        self._hold()
         while self._frozen:
             self._wait(0.1)
 

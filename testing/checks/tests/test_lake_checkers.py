@@ -1,11 +1,14 @@
 """Each checker must pass an honest record, and catch a doctored one."""
 
+from contextlib import nullcontext
+from types import SimpleNamespace
+
 import ledgerline as ll
 import numpy as np
 import pytest
 from pyiceberg.exceptions import BadRequestError
 
-from testing.checks.lake import iceberg, rows
+from testing.checks.lake import doubters, iceberg, rows
 from testing.checks.lake.verify import CHECKERS, verify
 from testing.checks.lake.verify_time import APART, CLOSE
 
@@ -554,6 +557,33 @@ def test_a_run_that_missed_its_aim_does_not_pass():
     record = Record()
     meddle({})(record)
     assert verify(record.events).show() == 2
+
+
+@pytest.mark.parametrize(("spells", "code"), [([(10, 30)], 0), ([(10, 30), (50, 90)], 2)])
+def test_a_run_whose_maintainers_were_mostly_frozen_does_not_pass(spells, code):
+    record = Record()
+    record.note("load", 0, site="here", rate=1, sustain=False)
+    for start, end in spells:
+        record.note("held", start)
+        record.note("released", end)
+    record.note("load ended", 100)
+    assert verify(record.events).show() == code
+
+
+@pytest.mark.parametrize(
+    ("prefix", "listed", "is_excused"),
+    [("a/", "", True), ("a/", "a/rows.parquet", False), ("b/", "", False)],
+)
+def test_an_import_may_find_nothing_only_if_its_listing_lagged(prefix, listed, is_excused):
+    file = doubters.Upload("s3://bucket/a")
+
+    def import_files(_, source):
+        file.notice(f"/bucket?prefix={prefix}", f"<ListBucketResult>{listed}".encode())
+        if source != file.uri:
+            raise ll.NotFoundError(source)
+
+    with nullcontext() if is_excused else pytest.raises(ll.NotFoundError):
+        doubters.CALLS["import"](SimpleNamespace(import_files=import_files), "old", "new", file)
 
 
 def test_every_checker_has_a_doctored_record():

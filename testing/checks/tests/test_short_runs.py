@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -43,3 +44,16 @@ def test_ci_fails_if_a_fault_cannot_be_dealt(monkeypatch):
     monkeypatch.setenv("CI", "true")
     with pytest.raises(SystemExit, match="skew_client"):
         dealer.run(["skew_client"], 0)
+
+
+def test_the_rig_notes_when_it_holds_the_maintainers():
+    done, is_late = [], iter([False, True, True, False, True])
+    cluster = SimpleNamespace(network=None, nodes=[])
+    dealer = faults.Faults(cluster, SimpleNamespace(note=done.append), SimpleNamespace(seed=0))
+    maintainer = Mock(freeze=lambda: done.append("frozen"))
+    dealer.hold_while([maintainer], lambda: next(is_late))
+    for _ in range(5):
+        dealer._hold()
+    dealer.thaw_all()
+    assert done == ["held", "frozen", "frozen", "released", "held", "frozen", "released"]
+    maintainer.thaw.assert_called_once()
