@@ -1,7 +1,10 @@
 //! Once every old version has expired and cleanup has run, only live files' values are left.
 
+use std::collections::BTreeSet;
+
 use ledgerline_bucket::Bucket;
 use ledgerline_format::codec::Framed;
+use ledgerline_format::layout::Area;
 use ledgerline_format::{
     Action, Hint, KeyHashes, Manifest, Post, Record, Run, Segment, Stretch, TableId, WriteSet,
     codec, layout,
@@ -9,8 +12,8 @@ use ledgerline_format::{
 use ledgerline_manifest::CommitColumns;
 use serde::{Deserialize, Serialize};
 
-use super::Checker;
-use crate::world::World;
+use super::{Checker, Evidence, Finding, require};
+use crate::world::{Past, World};
 
 /// Looks at every object of the lake log and of these tables.
 pub async fn erased(world: &World, tables: &[TableId]) {
@@ -25,6 +28,22 @@ pub async fn erased(world: &World, tables: &[TableId]) {
             return world.violate(Checker::Erased, format!("{key} still holds {what}"));
         }
     }
+}
+
+/// A set that no commit names is gone from every table, whatever the date in its name.
+pub fn abandoned(Evidence { truth, history, .. }: &Evidence, past: &Past) -> Finding {
+    let named = BTreeSet::from_iter(truth.commits().flat_map(|(table, commit)| {
+        commit.change.set_files().map(move |set| layout::file(table.into(), Area::Sets, set))
+    }));
+    for (table, key, began) in &history.uploads {
+        let is_set = layout::file_name((*table).into(), Area::Sets, key).is_some();
+        let is_left = past.lives.get(key).is_some_and(|life| life.deleted.is_none());
+        require!(
+            !(is_set && is_left && *began < history.last_cleanup) || named.contains(key),
+            "{key} was never committed, and is still there"
+        );
+    }
+    Ok(())
 }
 
 /// The parts of a root, a summary or a pin's snapshot that hold values.
