@@ -19,7 +19,7 @@ Each ran at a small size on `9bf93ca` and on `0ea63db`. Every run on `0ea63db` p
 | `corrupt_disk_and_kill_all` | H1 | No node served again. A first version of the fault damaged no file and passed; it now fails if it finds none |
 
 On `1e4c003`, the commands of `check-edges` (seed 952986) and `check-gateway` (116767) passed. None of this is in the short runs.
-Not added: Spark's overwrite (D1), which PyIceberg does not send, and a reader by time that may not write, for whom A6 is open.
+Spark's overwrite (D1) [was added later](#the-checks-themselves). Not added: a reader by time that may not write.
 
 ## `check-meddling`
 
@@ -105,4 +105,54 @@ Since then `a_panic_in_a_query_is_an_error` tests the guard against panics again
 ## The model and the simulation
 
 At `6f27532` the whole model passed, with every removal. Of 10,000 fresh seeds of the simulation, 2,500 of each kind, one failed: 1099520000749, [which is open](../bugs/B11-order-between-processes.md).
-The mutants apply and compile, but only the new ones were run. The zombies and `check-trim` were not run.
+
+## Every check, at `d57103c`
+
+Run by a third person who wrote none of the code, on the optimised build, with a load average of 100 to 300. These are all the runs.
+
+| The outside check: seed | Relays | Seconds | Faults | Commits | Its own judge | The amended one |
+|--:|--:|--:|--:|--:|---|---|
+| 406977 | 2 | 220 | 81 | 4,839 | Passed | Passed |
+| 272490 | 0 | 220 | 82 | 5,108 | Failed: (a) twice | Passed |
+| 983345 | 2 | 800 | 281 | 10,192 | Failed: (a), (g) | **Failed: (g)** |
+
+| Our own | Seed | Faults | Versions | |
+|---|--:|--:|--:|---|
+| `check-edges` | 417392 | 18 | 9,525 | Passed |
+| `check-trim` | 441916 | 45 | 19,079 | Passed |
+| `check-zombies` | 118144 | 384 | 36,692 | Passed |
+| `check-meddling` | 898179 | 203 | 17,354 | **Failed: (h)** |
+| `check-meddling` | 537310 | 212 | 17,484 | **Failed: (h)** |
+| `check-gateway` | 965416 | 11 | 4,644 | Passed |
+| `check-store` | 765018 | 19 | | Passed, with 29,192 puts and 152,120 gets |
+
+No run was undecided, and none showed a commit lost, doubled or torn, or a wrong row. The outside check falsifies each record in 27 ways: its judge caught all that the records gave occasion for, 24 to 26.
+
+- **(g)** A transaction was frozen for 60 s, past its grace, and cleanup took its upload. It then read its own write, and was told that the table was corrupt.
+  The look at the fence that would have made this `ExpiredError` must have timed out: a staged timeout there gives the same error, on `9bf93ca` too.
+- **(h)** A reader whose clock was ten minutes fast was told that a pin had lapsed. A store node's clock had been ahead and set right half a minute or more before, but [its replies were still dated ahead](../bugs/store-date-stayed-ahead.md).
+
+### The mutants
+
+Of 83, 82 were caught as the checks stood. 73 failed one of the first 240 seeds, and the rarest needed about 2,700. A seed counted only if it passes without the mutant.
+To save 80 builds, the patches were put into one behind a switch, and for the rarest only seeds whose plans could meet them were tried. `wide-checkpoint-lacks-namespaces` had a build of its own, at a later commit.
+
+- **`erase-misdated-set-stays` was not caught,** by about 900 seeds, nor by the 200 likeliest of the first 19,000. `erased` knew only lists of keys, and only in the lasting tables.
+  It now demands that every set that no commit names is gone from every table, and seed 55 catches the mutant.
+- **The script took any failing seed for a catch.** Twice here the first to fail had only passed the limit on real time. It now passes over those, and over seeds that fail anyway, and applies patches with no fuzz.
+
+### The checks themselves
+
+| Changed since `9bf93ca` | As strict? |
+|---|---|
+| `doubters.py` | Yes, and more. Against a real store an import was excused 3 times of 3 with a lagging listing, and 0 of 3 without. A test now has falsified listings |
+| `PROMISES.md` | Yes. Its 106 entries are the saved list's, word for word. The old rows are all in `COVERAGE.md`, where the only one that says less is an engine's append (A9) |
+| The refreshed mutants | **Two were not.** `r12-bounds-claim-nothing` and `write-set-ignores-appends` each removed two rules. Narrowed to one they are still caught, and so is the new `r12-write-set-ignores-since`. Every patch fits in one place only |
+| `kept.rs` | Yes. Retention starts no earlier than it did, and the slack in `dates` is nil for every fault that `9bf93ca` dealt. All the mutants that it caught then are caught now |
+| `erased.rs` | Yes, but too weak for its new mutant: see above |
+| `plan.rs` | Every old fault is still dealt, but a machine or a process's replies are hours off half as often. The mutants of R8 are all caught |
+| `world/store.rs` | Yes. The other nodes' error is nil in every old fault |
+| The rig's freezing of maintainers | Now it is. Freezes are recorded, and a run with them frozen for over half the time is undecided. In the runs above they were never frozen |
+
+**Spark's overwrite (D1)** is now a scene of `--directors`, with catalogs that are killed. On `9bf93ca` it erased an append 16 times of 16, and in `check-edges` above 0 of 39.
+That run of `9bf93ca` also showed the other four scenes failing again: 29 scripts of 29, 8 writes from two tables of 19, 4 erasures of 4, and 3 stalled puts of 4.
