@@ -132,13 +132,16 @@ No run was undecided, and none showed a commit lost, doubled or torn, or a wrong
   The look at the fence that would have made this `ExpiredError` must have timed out: a staged timeout there gives the same error, on `9bf93ca` too.
 - **(h)** A reader whose clock was ten minutes fast was told that a pin had lapsed. A store node's clock had been ahead and set right half a minute or more before, but [its replies were still dated ahead](../bugs/store-date-stayed-ahead.md).
 
+Both seeds of `check-meddling` were then run side by side with the mended store, as a debug build, and the same clients and servers. Neither had a violation, and **both are undecided**:
+504 and 92 versions of the hottest table expired unnoted. The notes were late, so the maintainers were frozen for 113 and 121 s, and the rig lets them go when the faults end, however late the notes still are. That is not mended.
+
 ### The mutants
 
 Of 83, 82 were caught as the checks stood. 73 failed one of the first 240 seeds, and the rarest needed about 2,700. A seed counted only if it passes without the mutant.
 To save 80 builds, the patches were put into one behind a switch, and for the rarest only seeds whose plans could meet them were tried. `wide-checkpoint-lacks-namespaces` had a build of its own, at a later commit.
 
 - **`erase-misdated-set-stays` was not caught,** by about 900 seeds, nor by the 200 likeliest of the first 19,000. `erased` knew only lists of keys, and only in the lasting tables.
-  It now demands that every set that no commit names is gone from every table, and seed 55 catches the mutant.
+  It now demands that every set that no commit names is gone from every table, and seed 55 catches the mutant. Without a mutant about 1,800 seeds pass, 20 of them only when run again alone, as they had passed the limit on real time while starved.
 - **The script took any failing seed for a catch.** Twice here the first to fail had only passed the limit on real time. It now passes over those, and over seeds that fail anyway, and applies patches with no fuzz.
 
 ### The checks themselves
@@ -152,7 +155,7 @@ To save 80 builds, the patches were put into one behind a switch, and for the ra
 | `erased.rs` | Yes, but too weak for its new mutant: see above |
 | `plan.rs` | Every old fault is still dealt, but a machine or a process's replies are hours off half as often. The mutants of R8 are all caught |
 | `world/store.rs` | Yes. The other nodes' error is nil in every old fault |
-| The rig's freezing of maintainers | Now it is. Freezes are recorded, and a run with them frozen for over half the time is undecided. In the runs above they were never frozen |
+| The rig's freezing of maintainers | Now it is. Freezes are recorded, and a run with them frozen for over half the time is undecided. In the seven runs of the table above they were never frozen |
 
 **Spark's overwrite (D1)** is now a scene of `--directors`, with catalogs that are killed. On `9bf93ca` it erased an append 16 times of 16, and in `check-edges` above 0 of 39.
 That run of `9bf93ca` also showed the other four scenes failing again: 29 scripts of 29, 8 writes from two tables of 19, 4 erasures of 4, and 3 stalled puts of 4.
