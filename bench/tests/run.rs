@@ -104,8 +104,12 @@ fn changes_check_out_until_their_records_are_doctored() -> Result<()> {
     // Its count of rows is still right.
     let file = folder.path().join("records/analysts-0.jsonl");
     let (text, keys) = (std::fs::read_to_string(&file)?, r#""unresolved_keys":{"rows":"#);
-    assert!(text.contains(keys), "no plan had unresolved changes");
-    std::fs::write(&file, text.replacen(keys, &format!("{keys}1"), 1))?;
+    // On a busy machine, every plan may have come before the first change.
+    let doctored = match text.contains(keys) {
+        true => text.replacen(keys, &format!("{keys}1"), 1),
+        false => text.replacen(r#""unresolved_keys":null"#, &format!(r#"{keys}1,"sum":0}}"#), 1),
+    };
+    std::fs::write(&file, doctored)?;
     assert_eq!(bench(folder.path(), &["check", "records"])?.0, Some(3), "a plan with other keys");
     Ok(())
 }
