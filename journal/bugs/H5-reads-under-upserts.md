@@ -26,6 +26,7 @@ In the last two the analysts were short of processor time, and their memory rose
 
 Two longer runs on smaller tables, to reach the rewriting of worn files, met a load of six to ten times the cores, and **most of their later reads were refused.** On 20 million rows a read took 0.3 to 0.5 s for the first minute, at a load of 70.
 Then the load rose to 300 as the rewrites began, and the maintainer fell behind, to 6 million keys. On 10 million rows it kept up through the rewrites, under 1.8 million keys, though it waited for a core as long as it ran.
+A repeat on 100 million rows got four cores in all, store included, and collapsed: half of the commits were not saved either, and 278 reads ended.
 No read was wrong in any run. Only a run on an idle machine can tell the load's share from ours.
 
 **Test.** `crates/ledgerline/tests/tables/crowds.rs`, and `a_crowd_of_handles_shares_the_memory_for_caches`. Only the benchmark shows the steps of a build, and which thread unpacks.
