@@ -4,6 +4,7 @@ import io
 import os
 import pickle
 import threading
+import time
 from datetime import timedelta
 
 import ledgerline as ll
@@ -123,6 +124,36 @@ def test_a_new_handle_begins_no_lake_in_an_empty_mount_point(tmp_path):
     point.mkdir()
     with pytest.raises(ll.UnavailableError):
         ll.open(point / "lake").create_table("t", SCHEMA)
+
+
+def test_an_outage_does_not_make_damage_of_a_late_transaction_s_swept_file(uri):
+    table = ll.open(uri).create_table("t", SCHEMA, grace=1)
+    uploads, outages, timeout = [], [], 6
+
+    def hook(method, path, forward):
+        # The outage begins as the file is missed, and outlasts one read of the log but not two.
+        if outages and time.monotonic() < outages[0] + 1.5 * timeout and "/data/" not in path:
+            return s3_error(503, "ServiceUnavailable")
+        reply = forward()
+        if "/data/" in path and method == "PUT":
+            uploads.append(path.removeprefix("/"))
+        elif "/data/" in path and reply[0] == 404:
+            outages.append(time.monotonic())
+        return reply
+
+    store = fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"].split(",")[0])
+    with behind(hook) as url:
+        late = ll.open(uri, {"endpoint": url}, timeout=timeout).transaction().table("t")
+        late.append(rows(1))
+        deadline = time.monotonic() + 120
+        while store.get_file_info(uploads[0]).is_file and time.monotonic() < deadline:
+            time.sleep(0.5)
+            table.vacuum(full=True)
+        with pytest.raises((ll.UnavailableError, ll.ExpiredError)):
+            late.scan().to_arrow()
+        time.sleep(max(0, outages[0] + 1.5 * timeout - time.monotonic()))
+        with pytest.raises(ll.ExpiredError, match="grace"):
+            late.scan().to_arrow()
 
 
 def test_a_first_table_needs_no_right_to_delete(uri):

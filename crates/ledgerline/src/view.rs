@@ -190,16 +190,19 @@ impl TableView {
     async fn explain(&self, error: Error) -> Error {
         let Error::Corrupt { key, .. } = &error else { return error };
         let mut own = self.overlay.added.iter().map(|live| &live.file.location);
-        if let Some(Location::Own(name)) =
-            own.find(|at| at.key(self.table.id).as_ref() == Some(key))
-            && self.table.head().await.is_ok_and(|head| name.stamp < head.state.fence.stamp)
-        {
-            let table = self.table.name();
-            return Error::Expired(format!(
-                "the transaction outlasted the grace period of {table:?}"
-            ));
+        let Some(Location::Own(name)) = own.find(|at| at.key(self.table.id).as_ref() == Some(key))
+        else {
+            return self.view.explain(error).await;
+        };
+        match self.table.head().await {
+            Ok(head) if name.stamp < head.state.fence.stamp => Error::Expired(format!(
+                "the transaction outlasted the grace period of {:?}",
+                self.table.name()
+            )),
+            Ok(_) => self.view.explain(error).await,
+            // Only the fence tells which it was, so without it nothing is called damaged.
+            Err(other) => other,
         }
-        self.view.explain(error).await
     }
 
     /// The ids of all the rows in these files, dead or not. Reads only files that store them.
