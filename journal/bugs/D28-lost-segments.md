@@ -1,6 +1,6 @@
 # Two lost segments passed for the end of the log, and vacuum deleted the later commits' files
 
-**Open.** Only if the bookmark is lost with the segments, or had not been written yet. `test_and_one_that_has_taken_the_bookmark_too` is expected to fail.
+**Open.** Only if the bookmark is lost with the segments, had not been written yet, or was put back by a rival's put that landed late. `test_and_one_that_has_taken_the_bookmark_too` and `a_bookmark_that_lands_late_hides_no_loss` are expected to fail.
 
 **Showed.** With two adjacent segments gone, a reader got an old version as the latest. Vacuum wrote its fence into the gap and took all later files for orphans, so putting the segments back no longer helped.
 
@@ -18,3 +18,5 @@ The bookmark takes one get for each read and each claim, and at most one put for
 **Tried.** Reading the bookmark beside every claim, even one that follows a read or a win at once, cut the commits that an overloaded store took in simulation from 608 to 399. Probing ahead beside each put would take 45 gets, and sparse probes miss a long gap with few segments after it. Neither shows the loss of the last segment.
 
 **No fix is possible** for the rest. Take one log that ended at a position, and another that went on and then lost all that told of that. A get of any key that can be worked out gives the same in both, yet one must be read and the other refused. One more bookmark only moves the question to its own loss. A listing shows what lies past a gap, if it does not lag, and so cleanup and `verify` list. A reader that listed would be no surer, since a listing may lag for any time.
+
+That argument does not cover a bookmark that was put back, which stays old until the next commit. A witness of its own for each position could not be put back. It would double a log's objects, need trimming, and leave a busy log no put to skip. It has not been built. [Two other ways to an old bookmark](bookmark-of-a-slow-writer.md) are closed.

@@ -10,7 +10,7 @@
 
 **Test.** `crates/bucket/tests/volumes.rs`, `python/tests/test_mounts.py` with real mounts, and `test_a_writer_waits_for_its_volume`.
 
-**Cost.** About twenty more system calls for each request, and one empty file. After a lake is replaced, or mounted from another device, its handles must be opened again. A link in the user's state folder for each lake that is not on the root volume, which must be removed by hand to begin a lake at that very path without the volume.
+**Cost.** About twenty more system calls for each request, and one empty file. After a lake is replaced, or mounted from another device, its handles must be opened again. A link in the user's state folder for each lake that is not on the root volume or [a temporary one](private-tmp-taken-for-a-volume.md), which must be removed by hand to begin a lake at that very path without the volume.
 
 **Tried.** Holding the root open would have been simpler, but would keep the volume from being unmounted, and would not notice that it was emptied.
 

@@ -154,6 +154,7 @@ One that is marked open may be so only in part, and its file says which.
 
 - [`regexp_like(path, '\\')` deleted the wrong rows, and `regexp_replace` dropped `$5`](backslash-and-dollar-in-regular-expressions.md)
 - [A store node with a bad sector restarted for ever, and was not repaired](bad-sector-never-repaired.md)
+- [A writer that had been held up hid the loss of a log's last segment](bookmark-of-a-slow-writer.md)
 - [Engines were shown another version's files, in a backup whose cache was ahead of its log](cache-ahead-of-its-log.md)
 - [`ifnull(NULL, NULL)` and `nullif(NULL, NULL)` were refused where a number is wanted](calls-on-bare-nulls.md)
 - [The check failed when an engine loaded a pin that had just lapsed](check-took-a-lapsed-pin-for-a-bad-request.md)
@@ -183,6 +184,7 @@ One that is marked open may be so only in part, and its file says which.
 - [`array_has_any` matched a null with a null, and `array_sort` put nulls first](nulls-in-lists.md)
 - [In an outage, opening a table took twice its timeout](opening-timed-out-twice.md)
 - [A signal's handler ran twice, or its exception was lost, while another library read a stream](own-handler-runs-twice.md)
+- [A new lake in `/tmp` was refused after a sandbox had used the same path](private-tmp-taken-for-a-volume.md)
 - [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
 - [A program hung at its end if a library was reading ahead, and Ctrl-C did not stop DuckDB over `to_batches()`](read-ahead-at-exit.md)
 - [`regr_avgx` of an infinity was NaN, and a constant correlated with anything](regression-mean-of-infinity.md)

@@ -69,3 +69,15 @@ create("volume/a")
 with pytest.raises(ll.InvalidInputError), ll.open("volume/a").transaction() as txn:
     txn.table(ll.open("mount point/a").table("t"))
 """)
+
+
+def test_a_private_folder_for_temporary_files_is_no_volume_to_wait_for(run, tmp_path):
+    if not os.path.isdir("/var/tmp") or tmp_path.is_relative_to("/var/tmp"):
+        pytest.skip("the test cannot mount over /var/tmp")
+    run("""
+sh("mount --bind volume /var/tmp")
+create("/var/tmp/a-lake-of-this-test")
+sh("umount /var/tmp")
+assert ll.open("/var/tmp/a-lake-of-this-test").tables() == []
+assert not os.path.exists("state")
+""")

@@ -174,3 +174,75 @@ async fn a_bookmark_that_is_held_up_delays_no_commit_and_does_no_harm_when_it_la
         other.verify(table).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_wakes_does_not_put_the_bookmark_back() {
+    // Cleanup may have emptied its position, or others may have gone on from its segment.
+    for fault in [Fault::SlowReply(HOUR), Fault::Stall(HOUR)] {
+        let world = World::new(1);
+        let (sleeper, other) = (world.process(), world.process());
+        let table = other.create("t", MINUTE, MINUTE).await;
+        other.append(table).await.unwrap();
+        let woken = Instant::now() + HOUR;
+        sleeper.faulty.script(move |verb, key| {
+            // Once awake it adds nothing to the log, which would move the bookmark on again.
+            let fault = if Instant::now() < woken { fault } else { Fault::Rejected };
+            (verb == Verb::Create && key.contains("/log/")).then_some(fault)
+        });
+        tokio::spawn(async move { sleeper.append(table).await });
+        sleep(MINUTE / 600).await;
+        for _ in 0..3 {
+            for _ in 0..10 {
+                other.append(table).await.unwrap();
+            }
+            sleep(MINUTE * 10).await;
+            vacuum_table(&other.writer, table, FULL).await.unwrap();
+        }
+        other.append(table).await.unwrap();
+        let last = other.logs.log(table).refresh().await.unwrap().state.position;
+        sleep(HOUR * 2).await;
+        world.process().verify(table).await.unwrap();
+        world.bucket.delete(&[layout::segment(table.into(), last)]).await.unwrap();
+        assert!(is_corrupt(world.process().files(table, Target::Latest).await), "{fault:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_was_held_up_does_not_excuse_a_claim_from_the_bookmark() {
+    let world = World::new(1);
+    let (table, _) = table_of(&world, 0).await;
+    let (writer, other) = (world.process(), world.process());
+    let change = common::adding(writer.upload(table).await.unwrap());
+    // After so long its committer reads before it claims.
+    sleep(MINUTE * 2).await;
+    let woken = Instant::now() + MINUTE / 6;
+    writer.faulty.script(move |verb, key| {
+        let is_held = verb == Verb::Get && key.ends_with("/end") && Instant::now() < woken;
+        is_held.then(|| Fault::SlowReply(woken - Instant::now()))
+    });
+    let commit = tokio::spawn(async move { writer.commit(table, change, None).await });
+    sleep(MINUTE / 60).await;
+    other.append(table).await.unwrap();
+    other.writer.close().await;
+    let last = other.logs.log(table).refresh().await.unwrap().state.position;
+    world.bucket.delete(&[layout::segment(table.into(), last)]).await.unwrap();
+    assert!(commit.await.unwrap().is_err());
+    assert!(is_corrupt(world.process().files(table, Target::Latest).await));
+}
+
+/// Expected to fail: see `journal/bugs/D28-lost-segments.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the loss went unnoticed")]
+async fn a_bookmark_that_lands_late_hides_no_loss() {
+    let world = World::new(1);
+    let (table, _) = table_of(&world, 0).await;
+    let (slow, other) = (world.process(), world.process());
+    slow.faulty.script(|_, key| key.ends_with("/end").then_some(Fault::Stall(MINUTE / 60)));
+    slow.append(table).await.unwrap();
+    other.append(table).await.unwrap();
+    sleep(MINUTE).await;
+    let last = other.logs.log(table).refresh().await.unwrap().state.position;
+    world.bucket.delete(&[layout::segment(table.into(), last)]).await.unwrap();
+    let read = world.process().files(table, Target::Latest).await;
+    assert!(is_corrupt(read), "the loss went unnoticed");
+}

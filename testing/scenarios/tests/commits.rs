@@ -2,6 +2,8 @@
 #![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -57,25 +59,36 @@ async fn a_storm_of_new_processes_makes_a_bounded_number_of_requests() {
 
 #[tokio::test(start_paused = true)]
 async fn a_quiet_writer_pays_for_a_segment_and_its_bookmark_and_an_idle_one_nothing() {
-    const BOOKMARK: Duration = Duration::from_millis(200);
     let mut world = World::new(Profile::S3, 3);
     world.hedge = false;
     let me = world.process(Via::Inbox);
+    let bookmarks = Arc::new([AtomicU64::new(0), AtomicU64::new(0)]);
+    let counted = bookmarks.clone();
+    me.bucket.script(move |verb, key| {
+        counted[usize::from(verb == Verb::Get)].fetch_add(key.ends_with("/end").into(), Relaxed);
+        None
+    });
+    // The puts and gets of the bookmark, and all other requests.
+    let take_counts = || {
+        let ([puts, gets], all) =
+            (bookmarks.each_ref().map(|it| it.swap(0, Relaxed)), world.take_counts());
+        ((puts, gets), (all.creates, all.puts - puts, all.gets - gets))
+    };
     let warm_up_and_write_quietly = async |name, idle| {
         let table = me.create(name).await;
         for _ in 0..5 {
             me.append(&[table]).await.unwrap();
         }
-        // The last bookmark is written after its commit has returned.
-        sleep(BOOKMARK).await;
-        world.take_counts();
+        take_counts();
         for _ in 0..10 {
+            sleep(Duration::from_millis(50)).await;
             me.append(&[table]).await.unwrap();
-            sleep(BOOKMARK).await;
         }
         sleep(idle).await;
-        let counts = world.take_counts();
-        assert_eq!((counts.creates, counts.puts, counts.gets), (10, 10, 10));
+        let ((puts, gets), others) = take_counts();
+        assert_eq!(others, (10, 0, 0));
+        // A bookmark is written after its commit has returned, so the warm-up's last may count.
+        assert!((1..=11).contains(&puts) && gets == 10, "{puts} {gets}");
         table
     };
     warm_up_and_write_quietly("idle", Duration::from_secs(600)).await;
@@ -86,11 +99,11 @@ async fn a_quiet_writer_pays_for_a_segment_and_its_bookmark_and_an_idle_one_noth
     for _ in 0..10 {
         me.append(&[table]).await.unwrap();
     }
-    // Only the first of them reads the bookmark.
     let polls = began.elapsed().as_millis() as u64 / 200 + 1;
     sleep(Duration::from_secs(600)).await;
-    let counts = world.take_counts();
-    assert!(counts.creates == 10 && counts.puts <= 10 && counts.gets <= polls + 1, "{counts:?}");
+    let (bookmark, (creates, puts, gets)) = take_counts();
+    assert!((creates, puts) == (10, 0) && gets <= polls, "{creates} {puts} {gets}");
+    assert!(bookmark.0 <= 11 && bookmark.1 <= 1, "{bookmark:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,6 +14,8 @@ use super::anchor::Away;
 use crate::address::resolve;
 
 const UNITS: [&str; 2] = ["/etc/systemd/system", "/run/systemd/system"];
+/// The root is never away. A sandbox may have the others to itself, and their lakes come and go.
+const NOT_NOTED: [&str; 4] = ["/", "/tmp", "/var/tmp", "/dev/shm"];
 
 /// A folder of a file system, shown at a point.
 struct Mount {
@@ -49,11 +51,7 @@ pub(super) fn refuse_absent(root: &Path) -> io::Result<()> {
         return Err(Away::error(format!("the link {} leads nowhere", link.display())));
     }
     let (root, Some(mounts)) = (resolve(root), mounts()) else { return Ok(()) };
-    let is_absent = |point: &PathBuf| {
-        point.parent().is_some()
-            && root.starts_with(point)
-            && !mounts.iter().any(|mount| mount.point == *point)
-    };
+    let is_absent = |point: &PathBuf| awaits(&root, point, &mounts);
     if let Some(point) = expected().into_iter().find(is_absent) {
         let why = format!("{point:?} is in /etc/fstab or has a mount unit, but is not mounted");
         return Err(Away::error(why));
@@ -65,6 +63,13 @@ pub(super) fn refuse_absent(root: &Path) -> io::Result<()> {
              {note:?} to begin a new lake without it"
         )))
     })
+}
+
+/// Whether `root` lies under a mount point that has nothing mounted.
+fn awaits(root: &Path, point: &Path, mounts: &[Mount]) -> bool {
+    point.parent().is_some()
+        && root.starts_with(point)
+        && !mounts.iter().any(|mount| mount.point == point)
 }
 
 /// The mount points that the machine is set up to have.
@@ -83,11 +88,12 @@ fn points_in(fstab: &str, units: &[String]) -> Vec<PathBuf> {
     listed.chain(points.map(|(_, point)| point.trim().into())).collect()
 }
 
-/// Notes the mount point under a lake, unless that is the root's. A user with no home does without.
+/// Notes the mount point under a lake, if it may go away. A user with no home does without.
 pub(super) fn remember(root: &Path) {
     let root = resolve(root);
     let (Some(mounts), Some(note)) = (mounts(), note_of(&root)) else { return };
-    let point = holder(&mounts, &root).map(|it| &it.point).filter(|it| it.parent().is_some());
+    let point = holder(&mounts, &root).map(|it| &it.point);
+    let point = point.filter(|point| NOT_NOTED.iter().all(|it| *point != Path::new(it)));
     if note.read_link().ok().as_ref() == point {
         return;
     }
@@ -136,5 +142,16 @@ mod tests {
         let fstab = "# /dev/sdc /srv ext4\n/dev/sdb /srv/big\\040disk/ xfs\n";
         let unit = "[Mount]\nWhat=/dev/sdd\n#Where=/old\nWhere = /srv/a b\n".to_owned();
         assert_eq!(points_in(fstab, &[unit]), ["/srv/big disk", "/srv/a b"].map(PathBuf::from));
+    }
+
+    #[test]
+    fn a_mount_point_with_nothing_mounted_is_no_place_for_a_new_lake() {
+        let (root, point) = (Path::new("/srv/big disk/lake"), Path::new("/srv/big disk/"));
+        let at = unescape("/srv/big\\040disk");
+        let mounted = Mount { device: "8:16".to_owned(), folder: "/".into(), point: at };
+        assert!(awaits(root, point, &[]));
+        assert!(!awaits(root, point, &[mounted]));
+        assert!(!awaits(root, Path::new("/"), &[]));
+        assert!(!awaits(Path::new("/srv/big disks/lake"), point, &[]));
     }
 }

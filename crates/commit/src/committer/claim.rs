@@ -14,21 +14,24 @@ use crate::Writer;
 
 /// No rival has written a segment and its bookmark, and had the segment lost, in less time than this.
 const JUST_SEEN: Duration = Duration::from_millis(25);
-/// A put that takes longer was held up, so what was seen before it is old.
+/// A read or a put that takes longer was held up, so what was seen at its start is old.
 const HELD_UP: Duration = Duration::from_millis(500);
 
 /// Puts a segment if its position is empty. A position that the store has lost is not won.
-/// The log was known to end before that position `staleness` ago.
+/// The log was found to end before that position `staleness` ago, by a read or a claim that began
+/// at `asked`.
 pub(super) async fn claim(
     writer: &Writer,
     log: Arc<Log>,
     segment: &Segment,
     hedging: Hedging,
     staleness: Duration,
+    asked: Instant,
 ) -> Result<Claim> {
     let (objects, key) = (writer.objects(), layout::segment(log.id(), segment.position));
     // Side by side, so that the look costs no round.
-    let look = OptionFuture::from((staleness >= JUST_SEEN).then(|| log.bookmark()));
+    let is_old = staleness >= JUST_SEEN || asked.elapsed() > HELD_UP;
+    let look = OptionFuture::from(is_old.then(|| log.bookmark()));
     let began = Instant::now();
     let (claim, seen) = futures::join!(objects.claim(&key, codec::encode(segment), hedging), look);
     if let Claim::Lost(winner) = claim? {
@@ -41,6 +44,10 @@ pub(super) async fn claim(
     };
     log.check_won(segment, bookmark).await?;
     let own = Bookmark { position: segment.position, segment: segment.id };
+    if bookmark > Some(own) {
+        // The log went on while this process slept, and its bookmark must not be put back.
+        return Ok(Claim::Won);
+    }
     let written = async move { log.write_bookmark(own).await };
     // A folder is quick, and may be copied or removed as soon as the call returns.
     if objects.bucket().is_folder() {

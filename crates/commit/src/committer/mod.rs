@@ -20,7 +20,7 @@ use ledgerline_format::{
     Answer, Error, LogId, Request, Result, Segment, State, Verdict, codec, layout,
 };
 use ledgerline_log::{Floors, Head, Log};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use self::claim::claim;
 use self::tactics::Move;
@@ -47,6 +47,8 @@ pub struct Committer {
     fetching: BTreeSet<Number>,
     /// Gives up the read that is under way.
     reading: Option<AbortHandle>,
+    /// When its last read or claim began.
+    asked: Instant,
     work: FuturesUnordered<BoxFuture<'static, Done>>,
 }
 
@@ -93,6 +95,7 @@ impl Committer {
             next_number: 0,
             fetching: BTreeSet::new(),
             reading: None,
+            asked: Instant::now(),
             work: FuturesUnordered::new(),
         }
     }
@@ -212,7 +215,7 @@ impl Committer {
                     };
                     head.map(Box::new)
                 });
-                self.reading = Some(handle);
+                (self.reading, self.asked) = (Some(handle), Instant::now());
                 self.start(async move { Done::Read(read.await.ok()) });
             }
             Action::Put(segment, requests) => self.put(segment, &requests),
@@ -259,8 +262,9 @@ impl Committer {
         }
         let (writer, log) = (self.writer.clone(), self.log.clone());
         let (hedging, staleness) = (self.tactics.claiming(&segment), self.tactics.staleness());
+        let asked = std::mem::replace(&mut self.asked, Instant::now());
         self.start(async move {
-            let result = claim(&writer, log, &segment, hedging, staleness).await;
+            let result = claim(&writer, log, &segment, hedging, staleness, asked).await;
             Done::Put(Box::new(segment), result)
         });
     }
