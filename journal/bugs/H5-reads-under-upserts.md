@@ -32,7 +32,7 @@ No read was wrong in any run. Only a run on an idle machine can tell the load's 
 **Test.** `crates/ledgerline/tests/tables/crowds.rs`, and `a_crowd_of_handles_shares_the_memory_for_caches`. Only the benchmark shows the steps of a build, and which thread unpacks.
 The benchmark holds a plan's rows and its keys against the writers' own records.
 
-**Cost.** `Plan` has a field `superseded`, and its `dead` no longer has those rows. A fifth count waits, and is refused after a minute; a seventeenth heavy plan after 30 s.
+**Cost.** `Plan` has a field `superseded`, and its `dead` no longer has those rows. A fifth count waits, and is refused after a minute; a seventeenth heavy plan after 30 s. A longer `timeout` lengthens both.
 A hot table is resolved about twice as often. A first build of a large index takes up to four times 200 MB, and leaves more runs to merge. More than eight handles have smaller caches.
 A resolve of over 4 s writes a record every 4 s, and a writer's resolve two more. A plan still costs about 20 ns for each dead row, and a maintainer that is short of processor time still falls behind.
 One that has left an idle table alone for minutes comes late to a sudden stream, and a writer resolves meanwhile.

@@ -163,6 +163,7 @@ impl TableView {
 impl Table {
     /// Marks as dead the rows that changes by key have replaced or deleted, so that readers need
     /// not tell them by their keys. It changes no row. Gives its version, if it made one.
+    /// Unless it fails, every change from before the call is resolved, by it or by another.
     ///
     /// Maintainers and compaction call this, and so do writers when neither runs.
     pub async fn resolve(&self) -> Result<Option<Version>> {
@@ -170,16 +171,20 @@ impl Table {
         let through = view.version();
         for _ in 0..RESOLVE_TRIES {
             if view.view.backlog() == 0 {
-                break;
+                return Ok(None);
             } else if let Some(version) = view.resolve().await? {
                 return Ok(Some(version));
             }
             view = self.view(Target::Latest).await?;
             if view.view.unresolved().await?.first().is_none_or(|first| first.version > through) {
-                break;
+                return Ok(None);
             }
         }
-        Ok(None)
+        Err(Error::Unavailable(format!(
+            "versions of {:?} expire before their changes by key can be resolved; \
+             try again, or raise its retention",
+            self.name()
+        )))
     }
 
     /// Now and then, after a change by key is saved, resolves a backlog that nobody else has.

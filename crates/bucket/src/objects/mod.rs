@@ -140,7 +140,8 @@ impl Objects {
 
     /// The same for a plan that takes megabytes.
     pub async fn turn_to_plan(&self) -> Result<SemaphorePermit<'_>> {
-        self.limiter.enter_plan(Instant::now() + LONGEST_QUEUE).await.ok_or_else(crowded)
+        let deadline = Instant::now() + self.policy.patience.max(LONGEST_QUEUE);
+        self.limiter.enter_plan(deadline).await.ok_or_else(crowded)
     }
 
     /// For a cache that shares its memory with those of the process's other handles on the lake.

@@ -26,7 +26,7 @@ pub use self::plan::RIPE_AGE;
 use self::plan::{Group, Rules};
 use self::survey::{Horizon, Surveyor};
 use crate::by_key::BACKLOG;
-use crate::{Error, Result, Table, TableView, Target, Time, Version, invalid};
+use crate::{Definition, Error, Result, Table, TableView, Target, Time, Version, invalid};
 
 const TARGET_BYTES: u64 = 128 << 20;
 /// While one job waits for the log or an upload, the other reads.
@@ -166,12 +166,18 @@ impl Table {
     /// For compacting with progress, or again and again: it remembers what it has had to read.
     pub fn compactor(&self, options: CompactOptions) -> Compactor {
         let table = Self { token: None, ..self.clone() };
-        Compactor { table, options, surveyor: Surveyor::default(), is_light: false }
+        let surveyor = Surveyor::default();
+        Compactor { table, options, surveyor, is_automatic: false, is_light: false }
     }
 
-    /// One for the background that does only the merges that take a moment.
+    /// One for a maintainer. It begins no job in a version that has `auto-compact` off.
+    pub(crate) fn automatic_compactor(&self, options: CompactOptions) -> Compactor {
+        Compactor { is_automatic: true, ..self.compactor(options) }
+    }
+
+    /// One of those that does only the merges that take a moment.
     pub(crate) fn light_compactor(&self) -> Compactor {
-        Compactor { is_light: true, ..self.compactor(CompactOptions::background()) }
+        Compactor { is_light: true, ..self.automatic_compactor(CompactOptions::background()) }
     }
 }
 
@@ -181,6 +187,7 @@ pub struct Compactor {
     table: Table,
     options: CompactOptions,
     surveyor: Surveyor,
+    is_automatic: bool,
     is_light: bool,
 }
 
@@ -201,7 +208,9 @@ impl Compactor {
             self.surveyor = Surveyor::default();
             doomed = dead_rows(&view).await?;
         }
-        while setbacks < MOST_SETBACKS {
+        while setbacks < MOST_SETBACKS
+            && (!self.is_automatic || is_auto_compacted(view.definition()))
+        {
             let settings = Settings::new(&self.options, view.shape())?;
             let reservations = self.reservations().await?;
             let jobs = self.survey(&view, &settings, horizon, &reservations, &doomed).await?;
@@ -281,6 +290,11 @@ impl Compactor {
         jobs.sort_by_cached_key(|_| objects.env().random());
         Ok(jobs)
     }
+}
+
+/// Whether a maintainer may compact the table.
+pub fn is_auto_compacted(definition: &Definition) -> bool {
+    definition.properties.get("auto-compact").is_none_or(|setting| setting != "false")
 }
 
 /// A row stops being dead once no live file holds it.

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use super::index::Indexer;
 use super::{MaintainReport, schedule};
+use crate::compact::is_auto_compacted;
 use crate::{
     CompactOptions, CompactReport, Compactor, Definition, Error, Result, Table, Target, Time,
     VacuumOptions,
@@ -74,7 +75,7 @@ impl TableState {
     pub fn new(table: Table, is_thorough: bool) -> Self {
         let options =
             if is_thorough { CompactOptions::default() } else { CompactOptions::background() };
-        let (compactor, indexer) = (table.compactor(options), Indexer::default());
+        let (compactor, indexer) = (table.automatic_compactor(options), Indexer::default());
         Self { table, compactor, indexer, is_thorough, seen: None }
     }
 
@@ -180,10 +181,6 @@ impl TableState {
             false => self.indexer.step(self.table.view(Target::Latest).await?).await,
         }
     }
-}
-
-fn is_auto_compacted(definition: &Definition) -> bool {
-    definition.properties.get("auto-compact").is_none_or(|setting| setting != "false")
 }
 
 /// Readers must not wait for a compaction or a vacuum, which may take minutes. Counts its resolves.

@@ -132,10 +132,8 @@ async fn a_maintainer_resolves_while_it_builds_an_index() {
     assert!(changes < 300, "{changes}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_maintainer_merges_small_files_during_a_long_rewrite() {
-    let world = World::new(1);
-    let table = world.table("t", &[&[(-1, 0), (-2, 0)]]).await;
+/// Wears out the only file of a table, and makes it slow to read.
+async fn stall_a_rewrite(world: &World, table: &Table) {
     table.delete("id = -1").await.unwrap();
     let worn = table.scan(ScanOptions::default()).await.unwrap().files().await.unwrap().remove(0);
     let worn = worn.file.location.key(table.id()).unwrap();
@@ -143,8 +141,53 @@ async fn a_maintainer_merges_small_files_during_a_long_rewrite() {
     world
         .bucket
         .script(move |_, key| (key == worn).then_some(Fault::Stall(Duration::from_secs(25))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_maintainer_merges_small_files_during_a_long_rewrite() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(-1, 0), (-2, 0)]]).await;
+    stall_a_rewrite(&world, &table).await;
     let (files, _) = stream_beside(world.lake().maintainer(), &table).await;
     assert!(files < 300, "{files}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_maintainer_merges_no_new_file_once_it_is_told_not_to_during_a_long_rewrite() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(-1, 0), (-2, 0)]]).await;
+    stall_a_rewrite(&world, &table).await;
+    let stream = async {
+        sleep(Duration::from_secs(1)).await;
+        let off = [("auto-compact".to_owned(), Some("false".to_owned()))];
+        table.configure(None, None, None, off.into()).await.unwrap();
+        for id in 0..200 {
+            table.append(rows(&[(id, 2)])).await.unwrap();
+        }
+        sleep(Duration::from_secs(15)).await;
+        let files = table.view(Target::Latest).await.unwrap().files(&Filter::ALL).await.unwrap();
+        assert_eq!(files.len(), 201);
+    };
+    world.lake().maintainer().run(stream).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_timeout_lets_a_plan_wait_longer_for_its_turn() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(0, 0)]]).await;
+    table.upsert(rows(&Vec::from_iter((0..20_000).map(|id| (id, 1))))).await.unwrap();
+    let (limiter, timeout) = (Some(ReadLimiter::default()), Duration::from_mins(10));
+    let options = Options { limiter, timeout, hedge: false, ..Options::default() };
+    let mut scans = Vec::new();
+    for _ in 0..17 {
+        let lake = Lake::new(world.bucket.clone(), world.env.clone(), options.clone());
+        scans.push(lake.table("t").await.unwrap().scan(ScanOptions::default()).await.unwrap());
+    }
+    let slow = Fault::Stall(Duration::from_secs(40));
+    world.bucket.script(move |_, key| key.contains("/sets/").then_some(slow));
+    for plan in join_all(scans.iter().map(Scan::plan)).await {
+        plan.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -170,6 +213,33 @@ async fn only_some_plans_hold_a_heavy_backlog_at_once() {
     assert!(plans.into_iter().all(|plan| keys(plan) == 20_000));
 }
 
+/// A change of so many keys always has the turn, and the fourth makes the backlog large.
+async fn delete_many(world: &World) {
+    let keys = rows(&Vec::from_iter((0..270_000).map(|id| (id, 0)))).project(&[0]).unwrap();
+    world.lake().table("t").await.unwrap().delete_keys(keys).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resolver_that_dies_holds_up_no_writer_and_keeps_the_backlog_only_for_its_lease() {
+    let world = World::new(1);
+    let table = world.table("t", &[&[(0, 0)]]).await;
+    for _ in 0..3 {
+        delete_many(&world).await;
+    }
+    let backlog = async || table.view(Target::Latest).await.unwrap().log_view().backlog();
+    world.bucket.script(|verb, key| {
+        (verb == Verb::Get && key.contains("/data/"))
+            .then_some(Fault::Stall(Duration::from_secs(20)))
+    });
+    tokio::time::timeout(Duration::from_secs(10), delete_many(&world)).await.unwrap_err();
+    world.bucket.script(|_, _| None);
+    tokio::time::timeout(Duration::from_secs(2), delete_many(&world)).await.unwrap();
+    assert!(backlog().await >= 5 * 270_000);
+    sleep(ledgerline_format::LEASE).await;
+    delete_many(&world).await;
+    assert_eq!(backlog().await, 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn writers_leave_a_large_backlog_to_the_one_that_is_resolving_it() {
     let world = World::new(1);
@@ -183,11 +253,9 @@ async fn writers_leave_a_large_backlog_to_the_one_that_is_resolving_it() {
             Fault::Stall(Duration::from_secs(20))
         })
     });
-    // A change of so many keys always has the turn, and the fourth makes the backlog large.
     let delete = async |pause| {
         sleep(Duration::from_secs(pause)).await;
-        let keys = rows(&Vec::from_iter((0..270_000).map(|id| (id, 0)))).project(&[0]).unwrap();
-        world.lake().table("t").await.unwrap().delete_keys(keys).await.unwrap();
+        delete_many(&world).await;
     };
     join_all([0, 1, 2, 3, 4, 17].map(delete)).await;
     assert_eq!(*scans.lock(), 1);

@@ -302,6 +302,35 @@ async fn a_full_compaction_outlasts_a_rival_that_is_copying_the_row_or_says_that
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_full_compaction_fails_if_it_could_not_find_the_rows_that_were_deleted_by_key() {
+    let (world, second) = (World::new(10), Duration::from_secs(1));
+    let table = people(&world).await;
+    table.append(emails(&["a", SECRET])).await.unwrap();
+    table.configure(Some(second), None, None, [].into()).await.unwrap();
+    table.delete_keys(emails(&[SECRET])).await.unwrap();
+    let slow = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
+    slow.script(move |verb, key| {
+        (verb == Verb::Get && key.contains("/data/")).then_some(Fault::Stall(20 * second))
+    });
+    let slow = Lake::new(slow, world.env.clone(), Options { hedge: false, ..Options::default() });
+    let slow = slow.table_by_id(table.id(), "people");
+    // The row's file is merged and deleted before each search of it is over.
+    let merge = CompactOptions { target_bytes: Some(1 << 20), ..CompactOptions::background() };
+    let expire = async {
+        for _ in 0..100 {
+            append_quickly(&table, 5).await;
+            assert_eq!(table.compact(merge.clone()).await.unwrap().commits, 1);
+            table.vacuum(VacuumOptions::default()).await.unwrap();
+            sleep(second).await;
+        }
+    };
+    let full = CompactOptions { effort: Effort::Full, ..Default::default() };
+    let (outcome, ()) = futures::join!(slow.compact(full.clone()), expire);
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+    assert_eq!(slow.compact(full).await.unwrap().rows_dropped, 1);
+}
+
 async fn erase(table: &Table) {
     table.delete(format!("email = '{SECRET}'")).await.unwrap();
     table.compact(CompactOptions { effort: Effort::Full, ..Default::default() }).await.unwrap();
