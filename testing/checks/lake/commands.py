@@ -122,7 +122,7 @@ def _note_crashes(processes, recorder):
             recorder.note("trouble", checker="no crash", evidence=process.last_words())
 
 
-def _await_zombies(undead, options, recorder):
+def _await_zombies(undead, options, recorder, wait_until=wait_until):
     patience = (len(zombies.cases(options)) / max(1, len(undead)) + 1) * (options.freeze + 300)
     wait_until(lambda: all(zombie.exit_code() is not None for zombie in undead), patience)
     for zombie in undead:
@@ -131,7 +131,7 @@ def _await_zombies(undead, options, recorder):
             recorder.note("trouble", checker=checker, evidence=zombie.last_words())
 
 
-def _await_notes(options, folder):
+def _await_notes(options, folder, wait_until):
     """Some turns take longer than a short run's faults, and a run without one shows nothing."""
     wanted = {*load.notes(options), *load.played(options)}
 
@@ -181,9 +181,9 @@ def _under_faults(options, cluster, recorder):
             dealer.leap()
         dealer.run(_fault_names(options), options.seconds)
         dealer.thaw_all()
-        _await_zombies(undead, options, recorder)
-        _await_notes(options, cluster.folder)
-        time.sleep(2 * options.calm)
+        _await_zombies(undead, options, recorder, dealer.wait_until)
+        _await_notes(options, cluster.folder, dealer.wait_until)
+        dealer.rest(2 * options.calm)
         recorder.note("load ended")
         _note_crashes(clients + auditors + relays + servers, recorder)
 

@@ -108,7 +108,8 @@ class History:
 
     def seconds_held(self):
         """For how long the rig kept the maintainers frozen, because its notes were late."""
-        spells = zip(self.events["held"], self.events["released"], strict=False)
+        ends = self.events["released"] + self.events["load ended"]
+        spells = zip(self.events["held"], ends, strict=False)
         return sum(end["at"] - start["at"] for start, end in spells)
 
     def clocks_were_wrong(self):

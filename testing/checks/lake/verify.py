@@ -433,6 +433,8 @@ def _doubts(history, trimmed):
         held, lasted = history.seconds_held(), ended["at"] - began["at"]
         if held > lasted / 2:
             yield f"the rig kept the maintainers frozen for {held:.0f} s of {lasted:.0f}"
+    if history.events["held to the end"]:
+        yield "the notes never caught up, so the maintainers missed the last calm"
     meddled = history.events["meddled"]
     for mode in {e["mode"] for e in meddled} - {e["mode"] for e in meddled if e["counts"]}:
         yield f"the meddlers' `{mode}` met no request"

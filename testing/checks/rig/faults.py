@@ -33,6 +33,7 @@ GATEWAY = ["no_route", "redirects", "lost_answers"]
 RESTARTS = ["corrupt_disk_and_kill_all"]
 LEAP_SECONDS = 570
 DRAIN_SECONDS = 60  # three times what docs/operations.md asks for
+HOLD_SECONDS = 300  # that the last calm waits for late notes
 
 
 class Faults:
@@ -62,7 +63,7 @@ class Faults:
             self.recorder.note("healed", thaw=max(self._frozen.values(), default=0) - monotonic())
 
     def hold_while(self, processes, condition):
-        """Has the processes frozen whenever the condition holds, until the faults are over."""
+        """Has the processes frozen whenever the condition holds, during every wait from now on."""
         self._held, self._must_hold = processes, condition
 
     def _hold(self):
@@ -73,11 +74,28 @@ class Faults:
             process.freeze()
             self._frozen[process] = max(self._frozen.get(process, 0), monotonic() + 1)
 
+    def wait_until(self, condition, seconds):
+        def is_met():
+            self._wait(0.05)
+            return condition()
+
+        return wait_until(is_met, seconds)
+
     def thaw_all(self):
-        self._held = []
-        self._hold()
-        while self._frozen:
+        """Waits out the freezes that were faults. What is held stays so while it must."""
+        over = max(self._frozen.values(), default=0)
+        while any(due <= over for due in self._frozen.values()):
             self._wait(0.1)
+
+    def rest(self, seconds):
+        """The last calm. Only time without a hold counts, so clients meet all of its cleanup."""
+        deadline = monotonic() + seconds + HOLD_SECONDS
+        while seconds > 0 and (began := monotonic()) < deadline:
+            self._wait(0.1)
+            if not any(process in self._frozen for process in self._held):
+                seconds -= monotonic() - began
+        if seconds > 0:
+            self.recorder.note("held to the end")
 
     def _possible(self, name):
         if name in SERVERS and name != "stop_server" and not self.servers:

@@ -570,6 +570,12 @@ def test_a_run_whose_maintainers_were_mostly_frozen_does_not_pass(spells, code):
     assert verify(record.events).show() == code
 
 
+def test_a_run_whose_maintainers_missed_the_last_calm_does_not_pass():
+    record = Record()
+    record.note("held to the end", 100)
+    assert verify(record.events).show() == 2
+
+
 @pytest.mark.parametrize(
     ("prefix", "listed", "is_excused"),
     [("a/", "", True), ("a/", "a/rows.parquet", False), ("b/", "", False)],

@@ -46,14 +46,37 @@ def test_ci_fails_if_a_fault_cannot_be_dealt(monkeypatch):
         dealer.run(["skew_client"], 0)
 
 
-def test_the_rig_notes_when_it_holds_the_maintainers():
-    done, is_late = [], iter([False, True, True, False, True])
-    cluster = SimpleNamespace(network=None, nodes=[])
+def holding(is_late):
+    """A dealer that holds one maintainer, and a list of all that it does."""
+    done, cluster = [], SimpleNamespace(network=None, nodes=[])
     dealer = faults.Faults(cluster, SimpleNamespace(note=done.append), SimpleNamespace(seed=0))
-    maintainer = Mock(freeze=lambda: done.append("frozen"))
-    dealer.hold_while([maintainer], lambda: next(is_late))
-    for _ in range(5):
+    maintainer = Mock(freeze=lambda: done.append("frozen"), thaw=lambda: done.append("thawed"))
+    dealer.hold_while([maintainer], is_late)
+    return dealer, done
+
+
+def test_the_rig_notes_when_it_holds_the_maintainers():
+    is_late = iter([False, True, True, False, True, False])
+    dealer, done = holding(lambda: next(is_late))
+    for _ in range(6):
         dealer._hold()
-    dealer.thaw_all()
     assert done == ["held", "frozen", "frozen", "released", "held", "frozen", "released"]
-    maintainer.thaw.assert_called_once()
+
+
+@pytest.mark.parametrize(
+    ("caught_up", "last", "ended"),
+    [(20, ["released", "thawed"], 25), (999, ["frozen", "held to the end"], 310)],
+)
+def test_maintainers_wait_for_late_notes_after_the_faults_too(monkeypatch, caught_up, last, ended):
+    slept = []
+    monkeypatch.setattr("time.sleep", slept.append)
+    monkeypatch.setattr(faults, "monotonic", lambda: len(slept) * 0.05)
+    dealer, done = holding(lambda: faults.monotonic() < caught_up)
+    dealer._hold()
+    dealer.thaw_all()
+    dealer.wait_until(lambda: faults.monotonic() >= 6, 600)
+    assert set(done) == {"held", "frozen"}
+    dealer.rest(4)
+    assert done[-2:] == last
+    assert done.count("thawed") == last.count("thawed")
+    assert faults.monotonic() == pytest.approx(ended, abs=0.5)
