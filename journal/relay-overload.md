@@ -1,6 +1,6 @@
 # A relay that stays past its limit
 
-**Problem.** [The last round](overload.md#past-a-relays-limit) left three doubts, and each turned out to be a fault.
+**Problem.** [The work on overload](overload.md#past-a-relays-limit) left three doubts, and each turned out to be a fault.
 
 - No overload had lasted over 20 s. Offered 2,100 commits a second for 90 s, a relay of one thread saved 461, 553, 219, 102, 28 and 18 in its first six spans of 10 s.
 - Writers left a relay with a queue unpinged for up to 5 s, and then gave it as long to answer. With one frozen for 5 s, none left before it thawed.

@@ -185,15 +185,18 @@ One that is marked open may be so only in part, and its file says which.
 - [DuckDB gave one member of a struct for another whose name differs only in case](members-that-differ-in-case.md)
 - [Small wrong answers of functions that the fuzzer did not call](more-small-faults-of-sql.md)
 - [`array_has_any` matched a null with a null, and `array_sort` put nulls first](nulls-in-lists.md)
+- [A lake that was meant for a bucket was written to a local folder](one-slash-made-a-folder.md)
 - [In an outage, opening a table took twice its timeout](opening-timed-out-twice.md)
 - [A signal's handler ran twice, or its exception was lost, while another library read a stream](own-handler-runs-twice.md)
 - [A new lake in `/tmp` was refused after a sandbox had used the same path](private-tmp-taken-for-a-volume.md)
+- [`as_of=pd.Timestamp.now()` raised a `TypeError` about `tz_convert`](pandas-timestamp-as-of.md)
 - [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
 - [A program hung at its end if a library was reading ahead, and Ctrl-C did not stop DuckDB over `to_batches()`](read-ahead-at-exit.md)
 - [`regr_avgx` of an infinity was NaN, and a constant correlated with anything](regression-mean-of-infinity.md)
 - [`~` matched any part of a text, and `SIMILAR TO` took no regular expression](regular-expressions.md)
 - [With disks nearly full, the store moved replicas to and fro without end](replicas-moved-to-and-fro.md)
 - [`resolve` could not tell of a new, idle table's commits within their retention](resolve-on-an-empty-table.md)
+- [A relay acknowledged commits that nobody could read, after a backup was put back](rolled-back-under-a-relay.md)
 - [After Ctrl-C, `resolve` called a saved rename unsaved](saved-rename-called-unsaved.md)
 - [Replicas of a second, empty store took the places of the real one's](second-store-mixed-with-the-first.md)
 - [The short run of `meddling` was now and then undecided](short-run-ended-before-its-keeper.md)

@@ -269,8 +269,10 @@ def micros(time: datetime | None) -> int | None:
     """A naive time is local, as it is everywhere else in Python."""
     if time is None:
         return None
-    if not isinstance(time, datetime):
+    if not isinstance(time, datetime) or time != time:  # pandas' NaT is unequal to itself.
         raise InvalidInputError(f"expected a datetime, not {time!r}")
+    # A subclass, such as pandas' Timestamp, has methods of its own.
+    time = datetime.combine(time.date(), time.timetz())
     return ((time if time.tzinfo else time.astimezone()) - _EPOCH) // _MICROSECOND
 
 

@@ -1,9 +1,12 @@
 """Two spellings of one place are one place, and two places are never one."""
 
+import subprocess
+from pathlib import Path
+
 import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
-from conftest import SCHEMA, ids, rows
+from conftest import SCHEMA, command, ids, rows
 
 
 @pytest.mark.parametrize("names", [("a%41", "aA"), ("a%20b", "a b"), ("a ", "a"), ("a%2Fb", "a/b")])
@@ -27,6 +30,21 @@ def test_two_prefixes_are_two_lakes(shared_cluster, tmp_path, names):
 def test_an_address_of_which_a_part_would_be_dropped_is_refused(uri):
     with pytest.raises(ll.InvalidInputError):
         ll.open(uri)
+
+
+@pytest.mark.parametrize("uri", [Path("s3://corvid/lake"), "gs:corvid/lake", "file:/lake"])
+def test_a_slip_in_an_address_makes_no_folder_of_that_name(uri, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(ll.InvalidInputError, match=r"begin with \./"):
+        ll.open(uri).create_table("t", SCHEMA)
+    assert list(tmp_path.iterdir()) == []
+    ll.open(f"./{uri}").create_table("t", SCHEMA)
+
+
+def test_nor_does_a_tilde_that_no_shell_has_expanded(tmp_path):
+    create = [command(), "--lake=~/lake", "sql", "CREATE TABLE t (id INT)"]
+    done = subprocess.run(create, cwd=tmp_path, env={"HOME": tmp_path}, timeout=60)
+    assert (done.returncode, list(tmp_path.iterdir())) == (2, [])
 
 
 def spellings(folder):

@@ -69,9 +69,10 @@ def test_every_link_leads_somewhere():
     assert links and [link for link in links if not leads_somewhere(*link)] == []
 
 
-def test_the_journal_indexes_every_entry():
-    entries = {path.name for path in ROOT.glob("journal/*.md")} - {"README.md"}
-    assert entries - set(re.findall(r"\]\((.*?)\)", DOCUMENTS["journal/README.md"])) == set()
+@pytest.mark.parametrize("folder", ["journal", "journal/limits"])
+def test_the_journal_indexes_every_entry(folder):
+    entries = {path.name for path in ROOT.glob(f"{folder}/*.md")} - {"README.md"}
+    assert entries - set(re.findall(r"\]\((.*?)\)", DOCUMENTS[f"{folder}/README.md"])) == set()
 
 
 def test_every_bug_is_indexed_and_every_open_one_is_a_known_issue():

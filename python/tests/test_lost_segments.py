@@ -5,7 +5,7 @@ import time
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, rows
+from conftest import SCHEMA, rows, wait_until
 from pyarrow.fs import FileSelector, S3FileSystem
 
 
@@ -73,3 +73,42 @@ def test_a_recent_writer_does_not_commit_into_a_gap_in_a_bucket(shared_cluster):
         store.delete_file(path)
     with pytest.raises(ll.LedgerlineError):
         table.append(rows(-2))
+
+
+@pytest.mark.parametrize("call", ["append", "scan"])
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_a_process_notices_that_a_bucket_was_rolled_back(
+    shared_cluster, tmp_path, call, is_emptied
+):
+    endpoint = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
+    store = S3FileSystem(endpoint_override=endpoint, region="us-east-1")
+    prefix = f"corvid/{tmp_path.name}"
+
+    def objects():
+        found = store.get_file_info(FileSelector(prefix, recursive=True))
+        return {it.path: store.open_input_stream(it.path).read() for it in found if it.is_file}
+
+    with ll.open(f"s3://{prefix}", via="direct") as lake:
+        lake.create_table("t", SCHEMA).append(rows(1))
+    backup = {} if is_emptied else objects()
+    table = ll.open(f"s3://{prefix}", via="direct").table("t")
+    for id in 2, 3:
+        table.append(rows(id))
+
+    def is_bookmarked():
+        found = objects()
+        last = max(int(path[-20:]) for path in found if "/tables/" in path and "/log/" in path)
+        end = next(body for path, body in found.items() if "/tables/" in path and "/end" in path)
+        return b"position" + bytes([last]) in end
+
+    wait_until(is_bookmarked)
+    assert table.scan().count() == 3
+    for path in objects().keys() - backup.keys():
+        store.delete_file(path)
+    for path, body in backup.items():
+        with store.open_output_stream(path) as file:
+            file.write(body)
+    # Longer than a committer relies on what it has read.
+    time.sleep(0.05)
+    with pytest.raises(ll.CommitUnknownError if call == "append" else ll.CorruptError):
+        table.append(rows(4)) if call == "append" else table.scan().count()

@@ -114,8 +114,12 @@ def test_row_changes_and_time_travel(table):
     for moment in (
         first.timestamp.astimezone(oslo),
         first.timestamp.astimezone().replace(tzinfo=None),
+        pd.Timestamp(first.timestamp).tz_convert("Asia/Tokyo"),
+        pd.Timestamp(first.timestamp.astimezone().replace(tzinfo=None)),
     ):
         assert table.scan(as_of=moment).version == 1
+    with pytest.raises(ll.InvalidInputError):
+        table.scan(as_of=pd.NaT)
     assert table.scan(as_of=first.timestamp - timedelta(microseconds=1)).version == 0
 
     changes = table.changes(after=2, through=3)

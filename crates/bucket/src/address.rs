@@ -12,6 +12,7 @@ use crate::open::{not_a_lake, refuse_credentials};
 
 /// As many as Linux follows in one path.
 const MOST_LINKS: usize = 40;
+const SCHEMES: [&str; 8] = ["s3", "s3a", "gs", "az", "abfs", "abfss", "file", "memory"];
 
 /// Where an address leads.
 pub(crate) enum Place {
@@ -29,6 +30,11 @@ impl Place {
     pub fn of(uri: &str) -> Result<Self> {
         let invalid = |why: &dyn std::fmt::Display| not_a_lake(uri, why);
         let Some((scheme, rest)) = uri.split_once("://") else {
+            if let Some(why) = slip(uri) {
+                return Err(invalid(&format_args!(
+                    "{why}. For a folder of that name, begin with ./"
+                )));
+            }
             return std::path::absolute(uri).map(Self::Folder).map_err(|error| invalid(&error));
         };
         match scheme.to_ascii_lowercase().as_str() {
@@ -55,6 +61,18 @@ impl Place {
             }
         }
     }
+}
+
+/// Why a relative path was surely meant as some other place. A lake there would be written to, and
+/// never found by anyone else.
+fn slip(path: &str) -> Option<&'static str> {
+    let (scheme, _) = path.split_once(':').unwrap_or_default();
+    if SCHEMES.iter().any(|known| known.eq_ignore_ascii_case(scheme)) {
+        return Some(
+            "its scheme needs two slashes, and a type for paths such as pathlib's drops one",
+        );
+    }
+    path.starts_with("~/").then_some("only a shell expands ~, so give the whole path")
 }
 
 /// The spelling that all addresses of one place share: a path with no links in it, or a URI with

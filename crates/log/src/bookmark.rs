@@ -16,18 +16,44 @@ use crate::Log;
 /// A process that is closing waits for its last bookmark, but not through an outage.
 const WRITTEN_WITHIN: Duration = Duration::from_secs(2);
 
-/// What a process has to tell of one log.
+/// What a process has to tell of one log, and what it knows to have been told.
 #[derive(Debug, Default)]
 pub(crate) struct Bookmarks {
     newest: Mutex<Bookmark>,
     /// Held while one is sent, so that they land in order and a busy log skips some.
     sent: tokio::sync::Mutex<Bookmark>,
+    /// The furthest that has been in the bucket, of those whose segments this process has seen.
+    known: Mutex<Bookmark>,
 }
 
 impl Log {
     /// The bookmark. One that is damaged counts as absent.
     pub async fn bookmark(&self) -> Result<Option<Bookmark>> {
-        self.objects.read_advice(&layout::bookmark(self.id), Hedging::Prompt).await
+        let known = *self.bookmarks.known.lock();
+        let found = self.objects.read_advice(&layout::bookmark(self.id), Hedging::Prompt).await?;
+        // A folder has its own way to tell a log that is away, and looks before every claim.
+        if found.unwrap_or_default() < known && !self.objects.bucket().is_folder() {
+            Box::pin(self.check_still_has(known)).await?;
+        }
+        Ok(found)
+    }
+
+    /// A bookmark goes back when puts land out of order, and also when a backup is put in the log's place.
+    async fn check_still_has(&self, known: Bookmark) -> Result<()> {
+        let found = self.segment(known.position, Hedging::Normal).await?;
+        if found.is_some_and(|segment| segment.id == known.segment)
+            || self.floors(self.known_floors(), Hedging::Normal).await?.cover(known.position)
+        {
+            return Ok(());
+        }
+        let problem = "it was there and is gone, so the log was emptied or rolled back: if that was \
+                       meant, stop every process that uses the lake, relays too, and do it again";
+        Err(Error::corrupt(&layout::segment(self.id, known.position), problem))
+    }
+
+    fn know(&self, bookmark: Bookmark) {
+        let mut known = self.bookmarks.known.lock();
+        *known = bookmark.max(*known);
     }
 
     /// Notes a segment that is in the bucket, or a later one. A failure leaves an older bookmark.
@@ -42,7 +68,10 @@ impl Log {
         if *sent < bookmark {
             *sent = newest();
             let (key, bytes) = (layout::bookmark(self.id), codec::encode(&*sent));
-            let _ = timeout(WRITTEN_WITHIN, self.objects.put(&key, bytes, Hedging::Idle)).await;
+            let put = timeout(WRITTEN_WITHIN, self.objects.put(&key, bytes, Hedging::Idle)).await;
+            if matches!(put, Ok(Ok(_))) {
+                self.know(*sent);
+            }
         }
     }
 
@@ -53,8 +82,10 @@ impl Log {
         end: &State,
         bookmark: Option<Bookmark>,
     ) -> Result<()> {
-        self.check_leads_to(Bookmark { position: end.position, segment: end.segment }, bookmark)
-            .await
+        let end = Bookmark { position: end.position, segment: end.segment };
+        self.check_leads_to(end, bookmark).await?;
+        bookmark.filter(|it| *it <= end).inspect(|it| self.know(*it));
+        Ok(())
     }
 
     /// Fails if a segment that has just been won took the place of one that was lost.

@@ -1,0 +1,18 @@
+# Reviews
+
+What was attacked, what held and what was found. Each bug has [a file of its own](../bugs/README.md).
+
+- [A review of the fixes to buckets](buckets.md)
+- [Cleanup, `verify`, imports and lifetimes](cleanup.md)
+- [Attacks on reads at the present time, and on the simulation's excuses](clocks.md)
+- [Review of the fixes to commits, SQL writes and Python's sources](commits.md)
+- [Review of the catalog's fixes](engines.md)
+- [Review of the inbox, relays' calls, named writers and `resolve`](inbox-relays-and-outcomes.md)
+- [Memory, planning, interrupts and unresolved keys](memory.md)
+- [The promises under faults, after the fixes](promises.md)
+- [A review of the fixes that earlier reviews made](second-fixes.md)
+- [Review of functions, casts and sorts, and a long run of the fuzzer](sql-functions.md)
+- [Review of the fixes to SQL and to text files](sql.md)
+- [An attack on the store, by running it](store-by-running.md)
+- [An attack on the fixes of the store, of compaction and of checkpoints](store.md)
+- [What the unfinished work knew about bugs of `9bf93ca`](unfinished-work.md)
