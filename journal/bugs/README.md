@@ -199,6 +199,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A relay acknowledged commits that nobody could read, after a backup was put back](rolled-back-under-a-relay.md)
 - [After Ctrl-C, `resolve` called a saved rename unsaved](saved-rename-called-unsaved.md)
 - [Replicas of a second, empty store took the places of the real one's](second-store-mixed-with-the-first.md)
+- [`WITH (RETENTION = '365d')` kept history for 62 days](settings-in-capitals.md)
 - [The short run of `meddling` was now and then undecided](short-run-ended-before-its-keeper.md)
 - [Small wrong answers of SQL, each next to one that was fixed](small-faults-of-sql.md)
 - [A snapshot could go back to before a commit that it had already read](snapshot-lost-a-verdict.md)

@@ -66,3 +66,17 @@ def test_progress_shows_only_on_a_terminal(table, folder, monkeypatch):
     subprocess.run(verify, stdout=subprocess.DEVNULL, stderr=terminal, check=True)
     os.close(terminal)
     assert b"verifying" in os.read(screen, 65536)
+
+
+def test_settings_may_be_written_in_capitals(lake, folder):
+    lake.sql("""
+        CREATE TABLE t (id BIGINT) WITH (RETENTION = '365d', "auto-compact" = 'False');
+        ALTER TABLE t SET (Grace = '2d', ISOLATION = 'SERIALIZABLE', Owner = 'Ada');
+        INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)
+    """)
+    settings = lake.table("t").settings()
+    assert (settings.retention.days, settings.grace.days) == (365, 2)
+    assert settings.isolation == "serializable"
+    assert settings.properties == {"auto-compact": "False", "Owner": "Ada"}
+    run_json("--lake", folder, "maintain", "--once")
+    assert len(lake.table("t").scan().files()) == 2

@@ -75,7 +75,12 @@ impl Default for Definition {
 impl Definition {
     /// Whether the table has a key, and its property `key-index` is not `false`.
     pub fn has_key_index(&self) -> bool {
-        !self.key.is_empty() && self.properties.get("key-index").is_none_or(|it| it != "false")
+        !self.key.is_empty() && !self.turns_off("key-index")
+    }
+
+    /// Whether a property is `false`, in any case.
+    pub fn turns_off(&self, property: &str) -> bool {
+        self.properties.get(property).is_some_and(|it| it.eq_ignore_ascii_case("false"))
     }
 
     /// Fails if the table uses a feature without which this release must not read it.

@@ -173,13 +173,13 @@ impl Setting {
         let text = value.clone().into_string().unwrap_or_else(|| value.to_string());
         let bad = || invalid(format!("cannot read the setting {setting}"));
         let span = || humantime::parse_duration(&text).map_err(|_| bad());
-        Ok(match (key.value.as_str(), text.as_str()) {
+        Ok(match (&*key.value.to_ascii_lowercase(), &*text.to_ascii_lowercase()) {
             ("retention", _) => Self::Retention(span()?),
             ("grace", _) => Self::Grace(span()?),
             ("isolation", "serializable") => Self::Isolation(Isolation::Serializable),
             ("isolation", "write-serializable") => Self::Isolation(Isolation::default()),
             ("isolation", _) => return Err(bad()),
-            (property, _) => Self::Property(property.to_owned(), text.clone()),
+            _ => Self::Property(key.value.clone(), text.clone()),
         })
     }
 }

@@ -137,7 +137,7 @@ impl Settings {
         let preferred = || property("target-bytes").map_or(Some(TARGET_BYTES), |n| n.parse().ok());
         let target_bytes = options.target_bytes.or_else(preferred).filter(|bytes| *bytes > 0);
         let target_bytes =
-            target_bytes.ok_or_else(|| invalid("the target must be a positive number of bytes"))?;
+            target_bytes.ok_or_else(|| invalid("`target-bytes` must be a positive number"))?;
         let mut sort_by = options.sort_by.clone();
         sort_by.iter().try_for_each(|name| shape.column(name).map(drop))?;
         if sort_by.is_empty() {
@@ -294,7 +294,7 @@ impl Compactor {
 
 /// Whether a maintainer may compact the table.
 pub fn is_auto_compacted(definition: &Definition) -> bool {
-    definition.properties.get("auto-compact").is_none_or(|setting| setting != "false")
+    !definition.turns_off("auto-compact")
 }
 
 /// A row stops being dead once no live file holds it.
