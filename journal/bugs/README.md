@@ -161,6 +161,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A heavy plan was refused after 30 s, however long its `timeout`](plan-ignored-a-long-timeout.md)
 - [`ifnull(NULL, NULL)` and `nullif(NULL, NULL)` were refused where a number is wanted](calls-on-bare-nulls.md)
 - [The check failed when an engine loaded a pin that had just lapsed](check-took-a-lapsed-pin-for-a-bad-request.md)
+- [`\d`, `\w`, `\<` and `[a&&b]` matched other text than in DuckDB](classes-in-regular-expressions.md)
 - [An upload in parts failed with "no such upload", though its object was saved](completed-upload-called-unknown.md)
 - [Ctrl-C could give the id of an earlier try, or say that an `unpin` had done nothing](ctrl-c-gave-a-withdrawn-id.md)
 - [A program could abort at its end if a daemon thread was inside a pyarrow reader](daemon-thread-in-a-pyarrow-reader.md)
@@ -170,20 +171,27 @@ One that is marked open may be so only in part, and its file says which.
 - [`SELECT DISTINCT upper(s) ... ORDER BY upper(s)` was refused, and some sorts went by the wrong column](distinct-sorted-by-an-expression.md)
 - [A gateway's empty page passed for a saved put](empty-page-for-a-saved-put.md)
 - [In a folder lake, nobody synced an engine's files](engines-files-are-not-synced.md)
+- [`'\xFF'` was stored in a column of bytes as four bytes](escapes-in-bytes.md)
 - [An export printed an error in place of a time, and succeeded](export-printed-errors-as-values.md)
 - [A folder's failed sync was tried again and then believed](failed-sync-of-a-folder.md) **Open**
 - [A store's replica that fell far behind with its merges could not be opened again](flushes-outran-merges.md)
 - [SQL cut a fraction or a time when it stored it, so `SET kg = kg * 1.19` saved 11 for 11.9](fractions-cut-when-stored.md)
+- [`ln(kg) > 3` held for a negative `kg`, and a statistic that overflowed was a number](functions-outside-their-domain.md)
+- [An import of very long texts ended a process whose memory is limited](gaps-in-the-heap.md)
 - [Cleanup overwrote a file that was imported from the lake's inbox](import-from-the-inbox.md)
 - [`x IN (VALUES (7), (9))` was refused with a planner's error](in-a-list-of-values.md)
 - [An overwrite doubled a row, if the note of its load was put back](late-note-of-a-load.md)
 - [`DISTINCT` or `GROUP BY` under `LATERAL` gave a group several times](lateral-groups-repeated.md)
+- [Lists that were joined to null, cast to text, or held intervals gave wrong answers](lists-joined-spelt-and-searched.md)
 - [One failed read while a store node started erased saved writes](log-cut-at-a-failed-read.md)
 - [In a folder, a writer went on with a table whose log had been taken away](log-taken-from-under-a-writer.md)
+- [A wide statement planned for minutes, and Ctrl-C did not end the call](long-planning.md)
 - [One flipped bit in a node's map could misdirect the whole cluster](map-without-a-checksum.md)
 - [The `median` of minus infinity and a number was NaN](median-next-to-infinity.md)
 - [DuckDB gave one member of a struct for another whose name differs only in case](members-that-differ-in-case.md)
+- [`-INTERVAL '1 day 2 hours'` was minus 22 hours](minus-before-an-interval.md)
 - [Small wrong answers of functions that the fuzzer did not call](more-small-faults-of-sql.md)
+- [`nullif` gave its value in the type in which it was compared](nullif-lost-digits.md)
 - [`array_has_any` matched a null with a null, and `array_sort` put nulls first](nulls-in-lists.md)
 - [A lake that was meant for a bucket was written to a local folder](one-slash-made-a-folder.md)
 - [In an outage, opening a table took twice its timeout](opening-timed-out-twice.md)

@@ -9,4 +9,7 @@ and not by the table's as in DuckDB and PostgreSQL, so a delete by such a subque
 
 **Test.** `test_sql_functions.py`, with `-k` of `sort_key`, and `test_distinct_values_may_be_sorted_by_their_expression`.
 
-**Cost.** `SELECT DISTINCT upper(s) AS s ... ORDER BY length(s)` is now refused, as in PostgreSQL, since that `s` is the table's.
+**Faults of that fix.** It took a name that two joined tables have for the first table's, and refused `SELECT DISTINCT upper(s) AS s ... ORDER BY length(s)`, which had worked. It missed a struct's field.
+Such a name is now the result's, or within an aggregate is refused, and one of the rows that are alike gives the key. See also `a_name_in_two_tables_is_not_taken_for_the_first_ones`.
+
+**Cost.** None.

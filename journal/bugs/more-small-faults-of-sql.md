@@ -10,7 +10,7 @@
 | `CASE ... THEN kg ELSE '7' END` was a text | Text wins in a `CASE` | `language/peers.rs` |
 | `opens = '12:30:00.5'` held for 12:30 in a column of seconds | The text was cut to the column's unit | The same |
 | Half a second that was added to such a time was lost, and so was that of a `date_bin` | The result had the column's unit | `language/arithmetic.rs`, `times.rs` |
-| Lists of intervals were compared field by field | As bare intervals once were | Refused, in `language/spans.rs` |
+| Lists of intervals were compared field by field | As bare intervals once were | [By length](lists-joined-spelt-and-searched.md) |
 | `1 \| 2 & 4` was 1, and `SELECT kg ISNULL` gave `kg` | The parser's precedence, and a name | `language/dialect.rs` |
 | `SELECT 'all', count(*) ... GROUP BY ALL` had no row for no rows | The constant was a key | `sql/src/grouping.rs` |
 | `array_agg(kg ORDER BY 1, id)` went by the table's first column | The constant was taken for its number | Refused, in `language/clauses.rs` |

@@ -50,6 +50,27 @@ def test_ctrl_c_stops_the_work(case):
     assert output(PROGRAM, *CASES[case]) == "100000"
 
 
+def test_ctrl_c_ends_a_call_that_is_still_planning():
+    program = """
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        def press():
+            while time.process_time() < start + 1:
+                time.sleep(0.01)
+            os.kill(os.getpid(), signal.SIGINT)
+        windows = (f"sum(kg) OVER (ORDER BY kg + {n})" for n in range(1500))
+        start = time.process_time()
+        threading.Thread(target=press, daemon=True).start()
+        try:
+            lake.sql(f"SELECT {', '.join(windows)} FROM t").to_arrow()
+        except KeyboardInterrupt:
+            print(time.process_time() - start)
+        answer("SELECT kg FROM t")
+    """
+    seconds, answer = output(program).split()
+    assert float(seconds) < 3
+    assert answer == "1"
+
+
 def test_a_press_that_was_handled_leaves_a_stream_alone():
     program = """
         signal.signal(signal.SIGINT, signal.default_int_handler)

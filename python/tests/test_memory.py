@@ -177,3 +177,17 @@ def test_the_sorts_of_a_compaction_share_their_memory(lake, folder):
     """
     peak = output(program, command(), "--lake", folder, "compact", "t", "--sort-by", "id")
     assert int(peak) < 800
+
+
+@pytest.mark.parametrize("length", [1_000_000, 10_000_000])
+def test_an_import_of_very_long_text_leaves_no_gaps_in_the_heap(tmp_path, length):
+    picks = pa.array([0] * (4_000_000_000 // length), pa.int32())
+    notes = pa.table({"note": pa.DictionaryArray.from_arrays(picks, ["x" * length])})
+    pq.write_table(notes, tmp_path / "old.parquet", store_schema=False)
+    program = f"""
+        allow({ROOM})
+        lake = ll.open(sys.argv[1])
+        lake.import_files("notes", sys.argv[2])
+        print(sum(len(batch) for batch in lake.table("notes").scan().to_batches()))
+    """
+    assert output(program, tmp_path / "lake", tmp_path / "old.parquet") == str(len(picks))

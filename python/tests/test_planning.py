@@ -74,6 +74,16 @@ def test_a_call_on_bare_nulls_fits_any_type(call):
     assert answer(f"SELECT coalesce({call}(NULL, NULL), 1)") == "1"
 
 
+def test_a_merge_of_many_clauses_is_planned_in_little_memory():
+    program = """
+        lake.sql("CREATE TABLE k (id INT PRIMARY KEY, kg INT); INSERT INTO k VALUES (1, 7)")
+        allow(900)
+        answer(f"MERGE INTO k USING k AS s ON k.id = s.id {sys.stdin.read()}; SELECT kg FROM k")
+    """
+    clauses = (f"WHEN MATCHED AND s.kg = {n} THEN UPDATE SET kg = -{n} " for n in range(1000))
+    assert output(program, given="".join(clauses)) == "-7"
+
+
 LIST = "List(" * 50_000 + "Int32" + ")" * 50_000
 REFUSED = {
     "type": ("cast(NULL AS INT" + "[]" * 100_000 + ") IS NULL", "deep"),

@@ -95,6 +95,10 @@ def test_statistics_of_infinities_and_of_huge_numbers(lake, over):
         "SELECT * REPLACE (-id AS id) FROM loads ORDER BY id + 1",
         "(SELECT -id AS id FROM loads) ORDER BY id + 1",
         "SELECT id::TEXT FROM parcels ORDER BY id",
+        "SELECT DISTINCT -id AS id FROM loads ORDER BY id + 1",
+        "SELECT {'a': -s.a} AS s FROM (SELECT {'a': id} AS s FROM loads) ORDER BY s.a",
+        "SELECT -id AS loads FROM loads ORDER BY loads.id",
+        "SELECT -depot AS depot FROM loads JOIN bids USING (depot) ORDER BY depot + 1",
         "DELETE FROM loads WHERE id IN (SELECT 6 - id AS id FROM loads ORDER BY id * 1 LIMIT 1);"
         "SELECT id FROM loads ORDER BY id",
     ],
@@ -103,6 +107,14 @@ def test_a_name_within_a_sort_key_is_first_the_tables(lake, query):
     expected = duckdb.connect().execute(TABLES + query).fetchall()
     found = lake.sql(query).to_arrow().columns
     assert list(zip(*(it.to_pylist() for it in found), strict=True)) == expected
+
+
+def test_a_name_in_two_tables_is_not_taken_for_the_first_ones(lake):
+    both = "FROM loads JOIN bids ON loads.depot = bids.depot"
+    found = lake.sql(f"SELECT -bids.kg AS kg {both} ORDER BY kg + 1").to_arrow()["kg"].to_pylist()
+    assert found == sorted(found)
+    with pytest.raises(ll.InvalidInputError, match="two tables"):
+        lake.sql(f"SELECT id, sum(bids.kg) AS kg {both} GROUP BY id ORDER BY max(kg)")
 
 
 def test_distinct_rows_are_not_sorted_by_what_they_lack(lake):
@@ -166,7 +178,8 @@ def test_ifnull_keeps_the_digits_of_an_integer(lake):
 
 
 @pytest.mark.parametrize(
-    "value", ["[INTERVAL '1 day'] = [INTERVAL '24 hours']", "array_agg(kg ORDER BY 1, kg DESC)"]
+    "value",
+    ["list_max([INTERVAL '1 day', INTERVAL '240 hours'])", "array_agg(kg ORDER BY 1, kg DESC)"],
 )
 def test_what_would_be_ordered_wrongly_is_refused(lake, value):
     with pytest.raises(ll.InvalidInputError):
@@ -226,3 +239,132 @@ def test_an_unsigned_column_takes_what_rounds_to_zero_and_nothing_less(lake):
         with pytest.raises(ll.InvalidInputError):
             lake.sql(f"INSERT INTO counts VALUES ({less})")
     assert table.scan().to_arrow()["n"].to_pylist() == [0, 0]
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "SELECT seen + -INTERVAL '1 day 2 hours', seen - -INTERVAL '-1 month 2 days' FROM bids",
+        "SELECT seen + - -INTERVAL '1 day -2 hours', seen + -INTERVAL 2 DAY FROM bids",
+        "DELETE FROM bids WHERE seen < TIMESTAMP '2027-01-02 10:30:00' + -INTERVAL '1 day 2 hours';"
+        "SELECT * FROM bids",
+    ],
+)
+def test_a_minus_reaches_every_part_of_an_interval(lake, script):
+    check(lake, script)
+
+
+def test_a_date_less_whole_days_stays_a_date(lake):
+    days = "DATE '2027-03-05' + -INTERVAL '1 month 2 days', DATE '2027-03-05' + INTERVAL -'1 w 2 d'"
+    assert [str(it[0]) for it in lake.sql(f"SELECT {days}").to_arrow()] == [
+        "2027-02-03",
+        "2027-02-24",
+    ]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT [INTERVAL '1 day'] = [INTERVAL '24 hours']",
+        "SELECT {'a': INTERVAL '1 day'} < {'a': INTERVAL '25 hours'}",
+        "SELECT array_has([INTERVAL '1 day'], INTERVAL '24 hours')",
+        "SELECT array_position([INTERVAL '1 day'], INTERVAL '24 hours')",
+        "SELECT nullif(INTERVAL '1 day', INTERVAL '24 hours')",
+    ],
+)
+def test_intervals_within_a_value_are_compared_by_length(lake, query):
+    check(lake, query)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "SELECT * FROM blobs",
+        r"DELETE FROM blobs WHERE v = '\x41'; SELECT id FROM blobs",
+        r"DELETE FROM blobs WHERE (v, 1) = ('\x41', 1); SELECT id FROM blobs",
+        r"UPDATE blobs SET v = v || '\x00'; SELECT * FROM blobs",
+        r"SELECT v::TEXT AS a, v::TEXT::BYTEA AS b, coalesce(v, '\x42') FROM blobs",
+        r"SELECT v FROM blobs UNION ALL SELECT '\x43'",
+        r"SELECT ['\x41']::BYTEA[]",
+    ],
+)
+def test_bytes_as_text_have_escapes(lake, script):
+    rows = r"(1, '\xff\x00'), (2, 'A'), (3, '\x5Cx41\x27'), (4, NULL)"
+    check(lake, f"CREATE TABLE blobs (id INT, v BYTEA); INSERT INTO blobs VALUES {rows}; {script}")
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        r"\w+",
+        r"\W",
+        r"\d",
+        r"\D",
+        r"\s",
+        r"\S",
+        r"\b",
+        r"[\w]",
+        r"[^\d]",
+        r"[\w-.]",
+        r"\<b\>",
+        r"[a&&b]",
+        r"[a~~b]",
+        r"[+--]",
+        r"[[]",
+        r"[]-a]",
+        r"[a-c-e]",
+        r"[^-]",
+        r"[[:digit:]-z]",
+        r"\\d",
+        r"[\p{L}-]+",
+        r"[\x41-\x5a-]",
+    ],
+)
+def test_a_regular_expression_means_what_it_does_in_duckdb(lake, pattern):
+    texts = "(VALUES ('é1'), ('٣'), ('a\u00a0 b'), ('<b>'), ('a&b~[,-.]^'), ('A\\d')) v (s)"
+    check(lake, f"SELECT regexp_replace(s, '{pattern}', '#', 'g'), s ~ '.*{pattern}' FROM {texts}")
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["ln(kg - 20)", "log(kg - 10)", "log2(-kg)", "log(kg / 10, 5)", "acos(kg)", "cot(kg - 10)"],
+)
+def test_a_function_fails_where_it_has_no_value(lake, value):
+    script = f"DELETE FROM loads WHERE {value} > 3"
+    with pytest.raises(duckdb.Error):
+        duckdb.connect().execute(TABLES + script)
+    with pytest.raises(ll.InvalidInputError, match="no value"):
+        lake.sql(script)
+
+
+@pytest.mark.parametrize("condition", ["kg > 20 AND ln(kg - 20) > 3", "kg = 10 OR ln(kg - 20) > 3"])
+def test_a_condition_may_keep_a_function_within_its_domain(lake, condition):
+    check(lake, f"DELETE FROM loads WHERE {condition}; SELECT id FROM loads")
+
+
+@pytest.mark.parametrize("total", ["corr(x, y)", "regr_r2(y, x)", "var_pop(x)", "stddev(x)"])
+@pytest.mark.parametrize("rest", ["", "GROUP BY y > 0"])
+def test_a_statistic_fails_on_overflow(lake, total, rest):
+    rows = lake.sql(f"SELECT {total} FROM (VALUES (1e200, 1), (-1e200, 2)) v (x, y) {rest}")
+    with pytest.raises(ll.InvalidInputError, match="overflow"):
+        rows.to_arrow()
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "UPDATE parcels SET id = nullif(id + 9007199254740992, 0e0); SELECT id FROM parcels",
+        "SELECT nullif('00456', 1), nullif(kg::TEXT, 10), nullif(kg, 2.5)::TEXT FROM loads",
+        "SELECT nullif(seen::DATE, seen), nullif(seen, '2027-01-01 08:00:00') FROM bids",
+    ],
+)
+def test_nullif_gives_its_first_argument_unchanged(lake, script):
+    check(lake, script)
+
+
+def test_a_list_that_is_joined_to_null_is_null(lake):
+    check(lake, f"SELECT l || [2], [2] || l, l || NULL, array_concat(l, [3]) FROM {LISTS}")
+
+
+def test_a_list_as_text_tells_its_items_apart(lake):
+    check(lake, r"SELECT [['a, b', 'a b', '', 'null', NULL, ' a', 'it''s\', 'a\b', '[']]::TEXT")

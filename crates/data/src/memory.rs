@@ -89,6 +89,17 @@ pub fn check_untouched(bytes: u64) -> Result<()> {
     if process().all(|it| bytes <= it.free) { Ok(()) } else { resources_err!("{TOO_LITTLE}") }
 }
 
+/// Has glibc hand each large block back to the system from now on, in the whole process. Batches of
+/// very long rows would otherwise leave its heaps with gigabytes of gaps that it does not use again.
+#[allow(unsafe_code, reason = "the allocator is C's")]
+pub(crate) fn keep_no_large_blocks() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it only changes a setting, under the allocator's own lock.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
+    }
+}
+
 /// Counts the rows that pass, and checks at every step that there is memory for another.
 #[derive(Debug)]
 pub struct Gauge {

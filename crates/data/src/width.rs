@@ -14,11 +14,15 @@ use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
 
+use crate::memory;
+
 /// What a batch takes on average. This also keeps a column of text within 32-bit offsets.
 const USUAL_BYTES: u64 = 8 << 20;
 /// What it takes if its rows all have the longest of the values that repeat.
 const MOST_BYTES: u64 = 64 << 20;
 
+/// Rows longer than this leave gaps in the heap.
+const LONG_ROW_BYTES: u64 = 128 << 10;
 /// In a column of lists that may come to more than this, the longest row is looked for.
 const LONG_LISTS_BYTES: u64 = 256 << 20;
 
@@ -28,7 +32,7 @@ pub fn rows_at_once(
     group: &RowGroupMetaData,
     wanted: &ProjectionMask,
 ) -> Result<usize> {
-    let (mut usual, mut most) = (0_u64, 0_u64);
+    let (mut usual, mut most, mut is_measured) = (0_u64, 0_u64, true);
     let rows = group.num_rows().unsigned_abs().max(1);
     let columns = group.columns().iter().enumerate();
     for (_, column) in columns.filter(|(leaf, _)| wanted.leaf_included(*leaf)) {
@@ -51,7 +55,12 @@ pub fn rows_at_once(
                 bytes = bytes.max(rows.saturating_mul(row));
             }
             most = most.saturating_add(bytes);
+            is_measured &= text.is_some();
         }
+    }
+    let bytes = usual.max(if is_measured { 0 } else { most });
+    if bytes > MOST_BYTES && bytes / rows > LONG_ROW_BYTES {
+        memory::keep_no_large_blocks();
     }
     let within = |budget: u64, bytes: u64| budget / bytes.div_ceil(rows).max(1);
     Ok(within(USUAL_BYTES, usual).min(within(MOST_BYTES, most)).max(1) as usize)

@@ -6,13 +6,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::prelude::DataFrame;
-use futures::FutureExt;
-use futures::future::poll_fn;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline::{Batches, Result};
 use ledgerline_data::language::unwound;
 
-use crate::running::run;
+use crate::running::{aside, run};
 use crate::script::after_writes;
 use crate::stack::with_room;
 use crate::{failed, invalid};
@@ -57,9 +55,8 @@ impl Answer {
 
     /// Plans its query as far as the scans of its tables, which thereby note what they will read.
     pub(crate) async fn plan_scans(&self) -> Result<()> {
-        let Some(frame) = &self.query else { return Ok(()) };
-        let plan = AssertUnwindSafe(frame.create_physical_plan()).catch_unwind().await;
-        plan.map_err(unwound).flatten().map(drop).map_err(failed)
+        let Some(frame) = self.query.clone() else { return Ok(()) };
+        aside(async move { frame.create_physical_plan().await.map(drop) }).await.map_err(failed)
     }
 
     /// Its columns. A statement with nothing to tell has none.
@@ -73,9 +70,7 @@ impl Answer {
             return stream::iter(self.report.clone().map(Ok)).boxed();
         };
         let start =
-            async move { run(frame.create_physical_plan().await?, frame.task_ctx().into()) };
-        let mut start = start.boxed();
-        let start = poll_fn(move |context| with_room(|| start.poll_unpin(context)));
+            aside(async move { run(frame.create_physical_plan().await?, frame.task_ctx().into()) });
         let batches = self.guard(stream::once(start).try_flatten());
         if self.follows_writes { batches.map_err(after_writes).boxed() } else { batches }
     }

@@ -27,9 +27,14 @@ const KEYS_PER_ROW: usize = 4;
 
 /// This runs the other side of each join on the key once more.
 pub async fn named_keys(plan: &LogicalPlan, shape: &Shape, engine: &Engine) -> Result<Named> {
-    let plan = engine.optimize(plan)?;
+    let plan = engine.optimize(plan).await?;
     let mut found = Conditions::default();
-    found.columns_of(&plan).map_err(failed)?;
+    // The values that are written say nothing of the keys, and each would repeat every condition.
+    let mut chosen = &plan;
+    while let LogicalPlan::Projection(values) = chosen {
+        chosen = &values.input;
+    }
+    found.columns_of(chosen).map_err(failed)?;
     let mut hashes = Vec::new();
     for more in std::iter::once(None).chain(found.optional.iter().map(Some)) {
         let named = NamedKeys::new(shape, found.required.iter().chain(more));

@@ -116,20 +116,24 @@ async fn plan(
         let is_idle = matches!(branch.action, Action::Nothing);
         conditions.push((condition, lit(if is_idle { -1 } else { number })));
         if branch.writes() {
-            writers.push(ident(BRANCH).eq(lit(number)));
+            writers.push(lit(number));
             values.push(items.by_ref().take(new.len()).collect::<Vec<_>>());
         }
     }
 
     let joined = select.input.schema().clone();
-    let writes = writers.iter().cloned().fold(lit(false), Expr::or);
+    let writes = match writers.is_empty() {
+        true => lit(false),
+        false => ident(BRANCH).in_list(writers.clone(), false),
+    };
     let mut output = vec![writes];
     output.extend(old.iter().map(|name| column(&change.alias, name)));
     for (at, field) in view.schema().fields().iter().enumerate().take(new.len()) {
         // Each branch's value is cast alone. Their common type might be a float, and lose digits.
         let values =
             values.iter().map(|row| stored(row[at].clone(), field, &select.input).map_err(failed));
-        output.push(case(writers.iter().cloned().zip(values.collect::<Result<Vec<_>>>()?)));
+        let is_taken = writers.iter().map(|number| ident(BRANCH).eq(number.clone()));
+        output.push(case(is_taken.zip(values.collect::<Result<Vec<_>>>()?)));
     }
     let output = output.into_iter().enumerate().map(|(at, expr)| expr.alias(format!("_{at}")));
     let columns = joined.columns().into_iter().map(Expr::Column);

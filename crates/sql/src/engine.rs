@@ -15,13 +15,13 @@ use datafusion::prelude::{DataFrame, SQLOptions, SessionContext};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableWithJoins};
 use datafusion::sql::sqlparser::parser::Parser;
-use futures::{FutureExt, TryStreamExt};
+use futures::TryStreamExt;
 use ledgerline::{Result, Time};
 use ledgerline_data::language::{Ledgerline, session, unwound};
 use ledgerline_data::memory::Allowance;
 
 use crate::ambiguity::BareNames;
-use crate::running::run;
+use crate::running::{aside, run};
 use crate::settle::settle;
 use crate::stack::threads_within;
 use crate::sum::ExactSum;
@@ -59,9 +59,11 @@ impl Engine {
         grouping::prepare(&mut statement);
         using::prepare(&mut statement);
         let (state, bare) = (self.0.state(), BareNames::of(&statement));
-        let plan = AssertUnwindSafe(state.statement_to_plan(Parsed::Statement(statement.into())));
-        let plan = plan.catch_unwind().await.map_err(unwound).flatten();
-        plan.and_then(|plan| bare.check(&plan).and_then(|()| uncast_values(plan))).map_err(failed)
+        let planning = async move {
+            let plan = state.statement_to_plan(Parsed::Statement(statement.into())).await?;
+            bare.check(&plan).and_then(|()| uncast_values(plan))
+        };
+        aside(planning).await.map_err(failed)
     }
 
     /// Its rows are computed when they are read. It refuses a plan with any effect of its own.
@@ -84,16 +86,18 @@ impl Engine {
     }
 
     /// A plan as it will be run.
-    pub fn optimize(&self, plan: &LogicalPlan) -> Result<LogicalPlan> {
-        let optimize = || self.0.state().optimize(&settle(plan.clone())?);
-        catch_unwind(AssertUnwindSafe(optimize)).map_err(unwound).flatten().map_err(failed)
+    pub async fn optimize(&self, plan: &LogicalPlan) -> Result<LogicalPlan> {
+        let (state, plan) = (self.0.state(), plan.clone());
+        aside(async move { state.optimize(&settle(plan)?) }).await.map_err(failed)
     }
 
     /// Runs a plan that was built from a part of an optimized one.
     pub async fn run_optimized(&self, plan: &LogicalPlan) -> Result<SendableRecordBatchStream> {
-        let state = self.0.state();
-        let plan = state.query_planner().create_physical_plan(plan, &state).await;
-        plan.and_then(|plan| run(plan, state.task_ctx())).map_err(failed)
+        let (state, plan) = (self.0.state(), plan.clone());
+        let start = async move {
+            run(state.query_planner().create_physical_plan(&plan, &state).await?, state.task_ctx())
+        };
+        aside(start).await.map_err(failed)
     }
 
     /// An expression from an optimized plan, ready to be evaluated.

@@ -42,7 +42,7 @@ pub async fn narrow(
     if !view.may_have_index() {
         return Ok(None);
     }
-    let plan = engine.optimize(plan)?;
+    let plan = engine.optimize(plan).await?;
     let (mut node, shape) = (&plan, view.shape());
     while let [input] = node.inputs()[..] {
         node = input;

@@ -10,7 +10,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array};
 use arrow::compute::cast;
 use arrow::datatypes::DataType::{self, Float64};
 use arrow::datatypes::{Field, FieldRef, Float64Type};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{
@@ -49,24 +49,27 @@ struct Moments {
     xx: f64,
     yy: f64,
     xy: f64,
+    /// How many have a NaN or an infinity.
+    odd: f64,
 }
 
-const PARTS: usize = 8;
+const PARTS: usize = 9;
 
 impl Moments {
-    fn from_parts([count, sum_x, sum_y, mean_x, mean_y, xx, yy, xy]: [f64; PARTS]) -> Self {
-        Self { count, sum_x, sum_y, mean_x, mean_y, xx, yy, xy }
+    fn from_parts([count, sum_x, sum_y, mean_x, mean_y, xx, yy, xy, odd]: [f64; PARTS]) -> Self {
+        Self { count, sum_x, sum_y, mean_x, mean_y, xx, yy, xy, odd }
     }
 
     fn parts(&self) -> [f64; PARTS] {
-        [self.count, self.sum_x, self.sum_y, self.mean_x, self.mean_y, self.xx, self.yy, self.xy]
+        let Self { count, sum_x, sum_y, mean_x, mean_y, xx, yy, xy, odd } = *self;
+        [count, sum_x, sum_y, mean_x, mean_y, xx, yy, xy, odd]
     }
 
     fn add(&mut self, other: Self) {
         if self.count == 0.0 {
             *self = other;
         } else if other.count > 0.0 {
-            let (dx, dy) = (other.mean_x - self.mean_x, other.mean_y - self.mean_y);
+            let (dx, dy) = (finite(other.mean_x - self.mean_x), finite(other.mean_y - self.mean_y));
             let share = other.count / (self.count + other.count);
             self.xx += other.xx + dx * dx * self.count * share;
             self.yy += other.yy + dy * dy * self.count * share;
@@ -76,6 +79,14 @@ impl Moments {
             self.sum_x += other.sum_x;
             self.sum_y += other.sum_y;
             self.count += other.count;
+            self.odd += other.odd;
+        }
+    }
+
+    fn result(&self, formula: Formula) -> Result<Option<f64>> {
+        match formula(self) {
+            Some(it) if !it.is_finite() && self.odd == 0.0 => exec_err!("a statistic overflows"),
+            result => Ok(result),
         }
     }
 
@@ -88,13 +99,18 @@ impl Moments {
     }
 
     fn slope(&self) -> Option<f64> {
-        (self.xx != 0.0).then(|| self.xy / self.xx)
+        (self.xx != 0.0).then(|| self.xy / finite(self.xx))
     }
 
     fn correlation(&self) -> Option<f64> {
-        let spread = self.xx.sqrt() * self.yy.sqrt();
+        let spread = finite(self.xx.sqrt() * self.yy.sqrt());
         (self.xx != 0.0 && self.yy != 0.0).then(|| (self.xy / spread).clamp(-1.0, 1.0))
     }
+}
+
+/// An infinite spread would pass for a number, as the 0 that a division by it gives.
+fn finite(spread: f64) -> f64 {
+    if spread.is_finite() { spread } else { f64::NAN }
 }
 
 /// The aggregate at this place in [`FORMULAS`].
@@ -160,8 +176,9 @@ fn of_rows(values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<Mom
     let is_kept = |row| filter.is_none_or(|it| it.is_valid(row) && it.value(row));
     Ok(Vec::from_iter(pairs.enumerate().map(|(row, pair)| match pair {
         (Some(x), Some(y)) if is_kept(row) => {
-            let xy = if x.is_finite() && y.is_finite() { 0.0 } else { f64::NAN };
-            Moments::from_parts([1.0, x, y, x, y, 0.0, 0.0, xy])
+            let (xy, odd) =
+                if x.is_finite() && y.is_finite() { (0.0, 0.0) } else { (f64::NAN, 1.0) };
+            Moments::from_parts([1.0, x, y, x, y, 0.0, 0.0, xy, odd])
         }
         _ => Moments::default(),
     })))
@@ -202,7 +219,9 @@ impl GroupsAccumulator for Groups {
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
         let done = emit.take_needed(&mut self.all);
-        Ok(Arc::new(Float64Array::from_iter(done.iter().map(self.formula))))
+        Ok(Arc::new(
+            done.iter().map(|it| it.result(self.formula)).collect::<Result<Float64Array>>()?,
+        ))
     }
 
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
@@ -234,7 +253,7 @@ impl Accumulator for Groups {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        Ok((self.formula)(&self.all[0]).into())
+        self.all[0].result(self.formula).map(ScalarValue::from)
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

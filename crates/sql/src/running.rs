@@ -6,6 +6,7 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,7 +28,8 @@ use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PhysicalExpr, PlanProperties, execute_stream,
 };
 use futures::future::poll_fn;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
+use ledgerline_data::language::unwound;
 use ledgerline_data::memory::Allowance;
 
 use crate::named;
@@ -53,6 +55,17 @@ pub fn run(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBatchS
     };
     let rows = stream::try_unfold((execute_stream(plan, context)?, reader), next);
     Ok(Box::pin(RecordBatchStreamAdapter::new(schema, rows.fuse())))
+}
+
+/// Plans on a task of its own. That may compute for a minute without waiting, and the caller must
+/// be free to give up.
+pub async fn aside<T: Send + 'static>(
+    planning: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    let mut planning = AssertUnwindSafe(planning).catch_unwind().boxed();
+    let task = SpawnedTask::spawn(poll_fn(move |it| with_room(|| planning.poll_unpin(it))));
+    let joined = task.join().await.map_err(|error| DataFusionError::ExecutionJoin(error.into()));
+    joined?.map_err(unwound)?
 }
 
 /// Stops the work when it is dropped.

@@ -132,14 +132,17 @@ fn columns(plan: &LogicalPlan) -> Vec<Expr> {
 }
 
 /// The columns that aggregates and windows have computed, and that no projection has yet passed on.
-fn totals_of(plan: &LogicalPlan) -> Vec<Column> {
-    let last = |count: usize| plan.schema().columns().into_iter().rev().take(count);
-    match plan {
-        LogicalPlan::Aggregate(aggregate) => last(aggregate.aggr_expr.len()).collect(),
-        LogicalPlan::Window(it) => last(it.window_expr.len()).chain(totals_of(&it.input)).collect(),
-        LogicalPlan::Filter(filter) => totals_of(&filter.input),
-        _ => Vec::new(),
+fn totals_of(mut plan: &LogicalPlan) -> Vec<Column> {
+    let (schema, mut count) = (plan.schema(), 0);
+    loop {
+        match plan {
+            LogicalPlan::Window(it) => (plan, count) = (&it.input, count + it.window_expr.len()),
+            LogicalPlan::Filter(filter) => plan = &filter.input,
+            LogicalPlan::Aggregate(it) => break count += it.aggr_expr.len(),
+            _ => break,
+        }
     }
+    schema.iter().skip(schema.fields().len() - count).map(Column::from).collect()
 }
 
 fn with_sort_keys(mut plan: LogicalPlan, schema: &DFSchema) -> Result<LogicalPlan> {

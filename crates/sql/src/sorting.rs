@@ -9,19 +9,21 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result, plan_err};
+use datafusion::common::{Column, DFSchema, Result, TableReference, plan_err};
 use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExpr};
 use datafusion::logical_expr::{
-    Distinct, Expr, LogicalPlan, Projection, ScalarUDF, Volatility, create_udf, ident,
+    Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, ScalarUDF, Volatility, create_udf,
+    ident,
 };
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, VisitMut, VisitorMut};
 use ledgerline_data::language::{call, session};
 
 use crate::grouping::is_aggregate;
 use crate::tables::quoted;
+use crate::using;
 
 /// Stands for a name. It is given the table, which may be empty, and the column, each after an `@`.
 const HIDDEN: &str = "@name";
@@ -58,8 +60,12 @@ impl ExprPlanner for Typed {
         let named =
             named.filter(|(of, _)| table.is_empty() || of.is_some_and(|it| it.table() == table));
         // The columns of the result have no table.
-        let found = named.min_by_key(|(of, _)| of.is_none());
+        let (of_tables, of_result): (Vec<_>, Vec<_>) = named.partition(|(of, _)| of.is_some());
+        let found = the_one(&of_tables).or(of_result.first().copied());
         Ok(PlannerResult::Planned(match call.func.name() {
+            OF_TABLE if the_one(&of_tables).is_none() && !of_tables.is_empty() => {
+                return plan_err!("{name} is in two tables: say whose it is");
+            }
             OF_TABLE => found.map_or(ident(name), |it| Column::from(it).into()),
             _ => {
                 let kind = found.map_or(DataType::Null, |(_, field)| field.data_type().clone());
@@ -67,6 +73,14 @@ impl ExprPlanner for Typed {
             }
         }))
     }
+}
+
+type Named<'a> = (Option<&'a TableReference>, &'a FieldRef);
+
+/// What a bare name means among the columns that have it. The one that a join shares is the first.
+fn the_one<'a>(named: &[Named<'a>]) -> Option<Named<'a>> {
+    let is_shared = |(of, _): &Named| of.is_some_and(|it| using::is_shared(it.table()));
+    named.first().copied().filter(|first| named.len() == 1 || is_shared(first))
 }
 
 pub fn prepare(statement: &mut ast::Statement) {
@@ -196,7 +210,10 @@ impl VisitorMut for Hide<'_> {
             (Some((alias, _)), _) if self.in_total == 0 => {
                 *expr = ast::Expr::Identifier((*alias).clone());
             }
-            (_, Some(name)) if self.hides(name) && (self.in_total == 0 || table.is_empty()) => {
+            (_, Some(name))
+                if (self.hides(name) || self.hides(table))
+                    && (self.in_total == 0 || table.is_empty()) =>
+            {
                 let text = |it| ast::Expr::value(ast::Value::SingleQuotedString(format!("@{it}")));
                 let function = if self.in_total == 0 { HIDDEN } else { OF_TABLE };
                 *expr = call(function, [text(table), text(name)]);
@@ -241,15 +258,18 @@ pub fn resolved(plan: LogicalPlan) -> Result<LogicalPlan> {
                 Some((_, name)) if is_lost(name, input) => {
                     plan_err!("to sort by {name} beside unnest, give the result another name")
                 }
-                // No table has the name, so it is the result's.
-                Some((_, name)) => Ok(Transformed::yes(ident(name))),
+                // No one table has the name, so it is the result's.
+                Some(("", name)) => Ok(Transformed::yes(ident(name))),
+                Some((table, name)) => path(table, name, schema).map(Transformed::yes),
                 None => Ok(Transformed::no(part)),
             };
         };
         let column = match values.iter().position(|it| it.clone().unalias() == value) {
             Some(at) => shown[at].clone(),
             None if parts(&part).is_none() => return Ok(Transformed::no(part)),
-            None if is_distinct => return plan_err!("to sort by {value}, DISTINCT must select it"),
+            None if is_distinct && !is_shown(&part, schema) => {
+                return plan_err!("to sort by {value}, DISTINCT must select it");
+            }
             None => {
                 let name = format!("@{}", all.len());
                 all.push(value.alias(&name));
@@ -264,9 +284,22 @@ pub fn resolved(plan: LogicalPlan) -> Result<LogicalPlan> {
     if all.len() == shown.len() {
         return Ok(LogicalPlan::Sort(sort));
     }
-    sort.input = LogicalPlan::Projection(Projection::try_new(all, input.clone())?).into();
-    let shown = shown.into_iter().map(Expr::Column).collect();
+    let shown = Vec::from_iter(shown.into_iter().map(Expr::Column));
+    let mut rows =
+        LogicalPlanBuilder::new(LogicalPlan::Projection(Projection::try_new(all, input.clone())?));
+    if is_distinct {
+        // As in DuckDB, one of the rows that are alike gives the keys for them all.
+        let all = rows.schema().columns().into_iter().map(Expr::Column).collect();
+        rows = rows.distinct_on(shown.clone(), all, None)?;
+    }
+    sort.input = rows.build()?.into();
     Projection::try_new(shown, LogicalPlan::Sort(sort).into()).map(LogicalPlan::Projection)
+}
+
+/// Whether a hidden name is that of a column of the result too, or of a field of one.
+fn is_shown(hidden: &Expr, result: &DFSchema) -> bool {
+    let first = parts(hidden).map(|(table, name)| if table.is_empty() { name } else { table });
+    first.is_some_and(|name| result.has_column_with_unqualified_name(name))
 }
 
 /// Whether the tables have a column of this name that was dropped before their lists were unnested.
@@ -289,16 +322,16 @@ fn texts(arguments: &[Expr]) -> Option<(&str, &str)> {
 
 fn look_up(expr: Expr, tables: &DFSchema) -> Result<Transformed<Expr>> {
     let found = match parts(&expr) {
-        // The column that a join shares is the first of its name.
-        Some(("", name)) => {
-            tables.columns_with_unqualified_name(name).first().cloned().map(Expr::from)
-        }
-        Some((table, name)) => {
-            let path = ast::Expr::CompoundIdentifier([table, name].map(quoted).into());
-            let expr = ast::ExprWithAlias { expr: path, alias: None };
-            Some(session().create_logical_expr_from_sql_expr(expr, tables)?)
-        }
+        Some(("", name)) => the_one(&tables.qualified_fields_with_unqualified_name(name))
+            .map(|it| Column::from(it).into()),
+        Some((table, name)) => path(table, name, tables).ok(),
         None => None,
     };
     Ok(found.map_or(Transformed::no(expr), Transformed::yes))
+}
+
+/// A table's column, or a struct's field.
+fn path(first: &str, second: &str, schema: &DFSchema) -> Result<Expr> {
+    let expr = ast::Expr::CompoundIdentifier([first, second].map(quoted).into());
+    session().create_logical_expr_from_sql_expr(ast::ExprWithAlias { expr, alias: None }, schema)
 }

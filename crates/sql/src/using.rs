@@ -201,8 +201,7 @@ impl Sharing {
                 values.push(value.alias_qualified(Some(table.clone()), &column.name));
             }
             let of = column.relation.as_ref().map_or("", TableReference::table);
-            let was_shared =
-                of.starts_with(['(', '\u{1}']) && !self.tables.iter().any(|it| it == of);
+            let was_shared = is_shared(of) && !self.tables.iter().any(|it| it == of);
             if names.contains(&column.name) && was_shared {
                 continue;
             } else if names.contains(&column.name) && of <= table.table() {
@@ -212,6 +211,11 @@ impl Sharing {
         }
         mark(joined.project(values)?.build()?, &names)
     }
+}
+
+/// Whether this is a table that shared columns are said to be of.
+pub fn is_shared(table: &str) -> bool {
+    table.starts_with(['(', '\u{1}'])
 }
 
 fn table_names(from: &TableWithJoins) -> Vec<String> {

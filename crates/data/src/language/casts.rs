@@ -1,16 +1,17 @@
 //! Casts: those that are written, those that are implied, and those that are refused.
 
+use arrow::array::{Array, ArrayRef, make_array};
 use arrow::datatypes::DataType::{Duration, Interval, Struct, Time32, Time64, Timestamp};
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, FieldRef, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast, lit, try_cast};
 
-use super::days;
 use super::floats::{ToFloat, may_overflow};
 use super::kernel::Kernel;
 use super::lists::Spelt;
 use super::spans::{Months, WithUnits, to_duration};
+use super::{bytes, days};
 use crate::conform::{self, item_of};
 
 /// A timestamp in UTC, or in no zone.
@@ -71,6 +72,8 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         return plan_err!("{from} cannot become {to}: cast its times to TIMESTAMPTZ");
     }
     days::prepare(value, &from, to);
+    bytes::read(value, &from, to);
+    bytes::spell(value, &from, to);
     if within(&from, to, &may_overflow) {
         return Ok(ToFloat { to: to.clone(), is_lenient }.of([std::mem::take(&mut **value)]));
     }
@@ -155,4 +158,45 @@ pub fn within(from: &DataType, to: &DataType, does: &dyn Fn(&DataType, &DataType
         _ => false,
     };
     in_a_part || does(from, to)
+}
+
+/// Changes each part of `values` to which a cast does something, as [`within`] pairs the parts of
+/// their type and of the type `to`.
+pub fn change_within(
+    values: &ArrayRef,
+    to: &DataType,
+    does: fn(&DataType, &DataType) -> bool,
+    change: &dyn Fn(&ArrayRef) -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
+    let from = values.data_type();
+    if does(from, to) {
+        return change(values);
+    } else if !within(from, to, &does) {
+        return Ok(values.clone());
+    }
+    let data = values.to_data();
+    let parts = data.child_data().iter().enumerate().map(|(at, part)| {
+        let to = match (from, to) {
+            (Struct(from), Struct(to)) => {
+                to.find(from[at].name()).map(|(_, by_name)| by_name).or(to.get(at)).cloned()
+            }
+            (_, DataType::Map(entry, _)) => Some(entry.clone()),
+            _ => item_of(to),
+        };
+        let Some(to) = to else { return Ok(part.clone()) };
+        Ok(change_within(&make_array(part.clone()), to.data_type(), does, change)?.to_data())
+    });
+    let parts = parts.collect::<Result<Vec<_>>>()?;
+    let field = |(field, at): (&FieldRef, usize)| {
+        FieldRef::new((**field).clone().with_data_type(parts[at].data_type().clone()))
+    };
+    let kind = match from {
+        Struct(members) => Struct(members.iter().zip(0..).map(field).collect()),
+        DataType::Map(entry, is_sorted) => DataType::Map(field((entry, 0)), *is_sorted),
+        DataType::List(item) => DataType::List(field((item, 0))),
+        DataType::LargeList(item) => DataType::LargeList(field((item, 0))),
+        DataType::FixedSizeList(item, size) => DataType::FixedSizeList(field((item, 0)), *size),
+        other => other.clone(),
+    };
+    Ok(make_array(data.into_builder().data_type(kind).child_data(parts).build()?))
 }

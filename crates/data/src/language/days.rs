@@ -5,15 +5,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringArray, make_array};
+use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
-use arrow::datatypes::DataType::{self, Date32, Date64, Map, Struct, Utf8};
+use arrow::datatypes::DataType::{self, Date32, Date64, Utf8};
 use datafusion::common::Result;
 use datafusion::logical_expr::Expr;
 
-use super::casts::within;
+use super::casts::{change_within, within};
 use super::kernel::Kernel;
-use crate::conform::{cast, item_of};
+use crate::conform::cast;
 
 /// Readies a value for its cast, if that makes a date of any text in it.
 pub fn prepare(value: &mut Expr, from: &DataType, to: &DataType) {
@@ -34,34 +34,14 @@ impl Kernel for WrittenDays {
     const NAME: &str = "written_days";
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
-        days(&arguments[0], &self.0)
+        change_within(&arguments[0], &self.0, reads_day, &days)
     }
 }
 
-fn days(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    let from = values.data_type();
-    if reads_day(from, to) {
-        let texts = cast(values, &Utf8)?;
-        let days = StringArray::from_iter(texts.as_string::<i32>().iter().map(|it| it.map(day)));
-        return Ok(cast(&(Arc::new(days) as _), from)?);
-    }
-    if !within(from, to, &reads_day) {
-        return Ok(values.clone());
-    }
-    let data = values.to_data();
-    let parts = data.child_data().iter().enumerate().map(|(at, part)| {
-        let to = match (from, to) {
-            (Struct(from), Struct(to)) => {
-                to.find(from[at].name()).map(|(_, by_name)| by_name).or(to.get(at)).cloned()
-            }
-            (_, Map(entry, _)) => Some(entry.clone()),
-            _ => item_of(to),
-        };
-        let Some(to) = to else { return Ok(part.clone()) };
-        Ok(days(&make_array(part.clone()), to.data_type())?.to_data())
-    });
-    let parts = parts.collect::<Result<_>>()?;
-    Ok(make_array(data.into_builder().child_data(parts).build()?))
+fn days(values: &ArrayRef) -> Result<ArrayRef> {
+    let texts = cast(values, &Utf8)?;
+    let days = StringArray::from_iter(texts.as_string::<i32>().iter().map(|it| it.map(day)));
+    Ok(cast(&(Arc::new(days) as _), values.data_type())?)
 }
 
 /// Text that is no time is left for the cast to judge.

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::hash::Hash;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, new_empty_array};
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -25,6 +25,11 @@ pub trait Kernel: Debug + Eq + Hash + Send + Sync + Sized + 'static {
     }
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef>;
+
+    /// For [`Self::gives`]: the type of what it makes of no rows.
+    fn tried_on(&self, given: &DataType) -> DataType {
+        self.run(&[new_empty_array(given)]).map_or(given.clone(), |it| it.data_type().clone())
+    }
 
     /// The same in a form that the optimiser knows more of, if there is one.
     fn plainer(&self, _arguments: &[Expr]) -> Option<Expr> {

@@ -3,24 +3,27 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, StringArray};
 use arrow::buffer::NullBuffer;
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::compute::{CastOptions, cast_with_options, is_null, nullif, or};
 use arrow::datatypes::{DataType, TimeUnit};
 use arrow::util::display::FormatOptions;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::functions_nested::concat::array_concat_udf;
 use datafusion::functions_nested::expr_fn::{
     array_compact, array_concat, array_remove, gen_series,
 };
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, cast, lit,
 };
 
 use super::arithmetic::is_whole_days;
-use super::casts::timestamp;
+use super::casts::{change_within, timestamp};
 use super::kernel::{Around, Kernel};
+use super::spans::{Months, check_key, to_duration};
 use super::{constants, settle_operation};
-use crate::conform::item_of;
+use crate::conform::{self, item_of};
 
 /// What a call becomes before its operands come to one type, if it is another.
 pub fn call(name: &str, arguments: &[Expr], schema: &DFSchema) -> Result<Option<Expr>> {
@@ -33,10 +36,37 @@ pub fn call(name: &str, arguments: &[Expr], schema: &DFSchema) -> Result<Option<
     }
 }
 
+/// `one || other`, which is null if either is. `array_concat` passes over a null.
+pub fn joined(one: Expr, other: Expr) -> Expr {
+    let mut call = ScalarFunction::new_udf(array_concat_udf(), vec![one, other]);
+    Whole.wrap(&mut call);
+    Expr::ScalarFunction(call)
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Whole;
+
+impl Around for Whole {
+    fn invoke(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        constants::check(&call)?;
+        let given = call.args.iter().map(|it| it.to_array(call.number_rows));
+        let (given, rows) = (given.collect::<Result<Vec<_>>>()?, call.number_rows);
+        let lacks_one = or(&is_null(&given[0])?, &is_null(&given[1])?)?;
+        Ok(nullif(&function.invoke_with_args(call)?.into_array(rows)?, &lacks_one)?.into())
+    }
+}
+
 /// For an operation whose operands have come to one type.
 pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let Expr::ScalarFunction(call) = &mut expr else { return Ok(expr) };
     let without_nulls = |list: &mut Expr| *list = array_compact(std::mem::take(list));
+    if call.name().starts_with("array_has") || call.name().starts_with("array_position") {
+        for value in &mut call.args {
+            if check_key(&value.get_type(schema)?).is_err() {
+                *value = to_duration(value, TimeUnit::Microsecond, Months::ThirtyDays);
+            }
+        }
+    }
     match (call.func.name(), &mut call.args[..]) {
         ("array_has_any" | "array_has_all", [_, sought]) => {
             without_nulls(sought);
@@ -105,7 +135,8 @@ impl Around for Strict {
     }
 }
 
-/// A list as text. Arrow's cast spells a null as nothing, so that `[NULL]` would be `[]`.
+/// A list as text. Arrow's cast spells a null as nothing, so that `[NULL]` would be `[]`, and
+/// quotes no text, so that `['a, b']` would be two.
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Spelt;
 
@@ -119,6 +150,24 @@ impl Kernel for Spelt {
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let format_options = FormatOptions::default().with_null("NULL");
         let options = CastOptions { safe: false, format_options };
-        Ok(cast_with_options(&arguments[0], &DataType::Utf8, &options)?)
+        let is_text = |kind: &DataType, _: &DataType| kind.is_string();
+        let lists = change_within(&arguments[0], arguments[0].data_type(), is_text, &|texts| {
+            let texts = conform::cast(texts, &DataType::Utf8)?;
+            let texts = texts.as_string::<i32>().iter().map(|text| text.map(quoted));
+            Ok(Arc::new(StringArray::from_iter(texts)))
+        })?;
+        Ok(cast_with_options(&lists, &DataType::Utf8, &options)?)
+    }
+}
+
+/// In quotes, if it could be taken for anything but one text.
+fn quoted(item: &str) -> String {
+    let is_plain = !item.is_empty()
+        && item.trim_ascii() == item
+        && !item.eq_ignore_ascii_case("null")
+        && !item.contains(['"', '\'', '(', ')', ',', ':', '=', '[', ']', '{', '}']);
+    match is_plain {
+        true => item.to_owned(),
+        false => format!("'{}'", item.replace('\\', r"\\").replace('\'', r"\'")),
     }
 }

@@ -5,6 +5,7 @@
 //! expression or refuses it. `docs/sql.md` states the rules that result.
 
 mod arithmetic;
+mod bytes;
 mod casts;
 mod checked;
 mod clauses;
@@ -71,6 +72,9 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::ScalarFunction(call) if call.name() == quantified::Unsettled::NAME => {
             return quantified::settle(std::mem::take(&mut call.args), schema);
+        }
+        Expr::ScalarFunction(call) if call.name() == once::NullIf::NAME && call.args.len() == 2 => {
+            return once::NullIf::settle(std::mem::take(&mut call.args), schema);
         }
         Expr::ScalarFunction(call) if is_cast(call) => {
             let from = call.args[0].get_type(schema)?;

@@ -1,4 +1,4 @@
-//! `BETWEEN` and `coalesce`, with each operand computed once.
+//! `BETWEEN`, `coalesce` and `nullif`, with each operand computed once.
 //!
 //! DataFusion writes the value out twice. Then `random() BETWEEN a AND b` draws twice, and an
 //! expression that nests them doubles at each level.
@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::kernels::zip::zip;
-use arrow::compute::{and_kleene, is_null, not};
+use arrow::compute::{and_kleene, is_null, not, nullif};
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, exec_datafusion_err};
+use datafusion::common::{DFSchema, Result, exec_datafusion_err, plan_err};
 use datafusion::functions::core::expr_fn;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::simplify::SimplifyContext;
@@ -19,7 +19,7 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr_common::datum::apply_cmp;
 
 use super::kernel::Kernel;
-use super::session;
+use super::{session, settle_operation};
 use crate::conform::cast;
 use crate::expr::compile;
 
@@ -117,20 +117,55 @@ impl Kernel for FirstKnown {
     const NAME: &str = "first_known";
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
-        let schema = Arc::new(by_place(arguments.iter().map(|it| it.data_type().clone())));
-        let rows = RecordBatch::try_new(schema.clone(), arguments.to_vec())?;
+        let rows = rows_of(arguments)?;
         let mut known = arguments[0].clone();
         for fallback in &self.0 {
             if known.logical_null_count() == 0 {
                 break;
             }
-            let fallback = compile(fallback, &schema).map_err(|it| exec_datafusion_err!("{it}"))?;
+            let fallback =
+                compile(fallback, &rows.schema()).map_err(|it| exec_datafusion_err!("{it}"))?;
             let lacking = is_null(&known)?;
             let next = fallback.evaluate_selection(&rows, &lacking)?.into_array(known.len())?;
             known = zip(&lacking, &cast(&next, known.data_type())?, &known)?;
         }
         Ok(known)
     }
+}
+
+/// Its first argument as it is, or null if that equals the second. DataFusion's gives it in the
+/// type in which they are compared, which may lose digits. Once settled, this holds the comparison.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct NullIf(pub Option<Expr>);
+
+impl NullIf {
+    pub fn settle(arguments: Vec<Expr>, schema: &DFSchema) -> Result<Expr> {
+        let kinds = arguments.iter().map(|it| it.get_type(schema)).collect::<Result<Vec<_>>>()?;
+        let other = arguments.iter().skip(1).find(|it| it.as_literal().is_some()).cloned();
+        let is_equal = ident("0").eq(other.unwrap_or_else(|| ident("1")));
+        Ok(Self(Some(settle_operation(is_equal, &by_place(kinds).try_into()?)?)).of(arguments))
+    }
+}
+
+impl Kernel for NullIf {
+    const NAME: &str = "nullif";
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        let Some(is_equal) = &self.0 else { return plan_err!("nullif cannot be used here") };
+        let rows = rows_of(arguments)?;
+        let is_equal =
+            compile(is_equal, &rows.schema()).map_err(|it| exec_datafusion_err!("{it}"))?;
+        let is_equal = is_equal.evaluate(&rows)?.into_array(rows.num_rows())?;
+        Ok(match arguments[0].data_type() {
+            DataType::Null => arguments[0].clone(),
+            _ => nullif(&arguments[0], is_equal.as_boolean())?,
+        })
+    }
+}
+
+fn rows_of(arguments: &[ArrayRef]) -> Result<RecordBatch> {
+    let schema = by_place(arguments.iter().map(|it| it.data_type().clone()));
+    Ok(RecordBatch::try_new(Arc::new(schema), arguments.to_vec())?)
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use ledgerline_format::Result;
 
-use super::{clauses, doubling, patterns, quantified, session, unwound, with_parser};
+use super::{clauses, doubling, patterns, quantified, session, spans, unwound, with_parser};
 use crate::{Shape, invalid};
 
 const DEEPEST: usize = 128;
@@ -118,6 +118,7 @@ impl VisitorMut for Tidy {
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
         quantified::reparse(expr);
         patterns::reparse(expr);
+        spans::reparse(expr);
         reattach_null_treatment(expr);
         if let ast::Expr::Value(literal) = expr
             && let ast::Value::Number(text, _) = &mut literal.value

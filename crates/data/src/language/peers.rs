@@ -9,8 +9,8 @@ use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, ExprSchemable, cast};
 
 use super::casts::{self, convert, timestamp};
-use super::days;
 use super::spans::{Months, check_key, to_duration};
+use super::{bytes, days};
 
 /// Why values are brought to one type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,12 +38,10 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
     let numbers = kinds.iter().filter(|kind| purpose == Purpose::Compute && kind.is_numeric());
     let number = numbers.cloned().reduce(|a, b| comparison_coercion(&a, &b).unwrap_or(a));
     let day = kinds.iter().find(|kind| **kind == Date32);
+    let bytes = kinds.iter().any(DataType::is_binary).then_some(&DataType::Binary);
     let has_duration = kinds.iter().any(|kind| matches!(kind, Duration(_)));
     let clock = finest_clock(&kinds);
     let nested = BTreeSet::from_iter(kinds.iter().filter(|kind| kind.is_nested()));
-    if purpose == Purpose::Compare {
-        nested.iter().try_for_each(|kind| check_key(kind))?;
-    }
     for ((peer, schema), kind) in peers.iter_mut().zip(&kinds) {
         match (kind, float, &time) {
             (_, Some(float), _) if kind.is_decimal() => convert(peer, kind, float)?,
@@ -51,7 +49,8 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
             (_, _, Some(time)) if kind.is_string() => convert(peer, kind, time)?,
             (Time32(_) | Time64(_), ..) => convert(peer, kind, clock.as_ref().unwrap_or(kind))?,
             (Duration(_), ..) => convert(peer, kind, &Duration(span))?,
-            (Interval(_), ..) if purpose == Purpose::Compare => {
+            _ if purpose == Purpose::Compare && check_key(kind).is_err() => {
+                nested.iter().for_each(|to| read_texts(peer, kind, to));
                 **peer = to_duration(peer, span, Months::ThirtyDays);
             }
             (Interval(_), ..) if has_duration => **peer = to_duration(peer, span, Months::Refused),
@@ -61,15 +60,21 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
             }
             // DataFusion would keep the sign of '-nan', and a `CASE` would make text of the others.
             _ if kind.is_string() => {
-                if let Some(to) = float.or(day).or(clock.as_ref()).or(number.as_ref()) {
+                if let Some(to) = float.or(day).or(clock.as_ref()).or(number.as_ref()).or(bytes) {
                     **peer = casts::settle(cast(std::mem::take(*peer), to.clone()), schema)?;
                 }
             }
-            _ if kind.is_nested() => nested.iter().for_each(|to| days::prepare(peer, kind, to)),
+            _ if kind.is_nested() => nested.iter().for_each(|to| read_texts(peer, kind, to)),
             _ => {}
         }
     }
     Ok(())
+}
+
+/// Readies the texts within a value for the dates and the bytes that they meet.
+fn read_texts(value: &mut Expr, from: &DataType, to: &DataType) {
+    days::prepare(value, from, to);
+    bytes::read(value, from, to);
 }
 
 /// DataFusion would cast a float to a decimal of 15 places, so that `f IN (0.0)` matches 1e-20.
@@ -124,7 +129,7 @@ fn groups(expr: &mut Expr) -> Vec<(Vec<&mut Expr>, Purpose)> {
             vec![(list.list.iter_mut().chain([&mut *list.expr]).collect(), Compare)]
         }
         Expr::ScalarFunction(call) => match call.func.name() {
-            "coalesce" | "greatest" | "least" | "make_array" | "nullif" => {
+            "coalesce" | "greatest" | "least" | "make_array" => {
                 vec![(call.args.iter_mut().collect(), Compute)]
             }
             "nvl2" => vec![(call.args.iter_mut().skip(1).collect(), Compute)],

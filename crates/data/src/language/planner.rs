@@ -22,9 +22,11 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, Tim
 use super::casts::timestamp;
 use super::kernel::Kernel;
 use super::last::LastTouches;
+use super::once::NullIf;
 use super::pushdown::careful;
 use super::quantified::Unsettled;
-use super::{arithmetic, depth};
+use super::{arithmetic, depth, lists};
+use crate::conform::item_of;
 
 /// Functions, rules and settings, without any table. A process that uses no SQL never makes it.
 pub fn session() -> &'static SessionState {
@@ -121,13 +123,11 @@ impl ExprPlanner for Hooks {
         if matches!(call.func.name(), "arrow_cast" | "arrow_try_cast") {
             call.args.iter().skip(1).try_for_each(depth::check_spelt)?;
         }
-        let is_null = |value: &Expr| matches!(value.get_type(schema), Ok(DataType::Null));
         Ok(PlannerResult::Planned(match (call.func.name(), &call.args[..]) {
             ("now", _) => cast(call.func.call(call.args), timestamp(TimeUnit::Microsecond, true)),
             // DataFusion's takes two nulls for booleans, and makes text or floats of integers.
             ("nvl", [_, _]) | ("coalesce", [_, ..]) => coalesce(with_texts_read(call.args, schema)),
-            // This one would be a text.
-            ("nullif", [value, other]) if is_null(value) && is_null(other) => coalesce(call.args),
+            ("nullif", [_, _]) => NullIf(None).of(call.args),
             _ => return Ok(PlannerResult::Original(call)),
         }))
     }
@@ -170,14 +170,17 @@ impl ExprPlanner for Hooks {
         raw: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
+        // A type that is not known yet is left to `settle`.
+        let kind = |side: &Expr| side.get_type(schema).unwrap_or(DataType::Null);
         let op = match raw.op {
+            BinaryOperator::StringConcat => {
+                return Ok(joined([kind(&raw.left), kind(&raw.right)], raw));
+            }
             BinaryOperator::Plus => Operator::Plus,
             BinaryOperator::Minus => Operator::Minus,
             BinaryOperator::Divide => Operator::Divide,
             _ => return Ok(PlannerResult::Original(raw)),
         };
-        // A type that is not known yet is left to `settle`.
-        let kind = |side: &Expr| side.get_type(schema).unwrap_or(DataType::Null);
         let (left, right) = (kind(&raw.left), kind(&raw.right));
         let binary = BinaryExpr::new(raw.left.into(), op, raw.right.into());
         arithmetic::widen(binary, &left, &right)
@@ -185,16 +188,30 @@ impl ExprPlanner for Hooks {
     }
 }
 
-/// The planner finds no common type for quoted text and a time or a boolean.
+/// `||` of lists, or of text and bytes.
+fn joined(kinds: [DataType; 2], mut raw: RawBinaryExpr) -> PlannerResult<RawBinaryExpr> {
+    let is_list = |kind: &DataType| item_of(kind).is_some();
+    if kinds.iter().any(is_list) && kinds.iter().all(|it| is_list(it) || it.is_null()) {
+        return PlannerResult::Planned(lists::joined(raw.left, raw.right));
+    }
+    for (side, kind) in [&mut raw.left, &mut raw.right].into_iter().zip(&kinds) {
+        if kind.is_binary() && kinds.iter().any(DataType::is_string) {
+            *side = cast(std::mem::take(side), DataType::Utf8);
+        }
+    }
+    PlannerResult::Original(raw)
+}
+
+/// The planner finds no common type for quoted text and a time, bytes or a boolean.
 fn with_texts_read(mut values: Vec<Expr>, schema: &DFSchema) -> Vec<Expr> {
-    use DataType::{Boolean, Date32, Time32, Time64, Timestamp};
+    use DataType::{Binary, Boolean, Date32, Time32, Time64, Timestamp};
     let kinds = Vec::from_iter(values.iter().filter_map(|value| value.get_type(schema).ok()));
     let times = kinds.iter().filter_map(|kind| match kind {
         Timestamp(unit, zone) => Some(timestamp(TimeUnit::Microsecond.max(*unit), zone.is_some())),
         Time32(unit) | Time64(unit) => Some(Time64(TimeUnit::Microsecond.max(*unit))),
         _ => None,
     });
-    let other = kinds.iter().find(|it| matches!(it, Boolean | Date32));
+    let other = kinds.iter().find(|it| matches!(it, Binary | Boolean | Date32));
     if let Some(kind) = times.max().or(other.cloned()) {
         let is_text = |it: &&mut Expr| it.as_literal().is_some_and(|it| it.data_type().is_string());
         for text in values.iter_mut().filter(is_text) {

@@ -13,8 +13,9 @@ use arrow::datatypes::{
 use arrow::temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY};
 use datafusion::common::{Result, exec_datafusion_err, exec_err, plan_err};
 use datafusion::logical_expr::Expr;
+use datafusion::sql::sqlparser::ast::{self, UnaryOperator, Value};
 
-use super::casts::within;
+use super::casts::{change_within, within};
 use super::kernel::Kernel;
 use crate::conform::cast;
 
@@ -27,9 +28,48 @@ pub enum Months {
     Refused,
 }
 
-/// The length of an interval, with days of 24 hours. It fails unless `unit` holds it exactly.
+/// The length of an interval, or of each in a list or a tuple, with days of 24 hours. It fails
+/// unless `unit` holds it exactly.
 pub fn to_duration(interval: &Expr, unit: TimeUnit, months: Months) -> Expr {
     ToDuration { unit, months }.of([interval.clone()])
+}
+
+/// The planner writes a minus in front of an interval's text, where it reaches only the first part
+/// of `'1 day 2 hours'`.
+pub fn reparse(expr: &mut ast::Expr) {
+    if let ast::Expr::Interval(interval) = expr {
+        distribute(&mut interval.value, false);
+    } else if let ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } = expr
+        && let ast::Expr::Interval(interval) = &mut **inner
+    {
+        distribute(&mut interval.value, true);
+        *expr = (**inner).clone();
+    }
+}
+
+/// Gives each number in an interval's value the signs that stand before it.
+fn distribute(value: &mut ast::Expr, is_negative: bool) {
+    let opposite = |word: &str| match word.strip_prefix('-') {
+        Some(rest) => rest.to_owned(),
+        None if word.starts_with(char::is_alphabetic) => word.to_owned(),
+        None => format!("-{}", word.trim_start_matches('+')),
+    };
+    match value {
+        ast::Expr::UnaryOp { op: op @ (UnaryOperator::Minus | UnaryOperator::Plus), expr } => {
+            distribute(expr, is_negative != (*op == UnaryOperator::Minus));
+            *value = (**expr).clone();
+        }
+        ast::Expr::BinaryOp { left, right, .. } => {
+            distribute(left, is_negative);
+            distribute(right, false);
+        }
+        ast::Expr::Value(literal) if is_negative => {
+            if let Value::SingleQuotedString(text) | Value::Number(text, _) = &mut literal.value {
+                *text = Vec::from_iter(text.split_whitespace().map(opposite)).join(" ");
+            }
+        }
+        _ => {}
+    }
 }
 
 pub fn nanoseconds_in(unit: TimeUnit) -> i64 {
@@ -43,16 +83,24 @@ pub fn nanoseconds_in(unit: TimeUnit) -> i64 {
 
 /// Refuses to sort, group or choose by a value of this type, if it is or holds an interval.
 pub fn check_key(kind: &DataType) -> Result<()> {
-    if within(kind, kind, &|part, _| matches!(part, DataType::Interval(_))) {
+    if within(kind, kind, &is_interval) {
         return plan_err!("intervals have no order here: use the difference of two timestamps");
     }
     Ok(())
 }
 
+fn is_interval(kind: &DataType, _: &DataType) -> bool {
+    matches!(kind, DataType::Interval(_))
+}
+
 /// Does so for the operands of a function that orders them or tells them apart.
 pub fn check_keys(expr: &Expr, operands: &[DataType]) -> Result<()> {
     let has_keys = match expr {
-        Expr::ScalarFunction(call) => matches!(call.name(), "greatest" | "least" | "nullif"),
+        Expr::ScalarFunction(call) => {
+            let of_lists = ["max", "min", "sort", "except", "intersect", "remove", "replace"];
+            let name = call.name().split('_').nth(1).unwrap_or_default();
+            matches!(call.name(), "greatest" | "least") || of_lists.contains(&name)
+        }
         other => matches!(other, Expr::AggregateFunction(_) | Expr::WindowFunction(_)),
     };
     operands.iter().filter(|_| has_keys).try_for_each(check_key)
@@ -108,14 +156,16 @@ impl ToDuration {
 impl Kernel for ToDuration {
     const NAME: &str = "to_duration";
 
-    fn gives(&self, _: &[DataType]) -> DataType {
-        DataType::Duration(self.unit)
+    fn gives(&self, given: &[DataType]) -> DataType {
+        self.tried_on(&given[0])
     }
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
-        let intervals = cast(&arguments[0], &DataType::Interval(IntervalUnit::MonthDayNano))?;
-        let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
-        let ticks: Int64Array = intervals.try_unary(|interval| self.ticks(interval))?;
-        Ok(cast(&(Arc::new(ticks) as _), &DataType::Duration(self.unit))?)
+        change_within(&arguments[0], arguments[0].data_type(), is_interval, &|intervals| {
+            let intervals = cast(intervals, &DataType::Interval(IntervalUnit::MonthDayNano))?;
+            let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+            let ticks: Int64Array = intervals.try_unary(|interval| self.ticks(interval))?;
+            Ok(cast(&(Arc::new(ticks) as _), &DataType::Duration(self.unit))?)
+        })
     }
 }

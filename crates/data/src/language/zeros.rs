@@ -1,11 +1,9 @@
 //! `-0.0` equals `0.0`. DataFusion's operators know that, but some of its functions compare bits.
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::compute::nullif;
+use arrow::array::ArrayRef;
 use datafusion::common::float_semantics::{has_float_leaf, normalize_floats};
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator};
-use datafusion::physical_expr_common::datum::apply_cmp;
+use datafusion::logical_expr::{Case, Expr, ExprSchemable};
 
 use super::kernel::Kernel;
 
@@ -14,9 +12,6 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let has_float = |value: &Expr| value.get_type(schema).is_ok_and(|kind| has_float_leaf(&kind));
     let compared: Vec<_> = match &mut expr {
         Expr::ScalarFunction(call) => match call.name() {
-            "nullif" if call.args.iter().any(has_float) => {
-                return Ok(NullIf.of(std::mem::take(&mut call.args)));
-            }
             "array_has" | "array_has_all" | "array_has_any" | "array_position"
             | "array_positions" | "array_remove" | "array_remove_n" | "array_remove_all"
             | "array_replace" | "array_replace_n" | "array_replace_all" => {
@@ -48,18 +43,5 @@ impl Kernel for OneZero {
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         Ok(normalize_floats(&arguments[0]))
-    }
-}
-
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct NullIf;
-
-impl Kernel for NullIf {
-    const NAME: &str = "null_if_equal";
-
-    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
-        let (value, other) = (&arguments[0], &arguments[1]);
-        let is_equal = apply_cmp(Operator::Eq, &value.clone().into(), &other.clone().into())?;
-        Ok(nullif(value, is_equal.into_array(value.len())?.as_boolean())?)
     }
 }

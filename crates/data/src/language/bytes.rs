@@ -1,0 +1,93 @@
+//! Bytes as text, in which `\x41` is one byte. Arrow's casts take the one for the other's UTF-8.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryArray, StringArray};
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::logical_expr::Expr;
+
+use super::casts::{change_within, within};
+use super::kernel::Kernel;
+use crate::conform::cast;
+
+/// Readies a value for its cast, if that makes bytes of any text in it.
+pub fn read(value: &mut Expr, from: &DataType, to: &DataType) {
+    if within(from, to, &reads) {
+        *value = Escapes::Read(to.clone()).of([std::mem::take(value)]);
+    }
+}
+
+/// The same, if it makes text of any bytes.
+pub fn spell(value: &mut Expr, from: &DataType, to: &DataType) {
+    if within(from, to, &spells) {
+        *value = Escapes::Spelt(to.clone()).of([std::mem::take(value)]);
+    }
+}
+
+fn reads(from: &DataType, to: &DataType) -> bool {
+    from.is_string() && to.is_binary()
+}
+
+fn spells(from: &DataType, to: &DataType) -> bool {
+    reads(to, from)
+}
+
+/// Each holds the type that the whole value is cast to.
+#[derive(Debug, PartialEq, Eq, Hash)]
+enum Escapes {
+    Read(DataType),
+    Spelt(DataType),
+}
+
+impl Kernel for Escapes {
+    const NAME: &str = "escapes";
+
+    fn gives(&self, given: &[DataType]) -> DataType {
+        self.tried_on(&given[0])
+    }
+
+    fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
+        let change = |values: &ArrayRef| -> Result<ArrayRef> {
+            let values = cast(values, &DataType::Binary)?;
+            let values = values.as_binary::<i32>().iter();
+            Ok(match self {
+                Self::Read(_) => Arc::new(BinaryArray::from_iter(values.map(|it| it.map(bytes)))),
+                Self::Spelt(_) => Arc::new(StringArray::from_iter(values.map(|it| it.map(text)))),
+            })
+        };
+        match self {
+            Self::Read(to) => change_within(&arguments[0], to, reads, &change),
+            Self::Spelt(to) => change_within(&arguments[0], to, spells, &change),
+        }
+    }
+}
+
+/// What is no escape stands for its UTF-8.
+fn bytes(mut text: &[u8]) -> Vec<u8> {
+    let (digit, mut bytes) = (|it: &u8| char::from(*it).to_digit(16), Vec::new());
+    loop {
+        let (byte, rest) = match text {
+            [b'\\', b'x', high, low, rest @ ..]
+                if let Some((high, low)) = digit(high).zip(digit(low)) =>
+            {
+                ((high * 16 + low) as u8, rest)
+            }
+            [byte, rest @ ..] => (*byte, rest),
+            [] => return bytes,
+        };
+        bytes.push(byte);
+        text = rest;
+    }
+}
+
+fn text(bytes: &[u8]) -> String {
+    let mut text = String::new();
+    for &byte in bytes {
+        match byte {
+            b' '..=b'~' if !br#"\'""#.contains(&byte) => text.push(byte.into()),
+            _ => text.push_str(&format!(r"\x{byte:02X}")),
+        }
+    }
+    text
+}
