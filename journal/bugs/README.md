@@ -178,6 +178,7 @@ One that is marked open may be so only in part, and its file says which.
 - [SQL cut a fraction or a time when it stored it, so `SET kg = kg * 1.19` saved 11 for 11.9](fractions-cut-when-stored.md)
 - [`ln(kg) > 3` held for a negative `kg`, and a statistic that overflowed was a number](functions-outside-their-domain.md)
 - [An import of very long texts ended a process whose memory is limited](gaps-in-the-heap.md)
+- [Half a copy of a shard kept its space until the node restarted](half-a-copy-kept-its-space.md)
 - [Cleanup overwrote a file that was imported from the lake's inbox](import-from-the-inbox.md)
 - [`x IN (VALUES (7), (9))` was refused with a planner's error](in-a-list-of-values.md)
 - [An overwrite doubled a row, if the note of its load was put back](late-note-of-a-load.md)
@@ -209,6 +210,7 @@ One that is marked open may be so only in part, and its file says which.
 - [Replicas of a second, empty store took the places of the real one's](second-store-mixed-with-the-first.md)
 - [`WITH (RETENTION = '365d')` kept history for 62 days](settings-in-capitals.md)
 - [The short run of `meddling` was now and then undecided](short-run-ended-before-its-keeper.md)
+- [After a short write, a store of one node called itself unhealthy for good](short-write-called-rot.md)
 - [Small wrong answers of SQL, each next to one that was fixed](small-faults-of-sql.md)
 - [A snapshot could go back to before a commit that it had already read](snapshot-lost-a-verdict.md)
 - [A store node went on telling a wrong time after its clock was set right](store-date-stayed-ahead.md)

@@ -23,7 +23,8 @@ Each request went to a random node. Every read was held against what had been ac
 | S3 | A filter that names s3s at `trace`, and a wrong presigned request | No signature or key in the log |
 
 **Seen, and left.** After a short write that then goes on, lsm-tree notes a wrong checksum for a good file. The scrubber has that replica copied afresh; a store of one node goes on serving, but calls itself unhealthy.
-By reading, half a copy of a shard that is never resumed keeps its space until the node restarts. One whose flush failed also counted against the node's memory for good; it is now dropped, with no test.
+By reading, half a copy of a shard that is never resumed keeps its space until the node restarts. One whose flush failed also counted against the node's memory for good; it is now dropped.
+Both [the checksum](../bugs/short-write-called-rot.md) and [the half copy](../bugs/half-a-copy-kept-its-space.md) have since been fixed.
 
 **The stall of [the soak](../soak.md#a-stall-that-readers-did-not-get-over)** was not reproduced, but one way to it was. lsm-tree holds a tree's lock through several syncs of its list of files, and one thread applies the writes of all a node's shards.
 With the objects' syncs slowed by up to 0.7 s, and the log's not at all, the slowest put to a lone node went from 0.08 s to 2.4 s. A busy disk on a store with no other node would do the same for longer. That run kept nothing that could confirm it.

@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import ledgerline as ll
@@ -15,6 +16,7 @@ SHIM = r"""
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 int fsync(int file) {
@@ -30,6 +32,15 @@ int fdatasync(int file) {
     errno = EIO;
     return -1;
 }
+ssize_t write(int file, const void *bytes, size_t count) {
+    char link[40], path[4096] = "";
+    if (count > 8192 && !access(getenv("SHORT"), F_OK)) {
+        snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+        readlink(link, path, sizeof path - 1);
+        if (strstr(path, "/blobs/")) count /= 2, unlink(getenv("SHORT"));
+    }
+    return syscall(SYS_write, file, bytes, count);
+}
 """
 
 
@@ -42,11 +53,12 @@ def store(tmp_path, monkeypatch):
     subprocess.run(build, input=SHIM.encode(), check=True)
     monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "syncs.so"))
     monkeypatch.setenv("BROKEN", str(tmp_path / "broken"))
+    monkeypatch.setenv("SHORT", str(tmp_path / "short"))
 
     def run(verb, *flags):
         return run_json("cluster", verb, "--dir", tmp_path / "cluster", *flags)
 
-    run("up", "--nodes", 1, "--shards", 1)
+    run("up", "--nodes", 1, "--shards", 1, "--scrub-every", "1s")
     yield run
     run("down")
 
@@ -74,3 +86,17 @@ def test_a_write_whose_sync_fails_is_not_called_saved(store, tmp_path):
     wait_until(lambda: store("status")["nodes"][0]["pid"] is None)
     (tmp_path / "broken").unlink()
     assert ids(open_lake(store).table("t").scan()) in ([1], [1, 2])
+
+
+def test_a_write_that_is_cut_short_and_goes_on_leaves_a_healthy_node(store, tmp_path):
+    table = open_lake(store).create_table("t", SCHEMA)
+    (tmp_path / "short").touch()
+    table.append(rows(1, depot=os.urandom(50_000).hex()))
+    log = Path(store("status")["nodes"][0]["log"])
+    wait_until(lambda: re.search("written anew|cannot be read", log.read_text()))
+    # Long enough for several more scrubs.
+    time.sleep(5)
+    assert "cannot be read" not in log.read_text()
+    assert log.read_text().count("written anew") == 1
+    assert store("status")["nodes"][0]["healthy"]
+    assert ids(open_lake(store).table("t").scan()) == [1]

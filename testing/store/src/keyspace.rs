@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::io::{ErrorKind, Read};
 use std::ops::RangeBounds;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -234,11 +234,33 @@ impl Keyspace {
     /// Holds each file against its checksum, with a call of `pause` after each MiB.
     ///
     /// To read its keys would not do: the cache answers for any that were read before.
-    pub fn check_files(&self, mut pause: impl FnMut()) -> Result<()> {
+    pub fn check_files(&self, pause: impl FnMut()) -> Result<()> {
+        self.suspects(pause)?.is_empty().then_some(()).ok_or(Error::Corrupt)
+    }
+
+    /// The same, for a keyspace that no copy can replace: a file that fails is written anew.
+    ///
+    /// The engine notes a wrong checksum for a good file if a write was cut short and then went on.
+    /// Each key and value has a checksum of its own, so no damage gets into the new file.
+    pub fn mend_files(&self, pause: impl FnMut(), free: impl Fn() -> Result<u64>) -> Result<()> {
+        let suspects = self.suspects(pause)?;
+        for (path, values) in &suspects {
+            tracing::warn!(?path, "a file fails its checksum, and is written anew");
+            let free = || Ok(free()?.saturating_sub(VALUE_FILE_BYTES + SPARE_BYTES));
+            if self.merge(&values.iter().copied().collect(), free)? {
+                self.merge(&HashSet::new(), free)?;
+            }
+        }
+        if suspects.is_empty() { Ok(()) } else { self.check_files(|| ()) }
+    }
+
+    /// The files that fail their checksums, each with its number if it holds values.
+    fn suspects(&self, mut pause: impl FnMut()) -> Result<Vec<(PathBuf, Option<u64>)>> {
         let (version, mut buffer) = (self.tree.current_version(), vec![0; 1 << 20]);
-        let tables = version.iter_tables().map(|table| (table.path.as_path(), table.checksum()));
-        let values = version.blob_files.iter().map(|file| (file.path(), file.checksum()));
-        for (path, checksum) in tables.chain(values) {
+        let tables = version.iter_tables().map(|it| (it.path.as_path(), it.checksum(), None));
+        let values = version.blob_files.iter().map(|it| (it.path(), it.checksum(), Some(it.id())));
+        let mut suspects = Vec::new();
+        for (path, checksum, id) in tables.chain(values) {
             let (mut file, mut hasher) =
                 (fs::File::open(path).map_err(lsm_tree::Error::Io)?, Xxh3::new());
             while let count @ 1.. = file.read(&mut buffer).map_err(lsm_tree::Error::Io)? {
@@ -246,10 +268,10 @@ impl Keyspace {
                 pause();
             }
             if hasher.digest128() != checksum.into_u128() {
-                return Err(Error::Corrupt);
+                suspects.push((path.to_owned(), id));
             }
         }
-        Ok(())
+        Ok(suspects)
     }
 
     /// Has its files removed once nobody uses it.

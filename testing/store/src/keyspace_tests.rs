@@ -1,3 +1,5 @@
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use super::*;
 use crate::disk::Disk;
 
@@ -126,6 +128,39 @@ fn rot_is_found_in_files_whose_values_are_all_cached() {
         bytes[100] ^= 1;
         fs::write(&path, &bytes).unwrap();
     }
+}
+
+#[test]
+fn a_file_is_written_anew_only_if_all_its_values_are_right() {
+    let (mut mended, mut refused) = (0, 0);
+    for kind in ["blobs", "tables"] {
+        for at in (0..).step_by(13) {
+            let folder = tempfile::tempdir().unwrap();
+            let open = || {
+                let (cache, files) = (Cache::with_capacity_bytes(0), DescriptorTable::new(9));
+                Arc::new(Keyspace::open(folder.path(), cache.into(), files.into()).unwrap())
+            };
+            let (keyspace, pair) = (open(), (Slice::from([1]), Slice::from([7; 512])));
+            keyspace.write(vec![(pair.0.clone(), Some(pair.1.clone()))], 1);
+            keyspace.flush().unwrap();
+            let path = folder.path().join(kind).join("0");
+            let mut bytes = fs::read(&path).unwrap();
+            let Some(byte) = bytes.get_mut(at) else { break };
+            *byte ^= 1;
+            fs::write(&path, bytes).unwrap();
+            // The engine panics on some garbled files.
+            let mend = AssertUnwindSafe(|| keyspace.mend_files(|| (), || Ok(u64::MAX)));
+            if !matches!(catch_unwind(mend), Ok(Ok(()))) {
+                refused += 1;
+                continue;
+            }
+            mended += 1;
+            drop(keyspace);
+            let found = Vec::from_iter(open().snapshot().range(..).map(Result::unwrap));
+            assert!(found == [pair], "{kind} {at}");
+        }
+    }
+    assert!(mended > 0 && refused > 0, "{mended} {refused}");
 }
 
 fn bytes_in(folder: &Path) -> u64 {

@@ -37,7 +37,7 @@ pub struct Node {
     pub has_gossiped: AtomicBool,
     /// Any node that the map lacks has had its time to call.
     pub has_met_later_nodes: AtomicBool,
-    arrivals: Arrivals,
+    pub arrivals: Arrivals,
     map: watch::Sender<Map>,
     saving_map: Mutex<()>,
     /// Free bytes above the reserve.
@@ -103,7 +103,8 @@ impl Node {
                 .map_or(Response::Failed, Response::Standing),
             Request::Page { shard, generation, first, pairs } => {
                 self.blocking(move |node| {
-                    node.arrivals.page(node, shard, generation, first, &pairs)
+                    let is_full = node.is_disk_full();
+                    node.arrivals.page(&node.disk, is_full, (shard, generation), first, &pairs)
                 })
                 .await
             }

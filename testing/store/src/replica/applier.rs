@@ -99,7 +99,7 @@ impl Worker {
             }
             Task::Apply(entries) => {
                 let bytes = bytes(&entries);
-                janitor::wait_for_flushes(&self.node);
+                janitor::wait_for_flushes(&self.node.disk);
                 self.apply(shard, entries)?;
                 self.backlog.fetch_sub(bytes, Relaxed);
             }

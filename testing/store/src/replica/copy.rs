@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Input, janitor};
 use crate::Result;
-use crate::disk::Generation;
+use crate::disk::{Disk, Generation};
 use crate::keyspace::Keyspace;
 use crate::map::{NodeId, ShardId};
 use crate::node::Node;
@@ -21,6 +21,8 @@ use crate::peer::{Request, Response};
 use crate::shard::{Machine, Page};
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// If a sender that was silent for so long is still there, it starts again.
+const ABANDONED: Duration = Duration::from_secs(60);
 
 pub async fn send(node: Arc<Node>, shard: ShardId, to: NodeId, term: u64) {
     let sent = send_pages(&node, shard, to, term).await.is_some();
@@ -52,34 +54,42 @@ async fn send_pages(node: &Node, shard: ShardId, to: NodeId, term: u64) -> Optio
 /// The copies that this node is receiving, one for each shard at most. Kept in memory, so a
 /// restart makes the sender start again.
 #[derive(Default)]
-pub struct Arrivals(Mutex<HashMap<ShardId, (Generation, Arc<Keyspace>)>>);
+pub struct Arrivals(Mutex<HashMap<ShardId, Arrival>>);
+
+struct Arrival {
+    generation: Generation,
+    keyspace: Arc<Keyspace>,
+    last_page: Instant,
+}
 
 impl Arrivals {
     /// Returns whether the page was taken. Blocks.
     pub fn page(
         &self,
-        node: &Node,
-        shard: ShardId,
-        generation: Generation,
+        disk: &Disk,
+        is_disk_full: bool,
+        (shard, generation): (ShardId, Generation),
         first: bool,
         pairs: &Page,
     ) -> Result<bool> {
         let mut arrivals = self.0.lock();
-        if (first || node.is_disk_full())
-            && let Some((abandoned, _)) = arrivals.remove(&shard)
+        if (first || is_disk_full)
+            && let Some(abandoned) = arrivals.remove(&shard)
         {
-            node.disk.drop_keyspace(shard, abandoned);
+            disk.drop_keyspace(shard, abandoned.generation);
         }
-        if first && !node.is_disk_full() {
-            arrivals.insert(shard, (generation, node.disk.create_keyspace(shard, generation)?));
+        if first && !is_disk_full {
+            let keyspace = disk.create_keyspace(shard, generation)?;
+            arrivals.insert(shard, Arrival { generation, keyspace, last_page: Instant::now() });
         }
-        let Some((_, keyspace)) = arrivals.get(&shard).filter(|(open, _)| *open == generation)
+        let Some(arrival) = arrivals.get_mut(&shard).filter(|it| it.generation == generation)
         else {
             return Ok(false);
         };
         let batch = pairs.iter().map(|(key, value)| (key[..].into(), Some(value[..].into())));
-        janitor::wait_for_flushes(node);
-        keyspace.write(batch.collect(), 0);
+        janitor::wait_for_flushes(disk);
+        arrival.keyspace.write(batch.collect(), 0);
+        arrival.last_page = Instant::now();
         Ok(true)
     }
 
@@ -92,12 +102,69 @@ impl Arrivals {
         leader: NodeId,
         term: u64,
     ) -> Result<bool> {
-        let arrived = self.0.lock().extract_if(|_, (open, _)| *open == generation).next();
-        let Some((_, (_, keyspace))) = arrived else { return Ok(false) };
-        // Left open, a copy that failed to flush would count against the node's memory for good.
-        let opened = keyspace.flush().and_then(|()| Machine::open(keyspace));
-        let machine = Box::new(opened.inspect_err(|_| node.disk.drop_keyspace(shard, generation))?);
+        let Some(machine) = self.finish(&node.disk, shard, generation)? else { return Ok(false) };
         node.replicas.tell(shard, Input::Install { machine, generation, leader, term });
         Ok(true)
+    }
+
+    fn finish(
+        &self,
+        disk: &Disk,
+        shard: ShardId,
+        generation: Generation,
+    ) -> Result<Option<Box<Machine>>> {
+        let arrived = self.0.lock().extract_if(|_, it| it.generation == generation).next();
+        let Some((_, Arrival { keyspace, .. })) = arrived else { return Ok(None) };
+        // Left open, a copy that failed to flush would count against the node's memory for good.
+        let opened = keyspace.flush().and_then(|()| Machine::open(keyspace));
+        Ok(Some(opened.inspect_err(|_| disk.drop_keyspace(shard, generation))?.into()))
+    }
+
+    /// Frees the space of copies whose senders have fallen silent.
+    pub fn drop_abandoned(&self, disk: &Disk, now: Instant) {
+        // A page may be waiting for the very room that the caller goes on to free.
+        let Some(mut arrivals) = self.0.try_lock() else { return };
+        for (shard, it) in arrivals.extract_if(|_, it| now > it.last_page + ABANDONED) {
+            disk.drop_keyspace(shard, it.generation);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::generations;
+
+    fn send(arrivals: &Arrivals, disk: &Disk, first: bool) -> bool {
+        let page = vec![(b"key".to_vec().into(), vec![7; 1000].into())];
+        arrivals.page(disk, false, (0, 1), first, &page).unwrap()
+    }
+
+    #[test]
+    fn a_copy_is_dropped_once_its_sender_is_silent() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, arrivals) = (Disk::open(folder.path()).unwrap(), Arrivals::default());
+        assert!(send(&arrivals, &disk, true));
+        let between = Instant::now();
+        assert!(send(&arrivals, &disk, false));
+        arrivals.drop_abandoned(&disk, between + ABANDONED);
+        assert_eq!(generations(folder.path(), 0).unwrap(), [1]);
+
+        arrivals.drop_abandoned(&disk, Instant::now() + ABANDONED * 2);
+        assert!(generations(folder.path(), 0).unwrap().is_empty());
+        // A sender that wakes cannot finish it with the first pages missing.
+        assert!(!send(&arrivals, &disk, false));
+        assert!(arrivals.finish(&disk, 0, 1).unwrap().is_none());
+    }
+
+    #[test]
+    fn a_copy_that_fails_to_flush_keeps_neither_memory_nor_space() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, arrivals) = (Disk::open(folder.path()).unwrap(), Arrivals::default());
+        assert!(send(&arrivals, &disk, true));
+        std::fs::remove_dir(folder.path().join("data/objects/keyspaces/0-1/tables")).unwrap();
+        assert!(disk.unflushed_bytes() > 0 && arrivals.finish(&disk, 0, 1).is_err());
+        assert_eq!(disk.unflushed_bytes(), 0);
+        assert!(generations(folder.path(), 0).unwrap().is_empty());
     }
 }

@@ -1,13 +1,13 @@
 //! Slow background work: flushing, trimming logs, freeing space, and reading everything to find rot.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use super::Input;
-use crate::disk::{self, Generation};
+use crate::disk::{self, Disk, Generation};
 use crate::keyspace::Keyspace;
 use crate::map::ShardId;
 use crate::node::Node;
@@ -56,8 +56,8 @@ fn trim_logs(node: &Arc<Node>) -> Result<()> {
 }
 
 /// Holds up a writer that has got too far ahead of the disk.
-pub fn wait_for_flushes(node: &Node) {
-    while node.disk.unflushed_bytes() > 2 * MEMTABLE_BYTES {
+pub fn wait_for_flushes(disk: &Disk) {
+    while disk.unflushed_bytes() > 2 * MEMTABLE_BYTES {
         sleep(Duration::from_millis(2));
     }
 }
@@ -112,6 +112,7 @@ fn reclaim_space(node: &Arc<Node>) -> Result<()> {
     let mut freed: HashMap<(Generation, bool), u64> = HashMap::new();
     loop {
         sleep(TRIM_EVERY);
+        node.arrivals.drop_abandoned(&node.disk, Instant::now());
         // A view that is kept holds on to the very files that are to go.
         let shards = node.replicas.views().map(|(shard, current)| {
             ((shard, current.generation), current.applied.clone(), current.keyspace().clone())
@@ -139,11 +140,14 @@ fn reclaim_space(node: &Arc<Node>) -> Result<()> {
 }
 
 fn scrub(node: &Arc<Node>, every: Duration) -> Result<()> {
+    // A merge that fails leaves its files until the next start, so it is not tried again.
+    let mut damaged = HashSet::new();
     loop {
         sleep(every.mul_f64(rand::random_range(0.5..1.0)));
         for (shard, current) in node.replicas.views() {
             let (generation, keyspace) = (current.generation, current.keyspace().clone());
             let (mut pages, mut started) = (current.pages(), Instant::now());
+            let is_only_copy = current.applied.members.voters == [node.id];
             drop(current);
             let mut pause = || {
                 // A twentieth of one core and of the disk, but a freeze is not made up for.
@@ -151,9 +155,14 @@ fn scrub(node: &Arc<Node>, every: Duration) -> Result<()> {
                 started = Instant::now();
             };
             // The files show what the disk did, and the chunks what happened on the way to it.
-            let checked = (keyspace.check_files(&mut pause))
-                .and_then(|()| pages.try_for_each(|page| page.map(|_| pause())));
+            let files = if is_only_copy && !damaged.contains(&(shard, generation)) {
+                keyspace.mend_files(&mut pause, || Ok(disk::space(&node.disk.folder)?.0))
+            } else {
+                keyspace.check_files(&mut pause)
+            };
+            let checked = files.and_then(|()| pages.try_for_each(|page| page.map(|_| pause())));
             if let Err(error) = checked {
+                damaged.insert((shard, generation));
                 node.replicas.damaged(shard, generation, &error);
             }
         }
