@@ -6,7 +6,7 @@
 
 **Cause.** Each request found the root by its path, took a missing root for a missing key, and made it again.
 
-**Fix.** A handle remembers the root's inode, the folders `lake/` and `tables/`, and the inode and birth time of a new empty file, `lake/.anchor`. It checks them before and after each request (`folder/anchor.rs`). A new handle refuses a place behind a link that leads nowhere, or under a mount point that is not mounted: one of `/etc/fstab`, of a systemd unit, or the one on which this user last saw a lake at that path (`folder/volumes.rs`). An automount is mounted by the look itself. So does one that is forked or unpickled from a handle that had a table. Any other empty place cannot be told from a new lake; a handle that begins a lake there fails once the volume is back.
+**Fix.** A handle remembers the root's inode, the folders `lake/` and `tables/`, and the inode and birth time of a new empty file, `lake/.anchor`. It checks them before and after each request (`folder/anchor.rs`). A new handle refuses a place behind a link that leads nowhere, or under a mount point that is not mounted: one of `/etc/fstab`, of a systemd unit, or the one on which this user last saw a lake at that path (`folder/volumes.rs`). An automount is mounted by the look itself. The note also bars [an old copy under the mount point](copy-under-a-volume.md). A handle that is forked or unpickled from one that had a table refuses any empty place. Any other empty place cannot be told from a new lake; a handle that begins a lake there fails once the volume is back.
 
 **Test.** `crates/bucket/tests/volumes.rs`, `python/tests/test_mounts.py` with real mounts, and `test_a_writer_waits_for_its_volume`.
 

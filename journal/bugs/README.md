@@ -163,6 +163,7 @@ One that is marked open may be so only in part, and its file says which.
 - [The check failed when an engine loaded a pin that had just lapsed](check-took-a-lapsed-pin-for-a-bad-request.md)
 - [`\d`, `\w`, `\<` and `[a&&b]` matched other text than in DuckDB](classes-in-regular-expressions.md)
 - [An upload in parts failed with "no such upload", though its object was saved](completed-upload-called-unknown.md)
+- [An old copy of a lake stood in for the volume that had hidden it](copy-under-a-volume.md)
 - [Ctrl-C could give the id of an earlier try, or say that an `unpin` had done nothing](ctrl-c-gave-a-withdrawn-id.md)
 - [A program could abort at its end if a daemon thread was inside a pyarrow reader](daemon-thread-in-a-pyarrow-reader.md)
 - [A flipped bit in the older part of a store node's log went unnoticed](damage-to-a-rewritten-log.md)

@@ -81,3 +81,28 @@ sh("umount /var/tmp")
 assert ll.open("/var/tmp/a-lake-of-this-test").tables() == []
 assert not os.path.exists("state")
 """)
+
+
+@pytest.mark.parametrize("place", ["mount point", "mount point/a"])
+def test_a_copy_that_was_left_under_a_volume_does_not_stand_in_for_it(run, place):
+    run(f"""
+create({place!r})
+sh("umount 'mount point' && cp -a volume/. 'mount point' && mount --bind volume 'mount point'")
+with ll.open({place!r}) as lake:
+    lake.table("t").append({{"id": [2]}})
+sh("umount 'mount point'")
+for _ in range(2):
+    with pytest.raises(ll.UnavailableError, match="not mounted") as raised:
+        ll.open({place!r}).table("t").append({{"id": [3]}})
+os.remove(str(raised.value).split('"')[-2])
+assert ll.open({place!r}).table("t").scan().count() == 1
+""")
+
+
+def test_a_folder_that_a_sandbox_mounts_at_its_own_path_is_the_same_lake_outside(run):
+    run("""
+sh("mount --bind volume volume")
+create("volume/a")
+sh("umount volume")
+assert ll.open("volume/a").table("t").scan().count() == 1
+""")

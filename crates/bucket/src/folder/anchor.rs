@@ -83,14 +83,12 @@ impl Anchor {
             }
             if signs == Signs::default() {
                 volumes::refuse_absent(path)?;
+            } else if let (None, Some((_, inode))) = (seen.root, signs.root) {
+                volumes::remember(path, inode)?;
             }
             let mut latest = self.0.lock();
             if *latest == seen {
                 *latest = signs;
-                drop(latest);
-                if seen.root != signs.root {
-                    volumes::remember(path);
-                }
                 return root.ok_or_else(|| io::ErrorKind::NotFound.into());
             }
         }

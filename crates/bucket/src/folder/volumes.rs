@@ -2,8 +2,8 @@
 //!
 //! An empty mount point looks like the place for a new lake, and all that the lake wrote is away with
 //! its volume. So the machine is asked which volumes it expects, and each user has notes of where
-//! lakes were seen. A note names a mount point and no lake, so it never keeps anyone from deleting a
-//! lake and beginning another on the same volume.
+//! lakes were seen. A note counts only while its mount point is bare, so it never keeps anyone from
+//! deleting a lake and beginning another on the same volume.
 
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, symlink};
@@ -51,25 +51,36 @@ pub(super) fn refuse_absent(root: &Path) -> io::Result<()> {
         return Err(Away::error(format!("the link {} leads nowhere", link.display())));
     }
     let (root, Some(mounts)) = (resolve(root), mounts()) else { return Ok(()) };
-    let is_absent = |point: &PathBuf| awaits(&root, point, &mounts);
-    if let Some(point) = expected().into_iter().find(is_absent) {
+    if let Some(point) = expected().into_iter().find(|point| awaits(&root, point, &mounts)) {
         let why = format!("{point:?} is in /etc/fstab or has a mount unit, but is not mounted");
         return Err(Away::error(why));
     }
-    let Some(note) = note_of(&root) else { return Ok(()) };
-    note.read_link().ok().filter(is_absent).map_or(Ok(()), |point| {
-        Err(Away::error(format!(
-            "this lake lay on a volume at {point:?}, which is not mounted: mount it, or remove \
-             {note:?} to begin a new lake without it"
-        )))
-    })
+    heed_note(&root, None, &mounts)
 }
 
-/// Whether `root` lies under a mount point that has nothing mounted.
+/// Fails if the lake was last seen on a volume that is away. `found` is the inode of the root, if a
+/// lake lies there all the same: a copy that the volume hid, or the very folder that was mounted.
+fn heed_note(root: &Path, found: Option<u64>, mounts: &[Mount]) -> io::Result<()> {
+    let Some(note) = note_of(root) else { return Ok(()) };
+    let noted = note.read_link().ok().and_then(|link| {
+        Some((link.parent()?.to_owned(), link.file_name()?.to_str()?.parse::<u64>().ok()?))
+    });
+    match noted {
+        Some((point, inode)) if found != Some(inode) && awaits(root, &point, mounts) => {
+            Err(Away::error(format!(
+                "this lake lay on a volume at {point:?}, which is not mounted: mount it, or remove \
+                 {note:?} to use this place without it"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether `root` lies under a mount point, and nothing is mounted there or on the way down to it.
 fn awaits(root: &Path, point: &Path, mounts: &[Mount]) -> bool {
     point.parent().is_some()
         && root.starts_with(point)
-        && !mounts.iter().any(|mount| mount.point == point)
+        && !holder(mounts, root).is_some_and(|mount| mount.point.starts_with(point))
 }
 
 /// The mount points that the machine is set up to have.
@@ -88,19 +99,22 @@ fn points_in(fstab: &str, units: &[String]) -> Vec<PathBuf> {
     listed.chain(points.map(|(_, point)| point.trim().into())).collect()
 }
 
-/// Notes the mount point under a lake, if it may go away. A user with no home does without.
-pub(super) fn remember(root: &Path) {
+/// Notes the mount point under a lake, if it may go away, and the inode of its root. Fails if the
+/// lake only lies in the place of one that is away. A user with no home does without.
+pub(super) fn remember(root: &Path, inode: u64) -> io::Result<()> {
     let root = resolve(root);
-    let (Some(mounts), Some(note)) = (mounts(), note_of(&root)) else { return };
+    let (Some(mounts), Some(note)) = (mounts(), note_of(&root)) else { return Ok(()) };
+    heed_note(&root, Some(inode), &mounts)?;
     let point = holder(&mounts, &root).map(|it| &it.point);
     let point = point.filter(|point| NOT_NOTED.iter().all(|it| *point != Path::new(it)));
-    if note.read_link().ok().as_ref() == point {
-        return;
+    let link = point.map(|point| point.join(inode.to_string()));
+    if note.read_link().ok() != link {
+        let _ = fs::remove_file(&note);
+        if let Some((link, folder)) = link.zip(note.parent()) {
+            let _ = fs::create_dir_all(folder).and_then(|()| symlink(link, &note));
+        }
     }
-    let _ = fs::remove_file(&note);
-    if let Some((point, folder)) = point.zip(note.parent()) {
-        let _ = fs::create_dir_all(folder).and_then(|()| symlink(point, &note));
-    }
+    Ok(())
 }
 
 /// A note is a link, since one is made whole in one step. Its name is the FNV-1a of the lake's path.
@@ -152,6 +166,9 @@ mod tests {
         assert!(awaits(root, point, &[]));
         assert!(!awaits(root, point, &[mounted]));
         assert!(!awaits(root, Path::new("/"), &[]));
+        // A sandbox may have the machine's table, and only a part of the volume.
+        let part = Mount { device: "8:16".to_owned(), folder: "/lake".into(), point: root.into() };
+        assert!(!awaits(root, point, &[part]));
         assert!(!awaits(Path::new("/srv/big disks/lake"), point, &[]));
     }
 }
