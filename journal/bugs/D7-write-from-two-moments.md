@@ -9,7 +9,7 @@ A script fixes at its `BEGIN` the tables that its writes will read together.
 
 If two were read apart earlier and do not fit, the write is tried without writing (`sql/src/apart.rs`): on what was read, and on the snapshots just before and just after that, each with the transaction's own writes laid over it.
 When two of the three agree, that is its effect. So a write that was right at all is saved as it was, and the delete above leaves the new line alone.
-It is refused only if what was read gives an effect that neither snapshot does, and they differ from each other too. Any answer would then be wrong, or would contradict what the transaction has been shown. That is a true conflict.
+It is refused only if what was read gives an effect that neither snapshot does, and they differ from each other too. Any answer would then be wrong, or would contradict what the transaction has been shown. That is a true conflict. [Two gaps in this](passed-over-rows-taken-away.md) were closed later.
 
 **Test.** `python/tests/test_one_snapshot.py`.
 

@@ -165,6 +165,7 @@ One that is marked open may be so only in part, and its file says which.
 - [An upload in parts failed with "no such upload", though its object was saved](completed-upload-called-unknown.md)
 - [An old copy of a lake stood in for the volume that had hidden it](copy-under-a-volume.md)
 - [Ctrl-C could give the id of an earlier try, or say that an `unpin` had done nothing](ctrl-c-gave-a-withdrawn-id.md)
+- [Ctrl-C just after a commit gave no id, and a source's own commit could pass for the write's](ctrl-c-round-the-wait.md)
 - [A program could abort at its end if a daemon thread was inside a pyarrow reader](daemon-thread-in-a-pyarrow-reader.md)
 - [A flipped bit in the older part of a store node's log went unnoticed](damage-to-a-rewritten-log.md)
 - [A damaged disk beside an old one lost saved writes, where the shard used to stop](damaged-disk-beside-an-old-one.md)
@@ -180,11 +181,13 @@ One that is marked open may be so only in part, and its file says which.
 - [`ln(kg) > 3` held for a negative `kg`, and a statistic that overflowed was a number](functions-outside-their-domain.md)
 - [An import of very long texts ended a process whose memory is limited](gaps-in-the-heap.md)
 - [Half a copy of a shard kept its space until the node restarted](half-a-copy-kept-its-space.md)
+- [Sources that had never been read were refused as spent](fresh-sources-called-spent.md)
 - [Cleanup overwrote a file that was imported from the lake's inbox](import-from-the-inbox.md)
 - [`x IN (VALUES (7), (9))` was refused with a planner's error](in-a-list-of-values.md)
 - [An overwrite doubled a row, if the note of its load was put back](late-note-of-a-load.md)
 - [`DISTINCT` or `GROUP BY` under `LATERAL` gave a group several times](lateral-groups-repeated.md)
 - [Lists that were joined to null, cast to text, or held intervals gave wrong answers](lists-joined-spelt-and-searched.md)
+- [A program never ended if a library's thread had called Ledgerline](library-thread-held-at-exit.md)
 - [One failed read while a store node started erased saved writes](log-cut-at-a-failed-read.md)
 - [In a folder, a writer went on with a table whose log had been taken away](log-taken-from-under-a-writer.md)
 - [A wide statement planned for minutes, and Ctrl-C did not end the call](long-planning.md)
@@ -200,10 +203,12 @@ One that is marked open may be so only in part, and its file says which.
 - [A signal's handler ran twice, or its exception was lost, while another library read a stream](own-handler-runs-twice.md)
 - [A new lake in `/tmp` was refused after a sandbox had used the same path](private-tmp-taken-for-a-volume.md)
 - [`as_of=pd.Timestamp.now()` raised a `TypeError` about `tz_convert`](pandas-timestamp-as-of.md)
+- [A transaction deleted a row that its earlier write had passed over](passed-over-rows-taken-away.md)
 - [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
 - [A program hung at its end if a library was reading ahead, and Ctrl-C did not stop DuckDB over `to_batches()`](read-ahead-at-exit.md)
 - [`regr_avgx` of an infinity was NaN, and a constant correlated with anything](regression-mean-of-infinity.md)
 - [`~` matched any part of a text, and `SIMILAR TO` took no regular expression](regular-expressions.md)
+- [A named writer's saved batch was called invalid when it came again](repeat-that-cannot-be-made.md)
 - [With disks nearly full, the store moved replicas to and fro without end](replicas-moved-to-and-fro.md)
 - [`resolve` could not tell of a new, idle table's commits within their retention](resolve-on-an-empty-table.md)
 - [A relay acknowledged commits that nobody could read, after a backup was put back](rolled-back-under-a-relay.md)

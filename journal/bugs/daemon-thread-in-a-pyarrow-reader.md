@@ -4,7 +4,7 @@
 
 **Cause.** Before 3.14, Python ends the thread by unwinding it through pyarrow's C++ frames. pyarrow alone does the same, with no Ledgerline in the process.
 
-**Fix.** A thread's first call gives it a cleanup handler, which glibc runs before it unwinds any frame (`python/src/daemon.rs`). If Python is ending, the handler sleeps until the process is gone, as 3.14 does.
+**Fix.** The first call of one of the program's own threads gives it a cleanup handler, which glibc runs before it unwinds any frame (`python/src/daemon.rs`). If Python is ending, the handler sleeps until the process is gone, as 3.14 does.
 That covers our readers, and another's that feeds a write. Other C libraries do not unwind.
 
 **Test.** `python/tests/test_sources.py`: `test_a_program_may_end_while_a_daemon_thread_is_making_rows[reader]`, `test_a_program_may_end_while_a_daemon_thread_is_inside_our_reader`.

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from . import _convert, _native, _spent
+from .errors import CommitUnknownError, IndeterminateError
 
 
 def feed(call: _native.Feed, rows: Any, *, needs_all: bool = False) -> Any:
@@ -17,11 +18,12 @@ def feed(call: _native.Feed, rows: Any, *, needs_all: bool = False) -> Any:
         try:
             for stream in _streams(rows, needs_all):
                 call.give(stream)
-        except KeyboardInterrupt as error:
-            # Nothing is sent before the last row. A call that the source made has its own ids.
-            vars(error).setdefault("commit_id", None)
-            vars(error).setdefault("commit_ids", [])
-            raise
+        except CommitUnknownError as error:
+            # Nothing is sent before the last row. To resolve it would pass for word of this call.
+            raise IndeterminateError(
+                "this write was not saved, but one that its source made may have been, as commit "
+                f"{error.commit_id}"
+            ) from error
         return call.finish()
     except BaseException:
         _spent.note_failure(rows)
@@ -32,13 +34,13 @@ def feed(call: _native.Feed, rows: Any, *, needs_all: bool = False) -> Any:
 
 def _streams(rows: Any, needs_all: bool, is_part: bool = False) -> Iterator[object]:
     """Whatever is lazy is iterated here, so that its exceptions reach the caller as they are."""
-    must_give = needs_all and _spent.shows_use(rows)
+    suspects = _spent.suspects(rows, needs_all)
     _spent.claim(rows, needs_all)
     if not (_convert.is_reader(rows) if is_part else _convert.has_parts(rows)):
         yield _convert.stream(rows)
         return
     for part in rows:
-        must_give = False
+        suspects = []
         yield from _streams(part, needs_all, is_part=True)
-    if must_give:
+    if any(map(_spent.is_at_end, suspects)):
         raise _spent.refusal()

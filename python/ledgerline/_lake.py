@@ -11,6 +11,7 @@ from datetime import datetime, timedelta
 from typing import Any, Literal
 
 from . import _convert, _native
+from ._interrupts import names_commits
 from ._read import Result, Snapshot
 from ._records import Commit, Isolation, Pin
 from ._reports import ImportReport, VacuumReport, VerifyReport
@@ -53,6 +54,7 @@ def open(
     return Lake(os.path.expanduser(uri), options, via, patience, hedge, places)
 
 
+@names_commits
 class Lake:
     """A handle on a lake, made by `open`. Keep it: it holds connections and caches.
 

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, cast
 from . import _convert, _native
 from ._convert import Rows
 from ._feed import feed
+from ._interrupts import names_commits
 from ._records import Pin, Settings
 from ._spent import begun, spent
 
@@ -175,6 +176,7 @@ class TableView:
         return f"<TableView {self.name!r} at version {self.version()}>"
 
 
+@names_commits
 class Snapshot:
     """One version of each of several tables. A transaction is in all of them or in none."""
 

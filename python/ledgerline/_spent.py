@@ -51,27 +51,39 @@ def note_failure(rows: Any) -> None:
         _note(rows)
 
 
-def shows_use(rows: Any, depth: int = 0) -> bool:
-    """Whether it, or what it draws on, has been read. If it gives nothing, that is then why."""
+def suspects(rows: Any, needs_all: bool) -> list[Any]:
+    """The sources whose earlier use is why it gives nothing, if they are then at their end."""
+    if needs_all:
+        return _used(rows)
+    return [rows] if _seems_ended(rows) else []
+
+
+def is_at_end(rows: Any) -> bool:
+    """A generator that has more to give was not drawn on, or not for long."""
+    return not inspect.isgenerator(rows) or _seems_ended(rows)
+
+
+def _used(rows: Any, depth: int = 0) -> list[Any]:
+    """Of it and what it draws on, those that have been read."""
     if not _is_read_once(rows) or depth > _DEEPEST:
-        return False
-    if _is_spent(rows):
-        return True
+        return []
+    if _is_spent(rows) or _seems_ended(rows):
+        return [rows]
     if inspect.isgenerator(rows):
         if inspect.getgeneratorstate(rows) != inspect.GEN_CREATED:
-            return True
+            return [rows]
         sources = list(inspect.getgeneratorlocals(rows).values())
     elif isinstance(rows, map | zip):
         sources = list(rows.__reduce__()[1])
     elif _is_pythons(rows) and gc.is_tracked(rows):
         sources = [it for it in gc.get_referents(rows) if it is not type(rows)]
         if not sources:  # These let go of what they read when they come to its end.
-            return True
+            return [rows]
     elif _convert.is_a(rows, "pyarrow.ipc", "RecordBatchStreamReader"):
-        return bool(rows.stats.num_record_batches)
+        return [rows] if rows.stats.num_record_batches else []
     else:
-        return _is_pandas(rows) and bool(getattr(rows, "_currow", 0))
-    return any(shows_use(it, depth + 1) for it in sources)
+        return [rows] if _is_pandas(rows) and getattr(rows, "_currow", 0) > 0 else []
+    return [used for it in sources for used in _used(it, depth + 1)]
 
 
 def _is_read_once(rows: Any) -> bool:
@@ -79,9 +91,12 @@ def _is_read_once(rows: Any) -> bool:
 
 
 def _is_spent(rows: Any) -> bool:
-    # A generator that has ended has no frame, be it Python's or Cython's, as pyarrow's are.
-    has_ended = getattr(rows, "gi_frame", True) is None
-    return has_ended or id(rows) in _failed or (_is_weak(rows) and rows in spent)
+    return id(rows) in _failed or (_is_weak(rows) and rows in spent)
+
+
+def _seems_ended(rows: Any) -> bool:
+    """A generator that has ended has no frame. Nor have some new ones of older pyarrow's."""
+    return isinstance(rows, Iterator) and getattr(rows, "gi_frame", True) is None
 
 
 def _is_pythons(rows: Any) -> bool:

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Literal
 from . import _convert, _native
 from ._convert import ArrowSchema, Rows
 from ._feed import feed
+from ._interrupts import names_commits
 from ._read import Changes, Scan, TableView
 from ._records import Commit, HistoryEntry, Isolation, Settings, Staged, WriterState
 from ._reports import CompactReport, VacuumReport, VerifyReport
@@ -23,6 +24,7 @@ if TYPE_CHECKING:
     from ._lake import Lake
 
 
+@names_commits
 class Table(RowWrites[Commit]):
     """A handle on a table. Each read sees every commit acknowledged before it began.
 

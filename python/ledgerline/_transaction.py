@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 from . import _convert, _native
 from ._convert import Rows
+from ._interrupts import names_commits
 from ._read import Result, Scan, TableView
 from ._records import Commit, Staged
 from ._table import Table
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
     from ._lake import Lake
 
 
+@names_commits
 class Transaction:
     """Commits when its `with` block ends, and aborts on an exception.
 
@@ -51,8 +53,7 @@ class Transaction:
 
     def commit(self) -> dict[str, int]:
         """Saves every write or none, and gives `versions`. It ends the transaction either way."""
-        self._has_ended = True
-        self.commits = {name: Commit._of(saved) for name, saved in self._handle.commit().items()}
+        self._commit()
         return self.versions
 
     def abort(self) -> None:
@@ -67,7 +68,11 @@ class Transaction:
         if kind is not None:
             self.abort()
         elif not self._has_ended:
-            self.commit()
+            self._commit()
+
+    def _commit(self) -> None:
+        self._has_ended = True
+        self.commits = {name: Commit._of(saved) for name, saved in self._handle.commit().items()}
 
 
 class TransactionTable(RowWrites[None]):

@@ -9,12 +9,14 @@ from typing import Any, Generic, TypeVar
 from . import _convert, _native
 from ._convert import Assignments, Rows
 from ._feed import feed
+from ._interrupts import names_commits
 from ._records import Staged, encode_staged
 from .errors import InvalidInputError
 
 Outcome = TypeVar("Outcome")
 
 
+@names_commits
 class RowWrites(ABC, Generic[Outcome]):
     """Each write gives its `Commit`, or within a transaction nothing."""
 

@@ -3,6 +3,7 @@
 use ledgerline::{CommitId, Error, Sent};
 use pyo3::import_exception;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 
 import_exception!(ledgerline.errors, AlreadyExistsError);
 import_exception!(ledgerline.errors, CommitUnknownError);
@@ -48,11 +49,26 @@ pub fn commit_id(text: &str) -> Result<CommitId, Error> {
     text.parse()
 }
 
-/// Tells the exception that interrupted a call which commits `resolve` has to settle.
-pub fn interrupted(py: Python<'_>, error: PyErr, ids: &[CommitId], sent: &Sent) -> PyErr {
-    let (value, ids) = (error.value(py), Vec::from_iter(ids.iter().map(CommitId::to_string)));
+/// The id that speaks for the whole of a call, and those of all its commits.
+fn names(sent: &Sent) -> (Option<String>, Vec<String>) {
+    let ids = sent.inspect(|ids| Vec::from_iter(ids.iter().map(CommitId::to_string)));
     let is_unfinished = sent.has_steps() || sent.expects_more() && !ids.is_empty();
-    let id = if is_unfinished { Some(UNFINISHED) } else { ids.first().map(String::as_str) };
+    (if is_unfinished { Some(UNFINISHED.to_owned()) } else { ids.first().cloned() }, ids)
+}
+
+/// Tells `names_commits` what its call has sent. Nothing that fails here may hide the call's result.
+pub fn note_sent(py: Python<'_>, sent: &Sent) {
+    static CALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    if let names @ (Some(_), _) = names(sent) {
+        let call = CALL.import(py, "ledgerline._interrupts", "call");
+        let _ = call.and_then(|call| call.setattr("sent", names));
+    }
+}
+
+/// Tells the exception that interrupted a call which commits `resolve` has to settle.
+pub fn interrupted(py: Python<'_>, error: PyErr, sent: &Sent) -> PyErr {
+    note_sent(py, sent);
+    let (value, (id, ids)) = (error.value(py), names(sent));
     // A signal's handler may raise anything, and that must arrive even if it takes no attributes.
     let _ = value.setattr("commit_id", id);
     let _ = value.setattr("commit_ids", &ids);

@@ -10,7 +10,7 @@ use std::task::Poll;
 
 use arrow::array::RecordBatch;
 use futures::future::{self, BoxFuture};
-use futures::{FutureExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline::{Error, Rows};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -49,20 +49,8 @@ impl Feed {
         F: Future<Output = Result<T, Error>> + Send + 'static,
     {
         let slot = Arc::new(Mutex::default());
-        let source = slot.clone();
-        // No waker is needed, as the call is polled each time that the slot is filled.
-        let rows = stream::poll_fn(move |_| {
-            let mut slot = lock(&source);
-            let (next, left) = match std::mem::take(&mut *slot) {
-                Slot::Full(batch) => (Poll::Ready(Some(Ok(batch))), Slot::Empty),
-                Slot::Ended => (Poll::Ready(None), Slot::Ended),
-                Slot::Empty | Slot::Wanted => (Poll::Pending, Slot::Wanted),
-            };
-            *slot = left;
-            next
-        });
         let outcome = |value: T| Box::new(|py: Python<'_>| value.into_py_any(py)) as Outcome;
-        let work = call(Rows::stream(rows)).map_ok(outcome).boxed();
+        let work = call(Rows::stream(rows_from(slot.clone()))).map_ok(outcome).boxed();
         Self(Local::new(Mutex::new(Some(Call { slot, work }))))
     }
 
@@ -115,15 +103,36 @@ impl Call {
         *lock(&self.slot) = Slot::Full(batch);
         future::poll_fn(|context| match self.work.poll_unpin(context) {
             Poll::Ready(Err(error)) => Poll::Ready(Err(error)),
-            Poll::Ready(Ok(_)) => {
-                let early = "the call ended before it had all its rows".to_owned();
-                Poll::Ready(Err(Error::Indeterminate(early)))
+            // A repeat of a saved batch may have its answer before it has all its rows.
+            Poll::Ready(Ok(outcome)) => {
+                self.work = answer_at_end(self.slot.clone(), outcome).boxed();
+                Poll::Ready(Ok(()))
             }
             Poll::Pending if matches!(*lock(&self.slot), Slot::Wanted) => Poll::Ready(Ok(())),
             Poll::Pending => Poll::Pending,
         })
         .await
     }
+}
+
+/// Drops the rest of the rows.
+async fn answer_at_end(slot: Arc<Mutex<Slot>>, outcome: Outcome) -> Result<Outcome, Error> {
+    rows_from(slot).count().await;
+    Ok(outcome)
+}
+
+/// No waker is needed, as the call is polled each time that the slot is filled.
+fn rows_from(slot: Arc<Mutex<Slot>>) -> impl Stream<Item = Result<RecordBatch, Error>> {
+    stream::poll_fn(move |_| {
+        let mut slot = lock(&slot);
+        let (next, left) = match std::mem::take(&mut *slot) {
+            Slot::Full(batch) => (Poll::Ready(Some(Ok(batch))), Slot::Empty),
+            Slot::Ended => (Poll::Ready(None), Slot::Ended),
+            Slot::Empty | Slot::Wanted => (Poll::Pending, Slot::Wanted),
+        };
+        *slot = left;
+        next
+    })
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

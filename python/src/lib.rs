@@ -3,6 +3,11 @@
 mod capsule;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod daemon;
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+mod daemon {
+    /// Only glibc unwinds a thread that is ended.
+    pub fn guard_this_thread(_: pyo3::Python<'_>) {}
+}
 mod errors;
 mod feed;
 mod interrupt;

@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::TaskTracker;
 
-use crate::errors::{interrupted, raise};
+use crate::errors::{interrupted, note_sent, raise};
 
 /// Workers only wait on the network: encoding and decoding get threads of their own, as needed.
 const DEFAULT_WORKERS: usize = 2;
@@ -27,11 +27,10 @@ pub struct Threads {
 }
 
 impl Threads {
-    pub fn get(_attached: Python<'_>) -> PyResult<&'static Self> {
+    pub fn get(attached: Python<'_>) -> PyResult<&'static Self> {
         // Locked only with the GIL held, as it is during a fork, so a child never finds it locked.
         static CURRENT: Mutex<Option<&Threads>> = Mutex::new(None);
-        #[cfg(all(target_os = "linux", target_env = "gnu"))]
-        crate::daemon::guard_this_thread();
+        crate::daemon::guard_this_thread(attached);
         let mut current = CURRENT.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(threads) = current.filter(|threads| threads.owner == process::id()) {
             return Ok(threads);
@@ -68,10 +67,10 @@ pub fn wait<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> Py
     loop {
         let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
         let ended = py.detach(|| runtime.block_on(slice));
-        // Also when it has ended, or Python would raise the exception next, with no word of a commit.
-        let explain = |error| sent.inspect(|ids| interrupted(py, error, ids, &sent));
-        py.check_signals().map_err(explain)?;
+        // Also when it has ended, as a program's own handler may raise what `names_commits` lets by.
+        py.check_signals().map_err(|error| interrupted(py, error, &sent))?;
         if let Ok(result) = ended {
+            note_sent(py, &sent);
             return Ok(result);
         }
     }

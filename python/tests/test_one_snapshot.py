@@ -1,5 +1,6 @@
 """A statement reads all its tables as one snapshot. Each order here is saved before its line."""
 
+import contextlib
 import os
 import re
 import threading
@@ -165,6 +166,63 @@ def test_a_transaction_may_read_busy_tables_apart_and_then_write_from_both(
 def test_a_write_from_tables_that_were_read_apart_is_refused_if_the_moment_matters(lake, statement):
     with pytest.raises(ll.ConflictError):
         read_apart(lake).sql(statement)
+
+
+@pytest.mark.parametrize(
+    "take_away",
+    [
+        lambda tx: tx.sql("DELETE FROM lines"),
+        lambda tx: tx.sql("UPDATE lines SET depot = 'copied'"),
+        lambda tx: tx.table("lines").delete("id = 2"),
+        lambda tx: tx.table("lines").overwrite(rows()),
+    ],
+)
+@pytest.mark.parametrize("copied", [f"{JOINED} WHERE id <> 5", ORPHANS])
+def test_a_row_that_a_write_passed_over_is_not_taken_away_by_the_next(lake, copied, take_away):
+    transaction = read_apart(lake)
+    transaction.sql(f"INSERT INTO orphans (id) SELECT id {copied}")
+    take_away(transaction)
+    with pytest.raises(ll.ConflictError):
+        transaction.commit()
+    assert ids(lake.table("lines").scan()) == [1, 2, 3, 5, 9]
+
+
+def test_nor_is_one_that_a_restore_brought_back(lake):
+    create(lake)
+    lines = lake.table("lines")
+    whole = lines.append(rows(2)).version
+    lines.delete("id = 2")
+    transaction = lake.transaction()
+    transaction.table("orders").scan().count()
+    lake.table("orders").append(rows(2))
+    lines.restore(whole)
+    transaction.table("lines").scan().count()
+    transaction.sql(f"INSERT INTO orphans (id) SELECT id {JOINED}; DELETE FROM lines")
+    with pytest.raises(ll.ConflictError):
+        transaction.commit()
+
+
+@pytest.mark.parametrize(
+    ("copied", "deleted", "left"),
+    [
+        (f"{JOINED} WHERE id <> 5", "id = 1", [2, 3, 5, 9]),
+        ("FROM lines WHERE id >= (SELECT min(id) FROM orders)", "true", [3]),
+    ],
+)
+def test_rows_that_no_write_passed_over_may_be_taken_away(lake, copied, deleted, left):
+    with read_apart(lake) as transaction:
+        transaction.sql(f"INSERT INTO orphans (id) SELECT id {copied}")
+        transaction.sql(f"DELETE FROM lines WHERE {deleted}")
+    assert ids(lake.table("lines").scan()) == left
+
+
+def test_trials_that_agree_by_chance_let_no_valid_row_be_deleted(lake):
+    transaction = read_apart(lake)
+    for _ in range(40):
+        with contextlib.suppress(ll.ConflictError):
+            transaction.sql(f"DELETE {ORPHANS} AND id = 2 AND random() < 0.5")
+    transaction.commit()
+    assert 2 in ids(lake.table("lines").scan())
 
 
 def test_a_write_from_tables_that_were_read_apart_has_its_own_error(lake):

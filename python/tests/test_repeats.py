@@ -51,3 +51,36 @@ def test_an_instance_that_is_shut_out_is_told_which_of_its_batches_were_saved(ta
             send(old, sequence)
         assert refused.value.reason == "epoch"
     assert ids(table.scan()) == [0, 2, 3]
+
+
+BATCHES = {
+    "append": lambda table, **batch: table.append([rows(2), rows(3), rows(4)], **batch),
+    "upsert": lambda table, **batch: table.upsert(rows(2), **batch),
+    "apply": lambda table, **batch: table.apply(rows(2), **batch),
+    "delete": lambda table, **batch: table.delete("kg > 50", **batch),
+    "update": lambda table, **batch: table.update({"kg": "kg + 1"}, **batch),
+    "overwrite": lambda table, **batch: table.overwrite([rows(9), rows(8)], "kg > 50", **batch),
+}
+
+
+@pytest.mark.parametrize("in_transaction", [False, True])
+@pytest.mark.parametrize("write", BATCHES.values(), ids=BATCHES)
+def test_a_batch_that_can_no_longer_be_made_gets_its_first_answer(
+    lake, table, write, in_transaction
+):
+    def send(sequence):
+        if not in_transaction:
+            return write(table, writer="w", sequence=sequence)
+        with lake.transaction() as transaction:
+            write(transaction.table(table), writer="w", sequence=sequence)
+        return transaction.commits[table.name]
+
+    table.append(rows(1))
+    first = send(1)
+    send(2)
+    last = table.drop_column("kg").version
+    again = send(1)
+    assert (again.replayed, again.version) == (True, first.version)
+    with pytest.raises(ll.InvalidInputError, match="kg"):
+        send(3)
+    assert (table.version(), table.writer_state("w").sequence) == (last, 2)

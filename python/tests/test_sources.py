@@ -137,6 +137,32 @@ def test_a_program_may_end_while_a_daemon_thread_is_inside_our_reader():
         time.module_state = SlowToGo()""")
 
 
+@pytest.mark.skipif(sys.version_info >= (3, 14), reason="Python itself then holds the thread")
+def test_a_library_s_thread_that_has_called_us_does_not_keep_its_program_from_ending():
+    program = """if True:
+        import ledgerline as ll, pyarrow as pa, resource, signal, time
+        from pyarrow.dataset import Scanner
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        signal.alarm(60)
+        one = ll.open("memory://").sql("SELECT 1")
+
+        def batches():
+            while True:
+                yield from one.to_arrow().to_batches()
+                time.sleep(0.05)
+
+        class SlowToGo:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.5)
+
+        ahead = Scanner.from_batches(pa.RecordBatchReader.from_batches(one.schema, batches()))
+        print((ahead := ahead.to_reader()).read_next_batch().num_rows, flush=True)
+        time.module_state = SlowToGo()"""
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    # pyarrow aborts a program whose generator it is still pulling, with Ledgerline or without.
+    assert (done.stdout, done.returncode in (0, -signal.SIGABRT)) == ("1\n", True)
+
+
 def test_a_child_may_be_forked_during_the_first_query():
     python("""
         import os, signal, threading, ledgerline as ll
@@ -248,6 +274,34 @@ def test_a_source_that_was_spent_elsewhere_empties_no_table_and_an_empty_one_doe
     assert ids(table.scan()) == [2, 3]
     table.overwrite(wrap(make(rows())))
     assert ids(table.scan()) == []
+
+
+def test_a_generator_that_never_shows_a_frame_is_not_taken_for_one_that_has_ended(table):
+    class Compiled(itertools.chain):
+        """As a dataset's `to_batches()` is in pyarrow 16."""
+
+        gi_frame = None
+
+    table.append(Compiled([rows(1)]))
+    table.overwrite(Compiled([rows(2)]))
+    assert ids(table.scan()) == [2]
+
+
+def test_an_empty_source_empties_a_table_though_it_holds_a_generator_that_has_begun(table):
+    def numbered(parts, numbers):
+        return (rows(next(numbers)) for _ in parts)
+
+    numbers = (number for number in itertools.count())
+    for parts, left in [("ab", [0, 1]), ("", [])]:
+        table.overwrite(numbered(parts, numbers))
+        assert ids(table.scan()) == left
+
+
+def test_an_overwrite_refuses_a_generator_that_has_given_its_last_rows(table):
+    table.append(rows(1))
+    next(parts := (part for part in [rows(2)]))
+    with pytest.raises(ll.InvalidInputError, match="read already"):
+        table.overwrite(part for part in parts)
 
 
 @pytest.mark.parametrize("kind", READ_ONCE)
@@ -435,6 +489,47 @@ def test_ctrl_c_in_unpin_does_not_say_that_nothing_was_done(shared_cluster, tmp_
             lake.resolve(commit_id)
 
 
+def in_a_transaction(lake, table):
+    with lake.transaction() as transaction:
+        transaction.table(table).append(rows(1))
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda lake, table: table.append(rows(1)),
+        lambda lake, table: table.delete("id = 1"),
+        lambda lake, table: table.configure(properties={"a": "b"}),
+        lambda lake, table: lake.sql(f"INSERT INTO {table.name} (id) VALUES (1)"),
+        in_a_transaction,
+    ],
+)
+def test_ctrl_c_anywhere_in_the_python_code_of_a_write_tells_whether_it_was_saved(
+    lake, table, write
+):
+    def press(frame, event, _):
+        # Python looks for a signal as a function begins, and as one of C's returns.
+        is_ours = frame.f_globals["__name__"].startswith("ledgerline.")
+        if is_ours and event in ("call", "c_return") and next(countdown) == 0:
+            raise KeyboardInterrupt
+
+    outcomes = set()
+    for place in itertools.count():
+        before, countdown = table.version(), itertools.count(place, -1)
+        try:
+            sys.setprofile(press)
+            write(lake, table)
+            break
+        except KeyboardInterrupt as error:
+            sys.setprofile(None)
+            id = getattr(error, "commit_id", None)
+        finally:
+            sys.setprofile(None)
+        outcomes.add(is_saved := table.version() > before)
+        assert is_saved == bool(id and lake.resolve(id)), place
+    assert outcomes == {False, True}
+
+
 def test_ctrl_c_while_rows_are_made_says_that_nothing_was_saved(table):
     def source():
         yield rows(1)
@@ -443,6 +538,35 @@ def test_ctrl_c_while_rows_are_made_says_that_nothing_was_saved(table):
     with pytest.raises(KeyboardInterrupt) as stopped:
         table.append(source())
     assert (stopped.value.commit_id, stopped.value.commit_ids, table.version()) == (None, [], 0)
+
+
+def test_ctrl_c_in_a_write_that_a_source_makes_does_not_call_the_outer_write_saved(lake, table):
+    audit = lake.create_table("audit", SCHEMA)
+
+    def press(*_):
+        if audit.version():
+            raise KeyboardInterrupt
+
+    def source():
+        yield rows(1)
+        sys.setprofile(lambda frame, event, _: event == "c_return" and press())
+        audit.append(rows(1))
+
+    with pytest.raises(KeyboardInterrupt) as stopped:
+        table.append(source())
+    assert (stopped.value.commit_id, table.version()) == (None, 0)
+    assert [lake.resolve(id).version for id in stopped.value.commit_ids] == [1]
+
+
+def test_a_source_s_own_unknown_commit_does_not_pass_for_the_write_s(lake, table):
+    def source():
+        yield rows(1)
+        raise ll.CommitUnknownError("no answer", audited.id)
+
+    audited = lake.create_table("audit", SCHEMA).append(rows(1))
+    with pytest.raises(ll.IndeterminateError, match=f"not saved.*{audited.id}"):
+        table.append(source())
+    assert table.version() == 0
 
 
 def test_ctrl_c_between_a_scripts_writes_gives_no_id_that_would_pass_for_both(lake, folder, table):

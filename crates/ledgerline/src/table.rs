@@ -111,7 +111,7 @@ impl Table {
     /// Adds rows. This reads nothing, and conflicts with no change of rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<Commit> {
         let append = |rows| async { self.add(vec![self.upload(rows).await?]).await };
-        rows.into().write(append).await
+        self.or_repeat(rows.into().write(append).await).await
     }
 
     /// Uploads rows without adding them. Commit them, from any process, within the grace period.
@@ -162,14 +162,14 @@ impl Table {
             draft.change_by_key(how, rows, self.since).await?;
             draft::commit_one(draft).await
         };
-        rows.write(change).await
+        self.or_repeat(rows.write(change).await).await
     }
 
     /// Deletes the rows for which a condition is true.
     pub async fn delete(&self, filter: impl Into<Expression>) -> Result<Commit> {
         let mut draft = Draft::alone(self);
-        draft.delete(filter.into()).await?;
-        draft::commit_one(draft).await
+        let made = draft.delete(filter.into()).await;
+        self.save(made.map(|()| draft)).await
     }
 
     /// Sets columns, in the rows for which `filter` is true or else in all.
@@ -179,8 +179,8 @@ impl Table {
         filter: Option<Expression>,
     ) -> Result<Commit> {
         let mut draft = Draft::alone(self);
-        draft.update(values, filter).await?;
-        draft::commit_one(draft).await
+        let made = draft.update(values, filter).await;
+        self.save(made.map(|()| draft)).await
     }
 
     /// Replaces the rows for which `filter` is true, or else all. The new rows must meet it too.
@@ -190,8 +190,23 @@ impl Table {
         filter: Option<Expression>,
     ) -> Result<Commit> {
         let mut draft = Draft::alone(self);
-        draft.overwrite(rows.into(), filter).await?;
-        draft::commit_one(draft).await
+        let made = draft.overwrite(rows.into(), filter).await;
+        self.save(made.map(|()| draft)).await
+    }
+
+    async fn save(&self, draft: Result<Draft>) -> Result<Commit> {
+        match draft {
+            Ok(draft) => draft::commit_one(draft).await,
+            Err(error) => self.or_repeat(Err(error)).await,
+        }
+    }
+
+    /// The log knows a repeat by its token alone, so one with no rows gets the same answer.
+    async fn or_repeat(&self, made: Result<Commit>) -> Result<Commit> {
+        match self.is_late_repeat(self.token.as_ref(), &made).await? {
+            true => Box::pin(self.add(Vec::new())).await,
+            false => made,
+        }
     }
 
     /// Its log, with every commit acknowledged before this call.

@@ -114,6 +114,16 @@ impl Transaction {
         Ok(views.into_iter().collect())
     }
 
+    /// Has its commit fail with `conflict` if it goes on to take away a row that came after these
+    /// views. A write that went by them has passed that row over.
+    pub async fn spare_rows_after(&self, views: &[TableView], conflict: &Error) -> Result<()> {
+        for view in views {
+            let table = self.join(view.table())?;
+            table.draft().await?.spare_rows_after(view.version(), conflict).await?;
+        }
+        Ok(())
+    }
+
     /// Chooses the versions of these tables now, so that [`Self::views`] finds them one snapshot
     /// even if they are used apart meanwhile. This is no read of them. A missing one is passed over.
     pub async fn expect(&self, names: &[String]) -> Result<()> {
@@ -211,7 +221,8 @@ impl TransactionTable {
     /// Adds rows.
     pub async fn append(&self, rows: impl Into<Rows>) -> Result<()> {
         let rows = rows.into();
-        self.add(vec![self.stager().await?.stage(rows, |_, _| Ok(())).await?]).await
+        let stage = async { self.stager().await?.stage(rows, |_, _| Ok(())).await };
+        self.write(async { self.add(vec![stage.await?]).await }).await
     }
 
     /// Adds staged rows. Makes a request only to look for files that another handle uploaded.
@@ -219,6 +230,15 @@ impl TransactionTable {
         let staged = Vec::from_iter(staged);
         self.table.check_staged(&staged).await?;
         self.add(staged).await
+    }
+
+    /// A repeat that can no longer be made adds no rows, and its commit gets the first answer.
+    async fn write(&self, write: impl Future<Output = Result<()>>) -> Result<()> {
+        let made = Box::pin(write).await;
+        match self.table.is_late_repeat(self.token.as_ref(), &made).await? {
+            true => self.add(Vec::new()).await,
+            false => made,
+        }
     }
 
     async fn add(&self, staged: Vec<Staged>) -> Result<()> {
@@ -244,16 +264,23 @@ impl TransactionTable {
     }
 
     async fn change_by_key(&self, how: Keyed<'_>, rows: Rows) -> Result<()> {
-        let written = how.stage(self.stager().await?, rows).await?;
-        let mut draft = self.draft_to_write().await?;
-        let changed = draft.add_by_key(written, self.since).await;
-        changed.map(|()| draft.set_token(self.token.as_ref()))
+        let write = async {
+            let written = how.stage(self.stager().await?, rows).await?;
+            let mut draft = self.draft_to_write().await?;
+            let changed = draft.add_by_key(written, self.since).await;
+            changed.map(|()| draft.set_token(self.token.as_ref()))
+        };
+        self.write(write).await
     }
 
     /// Deletes the rows for which a condition is true.
     pub async fn delete(&self, filter: impl Into<Expression>) -> Result<()> {
-        let mut draft = self.draft_to_write().await?;
-        draft.delete(filter.into()).await.map(|()| draft.set_token(self.token.as_ref()))
+        let filter = filter.into();
+        let write = async {
+            let mut draft = self.draft_to_write().await?;
+            draft.delete(filter).await.map(|()| draft.set_token(self.token.as_ref()))
+        };
+        self.write(write).await
     }
 
     /// Sets columns, in the rows for which `filter` is true or else in all.
@@ -262,17 +289,23 @@ impl TransactionTable {
         values: Vec<(String, Expression)>,
         filter: Option<Expression>,
     ) -> Result<()> {
-        let mut draft = self.draft_to_write().await?;
-        draft.update(values, filter).await.map(|()| draft.set_token(self.token.as_ref()))
+        let write = async {
+            let mut draft = self.draft_to_write().await?;
+            draft.update(values, filter).await.map(|()| draft.set_token(self.token.as_ref()))
+        };
+        self.write(write).await
     }
 
     /// Replaces the rows for which `filter` is true, or else all.
     pub async fn overwrite(&self, rows: impl Into<Rows>, filter: Option<Expression>) -> Result<()> {
         let rows = rows.into();
-        let range = self.draft_to_write().await?.view().await?.predicate(filter)?;
-        let staged = self.stager().await?.stage_within(range.as_ref(), rows).await?;
-        let mut draft = self.draft_to_write().await?;
-        draft.overwrite_with(staged, range).await.map(|()| draft.set_token(self.token.as_ref()))
+        let write = async {
+            let range = self.draft_to_write().await?.view().await?.predicate(filter)?;
+            let staged = self.stager().await?.stage_within(range.as_ref(), rows).await?;
+            let mut draft = self.draft_to_write().await?;
+            draft.overwrite_with(staged, range).await.map(|()| draft.set_token(self.token.as_ref()))
+        };
+        self.write(write).await
     }
 
     /// Takes away rows by their ids and writes others, all or none. Counts the rows affected.

@@ -4,7 +4,7 @@ use ledgerline_commit::explain;
 use ledgerline_format::{Action, Refusal};
 use serde::Serialize;
 
-use crate::{Error, Result, Table, Version, invalid};
+use crate::{Error, Result, Table, Token, Version, invalid};
 
 /// The table keeps every writer's name for ever.
 const LONGEST_NAME: usize = 255;
@@ -28,6 +28,17 @@ impl Table {
         let stream = self.head().await?.state.table.streams.get(name).copied().unwrap_or_default();
         let (sequence, version) = stream.saved.map(|(last, mark)| (last, mark.version)).unzip();
         Ok(WriterState { epoch: stream.epoch, sequence, version })
+    }
+
+    /// Whether a write failed to make a batch that its writer has got past. The table may have
+    /// changed since, and such a repeat is owed its first answer all the same.
+    pub(crate) async fn is_late_repeat<T>(
+        &self,
+        token: Option<&Token>,
+        made: &Result<T>,
+    ) -> Result<bool> {
+        let (Some(token), Err(Error::InvalidInput(_))) = (token, made) else { return Ok(false) };
+        Ok(Box::pin(self.writer(&token.name)).await?.sequence >= Some(token.sequence))
     }
 
     /// Shuts out every earlier instance of a named writer.

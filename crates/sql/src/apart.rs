@@ -3,50 +3,90 @@
 //! Moving a table would let a later statement delete rows that an earlier one never copied. But most
 //! writes do not depend on what came between the reads. So the statement is tried, without writing,
 //! on what was read and on the snapshots just before and after. If two of the three agree, that is
-//! the effect of a true snapshot, and no choice of a moment has been made behind the user's back.
+//! the effect of a true snapshot, and the write itself must have that very effect.
+//!
+//! One that goes by the earlier snapshot has passed over rows that the transaction sees. So the
+//! transaction may not go on to take those away.
 
 use std::hash::{BuildHasher, RandomState};
 
 use arrow::array::RecordBatch;
 use arrow::row::{RowConverter, SortField};
-use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::dml::InsertOp;
-use futures::TryStreamExt;
-use ledgerline::{Error, Result, TableView, Transaction, Version};
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline::{Apart, Error, Result, TableView, Transaction, Version};
+use ledgerline_data::Batches;
 
 use crate::engine::Engine;
 use crate::statement::Kind;
 use crate::tables::Wanted;
 use crate::{edits, invalid};
 
-/// The views from which to make a write, one for each of [`Wanted::names`].
-pub async fn views_for(
-    write: &Kind,
-    wanted: &Wanted,
-    within: &Transaction,
-    engine: &Engine,
-) -> Result<Vec<TableView>> {
-    let names = wanted.names();
-    let (read, apart) = within.views(&names).await?;
-    let Some(apart) = apart else { return Ok(read) };
-    let trial = Trial { write, wanted, within, clock: engine.clock(), hasher: RandomState::new() };
-    let mut tried = vec![(trial.run(&read).await?, read)];
-    for time in apart.around {
-        let Some(views) = within.views_at(&names, time).await? else { continue };
-        let effect = trial.run(&views).await?;
-        if let Some((agreed, views)) = tried.iter().find(|(other, _)| *other == effect) {
-            return agreed.as_ref().map(|_| views.clone()).map_err(invalid);
+/// What a write is made from.
+pub struct Sources {
+    /// One for each of [`Wanted::names`].
+    pub views: Vec<TableView>,
+    agreed: Option<Agreed>,
+}
+
+#[derive(Clone)]
+struct Agreed {
+    rows: u128,
+    hasher: RandomState,
+    conflict: Error,
+}
+
+impl Sources {
+    pub async fn of(
+        write: &Kind,
+        wanted: &Wanted,
+        within: &Transaction,
+        engine: &Engine,
+    ) -> Result<Self> {
+        let names = wanted.names();
+        let (read, apart) = within.views(&names).await?;
+        let Some(Apart { conflict, around: [before, after] }) = apart else {
+            return Ok(Self { views: read, agreed: None });
+        };
+        let trial = Trial { write, wanted, within, engine, hasher: RandomState::new() };
+        let mut tried = vec![trial.run(&read).await?];
+        for (time, is_earlier) in [(after, false), (before, true)] {
+            let Some(views) = within.views_at(&names, time).await? else { continue };
+            let effect = trial.run(&views).await?;
+            if !tried.contains(&effect) {
+                tried.push(effect);
+                continue;
+            }
+            let rows = effect.map_err(invalid)?.rows;
+            if is_earlier {
+                within.spare_rows_after(&views, &conflict).await?;
+            }
+            let agreed = Some(Agreed { rows, hasher: trial.hasher, conflict });
+            return Ok(Self { views: if is_earlier { views } else { read }, agreed });
         }
-        tried.push((effect, views));
+        Err(conflict)
     }
-    Err(apart.conflict)
+
+    /// The rows of the write's query, which end in a conflict if they are not what was agreed.
+    /// With `random()`, or a `LIMIT` and no order, two trials may have agreed by chance.
+    pub fn check(&self, batches: Batches) -> Batches {
+        let Some(agreed) = self.agreed.clone() else { return batches };
+        let next = async |(mut batches, agreed, sum): (Batches, Agreed, u128)| {
+            let Some(batch) = batches.try_next().await? else {
+                return if sum == agreed.rows { Ok(None) } else { Err(agreed.conflict) };
+            };
+            let sum = sum + hash(&agreed.hasher, &batch)?;
+            Ok(Some((batch, (batches, agreed, sum))))
+        };
+        stream::try_unfold((batches, agreed, 0), next).boxed()
+    }
 }
 
 struct Trial<'a> {
     write: &'a Kind,
     wanted: &'a Wanted,
     within: &'a Transaction,
-    clock: ExecutionProps,
+    engine: &'a Engine,
     hasher: RandomState,
 }
 
@@ -68,7 +108,7 @@ impl Trial<'_> {
     }
 
     async fn effect(&self, views: &[TableView]) -> Result<Effect> {
-        let engine = Engine::new()?;
+        let engine = self.engine.twin()?;
         self.wanted.load_with(self.within.lake(), views, &engine).await?;
         let target = |name| self.wanted.among(views, name).ok_or_else(|| invalid("no target"));
         let (plan, replaced) = match self.write {
@@ -80,18 +120,18 @@ impl Trial<'_> {
             Kind::Change(it) => (edits::effect(it, target(&it.table)?, &engine).await?, None),
             _ => return Err(invalid("this is no write")),
         };
-        let (mut batches, mut rows) = (engine.answer_at(plan, &self.clock)?.stream(), 0);
+        let (mut batches, mut rows) = (engine.answer(plan)?.stream(), 0);
         while let Some(batch) = batches.try_next().await? {
-            rows += self.hash(&batch)?;
+            rows += hash(&self.hasher, &batch)?;
         }
         Ok(Effect { rows, replaced: replaced.map(TableView::version) })
     }
+}
 
-    fn hash(&self, batch: &RecordBatch) -> Result<u128> {
-        let fields = batch.columns().iter().map(|it| SortField::new(it.data_type().clone()));
-        let rows = RowConverter::new(fields.collect())
-            .and_then(|converter| converter.convert_columns(batch.columns()))
-            .map_err(invalid)?;
-        Ok(rows.iter().map(|row| u128::from(self.hasher.hash_one(row.data()))).sum())
-    }
+fn hash(hasher: &RandomState, batch: &RecordBatch) -> Result<u128> {
+    let fields = batch.columns().iter().map(|it| SortField::new(it.data_type().clone()));
+    let rows = RowConverter::new(fields.collect())
+        .and_then(|converter| converter.convert_columns(batch.columns()))
+        .map_err(invalid)?;
+    Ok(rows.iter().map(|row| u128::from(hasher.hash_one(row.data()))).sum())
 }

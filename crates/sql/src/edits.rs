@@ -20,6 +20,7 @@ use futures::StreamExt;
 use ledgerline::{Edit, Named, Operation, Result, TableView, TransactionTable};
 use ledgerline_data::ROW_ID_COLUMN;
 
+use crate::apart::Sources;
 use crate::change::{Action, Branch, Change, IN_SOURCE, Side, TARGET};
 use crate::engine::{Engine, select};
 use crate::insert::stored;
@@ -32,6 +33,7 @@ const BRANCH: &str = "_branch";
 pub async fn apply(
     change: Change,
     view: TableView,
+    sources: &Sources,
     table: &TransactionTable,
     engine: &Engine,
 ) -> Result<u64> {
@@ -56,7 +58,7 @@ pub async fn apply(
         Some(narrowed) => answer.guard(engine.run_optimized(&narrowed).await?),
         None => answer.stream(),
     };
-    let edits = rows.map(move |batch| split(&batch?, &old, &new));
+    let edits = sources.check(rows).map(move |batch| split(&batch?, &old, &new));
     let sets = |name: &str| change.branches.iter().any(|branch| branch.may_set(name));
     let is_merge = change.operation == Operation::Merge;
     let claims_keys = key.iter().any(|field| is_merge || sets(&field.name));
@@ -67,7 +69,7 @@ pub async fn apply(
 
 /// The query whose rows are all that a change would do.
 pub async fn effect(change: &Change, view: &TableView, engine: &Engine) -> Result<LogicalPlan> {
-    plan(change, view, &[ROW_ID_COLUMN.to_owned()], &new_columns(change, view), engine).await
+    plan(change, view, &old_columns(change, view), &new_columns(change, view), engine).await
 }
 
 /// The more is known of the rows that go, the fewer needless conflicts. But a delete should read

@@ -1,14 +1,14 @@
 //! DataFusion, set up for one statement.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
 use datafusion::catalog::{MemoryCatalogProviderList, TableProvider};
 use datafusion::common::{DFSchema, TableReference};
 use datafusion::execution::context::ExecutionProps;
-use datafusion::execution::{FunctionRegistry, SessionStateBuilder};
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, cast, ident};
 use datafusion::physical_plan::{PhysicalExpr, SendableRecordBatchStream};
 use datafusion::prelude::{DataFrame, SQLOptions, SessionContext};
@@ -30,7 +30,11 @@ use crate::using::{self, UsingPlanner};
 use crate::values::uncast_values;
 use crate::{Answer, failed, grouping, invalid, named, replaced, sorting, spill};
 
-pub struct Engine(SessionContext);
+pub struct Engine {
+    context: SessionContext,
+    /// Holds what `now()` gives, once the engine has a twin.
+    clock: OnceLock<ExecutionProps>,
+}
 
 impl Engine {
     pub fn new() -> Result<Self> {
@@ -44,11 +48,28 @@ impl Engine {
             .build();
         state.register_udaf(Arc::new(ExactSum::default().into())).map_err(failed)?;
         sorting::register(&mut state).map_err(failed)?;
-        Ok(Self(SessionContext::new_with_state(state)))
+        Ok(Self { context: SessionContext::new_with_state(state), clock: OnceLock::new() })
+    }
+
+    /// One with no tables yet. From here on, `now()` is the same in both.
+    pub fn twin(&self) -> Result<Self> {
+        let clock = self.clock.get_or_init(|| self.context.state().execution_props().clone());
+        Ok(Self { clock: clock.clone().into(), ..Self::new()? })
+    }
+
+    fn state(&self) -> SessionState {
+        let mut state = self.context.state();
+        if let Some(now) = self.clock.get().map(|clock| clock.query_execution_start_time) {
+            state.execution_props_mut().query_execution_start_time = now;
+        }
+        state
     }
 
     pub fn add(&self, name: &str, table: impl TableProvider + 'static) -> Result<()> {
-        self.0.register_table(TableReference::bare(name), Arc::new(table)).map(drop).map_err(failed)
+        self.context
+            .register_table(TableReference::bare(name), Arc::new(table))
+            .map(drop)
+            .map_err(failed)
     }
 
     /// A plan that may be built upon. Its types are not final until [`Self::answer`] settles it.
@@ -58,7 +79,7 @@ impl Engine {
         sorting::prepare(&mut statement);
         grouping::prepare(&mut statement);
         using::prepare(&mut statement);
-        let (state, bare) = (self.0.state(), BareNames::of(&statement));
+        let (state, bare) = (self.state(), BareNames::of(&statement));
         let planning = async move {
             let plan = state.statement_to_plan(Parsed::Statement(statement.into())).await?;
             bare.check(&plan).and_then(|()| uncast_values(plan))
@@ -68,32 +89,21 @@ impl Engine {
 
     /// Its rows are computed when they are read. It refuses a plan with any effect of its own.
     pub fn answer(&self, plan: LogicalPlan) -> Result<Answer> {
-        self.answer_at(plan, &self.clock())
-    }
-
-    /// The same, with `now()` as it was at some [`Self::clock`].
-    pub fn answer_at(&self, plan: LogicalPlan, clock: &ExecutionProps) -> Result<Answer> {
         let reading = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false);
         reading.with_allow_statements(false).verify_plan(&plan).map_err(failed)?;
         let plan = catch_unwind(AssertUnwindSafe(|| settle(plan))).map_err(unwound).flatten();
-        let mut state = self.0.state();
-        state.execution_props_mut().query_execution_start_time = clock.query_execution_start_time;
-        Ok(Answer::query(DataFrame::new(state, plan.map_err(failed)?)))
-    }
-
-    pub fn clock(&self) -> ExecutionProps {
-        self.0.state().execution_props().clone()
+        Ok(Answer::query(DataFrame::new(self.state(), plan.map_err(failed)?)))
     }
 
     /// A plan as it will be run.
     pub async fn optimize(&self, plan: &LogicalPlan) -> Result<LogicalPlan> {
-        let (state, plan) = (self.0.state(), plan.clone());
+        let (state, plan) = (self.state(), plan.clone());
         aside(async move { state.optimize(&settle(plan)?) }).await.map_err(failed)
     }
 
     /// Runs a plan that was built from a part of an optimized one.
     pub async fn run_optimized(&self, plan: &LogicalPlan) -> Result<SendableRecordBatchStream> {
-        let (state, plan) = (self.0.state(), plan.clone());
+        let (state, plan) = (self.state(), plan.clone());
         let start = async move {
             run(state.query_planner().create_physical_plan(&plan, &state).await?, state.task_ctx())
         };
@@ -102,7 +112,7 @@ impl Engine {
 
     /// An expression from an optimized plan, ready to be evaluated.
     pub fn compile(&self, expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
-        self.0.create_physical_expr(expr.clone(), schema).map_err(failed)
+        self.context.create_physical_expr(expr.clone(), schema).map_err(failed)
     }
 
     /// The value of a constant, as a time.

@@ -10,12 +10,13 @@ use datafusion::logical_expr::dml::InsertOp;
 use futures::TryStreamExt;
 use ledgerline::{Error, Lake, Result, Rows, Snapshot, Transaction, TransactionTable};
 
+use crate::apart::Sources;
 use crate::engine::Engine;
 use crate::insert::Insert;
 use crate::stack::with_room;
 use crate::statement::Kind;
 use crate::tables::{Scope, Wanted};
-use crate::{Answer, Script, Statement, apart, edits, invalid};
+use crate::{Answer, Script, Statement, edits, invalid};
 
 /// One user's statements, in turn. Dropping it rolls back any transaction that it began.
 #[derive(Debug)]
@@ -168,29 +169,34 @@ impl Session {
 
 /// Makes a write within a transaction, and counts its rows.
 async fn stage(write: Kind, wanted: Wanted, within: &Transaction, engine: &Engine) -> Result<u64> {
-    let views = Box::pin(apart::views_for(&write, &wanted, within, engine)).await?;
-    wanted.load_with(within.lake(), &views, engine).await?;
+    let sources = Box::pin(Sources::of(&write, &wanted, within, engine)).await?;
+    wanted.load_with(within.lake(), &sources.views, engine).await?;
     match write {
         Kind::Insert(rows) => {
             let table = within.table(&rows.table).await?;
-            insert(rows, &table, engine).await
+            insert(rows, &sources, &table, engine).await
         }
         Kind::Change(change) => {
             let table = within.table(&change.table).await?;
-            let view = match wanted.among(&views, &change.table) {
+            let view = match wanted.among(&sources.views, &change.table) {
                 Some(view) => view.clone(),
                 None => table.view().await?,
             };
-            edits::apply(*change, view, &table, engine).await
+            edits::apply(*change, view, &sources, &table, engine).await
         }
         _ => Err(invalid("this transaction is ended by whoever began it, not by SQL")),
     }
 }
 
-async fn insert(insert: Insert, table: &TransactionTable, engine: &Engine) -> Result<u64> {
+async fn insert(
+    insert: Insert,
+    sources: &Sources,
+    table: &TransactionTable,
+    engine: &Engine,
+) -> Result<u64> {
     let (how, plan) = (insert.how, insert.plan(&*table.schema().await?, engine).await?);
     let count = Arc::new(AtomicU64::new(0));
-    let (counter, batches) = (count.clone(), engine.answer(plan)?.stream());
+    let (counter, batches) = (count.clone(), sources.check(engine.answer(plan)?.stream()));
     let rows = Rows::stream(batches.inspect_ok(move |batch| {
         counter.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
     }));

@@ -38,6 +38,7 @@ pub async fn commit(mut drafts: Vec<Draft>) -> Result<Vec<(Table, Commit)>> {
         }
         return Ok(Vec::new());
     };
+    drafts.iter().try_for_each(Draft::check_spared)?;
     let writer = written.table.lake.writer().clone();
     try_join_all(drafts.iter_mut().map(Draft::drop_own_dead_rows)).await?;
     let mut is_in_doubt = false;

@@ -50,6 +50,7 @@ pub struct Draft {
     start: Option<View>,
     /// The tables with whose versions its own is known to be one snapshot.
     together: BTreeSet<TableId>,
+    spared: Vec<together::Spared>,
     reads: Reads,
     /// None until something is written.
     operation: Option<Operation>,
@@ -84,6 +85,7 @@ impl Draft {
             base: None,
             start: None,
             together: BTreeSet::new(),
+            spared: Vec::new(),
             reads: Reads::default(),
             operation: None,
             token: None,

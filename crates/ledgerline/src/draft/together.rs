@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
+use ledgerline_format::{Commit, RowId};
 use ledgerline_log::{Cut, View};
 
 use super::Draft;
-use crate::{Error, Reason, Result, TableView, Time};
+use crate::view::Overlay;
+use crate::{Error, Operation, Reason, Result, TableView, Time, Version};
 
 /// Of tables that a transaction has read apart, at versions that are no snapshot.
 #[derive(Clone, Debug)]
@@ -17,6 +20,16 @@ pub struct Apart {
     /// The times of the nearest snapshots: the last that holds nothing more than was read, and the
     /// first that holds all of it.
     pub around: [Time; 2],
+}
+
+/// Rows that a write passed over, by going by a snapshot from before them.
+#[derive(Clone, Debug)]
+pub(super) struct Spared {
+    /// They have this id and the higher ones.
+    first: RowId,
+    /// How many of them the draft had taken away by then.
+    taken: u64,
+    conflict: Error,
 }
 
 impl Draft {
@@ -36,6 +49,35 @@ impl Draft {
         // There the rows of a file that it has removed may lie in others.
         Arc::make_mut(&mut view.overlay).killed |= &self.removed_live;
         Ok(Some(view))
+    }
+
+    /// From now on it is refused if it takes away a row that came after `version`.
+    pub async fn spare_rows_after(&mut self, version: Version, conflict: &Error) -> Result<()> {
+        let read = self.fixed().map(|view| view.mark.version);
+        let Some(read) = read.filter(|read| *read > version) else { return Ok(()) };
+        let (log, head) = (self.table.lake.logs().log(self.table.id), self.table.head().await?);
+        let (mut batches, mut first) =
+            (log.commits(&head, version + 1..=read).boxed(), Overlay::FIRST_ID);
+        while let Some(commits) = batches.try_next().await? {
+            // A restore brings rows back under their old ids.
+            let first_of = |commit: &Commit| match commit.change.operation {
+                Operation::Restore(_) => 0,
+                _ => commit.first_row,
+            };
+            first = commits.iter().map(first_of).fold(first, RowId::min);
+        }
+        let (taken, conflict) = (self.taken_from(first), conflict.clone());
+        self.spared.push(Spared { first, taken, conflict });
+        Ok(())
+    }
+
+    pub(super) fn check_spared(&self) -> Result<()> {
+        let broken = self.spared.iter().find(|it| self.taken_from(it.first) > it.taken);
+        broken.map_or(Ok(()), |it| Err(it.conflict.clone()))
+    }
+
+    fn taken_from(&self, first: RowId) -> u64 {
+        (&self.overlay.killed | &self.removed_live).range_cardinality(first..Overlay::FIRST_ID)
     }
 }
 
