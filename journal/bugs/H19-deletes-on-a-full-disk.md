@@ -1,5 +1,7 @@
 # Deletes freed nothing on a full disk
 
+**Open.** Only while another program has taken the room that puts leave for a merge of the shard's keys and objects of under 512 bytes. Nothing is lost. `values_that_lie_among_their_keys_are_freed_with_no_room_for_the_live_ones` is expected to fail.
+
 **Showed.** Two fifths of a full store were deleted, and puts got 507 for good. With only objects of 300 bytes it was worse: a routine merge filled the disk, and the node stayed down.
 
 **Cause.** Space was freed only if there was room to move the live values out of all stale files at once, as the engine does. Files that were less than a quarter dead were never freed.

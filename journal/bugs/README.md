@@ -125,7 +125,7 @@ One that is marked open may be so only in part, and its file says which.
 - H16: [A forked child hung](H16-forked-child-hangs.md)
 - H17: [Deep types, names and Parquet schemas overflow the stack, and damaged Arrow files panic the command](H17-deep-types-and-schemas.md)
 - H18: [A program aborted at its end if a daemon thread was writing](H18-daemon-thread-at-exit.md)
-- H19: [Deletes freed nothing on a full disk](H19-deletes-on-a-full-disk.md)
+- H19: [Deletes freed nothing on a full disk](H19-deletes-on-a-full-disk.md) **Open**
 
 ## Other broken promises
 

@@ -14,4 +14,4 @@ The handle also leaves a note, which every handle looks for after each sync (`fo
 
 **Cost.** About fifteen more system calls for each sync. After a failure the lake takes no write until the machine is restarted or the note is removed.
 
-**No fix is possible** for the rest, for a reader. It finds an entry whose writer has not finished. That writer may have stopped before its sync, and then the reader must sync and go on, for nobody waits for a dead writer. Or it stopped just after a sync that failed, and then the reader must refuse. All that it wrote is the same in both, and the kernel has told only it. Making the entry anew needs the right to write, which a reader may lack. Taking the link back would lose the commit of whoever had synced it earlier and gone on.
+**No fix is possible** for the rest, for a reader. It finds an entry whose writer has not finished. That writer may have stopped before its sync, and then the reader must sync and go on, for nobody waits for a dead writer. Or it stopped just after a sync that failed, and then the reader must refuse. All that it wrote is the same in both, and the kernel has told only it. A mark made before each sync would tell them apart no better, since the writer can stop between the mark and the sync. Making the entry anew needs the right to write, which a reader may lack. Even with it, a rename of a file over itself does nothing, and one of a copy would change the object's date and could bring back what cleanup has just deleted. Taking the link back would lose the commit of whoever had synced it earlier and gone on.

@@ -224,3 +224,19 @@ fn puts_stop_while_there_is_room_to_free_values_that_lie_among_their_keys() {
     keyspace.release().unwrap();
     assert!(bytes_in(folder.path()) < before / 3 * 2);
 }
+
+/// Expected to fail: see `journal/bugs/H19-deletes-on-a-full-disk.md`.
+#[test]
+#[should_panic(expected = "nothing was freed")]
+fn values_that_lie_among_their_keys_are_freed_with_no_room_for_the_live_ones() {
+    let folder = tempfile::tempdir().unwrap();
+    let keyspace = Disk::open(folder.path()).unwrap().create_keyspace(0, 0).unwrap();
+    let key = |number: u32| Slice::from(number.to_be_bytes());
+    let value = || Slice::from(Vec::from_iter((0..25).flat_map(|_| rand::random::<[u8; 16]>())));
+    keyspace.write((0..20_000).map(|it| (key(it), Some(value()))).collect(), 1);
+    keyspace.flush().unwrap();
+    keyspace.write((0..8000).map(|it| (key(it), None)).collect(), 2);
+    let disk_bytes = bytes_in(folder.path()) + (3 << 20);
+    let free = || Ok(disk_bytes.saturating_sub(bytes_in(folder.path())));
+    assert!(keyspace.reclaim(0.01, free).unwrap(), "nothing was freed");
+}
