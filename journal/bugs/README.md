@@ -157,6 +157,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A writer that had been held up hid the loss of a log's last segment](bookmark-of-a-slow-writer.md)
 - [Engines were shown another version's files, in a backup whose cache was ahead of its log](cache-ahead-of-its-log.md)
 - [A full compaction ended well and left a row that was deleted by key](erasure-that-could-not-resolve.md)
+- [`changes` told nothing of the values that a restore brought back](changes-missed-a-restored-column.md)
 - [A maintainer went on merging new files after `auto-compact` was turned off](merges-after-auto-compact-off.md)
 - [A heavy plan was refused after 30 s, however long its `timeout`](plan-ignored-a-long-timeout.md)
 - [`ifnull(NULL, NULL)` and `nullif(NULL, NULL)` were refused where a number is wanted](calls-on-bare-nulls.md)

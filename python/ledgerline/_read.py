@@ -123,7 +123,8 @@ class Changes(Result):
     """The rows that a range of versions added and removed, commit by commit.
 
     After the table's columns come `_change_type` (`insert`, `delete`, `update_preimage` or
-    `update_postimage`), `_commit_version` and `_commit_timestamp`.
+    `update_postimage`), `_commit_version` and `_commit_timestamp`. A restore that brings back a
+    dropped column updates the rows that have a value in it.
     """
 
     @property

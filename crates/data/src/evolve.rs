@@ -107,6 +107,32 @@ pub fn can_read(fields: &[Field], written: &[Field]) -> bool {
     })
 }
 
+/// For reading rows in `later`'s columns as `then` showed them: null in each field that it lacked.
+///
+/// A file keeps the values of a dropped field, so such a field is given an id that no file has.
+pub fn as_shown(later: &Definition, then: &Definition) -> Definition {
+    fn hide(field: &mut Field, shown: &[Field], unused: ColumnId) {
+        let Some(same) = shown.iter().find(|other| other.id == field.id) else {
+            field.id = unused;
+            return;
+        };
+        let shown = children(&same.kind);
+        children_mut(&mut field.kind).into_iter().for_each(|child| hide(child, &shown, unused));
+    }
+    let mut hidden = later.clone();
+    hidden.fields.iter_mut().for_each(|field| hide(field, &then.fields, later.next_column));
+    hidden
+}
+
+fn children_mut(kind: &mut Type) -> Vec<&mut Field> {
+    match kind {
+        Type::Struct(fields) => fields.iter_mut().collect(),
+        Type::List(item) | Type::FixedList(item, _) => vec![item],
+        Type::Map { key, value } => vec![key, value],
+        _ => Vec::new(),
+    }
+}
+
 fn children(kind: &Type) -> Vec<Field> {
     match kind {
         Type::Struct(fields) => fields.clone(),
@@ -157,12 +183,7 @@ fn place<'a>(
 fn find<'a>(fields: &'a mut [Field], path: &str) -> Result<&'a mut Field> {
     let is_column = fields.iter().any(|field| field.name == path);
     let (candidates, name): (Vec<&mut Field>, _) = match path.rsplit_once('.') {
-        Some((within, name)) if !is_column => match &mut find(fields, within)?.kind {
-            Type::Struct(fields) => (fields.iter_mut().collect(), name),
-            Type::List(item) | Type::FixedList(item, _) => (vec![item], name),
-            Type::Map { key, value } => (vec![key, value], name),
-            _ => (Vec::new(), name),
-        },
+        Some((within, name)) if !is_column => (children_mut(&mut find(fields, within)?.kind), name),
         _ => (fields.iter_mut().collect(), path),
     };
     candidates.into_iter().find(|field| field.name == name).ok_or_else(|| not_found(path))

@@ -13,7 +13,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_data::{Batches, Keys, key_hashes};
 use ledgerline_format::{Bounds, Commit, Filter, KeyHashes};
 
-use super::{Changes, Updated, attached};
+use super::{Changes, Updated, attached, whole};
 use crate::{Plan, Result, TableView, Target, invalid};
 
 /// How many bounds stand for the run's keys when files are skipped.
@@ -61,7 +61,8 @@ impl Changes {
         let filter = Filter::within(&Bounds::at_most(MOST_BOUNDS, &bounds));
         let keys = Arc::new(Keys::new(all.as_slice().to_vec(), filter));
 
-        let reader = self.reader(&shape.names())?.with_keys(keys.clone());
+        let shown = self.as_shown(before.definition());
+        let reader = whole(&shown)?.with_keys(keys.clone());
         let files = run.iter().flat_map(Commit::added).collect();
         let new = before.read_by_file(reader.clone(), Plan { files, ..Plan::default() });
         let plan = before.plan(keys.filter()).await?;
@@ -84,7 +85,6 @@ impl Changes {
             }
             let (mark, updated) = (commit.mark, Updated::Keys(Arc::new(updated)));
             if let Some(gone) = gone {
-                let gone = self.as_it_was(gone, before.shape())?;
                 old_rows.insert(mark.version, self.label(gone, mark, &updated, true)?);
             }
             labels.extend(commit.added().map(|live| (live.id, (mark, updated.clone()))));
@@ -92,8 +92,7 @@ impl Changes {
 
         // The new rows are streamed, since an append among them may be of any size.
         let files = run.iter().flat_map(Commit::added).collect();
-        let new =
-            before.read_by_file(self.reader(&shape.names())?, Plan { files, ..Plan::default() });
+        let new = before.read_by_file(whole(&shown)?, Plan { files, ..Plan::default() });
         let new = new.map_ok(Some).chain(stream::iter([Ok(None)]));
         let with_old_rows = move |next: Result<Option<(u64, RecordBatch)>>| {
             let next = next?.map(|(file, batch)| (&labels[&file], batch));

@@ -7,13 +7,11 @@ mod by_key;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array, new_null_array,
-};
+use arrow::array::{ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_data::{Batches, Keys, Reader, Shape, evolve, key_hashes};
-use ledgerline_format::{Attached, ByKey, Change, Commit, Filter, IdSet, Mark, Set};
+use ledgerline_data::{Batches, Keys, ROW_ID_COLUMN, Reader, Shape, evolve, key_hashes, row_ids};
+use ledgerline_format::{Attached, ByKey, Change, Commit, Definition, Filter, IdSet, Mark, Set};
 use ledgerline_manifest::fetch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -28,12 +26,15 @@ const KEYS_AT_ONCE: u64 = 32 << 10;
 /// Three more columns follow: `_change_type`, `_commit_version` and `_commit_timestamp`. The type
 /// is `insert`, `delete`, `update_preimage` or `update_postimage`. Commits come in order, and each
 /// gives its old rows before its new ones. An old row shows null in any column that the table lacked
-/// just before its commit, even if a restore has since brought that column back.
+/// just before its commit, and a new row in any that it lacked just after. A restore that brings back
+/// a dropped column updates each row that stays and has a value in it.
 #[derive(Clone, Debug)]
 pub struct Changes {
     after: Version,
     through: TableView,
     schema: SchemaRef,
+    /// Whether a restore among them may have brought back a column.
+    reverts: bool,
 }
 
 impl Table {
@@ -45,7 +46,7 @@ impl Table {
         if after > through.version() {
             return Err(invalid(format!("version {after} is later than {}", through.version())));
         }
-        self.check_columns(after, &through).await?;
+        let reverts = self.check_columns(after, &through).await?;
         let time = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
         let added = [
             ("_change_type", DataType::Utf8),
@@ -60,12 +61,13 @@ impl Table {
         }
         let added = added.map(|(name, kind)| Arc::new(Field::new(name, kind, false)));
         let fields: Vec<_> = through.schema().fields().iter().cloned().chain(added).collect();
-        Ok(Changes { after, through, schema: Arc::new(Schema::new(fields)) })
+        Ok(Changes { after, through, schema: Arc::new(Schema::new(fields)), reverts })
     }
 
     /// Only a restore can narrow a column, or bring back one that later rows cannot fill.
-    async fn check_columns(&self, after: Version, through: &TableView) -> Result<()> {
-        let logs = self.lake.logs();
+    /// Says whether one may have brought back any.
+    async fn check_columns(&self, after: Version, through: &TableView) -> Result<bool> {
+        let (logs, mut reverts) = (self.lake.logs(), false);
         let restores = logs.settled(&logs.log(self.id)).await?.state.table.restores.clone();
         for &version in restores.iter().filter(|v| (after + 1..=through.version()).contains(v)) {
             let before = self.view(Target::Version(version - 1)).await?;
@@ -75,8 +77,9 @@ impl Table {
                      read that version whole, and the changes after it"
                 )));
             }
+            reverts |= before.definition().fields != through.definition().fields;
         }
-        Ok(())
+        Ok(reverts)
     }
 }
 
@@ -166,7 +169,12 @@ impl Changes {
             marks.extend(commit.added().map(|live| (live.id, commit.mark)));
             plan.files.extend(commit.added());
         }
-        let batches = self.through.read_by_file(self.reader(&self.through.shape().names())?, plan);
+        // A writer that missed the drop of a column may have written it.
+        let then = match run.first().filter(|_| self.reverts) {
+            Some(first) => self.through.table().view(Target::Version(first.mark.version)).await?,
+            None => self.through.clone(),
+        };
+        let batches = self.through.read_by_file(whole(&self.as_shown(then.definition()))?, plan);
         let label = move |(file, batch)| self.label(batch, marks[&file], &Updated::None, false);
         Ok(batches.map(move |batch| label(batch?)).boxed())
     }
@@ -188,44 +196,65 @@ impl Changes {
             }
             _ => Updated::None,
         };
-        let (mut parts, columns) = (Vec::new(), self.through.shape().names());
-        for (rows, is_old) in [(gone, true), (back, false), (new, false)] {
-            let (this, updated) = (self.clone(), updated.clone());
-            let batches = self.read(&before, &columns, rows)?;
-            let before = before.shape().clone();
-            parts.push(batches.map(move |batch| {
-                let batch = if is_old { this.as_it_was(batch?, &before)? } else { batch? };
-                this.label(batch, mark, &updated, is_old)
-            }));
+        let was = self.as_shown(before.definition());
+        let is = self.as_shown(change.definition.as_ref().unwrap_or(before.definition()));
+        let refilled = match change.operation {
+            Operation::Restore(_) => self.refilled(mark.version, &was, &is, &back).await?,
+            _ => Selection::default(),
+        };
+        let mut parts = Vec::new();
+        for (rows, updated, is_old) in [
+            (gone, updated.clone(), true),
+            (refilled.clone(), Updated::All, true),
+            (refilled, Updated::All, false),
+            (back, updated.clone(), false),
+            (new, updated, false),
+        ] {
+            let batches = read(&before, whole(if is_old { &was } else { &is })?, rows);
+            let this = self.clone();
+            parts.push(batches.map(move |batch| this.label(batch?, mark, &updated, is_old)));
         }
         Ok(stream::iter(parts).flatten().boxed())
     }
 
-    /// A file keeps the values of a dropped column, but only until it is compacted.
-    fn as_it_was(&self, batch: RecordBatch, before: &Shape) -> Result<RecordBatch> {
-        let (schema, mut columns, rows) = batch.into_parts();
-        for (column, field) in columns.iter_mut().zip(&self.through.definition().fields) {
-            if before.column_by_id(field.id).is_none() {
-                *column = new_null_array(column.data_type(), rows);
-            }
+    /// Its columns, for reading rows as a version with this definition showed them.
+    fn as_shown(&self, then: &Definition) -> Shape {
+        Shape::new(Arc::new(evolve::as_shown(self.through.definition(), then)))
+    }
+
+    /// The rows that stay through a restore, and have a value in a column that it fills again in
+    /// whole or in part. `was` and `is` show the columns before and after it.
+    async fn refilled(
+        &self,
+        restore: Version,
+        was: &Shape,
+        is: &Shape,
+        back: &Selection,
+    ) -> Result<Selection> {
+        let pairs = is.definition().fields.iter().zip(&was.definition().fields);
+        let mut columns = Vec::from_iter(pairs.filter(|(a, b)| a != b).map(|it| it.0.name.clone()));
+        if columns.is_empty() {
+            return Ok(Selection::default());
         }
-        RecordBatch::try_new(schema, columns).map_err(invalid)
-    }
-
-    fn reader(&self, columns: &[String]) -> Result<Reader> {
-        Reader::new(self.through.shape(), columns, None)
-    }
-
-    /// Reading through `view` lets a missing file be put down to that version's expiry.
-    fn read(&self, view: &TableView, columns: &[String], rows: Selection) -> Result<Batches> {
-        let reader = rows.ids.into_iter().fold(self.reader(columns)?, Reader::only);
-        Ok(view.read(reader, Plan { files: rows.files, ..Plan::default() }))
+        columns.push(ROW_ID_COLUMN.to_owned());
+        let after = self.through.table().view(Target::Version(restore)).await?;
+        let (plan, mut ids) = (after.plan(&Filter::ALL).await?, IdSet::new());
+        let mut files = plan.files.clone();
+        let mut batches = after.read(Reader::new(is, &columns, None)?, plan);
+        while let Some(batch) = batches.try_next().await? {
+            let values = &batch.columns()[..columns.len() - 1];
+            let has_value = |(row, _): &_| values.iter().any(|column| column.is_valid(*row));
+            ids.extend(row_ids(&batch).enumerate().filter(has_value).map(|(_, id)| id));
+        }
+        back.ids.iter().for_each(|back| ids -= &**back);
+        files.retain(|live| ids.range_cardinality(live.row_range()) > 0);
+        Ok(Selection { files, ids: Some(Arc::new(ids)) })
     }
 
     async fn keys(&self, rows: Selection) -> Result<HashSet<u128>> {
         let shape = self.through.shape();
-        let columns = shape.key_names();
-        let (mut batches, mut keys) = (self.read(&self.through, &columns, rows)?, HashSet::new());
+        let reader = Reader::new(shape, &shape.key_names(), None)?;
+        let (mut batches, mut keys) = (read(&self.through, reader, rows), HashSet::new());
         while let Some(batch) = batches.try_next().await? {
             keys.extend(key_hashes(shape, &batch)?);
         }
@@ -260,6 +289,17 @@ impl Changes {
         RecordBatch::try_new(self.schema.clone(), [batch.columns(), &added].concat())
             .map_err(invalid)
     }
+}
+
+/// Reads every column.
+fn whole(shape: &Shape) -> Result<Reader> {
+    Reader::new(shape, &shape.names(), None)
+}
+
+/// Reading through `view` lets a missing file be put down to that version's expiry.
+fn read(view: &TableView, reader: Reader, rows: Selection) -> Batches {
+    let reader = rows.ids.into_iter().fold(reader, Reader::only);
+    view.read(reader, Plan { files: rows.files, ..Plan::default() })
 }
 
 /// Groups commits to be read together: those that read nothing, as far as their keys are few.

@@ -154,7 +154,8 @@ async fn a_deleted_row_shows_null_in_a_column_that_the_restore_brought_back() {
     table.drop_column(crate::schema().field(1).name()).await.unwrap();
     table.restore(1).await.unwrap();
     let batches = table.changes(3, None).await.unwrap().collect().await.unwrap();
-    let [gone] = batches.as_slice() else { panic!("{batches:?}") };
+    let [gone, old, new] = batches.as_slice() else { panic!("{batches:?}") };
+    assert!(old.column(1).is_null(0) && new.column(1).is_valid(0));
     assert_eq!(gone.column(0).as_primitive::<Int64Type>().values(), &[2]);
     assert!(gone.column(1).is_null(0));
 }

@@ -5,7 +5,7 @@ use ledgerline::arrow::datatypes::DataType;
 use ledgerline::{Error, Table, TableView, Target, Time};
 use rand::rngs::StdRng;
 
-use super::plain::{Plain, Values, values};
+use super::plain::{Plain, Row, Values, values};
 use super::{NAMES, RETENTION, Run};
 
 /// Its columns, all its rows, the rows that meet some condition, and the counts of both.
@@ -72,12 +72,19 @@ async fn changes(table: &Table, version: u64, before: &Plain, after: &Plain) {
             sides[usize::from(matches!(kind, Some("insert" | "update_postimage")))].push(row);
         }
     }
-    let mut expected = [after.show(before.without(after)), after.show(after.without(before))];
-    // A restore can bring back a column that the rows which it deletes did not have.
-    for (at, column) in after.columns.iter().enumerate() {
-        if before.columns.iter().all(|other| other.place != column.place) {
-            expected[0].iter_mut().for_each(|row| row[at] = None);
-        }
+    // A restore can bring back a column. That changes the rows that stay and have a value in it.
+    let is_back = |column: &super::Column| before.columns.iter().all(|it| it.place != column.place);
+    let is_refilled = |row: &&Row| {
+        before.rows.contains(row)
+            && after.columns.iter().any(|column| is_back(column) && row.get(column.place).is_some())
+    };
+    let refilled = after.rows.iter().filter(is_refilled);
+    let mut expected = [
+        after.show(before.without(after).chain(refilled.clone())),
+        after.show(after.without(before).chain(refilled)),
+    ];
+    for (at, _) in after.columns.iter().enumerate().filter(|(_, column)| is_back(column)) {
+        expected[0].iter_mut().for_each(|row| row[at] = None);
     }
     sides.iter_mut().chain(&mut expected).for_each(|side| side.sort());
     assert_eq!(sides, expected, "the changes of version {version}");

@@ -21,7 +21,7 @@ pub struct Row {
 }
 
 impl Row {
-    fn get(&self, column: usize) -> Option<i64> {
+    pub fn get(&self, column: usize) -> Option<i64> {
         self.values.get(column).copied().flatten()
     }
 }
