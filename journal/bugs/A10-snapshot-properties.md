@@ -11,3 +11,4 @@
 **Cost.** Flink's streaming sink is refused. An engine that adds a new description of its own is refused until the list has it.
 
 A later review found that any name beginning with `partitions.` passed. Then one such as `partitions.day=2027-01-31` still did. Engines see no partitions, so now only `partitions.` itself does.
+`app-id` and `app-name` were dropped too. Iceberg's Java library writes those itself and refuses a job's own, so they now pass only beside its `iceberg-version`.

@@ -13,7 +13,7 @@ It also [closes the table's log](A6-past-time-changes.md) up to the time of the 
 
 **Test.** `python/tests/test_iceberg_moments.py`, with DuckDB.
 
-**Cost.** A load by DuckDB of a quiet table makes an empty record, and so takes as long as a commit, and fails while the bucket takes no writes. Each load reads the table's head once more, and the commits since its last, up to 10,000. Each new transaction of several tables costs about three puts, for up to 64 of them.
+**Cost.** A load by DuckDB of a quiet table makes an empty record, and so takes as long as a commit, and fails while the bucket cannot take writes. A catalog that is denied them serves the load without, [as any reader does](A6-past-time-changes.md). Each load reads the table's head once more, and the commits since its last, up to 10,000. Each new transaction of several tables costs about three puts, for up to 64 of them.
 A DuckDB transaction fails at a table that has had more than 8 since it began, where it used to get a wrong answer. If DuckDB's clock is behind, it misses the transactions of that last stretch, whole.
 
 **Tried.** Refusing every load that is newer than DuckDB's moment would fail nearly every query on a busy table, and listing every version of the hour would take a million lists.

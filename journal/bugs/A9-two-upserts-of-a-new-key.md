@@ -25,6 +25,9 @@ It is told to look for new rows in its range before it tries again. If it finds 
 
 **Cost.** One more put for each version that is loaded, and two a day. PyIceberg lists the bait among a table's files, and no longer warns of a delete that matched nothing. Beside busy upserts such an overwrite needs `ledgerline.replaces`, as any other does.
 
+A transaction that deleted an empty range and then appended to it was still saved twice: PyIceberg checks that by the property for deletes, and was shown only the one for updates. It is now shown both (`test_two_deletes_of_an_empty_range_that_then_append_to_it_conflict`).
+We tried to let such an overwrite pass racing changes of other rows at once. Only PyIceberg knows its range, so it would then pass an update into that range too.
+
 **No fix is possible** for the upserts and merges. They scan, and then call the very code of an append, so nothing that is served can make their request differ from that of a job which reads and then appends, and which must pass. PyIceberg's own SQLite catalog saves both too. A key is how a table asks for more.
 
 **Tried.** For a new table, a proxy showed version 0 as a snapshot with the bait. A job that noted its id then failed at its next incremental read, as that snapshot was in no later history. With the snapshot kept there, a scan of it gave the newest rows, since PyIceberg takes the id 0 for none.

@@ -173,6 +173,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A deeply nested `coalesce` failed in a fallback that it did not need](deep-coalesce-computes-its-fallback.md)
 - [`SELECT DISTINCT upper(s) ... ORDER BY upper(s)` was refused, and some sorts went by the wrong column](distinct-sorted-by-an-expression.md)
 - [A gateway's empty page passed for a saved put](empty-page-for-a-saved-put.md)
+- [DuckDB says that a table does not exist, if asked for a recent time](duckdb-at-a-recent-time.md) **Open**
 - [In a folder lake, nobody synced an engine's files](engines-files-are-not-synced.md)
 - [`'\xFF'` was stored in a column of bytes as four bytes](escapes-in-bytes.md)
 - [An export printed an error in place of a time, and succeeded](export-printed-errors-as-values.md)
@@ -205,6 +206,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A new lake in `/tmp` was refused after a sandbox had used the same path](private-tmp-taken-for-a-volume.md)
 - [`as_of=pd.Timestamp.now()` raised a `TypeError` about `tz_convert`](pandas-timestamp-as-of.md)
 - [A transaction deleted a row that its earlier write had passed over](passed-over-rows-taken-away.md)
+- [PyIceberg's `inspect.entries()` raised](pyiceberg-could-not-list-entries.md)
 - [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
 - [A program hung at its end if a library was reading ahead, and Ctrl-C did not stop DuckDB over `to_batches()`](read-ahead-at-exit.md)
 - [`regr_avgx` of an infinity was NaN, and a constant correlated with anything](regression-mean-of-infinity.md)
@@ -225,6 +227,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A late transaction was told that a sound table is corrupt](swept-file-called-damage.md)
 - [A statement of very many unions or rows ended a process whose memory is limited](text-too-long-to-parse.md)
 - [SQL stored text with an offset in a `DATE` as its day in UTC](text-with-an-offset-in-a-date.md)
+- [A Spark stream that plans ahead hangs unless it has a limit](stream-that-plans-ahead-hangs.md) **Open**
 - [Trino's insert doubled a key that it had found free](trino-doubled-a-key.md)
 - [Spark's `TRUNCATE` reported success, and left rows that were older than it](truncate-from-a-cached-table.md)
 - [The store obeyed a garbled list of deletes, and a put with no length emptied its object](unchecked-deletes-and-lengths.md)

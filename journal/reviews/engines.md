@@ -55,3 +55,26 @@ DuckDB still says that a table does not exist if a query names a time in the hou
   The compatibility kit fails just the cases that are listed.
 
 **Not attacked.** Large copies, and DuckDB beside hundreds of transactions a second.
+
+## A fourth look
+
+**Found and fixed.**
+- With Spark's defaults, [an overwrite that wrote rows undid appends, deletes and upserts](../bugs/D1-overwrite-erases-appends.md), and a merge doubled a key, if another thread had inserted meanwhile. Only the overwrite with no rows was known.
+  With no token, that one erased an append if any commit came after the other thread's query. Real Spark showed each, in four ways of setting it up.
+- [Two transactions of PyIceberg's that deleted an empty range and then filled it](../bugs/A9-two-upserts-of-a-new-key.md) were both saved.
+- [`inspect.entries()`](../bugs/pyiceberg-could-not-list-entries.md), and [a job's own `app-id`](../bugs/A10-snapshot-properties.md).
+- The documents said that an engine's append is refused by any write of its keys that it missed. A native append claims none, and stays.
+
+**Confirmed, and open.** [The planner that hangs](../bugs/stream-that-plans-ahead-hangs.md), and [DuckDB's wording](../bugs/duckdb-at-a-recent-time.md). PyIceberg's `inspect.all_files()` and `all_manifests()` fail at the signpost, which is unreadable on purpose.
+
+**Held.**
+- The bait: PyIceberg's scans, limits and listings; Polars' counts and writes; several overwrites and deletes in one transaction; an overwrite of an empty range past an append, a delete, an update, a compaction and a new column, which passed, and past an update into its range, which was refused.
+- A handle's token: none of five forged ones could write or got past a wrong token, and neither the most detailed log nor the metrics had a token.
+- DuckDB's load, when the catalog is denied writes: it gave the rows, after 3 s the first time. When every put gets a 503 it fails, after DuckDB's two minutes, where PyIceberg still reads a version that was loaded before. That is the recorded cost of closing the log.
+- Spark's `MERGE`, `UPDATE` and `DELETE` through a handle that another thread had moved past a delete, an upsert or a compaction. Spark refused each itself.
+- Twelve ordinary statements and two compactions in one thread, in six ways of setting Spark up. With no cache none was refused.
+
+**The changed tests** are as strict. Five lost only their marks as expected failures, and two gained a case. The check of appends that share a snapshot now starts a stream just after them, where it started one near the end, and has one more stream that must fail.
+`test_a_stream_can_start_between_any_two_appends` tries only a time near the end, whatever its name says. It is the check with Spark that tries one among appends that share a snapshot.
+
+**The open bugs.** The files of the null lists, A5, A9, A13 and A41 each show an attempt that failed, or two cases that send the same and must end differently. The planner's code bears out A41's.

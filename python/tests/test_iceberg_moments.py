@@ -194,6 +194,16 @@ def test_a_stream_that_plans_ahead_starts_at_a_time_that_was_to_come(
 
 
 @pytest.mark.timeout(600)
+@pytest.mark.xfail(reason="it waits for a file of the last snapshot", raises=AssertionError)
+def test_a_stream_that_plans_ahead_needs_no_limit(catalog, tmp_path, monkeypatch):
+    monkeypatch.setenv("MASTER", "local[1]")
+    catalog.lake.create_table("t", SCHEMA).append(rows(1))
+    options = {"async-micro-batch-planning-enabled": True}
+    with start_spark(catalog, tmp_path) as spark:
+        assert spark.call("first_batch_ends", "lake.default.t", tmp_path / "stream", options)
+
+
+@pytest.mark.timeout(600)
 def test_spark_starts_a_stream_at_a_time_and_repeats_no_change(catalog, tmp_path, monkeypatch):
     monkeypatch.setenv("MASTER", "local[1]")
     table, times = catalog.lake.create_table("t", SCHEMA), []

@@ -1,8 +1,10 @@
 """An engine's write takes no row that it never read, and leaves no key twice."""
 
 import itertools
+import time
 from types import SimpleNamespace
 
+import ledgerline as ll
 import pyarrow.parquet as pq
 import pytest
 import requests
@@ -103,10 +105,7 @@ def test_an_append_survives_an_overwrite_of_sparks_that_writes_no_rows(catalog, 
     assert (status, ids(native.scan())) in [(200, [2]), (400, [1, 2]), (409, [1, 2])]
 
 
-SHARED = pytest.mark.xfail(reason="the other thread's load passes for the job's own", strict=True)
-
-
-@pytest.mark.parametrize("has_token", [True, pytest.param(False, marks=SHARED)])
+@pytest.mark.parametrize("has_token", [True, False])
 def test_an_append_that_another_thread_of_sparks_saw_survives_beside_later_ones(catalog, has_token):
     """A client that was given no token of its own takes none for a table."""
     headers = {"Authorization": f"Bearer {TOKEN}", "x-ledgerline-client": "7"}
@@ -127,6 +126,112 @@ def test_an_append_that_another_thread_of_sparks_saw_survives_beside_later_ones(
     moved = requests.get(url, headers=job).json()
     status = requests.post(url, json=prepare(catalog, "t", write), headers=job).status_code
     assert (status, ids(native.scan())) in [(200, [2, 3]), (400, [1, 2, 3]), (409, [1, 2, 3])]
+
+
+class Cached:
+    """Sends what Spark does through a table that it has cached, and that its threads share."""
+
+    def __init__(self, catalog, has_token=True):
+        self.catalog, self.url = catalog, f"{catalog.url}/v1/namespaces/default/tables/t"
+        self.headers = {"Authorization": f"Bearer {TOKEN}", "x-ledgerline-client": "7"}
+        self.headers["x-client-version"] = "Apache Iceberg"
+        self.load = requests.get(f"{self.url}?snapshots=all", headers=self.headers).json()
+        if has_token:
+            self.headers["Authorization"] = f"Bearer {self.load['config']['token']}"
+
+    def commit(self, write):
+        def as_spark(transaction):
+            transaction._table.metadata.properties.update(properties)
+            write(transaction, {"spark.app.id": "job"})
+
+        folder = {"write.data.path": self.load["metadata"]["properties"]["write.data.path"]}
+        moved = requests.get(self.url, headers=self.headers).json()
+        if moved["metadata-location"] != self.load["metadata-location"]:
+            self.load = moved
+        properties = self.load["metadata"]["properties"] | folder
+        change = prepare(self.catalog, "t", as_spark)
+        answer = requests.post(self.url, json=change, headers=self.headers)
+        self.load = answer.json() if answer.ok else self.load
+        return answer.status_code
+
+    def insert(self, id):
+        return self.commit(lambda transaction, summary: transaction.append(rows(id), summary))
+
+    def overwrite(self, *ids):
+        if ids:
+            return self.commit(lambda it, summary: it.overwrite(rows(*ids), "true", summary))
+        return self.commit(lambda it, summary: it.delete("true", summary))
+
+
+@pytest.mark.parametrize("has_token", [True, False])
+@pytest.mark.parametrize(
+    ("rival", "kept", "left"),
+    [
+        (lambda t: t.append(rows(3)), [], [1, 2, 3, 9]),
+        (lambda t: t.append(rows(3)), [1, 2], [1, 2, 3, 9]),
+        (lambda t: t.delete("id = 2"), [1, 2], [1, 9]),
+        (lambda t: t.restore(1), [], [1, 2, 4, 9]),
+    ],
+    ids=["append", "append and rows", "delete", "restore"],
+)
+def test_an_overwrite_undoes_no_write_that_another_thread_moved_its_cached_table_past(
+    catalog, has_token, rival, kept, left
+):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1, 2, 4))
+    native.delete("id = 4")
+    spark = Cached(catalog, has_token)
+    rival(native)
+    assert spark.insert(9) == 200
+    assert (spark.overwrite(*kept), ids(native.scan())) == (400, left)
+    assert (spark.overwrite(*kept), ids(native.scan())) == (200, kept)
+
+
+@pytest.mark.parametrize("has_token", [True, False])
+def test_a_cached_table_is_emptied_of_its_own_rows_past_a_compaction(catalog, has_token):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    spark = Cached(catalog, has_token)
+    assert spark.insert(2) == 200
+    native.compact(effort="full")
+    assert (spark.overwrite(), ids(native.scan())) == (200, [])
+
+
+def test_an_insert_doubles_no_key_that_another_thread_moved_its_cached_table_past(catalog):
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"])
+    native.append(rows(1))
+    spark = Cached(catalog)
+    native.upsert(rows(2))
+    assert [spark.insert(id) for id in (9, 8, 2)] == [200, 200, 400]
+    assert ids(native.scan()) == [1, 2, 8, 9]
+
+
+@pytest.mark.parametrize("has_token", [True, False])
+def test_a_cached_table_that_began_at_an_expired_version_is_refused_only_once(
+    shared_cluster, folder, has_token
+):
+    with Catalog(str(folder)) as catalog:
+        native = catalog.lake.create_table("t", SCHEMA, retention=0.001)
+        native.append(rows(1))
+        spark = Cached(catalog, has_token)
+        native.append(rows(2))
+        assert spark.insert(9) == 200
+        native.append(rows(3))
+        time.sleep(0.01)
+        ll.open(folder).table("t").vacuum()
+        with pytest.raises(ll.ExpiredError):
+            native.scan(version=3).to_arrow()
+        assert ([spark.overwrite() for _ in range(2)], ids(native.scan())) == ([400, 200], [])
+
+
+@pytest.mark.xfail(reason="an INSERT and then a TRUNCATE send the same", strict=True)
+def test_an_overwrite_spares_what_another_thread_inserted_through_its_cached_table(catalog):
+    """The job has read by the first load, and has found nothing to keep."""
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    spark = Cached(catalog)
+    spark.insert(2)
+    assert (spark.overwrite(), ids(native.scan())) in [(200, [2]), (400, [1, 2])]
 
 
 def test_a_tables_token_may_do_only_what_its_clients_may(catalog):
@@ -156,6 +261,32 @@ def test_overwrites_that_matched_nothing_conflict_only_within_a_range(catalog, k
             of_the_key.overwrite(rows(7, depot="turku"), "depot = 'turku'")
     assert ids(native.scan()) == [1, 7, 9, 10]
     catalog.check("t", native.scan())
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_an_overwrite_of_an_empty_range_conflicts_with_a_native_one_of_it(catalog, is_first):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    engine, transaction = catalog.load("t"), catalog.lake.transaction()
+    transaction.table("t").overwrite(rows(8, depot="bern"), where="depot = 'bern'")
+    writes = [transaction.commit, lambda: engine.overwrite(rows(7, depot="bern"), "depot = 'bern'")]
+    writes.pop(is_first)()
+    with pytest.raises((ll.ConflictError, CommitFailedException, ValidationException)):
+        writes[0]()
+    assert ids(native.scan()) == [1, 7 if is_first else 8]
+
+
+def test_two_deletes_of_an_empty_range_that_then_append_to_it_conflict(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    first, second = (catalog.load("t").transaction() for _ in range(2))
+    for transaction, id in (first, 7), (second, 8):
+        transaction.delete("depot = 'bern'")
+        transaction.append(rows(id, depot="bern"))
+    first.commit_transaction()
+    with pytest.raises((CommitFailedException, ValidationException)):
+        second.commit_transaction()
+    assert ids(native.scan()) == [1, 7]
 
 
 def test_a_delete_that_matched_nothing_makes_no_version(catalog):
@@ -216,6 +347,7 @@ def test_a_delete_is_not_retried_past_a_restore(catalog):
         (lambda t: t.upsert(rows(7)), 409, [1, 2, 7]),
         (lambda t: t.overwrite(rows(7)), 409, [7]),
         (lambda t: t.restore(2), 409, [1, 2, 7]),
+        (lambda t: t.append(rows(7)), 204, [1, 2, 7, 7]),
         (lambda t: t.upsert(rows(6, 8)), 204, [1, 2, 6, 7, 8]),
         (lambda t: t.append(rows(6, 8)), 204, [1, 2, 6, 7, 8]),
         (lambda t: t.overwrite(rows(6, 8)), 204, [6, 7, 8]),

@@ -4,6 +4,7 @@ import contextlib
 import datetime as dt
 import random
 from decimal import Decimal
+from time import sleep
 
 import duckdb
 import pyarrow as pa
@@ -194,6 +195,29 @@ def test_the_past_and_pins(catalog):
     for time, error in [(first.timestamp, "does not exist"), ("2020-01-01", "time-in-the-name")]:
         with pytest.raises(duckdb.Error, match=error):
             db.sql(f"FROM lake.default.a AT (TIMESTAMP => TIMESTAMPTZ '{time}')").fetchall()
+
+
+@pytest.mark.xfail(reason="it takes a twin that is too new for a missing table", strict=True)
+def test_duckdb_at_a_recent_time_gets_its_rows_or_is_told_how_to(catalog):
+    table = catalog.lake.create_table("t", SCHEMA)
+    table.append(rows(1))
+    sleep(0.01)
+    between = dt.datetime.now(dt.UTC)
+    sleep(0.01)
+    table.append(rows(2))
+    query = f"SELECT id FROM lake.default.t AT (TIMESTAMP => TIMESTAMPTZ '{between}')"
+    try:
+        assert catalog.duckdb().sql(query).fetchall() == [(1,)]
+    except duckdb.Error as error:
+        assert "time-in-the-name" in str(error)
+
+
+def test_pyiceberg_lists_the_entries_of_manifests(catalog):
+    table = catalog.lake.create_table("t", SCHEMA)
+    table.append(rows(1, 2, 3))
+    table.delete("id = 2")
+    files = catalog.load("t").inspect.entries()["data_file"].to_pylist()
+    assert {(0, 3), (1, 1)} <= {(file["content"], file["record_count"]) for file in files}
 
 
 def test_a_name_at_a_past_time_is_the_table_that_had_it(catalog):

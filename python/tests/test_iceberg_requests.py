@@ -15,6 +15,7 @@ COLUMN = {"id": 1, "name": "id", "required": False, "type": "long"}
     "name",
     [
         "batch",
+        "app-id",
         "total-batches",
         "partitions.mine",
         "partitions.day=2027-01-31",

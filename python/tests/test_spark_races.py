@@ -5,7 +5,7 @@ import itertools
 import threading
 
 import pytest
-from conftest import SCHEMA, ids, rows
+from conftest import SCHEMA, ids, rows, wait_until
 from engines import TOKEN, EngineError, racing
 from gateway import gateway
 from test_spark import start_spark
@@ -103,7 +103,7 @@ def check_threads(spark, catalog):
             resumed.wait(120)
         return forward()
 
-    def race(prefix, later):
+    def race(prefix, later, inserts=False):
         table = catalog.lake.create_table(f"{prefix}{len(later)}", SCHEMA)
         name = f"{prefix}.default.{table.name}"
         table.append(rows(1))
@@ -113,13 +113,32 @@ def check_threads(spark, catalog):
         spark.call("begin", f"INSERT OVERWRITE {name} SELECT * FROM {name} WHERE id > 1")
         assert waiting.wait(120)
         table.append(rows(2))
-        assert len(spark.sql(f"FROM {name}")) == 2
-        for id in later:
-            table.append(rows(id))
+        if inserts:
+            spark.sql(f"INSERT INTO {name} VALUES ({later[0]}, 'bern', 1)")
+        else:
+            assert len(spark.sql(f"FROM {name}")) == 2
+            for id in later:
+                table.append(rows(id))
         resumed.set()
         with pytest.raises(EngineError, match=r"may have (read|cached)"):
             spark.call("finish")
         assert ids(table.scan()) == [1, 2, *later]
+
+    def take_its_own_rows(prefix):
+        """Neither another's rows that stay nor a compaction gets a cached handle refused."""
+        table = catalog.lake.create_table(f"{prefix}_own", SCHEMA)
+        name = f"{prefix}.default.{table.name}"
+        for id in 1, 2:
+            spark.sql(f"INSERT INTO {name} VALUES ({id}, 'bern', 1)")
+        table.compact(effort="full")
+        table.append(rows(3))
+        spark.sql(f"INSERT INTO {name} VALUES (4, 'bern', 1)")
+        spark.sql(f"DELETE FROM {name} WHERE depot = 'bern'")
+        assert ids(table.scan()) == [3]
+        with pytest.raises(EngineError, match="may have cached"):
+            spark.sql(f"TRUNCATE TABLE {name}")
+        spark.sql(f"TRUNCATE TABLE {name}")
+        assert ids(table.scan()) == []
 
     def truncate_after_a_query(prefix):
         table = catalog.lake.create_table(f"{prefix}_emptied", SCHEMA)
@@ -133,13 +152,26 @@ def check_threads(spark, catalog):
             assert ids(table.scan()) == []
 
     with gateway(catalog.url, hold_the_load_to_commit) as url:
-        for prefix in "told", "untold", "bare":
+        for prefix in "told", "untold", "bare", "shared", "plain":
             spark.call("add_catalog", prefix, url)
         spark.sql("RESET `spark.sql.catalog.untold.header.x-ledgerline-cache-enabled`")
         # A client that has no token of its own takes none for a table.
-        spark.sql("RESET `spark.sql.catalog.bare.token`")
-        spark.sql(f"SET `spark.sql.catalog.bare.header.Authorization` = Bearer {TOKEN}")
-        for prefix, later in ("told", []), ("told", [3]), ("untold", [3]), ("bare", []):
+        for prefix in "bare", "plain":
+            spark.sql(f"RESET `spark.sql.catalog.{prefix}.token`")
+            spark.sql(f"SET `spark.sql.catalog.{prefix}.header.Authorization` = Bearer {TOKEN}")
+        # With the cache, the other thread's commit moves the job's own handle past the append.
+        for prefix in "shared", "plain":
+            for setting in "cache-enabled", "header.x-ledgerline-cache-enabled":
+                spark.sql(f"RESET `spark.sql.catalog.{prefix}.{setting}`")
+            race(prefix, [3], inserts=True)
+            take_its_own_rows(prefix)
+        for prefix, later in (
+            ("told", []),
+            ("told", [3]),
+            ("untold", [3]),
+            ("bare", []),
+            ("bare", [3]),
+        ):
             race(prefix, later)
         for prefix in "told", "untold", "bare":
             truncate_after_a_query(prefix)
@@ -153,10 +185,38 @@ def check_threads(spark, catalog):
             assert min(ids(table.scan()), default=acknowledged) >= acknowledged
 
 
+def check_shared(spark, catalog, folder):
+    """Between a job's read and its write, another thread's insert moves their cached table."""
+    spark.call("define_hold", folder)
+    for number, (statement, key) in enumerate([
+        ("INSERT OVERWRITE {0} SELECT DISTINCT hold(id), depot, kg FROM {0}", []),
+        ("INSERT INTO {0} SELECT 2L, '', 1D EXCEPT SELECT hold(id), '', 1D FROM {0}", ["id"]),
+    ]):  # fmt: skip
+        table = catalog.lake.create_table(f"moved{number}", SCHEMA, key=key)
+        name = f"cached.default.{table.name}"
+        table.append(rows(1))
+        spark.call("begin", statement.format(name))
+        wait_until((folder / "held").exists)
+        (table.upsert if key else table.append)(rows(2))
+        spark.sql(f"INSERT INTO {name} VALUES (3, 'bern', 1)")
+        (folder / "held").unlink()
+        with pytest.raises(EngineError, match="may have cached"):
+            spark.call("finish")
+        assert ids(table.scan()) == [1, 2, 3]
+
+    # A merge names only files that it has read, so it may take the rows of others.
+    table.upsert(rows(4))
+    spark.sql(f"INSERT INTO {name} VALUES (5, 'bern', 1)")
+    spark.sql(f"""MERGE INTO {name} t USING (SELECT id, '' depot, 1D kg FROM range(3, 7)) s
+                  ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *""")
+    assert ids(table.scan()) == [1, 2, 3, 4, 5, 6]
+
+
 @pytest.mark.timeout(600)
 def test_spark_takes_the_rows_that_it_must_and_no_others(catalog, tmp_path, monkeypatch):
-    monkeypatch.setenv("MASTER", "local[1]")
+    monkeypatch.setenv("MASTER", "local[2]")
     with start_spark(catalog, tmp_path) as spark:
         check_cached(spark, catalog)
         check_rivals(spark, catalog)
         check_threads(spark, catalog)
+        check_shared(spark, catalog, tmp_path)

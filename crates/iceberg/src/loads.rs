@@ -5,7 +5,7 @@
 //! given an id, which it sends back, and its loads of each version are noted. The notes
 //! are in the cache, so that every server has them. A [handle](crate::client::Handle) has a note too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use futures::future::OptionFuture;
 use ledgerline::{Result, TableId, Time, Version};
@@ -20,6 +20,7 @@ use crate::client::Client;
 use crate::properties::DATA_PATH;
 
 const VERSIONS_NOTED: usize = 64;
+const WRITES_NOTED: usize = 256;
 /// Ends the folder for manifests that a handle is given when it loads its table again.
 pub const REFRESHED: &str = "/refreshed";
 
@@ -30,6 +31,15 @@ pub struct Loads {
     /// The newest version at which it has opened a handle, as each query and each write does.
     #[serde(default)]
     pub opened: Version,
+    /// The first at which it opened one, or the last from which a job was told to start again.
+    #[serde(default)]
+    pub floor: Option<Version>,
+    /// Whether it is known to have opened only one.
+    #[serde(default)]
+    pub has_only_one: bool,
+    /// The ids of the last snapshots that it has saved, if it may cache.
+    #[serde(default)]
+    written: VecDeque<u64>,
     /// How many edits have made this note.
     edits: u64,
 }
@@ -57,22 +67,15 @@ impl Loads {
         self.versions.contains_key(&version)
     }
 
+    pub fn has_written(&self, snapshot: u64) -> bool {
+        self.written.contains(&snapshot)
+    }
+
     /// The newest version that the client can have read before it made `moved`, if that is known.
     pub fn before(&self, moved: Load) -> Option<Version> {
         let mut loads = self.versions.range(..=moved.version).rev();
         let read = loads.find(|(_, shown)| **shown != Shown::ToCommit);
         read.map(|(version, _)| *version).filter(|_| self.has(moved.version))
-    }
-
-    /// Whether a version was given by several loads, which were not all for one commit.
-    pub fn is_shared(&self, version: Version) -> bool {
-        self.versions.get(&version) == Some(&Shown::Again)
-    }
-
-    /// The newest version below another that the client can have read.
-    pub fn below(&self, version: Version) -> Option<Version> {
-        let mut older = self.versions.range(..version).rev();
-        older.find(|(_, shown)| **shown != Shown::ToCommit).map(|(version, _)| *version)
     }
 }
 
@@ -82,13 +85,30 @@ pub struct Notes {
     pub of_handle: Option<Loads>,
 }
 
+impl Notes {
+    /// The version that the handle had at first, or when a job of its was last told to start again.
+    pub fn began(&self, client: Client) -> Version {
+        let opened = client.handle.map_or(self.of_client.opened, |handle| handle.opened);
+        opened.max(self.of_handle.as_ref().unwrap_or(&self.of_client).floor.unwrap_or_default())
+    }
+}
+
+/// What a client is shown a version for.
+#[derive(Clone, Copy)]
+pub enum Occasion {
+    Opening,
+    /// It has saved the snapshot with this id.
+    Writing(u64),
+    Other,
+}
+
 impl Catalog {
     /// Notes that a client is about to be given this answer to a load, a create or a commit.
     pub async fn note_load(
         &self,
         client: Option<Client>,
         answer: &Value,
-        opens: bool,
+        occasion: Occasion,
     ) -> Result<()> {
         let folder = answer["metadata"]["properties"][DATA_PATH].as_str().unwrap_or_default();
         let folder = format!("{}/", folder.strip_prefix(self.lake.uri()).unwrap_or_default());
@@ -104,8 +124,17 @@ impl Catalog {
                 Some(Shown::Ended) => Shown::Ended,
                 Some(_) => Shown::Again,
             };
-            if opens {
-                loads.opened = loads.opened.max(load.version);
+            match occasion {
+                Occasion::Opening => {
+                    loads.opened = loads.opened.max(load.version);
+                    loads.has_only_one = loads.floor.is_none();
+                    loads.floor.get_or_insert(load.version);
+                }
+                Occasion::Writing(snapshot) if client.may_cache => {
+                    loads.written.push_front(snapshot);
+                    loads.written.truncate(WRITES_NOTED);
+                }
+                Occasion::Writing(_) | Occasion::Other => {}
             }
             loads.versions.insert(load.version, shown);
             if loads.versions.len() > VERSIONS_NOTED {
@@ -127,9 +156,16 @@ impl Catalog {
         self.edit_both(client, table, discount).await
     }
 
+    pub async fn notes(&self, client: Client, table: TableId) -> Result<Notes> {
+        self.edit_both(client, table, |_| ()).await
+    }
+
     /// Notes that the job which made `moved` has ended, so that the next one starts from that version.
     pub async fn note_end(&self, client: Client, table: TableId, moved: Load) -> Result<()> {
-        let keep = |loads: &mut Loads| _ = loads.versions.insert(moved.version, Shown::Ended);
+        let keep = |loads: &mut Loads| {
+            loads.versions.insert(moved.version, Shown::Ended);
+            loads.floor = loads.floor.max(Some(moved.version));
+        };
         self.edit_both(client, table, keep).await.map(drop)
     }
 

@@ -34,10 +34,11 @@ const FIXED: [(&str, &str); 7] = [
 /// key again and again, in vain. Only a conflict tells it what happened, and it retries any conflict.
 const RETRY_FOR: (&str, &str) = ("commit.retry.total-timeout-ms", "20000");
 
-/// PyIceberg checks its overwrites by this one.
-pub const UPDATE_ISOLATION: &str = "write.update.isolation-level";
+/// PyIceberg checks its deletes and its overwrites by these, before it tries one again.
+pub const RETRY_ISOLATIONS: [&str; 2] =
+    ["write.delete.isolation-level", "write.update.isolation-level"];
 const ISOLATIONS: [&str; 3] =
-    ["write.delete.isolation-level", UPDATE_ISOLATION, "write.merge.isolation-level"];
+    [RETRY_ISOLATIONS[0], RETRY_ISOLATIONS[1], "write.merge.isolation-level"];
 
 /// What a load shows, given where the engine should write.
 pub fn shown(definition: &Definition, folder: &str) -> Properties {
@@ -88,8 +89,8 @@ pub fn check(wanted: &Properties, shown: &Properties) -> Result<()> {
     let is_echo = |key: &str, value: &str| {
         [DATA_PATH, METADATA_PATH].contains(&key)
             && shown.get(key).is_some_and(|ours| table(ours) == table(value))
-            // PyIceberg is shown this for any table.
-            || (key, value) == (UPDATE_ISOLATION, "serializable") && wanted.contains_key(DATA_PATH)
+            // PyIceberg is shown these for any table.
+            || RETRY_ISOLATIONS.contains(&key) && value == "serializable" && wanted.contains_key(DATA_PATH)
     };
     let mut wanted =
         wanted.iter().filter(|(key, value)| *key != NAME_MAPPING && !is_echo(key, value));

@@ -22,7 +22,7 @@ use crate::Catalog;
 use crate::access::Tokens;
 use crate::client::{CLIENT_HEADER, Client, Handle, Library};
 use crate::failure::{Failure, Result, invalid, unsupported};
-use crate::loads::REFRESHED;
+use crate::loads::{Occasion, REFRESHED};
 use crate::mirror::metadata::backdate;
 use crate::mirror::twins;
 use crate::names::{NOW, Namespace, SEPARATOR, TableName, When};
@@ -224,7 +224,8 @@ async fn load_table(
     };
     catalog.mirrors.check_imports(&served).await?;
     let (mut response, opens) = (served.response(library), options.snapshots.is_some());
-    catalog.note_load(client, &response, opens).await?;
+    let occasion = if opens { Occasion::Opening } else { Occasion::Other };
+    catalog.note_load(client, &response, occasion).await?;
     if client.is_some() && !opens {
         if let Value::String(folder) = &mut response["metadata"]["properties"][METADATA_PATH] {
             folder.push_str(REFRESHED);
@@ -263,7 +264,8 @@ async fn create_table(
     let name = TableName::parse(&namespace, &request.name).map_err(invalid)?.writable()?;
     catalog.namespace(&Namespace::parse(&namespace)?).await?;
     let answer = catalog.create(&name, request, Library::of(&headers)).await;
-    after_write(&catalog, &headers, answer.map_err(|failure| failure.about(&name))?).await
+    let answer = answer.map_err(|failure| failure.about(&name))?;
+    after_write(&catalog, &headers, answer, Occasion::Other).await
 }
 
 async fn commit_table(
@@ -273,13 +275,22 @@ async fn commit_table(
     body: Body<CommitTable>,
 ) -> Result<Json<Value>> {
     let name = TableName::parse(&path.0, &path.1)?.writable()?;
-    let served = catalog.commit_table(&name, read(body)?, Client::of(&headers)).await?;
-    after_write(&catalog, &headers, served.response(Library::of(&headers))).await
+    let request = read(body)?;
+    let occasion = request
+        .last_snapshot()
+        .map_or(Occasion::Other, |it| Occasion::Writing(it.snapshot_id.cast_unsigned()));
+    let served = catalog.commit_table(&name, request, Client::of(&headers)).await?;
+    after_write(&catalog, &headers, served.response(Library::of(&headers)), occasion).await
 }
 
 /// The answer to a write is a load too.
-async fn after_write(catalog: &Catalog, headers: &HeaderMap, answer: Value) -> Result<Json<Value>> {
-    let noted = catalog.note_load(Client::of(headers), &answer, false).await;
+async fn after_write(
+    catalog: &Catalog,
+    headers: &HeaderMap,
+    answer: Value,
+    occasion: Occasion,
+) -> Result<Json<Value>> {
+    let noted = catalog.note_load(Client::of(headers), &answer, occasion).await;
     noted.map(|()| Json(answer)).map_err(|error| Failure::Unknown(error.to_string()))
 }
 

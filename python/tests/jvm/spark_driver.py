@@ -2,7 +2,9 @@
 
 import json
 import runpy
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from pyspark.sql import SparkSession
 from pyspark.sql.functions import expr
@@ -23,6 +25,19 @@ def begin(text):
 
 def finish():
     return begun.pop().result()
+
+
+def define_hold(folder):
+    """`hold(id)` makes the file `held`, and waits until that is deleted."""
+
+    def hold(id):
+        held = Path(folder, "held")
+        held.touch()
+        while held.exists():
+            time.sleep(0.02)
+        return id
+
+    spark.udf.register("hold", hold, "long")
 
 
 def add_catalog(name, url):
@@ -70,6 +85,12 @@ def follow(table, checkpoint, options):
     finally:
         query.stop()
     return sorted(read)
+
+
+def first_batch_ends(table, checkpoint, options):
+    query = spark.readStream.format("iceberg").options(**options).load(table).writeStream
+    query = query.format("noop").option("checkpointLocation", checkpoint)
+    return query.trigger(availableNow=True).start().awaitTermination(20)
 
 
 def job(path):

@@ -140,6 +140,8 @@ impl Entry {
         out.some().long(self.sequence).some().long(self.sequence);
         out.long(content as u64).bytes(&self.path).bytes("PARQUET");
         out.long(self.rows).long(self.bytes);
+        // No column's size is known. PyIceberg cannot list an entry that leaves them out.
+        out.some().items::<()>(&[], |_, ()| ());
         out.some().items(&self.nulls, |out, (id, _)| _ = out.id(*id).long(self.rows));
         out.some().items(&self.nulls, |out, (id, nulls)| _ = out.id(*id).long(*nulls));
         for ends in [&self.lower, &self.upper] {

@@ -11,7 +11,7 @@ mod build;
 mod chunks;
 pub mod copies;
 mod encode;
-mod history;
+pub mod history;
 mod imports;
 pub mod metadata;
 mod rows;
@@ -44,7 +44,7 @@ use self::rows::StoredIds;
 use self::twins::Transactions;
 use crate::client::Library;
 use crate::failure::{Failure, Result};
-use crate::properties::UPDATE_ISOLATION;
+use crate::properties::RETRY_ISOLATIONS;
 use crate::schema::Schema;
 
 const TABLES_REMEMBERED: NonZeroUsize = NonZeroUsize::new(256).unwrap();
@@ -106,7 +106,9 @@ impl Served {
         let mut metadata = metadata_of(&self.view, *day).render(schemas, &history);
         if bait.is_some() {
             // So it looks for new rows in an overwrite's range before it sends that again.
-            metadata["properties"][UPDATE_ISOLATION] = "serializable".into();
+            for key in RETRY_ISOLATIONS {
+                metadata["properties"][key] = "serializable".into();
+            }
         }
         json!({"metadata-location": format!("{lake_uri}{metadata_key}"), "metadata": metadata})
     }

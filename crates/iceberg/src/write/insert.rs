@@ -1,10 +1,11 @@
 //! An engine's append to a table with a key.
 //!
 //! Nothing tells it from an upsert that found none of its keys. So it claims them, and is refused
-//! if a write that it missed has left a row with one.
+//! if a write that it missed has left a row with one. A native append claims no key, and may have
+//! come after it.
 
 use futures::TryStreamExt;
-use ledgerline::{Result, Table, TableView, Target, Version};
+use ledgerline::{Plan, Result, Table, TableView, Target, Version};
 use ledgerline_data::{Reader, key_hashes};
 use ledgerline_format::{Bounds, Change, DataFile, Filter, KeySet};
 use ledgerline_manifest::attach_keys;
@@ -50,7 +51,16 @@ impl Insert {
 
     /// Whether a version has a row with one of the keys.
     pub async fn is_taken_in(&self, view: &TableView) -> Result<bool> {
-        let (shape, plan) = (view.shape(), view.plan(&self.within).await?);
+        self.is_taken_among(view, self.plan(view).await?).await
+    }
+
+    /// The rows of a version that may have one of the keys.
+    pub async fn plan(&self, view: &TableView) -> Result<Plan> {
+        view.plan(&self.within).await
+    }
+
+    pub async fn is_taken_among(&self, view: &TableView, plan: Plan) -> Result<bool> {
+        let shape = view.shape();
         let reader = Reader::new(shape, &shape.key_names(), None)?.skipping(self.within.clone());
         let mut batches = view.read(reader, plan);
         while let Some(batch) = batches.try_next().await? {

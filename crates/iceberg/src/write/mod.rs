@@ -1,6 +1,7 @@
 //! An engine's creates and commits, as ordinary commits to the log.
 
 mod adopt;
+mod cached;
 mod define;
 mod files;
 mod insert;
@@ -26,6 +27,7 @@ use ledgerline_format::{Basis, Change, DataFile, Definition, FileName, layout};
 use serde_json::{Value, json};
 
 use self::adopt::{Adopted, Upload};
+use self::cached::Job;
 use self::files::Folder;
 use self::insert::Insert;
 use self::intent::Intent;
@@ -182,10 +184,15 @@ impl Catalog {
         let day = layout::cache_day(self.lake.logs().objects().now());
         let shown = metadata_of(&now, day).properties();
         let definition = define::revise(now.definition(), &wish, &shown)?.map(Arc::new);
-        if !wish.snapshots.is_empty() {
-            return self.change_rows(&now, &wish, definition, client).await;
+        if wish.snapshots.is_empty() {
+            return Ok(alter(table, definition));
         }
-        Ok(alter(table, definition))
+        let changed = self.change_rows(&now, &wish, definition, client).await;
+        let noted = client.zip(wish.moved(&self.lake));
+        if let (Err(Failure::MaybeCached(_)), Some((client, moved))) = (&changed, noted) {
+            self.note_end(client, table.id(), moved).await?;
+        }
+        changed
     }
 
     /// An append depends on nothing but its keys. Anything else depends on what its engine saw.
@@ -205,11 +212,14 @@ impl Catalog {
         let mut seen = Seen::of(now, wish, &uploads)?;
         let Adopted { files, claims } = folder.adopt(&shape, &uploads).await?;
         let change = Change { definition, ..self.append_of(wish, &uploads, files)? };
+        let insert = Insert::of(now, &change, claims.clone());
         let change = match intent {
             Intent::Append => {
-                let Some(insert) = Insert::of(now, &change, claims) else {
+                let Some(insert) = insert else {
                     return Ok(Some(Prepared::new(now.table(), change, None, uploads)));
                 };
+                let job = Job { wish, edit: &edit, parent: now, insert: Some(&insert) };
+                self.check_cached(client, job, seen.surely).await?;
                 let basis = Some(Basis { version: seen.of_keys(client, wish), read: None });
                 let append =
                     Prepared::new(now.table(), insert.claim(change).await?, basis, uploads);
@@ -236,7 +246,6 @@ impl Catalog {
         // Only PyIceberg knows its range. When it tries again, it has found that still empty.
         let is_unstated = edit.matched_nothing() && wish.summaries(REPLACES).next().is_none();
         if is_unstated && seen.basis < parent.version() {
-            let insert = Insert::of(now, &change, claims.clone());
             let is_taken = insert.as_ref().map(|insert| insert.is_taken_in(&parent));
             if OptionFuture::from(is_taken).await.transpose()? != Some(true) {
                 seen = seen.up_to_its_move(parent.version());
@@ -246,11 +255,10 @@ impl Catalog {
         let loads = noted.map(|(client, moved)| self.loads(client, folder.table, moved));
         let loads = OptionFuture::from(loads).await.transpose()?;
         let seen = seen.knowing(client.zip(loads), wish, &edit);
+        let job = Job { wish, edit: &edit, parent: &parent, insert: insert.as_ref() };
+        self.check_cached(client, job, seen.surely).await?;
         let rewritten = rewrite::rewrite((now, &parent), seen, &edit, claims, change).await;
-        if let (Err(Failure::MaybeCached(_)), Some((client, moved))) = (&rewritten, noted) {
-            self.note_end(client, folder.table, moved).await?;
-        }
-        let (change, basis) = rewritten?;
+        let (change, basis) = rewritten.map_err(|failure| seen.blame(failure))?;
         Ok(Some(Prepared::new(now.table(), change, Some(basis), uploads)))
     }
 

@@ -63,6 +63,15 @@ pub struct CommitTable {
     pub updates: Vec<Update>,
 }
 
+impl CommitTable {
+    pub fn last_snapshot(&self) -> Option<&NewSnapshot> {
+        self.updates.iter().rev().find_map(|update| match update {
+            Update::AddSnapshot { snapshot } => Some(snapshot),
+            _ => None,
+        })
+    }
+}
+
 #[derive(Debug, Deserialize)]
 #[serde(tag = "type", rename_all = "kebab-case", rename_all_fields = "kebab-case")]
 #[allow(clippy::enum_variant_names)]

@@ -9,7 +9,7 @@ use ledgerline::{Error, Lake, TableId};
 use ledgerline_commit::explain;
 use ledgerline_format::{Action, FileName, layout};
 
-use super::protocol::{CommitTable, Update};
+use super::protocol::CommitTable;
 use crate::Catalog;
 use crate::failure::{Failure, Result};
 
@@ -22,10 +22,7 @@ pub struct Identity {
 
 impl Identity {
     pub fn of(lake: &Lake, request: &CommitTable) -> Option<Self> {
-        let snapshot = request.updates.iter().rev().find_map(|update| match update {
-            Update::AddSnapshot { snapshot } => Some(snapshot),
-            _ => None,
-        })?;
+        let snapshot = request.last_snapshot()?;
         let table = layout::table_of(snapshot.manifest_list.strip_prefix(lake.uri())?)?;
         Some(Self { table, key: snapshot.idempotency_key(lake) })
     }

@@ -14,7 +14,7 @@ use super::protocol::NewSnapshot;
 use super::summary::{SPARK, TRINO};
 use super::wish::Wish;
 use crate::client::Client;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::loads::Notes;
 
 #[derive(Clone, Copy)]
@@ -35,8 +35,7 @@ impl Seen {
     /// As far as the folders tell. A job may have loaded its table again between two files.
     pub fn of(now: &TableView, wish: &Wish, uploads: &[Upload]) -> Result<Self> {
         let parent = wish.parent()?.min(now.version());
-        let listed = wish.snapshots.iter().filter_map(|it| it.load(now.table().lake()));
-        let moved = listed.min_by_key(|load| load.version);
+        let moved = wish.moved(now.table().lake());
         let moved_to = moved.map_or(parent, |load| load.version.min(parent));
         let written = uploads.iter().map(|it| it.load.map_or(moved_to, |load| load.version));
         let basis = written.clone().fold(moved_to, Version::min);
@@ -63,17 +62,28 @@ impl Seen {
         // Spark's overwrite with no rows names no folder, and looks like a delete of whole files.
         // So it is dated by the version that its handle had.
         let loads = notes.of_handle.as_ref().unwrap_or(&notes.of_client);
-        // Its handle lacked the version that it moved to, so it was another thread that had that.
-        let is_hidden =
-            loads.is_shared(moved.version) && wish.snapshots.iter().any(NewSnapshot::is_refreshed);
-        let had = if is_hidden { loads.below(moved.version) } else { loads.before(moved) };
-        let had = had.max(client.handle.map(|handle| handle.opened));
+        let had = loads.before(moved).max(client.handle.map(|handle| handle.opened));
         let Some(had) = had.filter(|_| is_spark) else { return seen };
-        let may_be_cached = seen.may_be_cached || is_hidden;
+        // A handle with no token, which lacked the version that it moved to, may be any thread's.
+        let is_any = client.handle.is_none()
+            && !loads.has_only_one
+            && wish.snapshots.iter().any(NewSnapshot::is_refreshed);
+        let oldest = if is_any { had.min(loads.floor.unwrap_or_default()) } else { had };
+        let (may_be_cached, had) = (seen.may_be_cached || oldest < had, oldest);
         // It may have read through another handle. If it may be cached, any missed row refuses it.
         let at_most = if may_be_cached { had } else { had.max(notes.of_client.opened) };
         let (surely, at_most) = (had.min(self.basis), at_most.min(moved.version));
         Self { surely, at_most, may_be_cached, ..seen }
+    }
+
+    /// A job that may be cached is not retried for an expired version, which it would only find again.
+    pub fn blame(self, failure: Failure) -> Failure {
+        match failure {
+            Failure::Lake(Error::Expired(_)) if self.may_be_cached => {
+                Failure::MaybeCached(self.surely)
+            }
+            other => other,
+        }
     }
 
     /// As if it had read the version onto which it moved its snapshot.

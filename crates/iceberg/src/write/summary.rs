@@ -16,18 +16,18 @@ pub const BATCH: &str = "spark.sql.streaming.epochId";
 pub const SPARK: &str = "spark.app.id";
 /// Every snapshot of Trino's has this.
 pub const TRINO: &str = "trino_query_id";
+/// Every snapshot of Iceberg's Java library has this.
+const JAVA: &str = "iceberg-version";
 
 const ACTED_ON: [&str; 5] = ["operation", "replace-partitions", REPLACES, QUERY, BATCH];
 /// What engines say of themselves and of their work, unasked.
-const DESCRIPTIONS: [&str; 16] = [
-    "app-id",
-    "app-name",
+const DESCRIPTIONS: [&str; 14] = [
     "changed-partition-count",
     "deleted-duplicate-files",
     "engine-name",
     "engine-version",
     "entries-processed",
-    "iceberg-version",
+    JAVA,
     "manifests-created",
     "manifests-kept",
     "manifests-replaced",
@@ -37,6 +37,8 @@ const DESCRIPTIONS: [&str; 16] = [
     TRINO,
     "trino_user",
 ];
+/// Iceberg's Java library adds these, and refuses a job's own. From another they are a job's.
+const OF_JAVA: [&str; 2] = ["app-id", "app-name"];
 /// Counts of files and rows are named by one of each of these.
 const COUNTS: [&str; 4] = ["added-", "deleted-", "removed-", "total-"];
 const COUNTED: [&str; 9] = [
@@ -53,15 +55,20 @@ const COUNTED: [&str; 9] = [
 /// How the names of other counts begin.
 const METRICS: [&str; 3] = ["spark.delete.num-", "spark.merge-into.num-", "spark.update.num-"];
 
+pub fn is_metric(key: &str) -> bool {
+    METRICS.iter().any(|start| key.starts_with(start))
+}
+
 pub fn check(summary: &Properties) -> Result<()> {
     let is_known = |key: &str| {
         let mut counted = COUNTS.iter().filter_map(|start| key.strip_prefix(start));
         ACTED_ON.contains(&key)
             || DESCRIPTIONS.contains(&key)
+            || OF_JAVA.contains(&key) && summary.contains_key(JAVA)
             || counted.any(|what| COUNTED.contains(&what))
             // The counts of a partition go by its path. Engines see only one, whose path is empty.
             || key == "partitions."
-            || METRICS.iter().any(|start| key.starts_with(start))
+            || is_metric(key)
     };
     match summary.keys().find(|key| !is_known(key)) {
         Some(key) => Err(unsupported(format!(

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use ledgerline::{Definition, Lake, TableId, Token, Version};
 use ledgerline_format::FileName;
+use ledgerline_format::layout::Load;
 
 use super::protocol::{NewSnapshot, Requirement, Update};
 use super::summary;
@@ -104,6 +105,11 @@ impl Wish {
 
     pub fn summaries(&self, key: &str) -> impl Iterator<Item = &String> {
         self.snapshots.iter().filter_map(move |snapshot| snapshot.summary.get(key))
+    }
+
+    /// The load onto which it moved its snapshots.
+    pub fn moved(&self, lake: &Lake) -> Option<Load> {
+        self.snapshots.iter().filter_map(|it| it.load(lake)).min_by_key(|load| load.version)
     }
 
     /// The version that its snapshots were built on.
