@@ -12,6 +12,7 @@ __all__ = [
     "Transaction",
     "View",
     "Writer",
+    "end_reads",
     "prepare_to_fork",
     "schema_metadata",
     "wait_for_closing",
