@@ -36,6 +36,7 @@ def lake():
         f"DELETE FROM days WHERE due = {LATE}; SELECT * FROM days",
         "SELECT (DATE '9999-12-31' + id)::TEXT::DATE - due FROM days",
         f"UPDATE days SET due = {LATE}; SELECT * FROM days",
+        f"SELECT lag(due, 1, {LATE}) OVER (ORDER BY id) FROM days",
         f"CREATE TABLE n AS SELECT {{'a': '', 'd': due}} AS s FROM days WHERE id = 1;"
         f"UPDATE n SET s = {{'a': {LATE}, 'd': {LATE}}}; SELECT * FROM n",
     ],
@@ -368,3 +369,18 @@ def test_a_list_that_is_joined_to_null_is_null(lake):
 
 def test_a_list_as_text_tells_its_items_apart(lake):
     check(lake, r"SELECT [['a, b', 'a b', '', 'null', NULL, ' a', 'it''s\', 'a\b', '[']]::TEXT")
+
+
+@pytest.mark.parametrize("zone", ["America/New_York", "Australia/Sydney", "Europe/London"])
+def test_summer_time_goes_on_after_2099(lake, zone):
+    days = (
+        "SELECT DATE '2098-01-01' + (d * 11)::INT + INTERVAL '12 hours' AS t FROM range(999) r (d)"
+    )
+    text = f"(t::DATE || ' 12:00:00.5 {zone}')::TIMESTAMPTZ"
+    check(
+        lake,
+        f"SELECT t AT TIME ZONE '{zone}' AS a, t::TIMESTAMPTZ AT TIME ZONE '{zone}' AS b, {text}"
+        f" FROM ({days})",
+    )
+    late = f"TIMESTAMP '9999-07-07 12:00:00' AT TIME ZONE '{zone}' = '9999-07-07 12:00:00 {zone}'"
+    check(lake, f"SELECT {late}, '9999-12-31 23:00:00-05:00'::TIMESTAMPTZ")

@@ -11,7 +11,7 @@ use super::floats::{ToFloat, may_overflow};
 use super::kernel::Kernel;
 use super::lists::Spelt;
 use super::spans::{Months, WithUnits, to_duration};
-use super::{bytes, days};
+use super::{bytes, days, zones};
 use crate::conform::{self, item_of};
 
 /// A timestamp in UTC, or in no zone.
@@ -71,7 +71,7 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if to.is_nested() && within(&from, to, &reads_in_zone) {
         return plan_err!("{from} cannot become {to}: cast its times to TIMESTAMPTZ");
     }
-    days::prepare(value, &from, to);
+    read_times(value, &from, to);
     bytes::read(value, &from, to);
     bytes::spell(value, &from, to);
     if within(&from, to, &may_overflow) {
@@ -93,6 +93,12 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
     }
     Ok(expr)
+}
+
+/// Readies the texts in a value for the dates and the timestamps that a cast makes of them.
+pub fn read_times(value: &mut Expr, from: &DataType, to: &DataType) {
+    days::prepare(value, from, to);
+    zones::prepare(value, from, to);
 }
 
 /// Casts a value in place. A decimal literal becomes the float that it spells, which DataFusion's

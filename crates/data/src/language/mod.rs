@@ -32,6 +32,7 @@ mod spans;
 mod stored;
 mod times;
 mod zeros;
+mod zones;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion, TreeNodeRewriter};
@@ -80,7 +81,7 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             let from = call.args[0].get_type(schema)?;
             let to = Expr::ScalarFunction(call.clone()).get_type(schema)?;
             sizes::check_width(&to)?;
-            days::prepare(&mut call.args[0], &from, &to);
+            casts::read_times(&mut call.args[0], &from, &to);
         }
         Expr::ScalarFunction(call) => {
             for replace in [times::call, lists::call, numbers::call] {
@@ -111,7 +112,7 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     for (from, to) in given.iter().zip(operand_types(&expr, schema)?) {
         check_unasked(from, &to)?;
     }
-    let expr = lists::settle(patterns::settle(expr), schema)?;
+    let expr = lists::settle(patterns::settle(zones::settle(expr)), schema)?;
     let expr = zeros::settle(order::settle(expr, schema)?, schema)?;
     floats::settle(sizes::settle(once::settle(expr, schema)?)?, schema)
 }
@@ -124,14 +125,14 @@ fn is_cast(call: &ScalarFunction) -> bool {
     )
 }
 
-/// DataFusion's `lag` and `lead` take a null offset for 0, and cut their default to fit.
+/// DataFusion's `lag` and `lead` take a null offset for 0, and cast their default by Arrow's rules.
 fn shift(arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
     if arguments.get(1).map(|offset| offset.get_type(schema)).transpose()? == Some(DataType::Null) {
         return plan_err!("the offset of lag or lead cannot be null");
     }
     if let [value, _, default] = arguments
         && let kind = value.get_type(schema)?
-        && kind.is_integer()
+        && (kind.is_integer() || !kind.is_null() && default.get_type(schema)?.is_string())
     {
         *default = stored::settle(std::mem::take(default), kind, schema)?;
     }

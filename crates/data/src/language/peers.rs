@@ -8,9 +8,9 @@ use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, ExprSchemable, cast};
 
+use super::bytes;
 use super::casts::{self, convert, timestamp};
 use super::spans::{Months, check_key, to_duration};
-use super::{bytes, days};
 
 /// Why values are brought to one type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +46,10 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
         match (kind, float, &time) {
             (_, Some(float), _) if kind.is_decimal() => convert(peer, kind, float)?,
             (Timestamp(..) | Date32, _, Some(time)) => convert(peer, kind, time)?,
-            (_, _, Some(time)) if kind.is_string() => convert(peer, kind, time)?,
+            (_, _, Some(time)) if kind.is_string() => {
+                casts::read_times(peer, kind, time);
+                convert(peer, kind, time)?;
+            }
             (Time32(_) | Time64(_), ..) => convert(peer, kind, clock.as_ref().unwrap_or(kind))?,
             (Duration(_), ..) => convert(peer, kind, &Duration(span))?,
             _ if purpose == Purpose::Compare && check_key(kind).is_err() => {
@@ -71,9 +74,9 @@ pub fn unify(mut peers: Vec<(&mut Expr, &DFSchema)>, purpose: Purpose) -> Result
     Ok(())
 }
 
-/// Readies the texts within a value for the dates and the bytes that they meet.
+/// Readies the texts within a value for the times and the bytes that they meet.
 fn read_texts(value: &mut Expr, from: &DataType, to: &DataType) {
-    days::prepare(value, from, to);
+    casts::read_times(value, from, to);
     bytes::read(value, from, to);
 }
 

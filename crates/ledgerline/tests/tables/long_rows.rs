@@ -59,12 +59,17 @@ async fn so_are_rows_whose_length_is_within_a_list() {
 
 #[tokio::test(start_paused = true)]
 async fn so_are_rows_that_are_sorted_by_a_long_list_of_small_values() {
-    let lists = (0..100).rev().map(|first| Some((0..15_000).map(move |_| Some(first))));
+    sort_by_lists(20_000, 100).await;
+    sort_by_lists(15_000, 1).await;
+}
+
+async fn sort_by_lists(items: usize, rows_per_append: usize) {
+    let lists = (0..100).rev().map(|first| Some((0..items).map(move |_| Some(first))));
     let lists: ArrayRef = Arc::new(ListArray::from_iter_primitive::<Int8Type, _, _>(lists));
     let (lake, rows) = (World::new(1).lake(), RecordBatch::try_from_iter([("l", lists)]).unwrap());
     let table = lake.create_table("t", &rows.schema(), &TableOptions::default()).await.unwrap();
-    for row in 0..100 {
-        table.append(rows.slice(row, 1)).await.unwrap();
+    for row in (0..100).step_by(rows_per_append) {
+        table.append(rows.slice(row, rows_per_append)).await.unwrap();
     }
     let sort_by = vec!["l".to_owned()];
     let options = CompactOptions { sort_by, sort_memory_bytes: 8 << 20, ..Default::default() };
