@@ -232,6 +232,7 @@ One that is marked open may be so only in part, and its file says which.
 - [Trino's insert doubled a key that it had found free](trino-doubled-a-key.md)
 - [Spark's `TRUNCATE` reported success, and left rows that were older than it](truncate-from-a-cached-table.md)
 - [The store obeyed a garbled list of deletes, and a put with no length emptied its object](unchecked-deletes-and-lengths.md)
+- [In a folder, a vacuum that ran only after restarts never did anything](vacuum-after-every-restart.md)
 - [A PyIceberg append that had lost a key took minutes to fail](vain-retries-of-an-append.md)
 - [A loss of power could leave the store without files that it had synced](value-files-names-not-synced.md)
 - [Vacuum passed over a table whose log was lost, and trimmed the verdicts that it might need](verdicts-of-a-lost-log.md)

@@ -150,7 +150,8 @@ impl Lake {
 
     fn vacuum(&self, py: Python<'_>, dry_run: bool, full: bool) -> PyResult<String> {
         let progress = Progress::new("vacuuming").callback();
-        json(run(py, self.lake.get()?.vacuum(VacuumOptions { dry_run, full }, progress))?)
+        let (lake, options) = (self.lake.get()?, VacuumOptions { dry_run, full });
+        values::vacuumed(py, lake, run(py, lake.vacuum(options, progress))?)
     }
 
     fn verify(&self, py: Python<'_>) -> PyResult<String> {

@@ -76,7 +76,8 @@ impl Table {
 
     fn vacuum(&self, py: Python<'_>, dry_run: bool, full: bool) -> PyResult<String> {
         let _progress = Progress::new("vacuuming");
-        json(run(py, self.0.get()?.vacuum(VacuumOptions { dry_run, full }))?)
+        let table = self.0.get()?;
+        values::vacuumed(py, table.lake(), run(py, table.vacuum(VacuumOptions { dry_run, full }))?)
     }
 
     fn verify(&self, py: Python<'_>) -> PyResult<String> {

@@ -97,6 +97,45 @@ def restart(folder):
     note.write_text("earlier " + note.read_text().split(" ", 1)[1])
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells its uptime")
+def test_a_vacuum_that_doubts_the_clock_says_so_and_how_to_erase_at_once(folder):
+    with ll.open(folder) as lake:
+        lake.create_table("t", SCHEMA, retention=0).append(rows(1))
+    # The clock seems to have leapt a day.
+    note = folder / "lake/probes/starts"
+    boot, start, rest = note.read_text().split(" ", 2)
+    note.write_text(f"{boot} {int(start) - DAY * 10**6} {rest}")
+    done = subprocess.run([command(), "--lake", str(folder), "vacuum"], capture_output=True)
+    assert b"lake/probes/starts" in done.stderr
+    with ll.open(folder) as lake:
+        for vacuum in [lake.vacuum, lake.table("t").vacuum]:
+            with pytest.warns(UserWarning, match=r"nothing was cleaned up.*lake/probes/starts"):
+                assert vacuum().versions_expired == 0
+        note.unlink()
+        assert lake.vacuum().versions_expired == 1
+
+
+def test_a_vacuum_that_always_follows_a_leap_is_not_always_put_off(folder, run_ahead):
+    with ll.open(folder) as lake:
+        lake.create_table("t", SCHEMA, retention=DAY).append(rows(1))
+    assert run_ahead(30 * DAY, folder, "vacuum")["versions_expired"] == 0
+    # That leap has stood for over a week when the next one comes.
+    note = folder / "lake/probes/starts"
+    words = note.read_text().split()
+    words[4] = str(int(words[4]) - 8 * DAY * 10**6)
+    note.write_text(" ".join(words))
+    assert run_ahead(60 * DAY, folder, "vacuum")["versions_expired"] == 1
+
+
+def test_a_restart_does_not_vouch_for_a_clock_that_had_leapt(folder, run_ahead):
+    with ll.open(folder) as lake:
+        lake.create_table("t", SCHEMA, retention=5 * DAY).append(rows(1))
+    run_ahead(30 * DAY, folder, "vacuum")
+    # To the lake, a night for which the machine was off is one more leap.
+    assert run_ahead(31 * DAY, folder, "vacuum")["versions_expired"] == 0
+    assert ids(ll.open(folder).table("t").scan(version=0)) == []
+
+
 def test_nor_does_a_clock_that_is_fast_from_the_machines_start(folder, run_ahead):
     with ll.open(folder) as lake:
         lake.create_table("t", SCHEMA, retention=DAY).append(rows(1))

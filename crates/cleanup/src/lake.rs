@@ -66,7 +66,7 @@ async fn vacuum_unnamed(writer: &Writer, options: Options) -> Result<Report> {
         return Ok(Report::default());
     }
     let mut sweep = Sweep::begin(writer, LogId::Lake, options).await?;
-    if sweep.must_wait() {
+    if sweep.must_wait().await? {
         return Ok(sweep.report);
     }
     check_end(sweep.logs, &sweep.log, &head).await?;

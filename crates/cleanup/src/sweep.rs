@@ -61,14 +61,9 @@ impl<'a> Sweep<'a> {
     }
 
     /// Whether to leave all to a later run, in the hope that the clock is set right by then.
-    pub fn must_wait(&self) -> bool {
-        let must_wait = self.objects.has_just_leapt();
-        if must_wait {
-            tracing::warn!(
-                "this machine's clock is far ahead of when the lake last saw it, as after a leap or a restart, so cleanup waits an hour"
-            );
-        }
-        must_wait
+    pub async fn must_wait(&self) -> Result<bool> {
+        let why = self.objects.ask_to_vacuum(!self.options.dry_run).await?;
+        Ok(why.inspect(|why| tracing::warn!("{why}")).is_some())
     }
 
     pub fn is_full(&self, state: &State) -> bool {

@@ -36,7 +36,7 @@ async fn vacuum(writer: &Writer, table: TableId, options: Options) -> Result<Rep
         return Err(Error::NotFound(format!("there is no table with the id {table}")));
     };
     definition.check_writable()?;
-    if sweep.must_wait() {
+    if sweep.must_wait().await? {
         return Ok(sweep.report);
     }
     check_end(sweep.logs, &sweep.log, &head).await?;

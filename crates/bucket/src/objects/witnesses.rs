@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::{Hedging, Objects};
 use crate::clock::{ERROR, ROUNDING};
-use crate::leaps::Starts;
+use crate::leaps::{Starts, Uptime};
 
 /// What they last said, each with when.
 #[derive(Debug, Default)]
@@ -53,6 +53,33 @@ impl Objects {
     }
 
     pub(super) async fn look_for_leap(&self, may_write: bool) -> Result<()> {
+        self.update_starts(may_write, |starts, _| starts).await
+    }
+
+    /// Why a vacuum should leave all to a later one, if it should: the one clock of a folder has just
+    /// leapt far ahead, and whatever is written now would date its log that far ahead for good.
+    pub async fn ask_to_vacuum(&self, may_write: bool) -> Result<Option<String>> {
+        self.update_starts(may_write, Starts::after_vacuum).await?;
+        Ok(self.why_vacuums_wait())
+    }
+
+    /// The same, as this process last found it.
+    pub fn why_vacuums_wait(&self) -> Option<String> {
+        self.witnesses.lock().has_just_leapt.then(|| {
+            format!(
+                "nothing was cleaned up, nor will be for up to an hour: this machine's clock is far \
+                 ahead of when the lake last saw it, as after a leap or a restart. If the clock is \
+                 right, delete {} and vacuum again",
+                layout::STARTS
+            )
+        })
+    }
+
+    async fn update_starts(
+        &self,
+        may_write: bool,
+        change: fn(Starts, &Uptime) -> Starts,
+    ) -> Result<()> {
         if self.bucket.uptime().is_none() {
             return Ok(());
         }
@@ -60,7 +87,7 @@ impl Objects {
         let Some(up) = self.bucket.uptime() else { return Ok(()) };
         let (wall, at) = (self.env.now(), Instant::now());
         let old = note.and_then(|note| Starts::decode(&note.bytes, &up));
-        let new = Starts::after(old, &up, wall);
+        let new = change(Starts::after(old, &up, wall), &up);
         {
             let mut witnesses = self.witnesses.lock();
             witnesses.unleapt = (!new.lead().is_zero()).then(|| (wall - new.lead(), at));
@@ -70,12 +97,6 @@ impl Objects {
             self.put(layout::STARTS, new.encode(&up).into(), Hedging::Normal).await?;
         }
         Ok(())
-    }
-
-    /// Whether the one clock of a folder has just leapt far ahead. Whatever is written now would date
-    /// its log that far ahead for good, so work that can wait should.
-    pub fn has_just_leapt(&self) -> bool {
-        self.witnesses.lock().has_just_leapt
     }
 
     /// Writes a file that a commit will bring, under a name from `names`.
