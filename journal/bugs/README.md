@@ -18,7 +18,7 @@ One that is marked open may be so only in part, and its file says which.
 - D11: [A condition that names no column was moved below a total, and a merge emptied the table](D11-condition-below-a-total.md)
 - D12: [Text that is not UTF-8 was saved, and then nothing could read the table](D12-text-that-is-not-utf8.md)
 - D13: [An engine's null in a required nested column made the table unreadable](D13-null-in-a-nested-column.md)
-- D14: [Retention, grace and pins ended early after a pause or under a slow store](D14-lifetimes-end-early.md) **Open**
+- D14: [Retention, grace and pins ended early after a pause or under a slow store](D14-lifetimes-end-early.md)
 - D15: [A redirect to an error page passed for a saved put](D15-redirected-put.md)
 - D16: [A sweep deleted a file that an engine had committed](D16-sweep-takes-an-engines-file.md)
 - D17: [A commit that one catalog refused was saved by another](D17-frozen-catalog.md)

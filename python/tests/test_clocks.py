@@ -210,10 +210,7 @@ def test_a_machine_that_was_suspended_learns_the_time_from_any_reply(uri, what):
     assert began - before.timestamp() > 9 * MINUTE
 
 
-NO_WITNESS = pytest.mark.xfail(reason="no witness is left: journal/bugs/D14-lifetimes-end-early.md")
-
-
-@pytest.mark.parametrize("writer", ["lives", pytest.param("dies", marks=NO_WITNESS)])
+@pytest.mark.parametrize("writer", ["lives", "dies"])
 def test_a_paused_commit_that_a_slow_node_dates_shortens_no_retention(uri, writer):
     thaw = []
 

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Checkpoint, Error, Late, LogId, Mark, Position, Record, Result, Ruling, TableId, Time, Verdict,
+    Checkpoint, Error, Late, Mark, Position, Record, Result, Ruling, TableId, Time, Verdict,
     Version, layout,
 };
-use ledgerline_log::{Head, Target};
+use ledgerline_log::{Head, Log, Target};
 
 use crate::listing::Listing;
 use crate::sweep::{Kind, Sweep};
@@ -52,18 +52,30 @@ impl Sweep<'_> {
             matches!(record, Record::Verdict(Verdict { ruling: Ruling::Commit { time, .. }, .. }, tables)
                 if *time == mark.time && tables.iter().any(|it| self.log.id() == (*it).into()))
         };
-        Ok(segment.is_some_and(|it| it.landed_by() <= then && it.records.iter().any(decides))
-            && !self.was_late(LogId::Lake, mark.lake, then).await?)
+        match segment.filter(|it| it.landed_by() <= then && it.records.iter().any(decides)) {
+            Some(it) => Ok(!self.was_late(&self.logs.lake(), it.position, it.id, then).await?),
+            None => Ok(false),
+        }
     }
 
-    /// Whether a segment's committer has noted that it may have landed after `then`.
-    async fn was_late(&self, log: LogId, position: Position, then: Time) -> Result<bool> {
-        let key = layout::late(log, position);
-        Ok(self
-            .objects
-            .read_advice(&key, Hedging::Idle)
-            .await?
-            .is_some_and(|Late { by }| by > then))
+    /// Whether a segment may have landed after `then`, though its own dates say otherwise.
+    async fn was_late(&self, log: &Log, position: Position, id: u64, then: Time) -> Result<bool> {
+        if self.now().since(then) <= Late::PAUSE {
+            // It has landed by now, and a bookmark may still be on its way.
+            return Ok(false);
+        }
+        let is_vouched_for = match log.segment(position + 1, Hedging::Idle).await? {
+            Some(next) if next.parent != id => false,
+            Some(next) if next.landed_by() <= then => return Ok(false),
+            Some(next) => !next.doubts_parent,
+            None => {
+                log.was_bookmarked(id) || log.bookmark().await?.is_some_and(|it| it.segment == id)
+            }
+        };
+        // Any note came before the bookmark, and so is read after it.
+        let key = layout::late(log.id(), position);
+        let note = self.objects.read_advice(&key, Hedging::Idle).await?;
+        Ok(note.map_or(!is_vouched_for, |Late { by }| by > then))
     }
 
     /// Deletes those notes of segments that are trimmed.
@@ -110,7 +122,7 @@ impl Sweep<'_> {
             for (segment, &version) in run.segments.iter().zip(&run.versions) {
                 let has_landed = segment.landed_by() <= then;
                 if has_landed {
-                    last = Some((segment.position, before, version.min(most)));
+                    last = Some((segment.position, segment.id, before, version.min(most)));
                 }
                 if has_landed && before == most || segment.time > then || segment.position >= until
                 {
@@ -120,8 +132,8 @@ impl Sweep<'_> {
             }
         }
         // A segment is dated after its parent has landed, so only the last rests on the store's word.
-        let Some((position, before, version)) = last else { return Ok(None) };
-        let is_late = before < version && self.was_late(self.log.id(), position, then).await?;
+        let Some((position, id, before, version)) = last else { return Ok(None) };
+        let is_late = before < version && self.was_late(&self.log, position, id, then).await?;
         Ok(Some(if is_late { before } else { version }))
     }
 }

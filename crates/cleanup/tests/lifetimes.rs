@@ -138,6 +138,74 @@ async fn nor_does_a_node_that_is_behind_by_just_as_long_as_the_pause() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_if_its_committer_dies_before_it_can_say_so() {
+    for (home, is_followed) in
+        [("tables/", false), ("tables/", true), ("lake/", false), ("lake/", true)]
+    {
+        let world = World::new(1);
+        let (writer, cleaner) = (world.process(), world.process());
+        let table = writer.create("t", MINUTE * 5, DAY).await;
+        let first = writer.append(table).await.unwrap();
+        sleep(MINUTE).await;
+        let thaw = Instant::now() + MINUTE * 6;
+        writer.faulty.script(move |verb, key| match verb {
+            Verb::Put if key.contains(layout::LATE) || key.ends_with("/end") => {
+                Some(Fault::Rejected)
+            }
+            Verb::Create if key.starts_with(home) && key.contains("/log/") => {
+                thaw.checked_duration_since(Instant::now()).map(Fault::Stall)
+            }
+            _ => None,
+        });
+        let log = if home == "lake/" {
+            writer.writer.drop_table("t").await.unwrap();
+            LogId::Lake
+        } else {
+            writer.compact(table).await.unwrap();
+            table.into()
+        };
+        let head = writer.logs.settled(&writer.logs.log(table)).await.unwrap();
+        let stalled =
+            if home == "lake/" { head.state.table.mark.lake } else { head.state.position };
+        let misdated = layout::segment(log, stalled);
+        cleaner.faulty.script(move |_, key| (key == misdated).then_some(Fault::Misdated(-360)));
+        if is_followed {
+            world.process().writer.record(log, Action::Nothing).await.unwrap().unwrap();
+        }
+
+        // It counts from the next segment, which the first vacuum writes if nobody else has.
+        for _ in 0..2 {
+            assert_eq!(vacuum_all(&cleaner).await.data_files, 0, "{home} {is_followed}");
+            cleaner.files(table, Target::Version(first)).await.unwrap();
+            sleep(MINUTE * 3).await;
+        }
+        assert_eq!(vacuum_all(&cleaner).await.data_files, 1, "{home} {is_followed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_writer_whose_bookmark_lands_on_a_later_one_holds_up_no_expiry() {
+    let world = World::new(1);
+    let (frozen, other) = (world.process(), world.process());
+    let table = other.create("t", MINUTE * 5, DAY).await;
+    let (thaw, mut is_frozen) = (Instant::now() + MINUTE / 3, false);
+    frozen.faulty.script(move |verb, key| {
+        is_frozen |= verb == Verb::Put && key.ends_with("/end");
+        thaw.checked_duration_since(Instant::now()).filter(|_| is_frozen).map(Fault::Stall)
+    });
+    let append = async {
+        frozen.append(table).await.unwrap();
+    };
+    let compact = async {
+        sleep(MINUTE / 6).await;
+        other.compact(table).await.unwrap();
+    };
+    futures::join!(append, compact);
+    sleep(MINUTE * 6).await;
+    assert_eq!(world.process().vacuum(table).await.data_files, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_that_the_store_dates_next_year_holds_up_no_expiry() {
     let world = World::new(1);
     let (writer, cleaner) = (world.process(), world.process());

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{Bookmark, Error, Result, Segment, State, codec, layout};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Log;
 
@@ -20,6 +20,7 @@ const WRITTEN_WITHIN: Duration = Duration::from_secs(2);
 #[derive(Debug, Default)]
 pub(crate) struct Bookmarks {
     newest: Mutex<Bookmark>,
+    last_read: Mutex<Bookmark>,
     /// Held while one is sent, so that they land in order and a busy log skips some.
     sent: tokio::sync::Mutex<Bookmark>,
     /// The furthest that has been in the bucket, of those whose segments this process has seen.
@@ -35,7 +36,7 @@ impl Log {
         if found.unwrap_or_default() < known && !self.objects.bucket().is_folder() {
             Box::pin(self.check_still_has(known)).await?;
         }
-        Ok(found)
+        Ok(found.inspect(|it| *self.bookmarks.last_read.lock() = *it))
     }
 
     /// A bookmark goes back when puts land out of order, and also when a backup is put in the log's place.
@@ -56,8 +57,16 @@ impl Log {
         *known = bookmark.max(*known);
     }
 
+    /// Whether the segment with this id is the last whose bookmark this process has read, or made.
+    /// Its committer then lived to say so if it was late (R13).
+    pub fn was_bookmarked(&self, segment: u64) -> bool {
+        let Bookmarks { newest, last_read, .. } = &self.bookmarks;
+        [newest, last_read].iter().any(|it| it.lock().segment == segment)
+    }
+
     /// Notes a segment that is in the bucket, or a later one. A failure leaves an older bookmark.
-    pub async fn write_bookmark(&self, bookmark: Bookmark) {
+    /// Gives the time that its put took, unless this process has a later one to write.
+    pub async fn write_bookmark(&self, bookmark: Bookmark) -> Option<Duration> {
         let newest = || {
             let mut newest = self.bookmarks.newest.lock();
             *newest = bookmark.max(*newest);
@@ -65,14 +74,17 @@ impl Log {
         };
         newest();
         let mut sent = self.bookmarks.sent.lock().await;
-        if *sent < bookmark {
-            *sent = newest();
-            let (key, bytes) = (layout::bookmark(self.id), codec::encode(&*sent));
-            let put = timeout(WRITTEN_WITHIN, self.objects.put(&key, bytes, Hedging::Idle)).await;
-            if matches!(put, Ok(Ok(_))) {
-                self.know(*sent);
-            }
+        if *sent >= bookmark {
+            return None;
         }
+        *sent = newest();
+        let (key, bytes, began) =
+            (layout::bookmark(self.id), codec::encode(&*sent), Instant::now());
+        let put = timeout(WRITTEN_WITHIN, self.objects.put(&key, bytes, Hedging::Idle)).await;
+        if matches!(put, Ok(Ok(_))) {
+            self.know(*sent);
+        }
+        (*sent == newest()).then(|| began.elapsed())
     }
 
     /// Fails if the log cannot be read on from `end`, though a bookmark tells of more.

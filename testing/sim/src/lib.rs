@@ -21,7 +21,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
 pub use check::{Checker, Violation};
-pub use plan::{FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_WIDE_SEED};
+pub use plan::{FIRST_CLOCK_SEED, FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_WIDE_SEED};
 use tokio::task::LocalSet;
 
 use crate::world::World;

@@ -16,6 +16,8 @@ pub const FIRST_WIDE_SEED: u64 = 1 << 32;
 pub const FIRST_KEYED_SEED: u64 = 1 << 33;
 /// Seeds from here on also add engines' commits, which reach two catalogs.
 pub const FIRST_ENGINE_SEED: u64 = 1 << 40;
+/// Seeds from here on are plain ones again, but in each the store tells some times too early.
+pub const FIRST_CLOCK_SEED: u64 = 1 << 41;
 
 /// One thing that a writer may do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -172,8 +174,8 @@ impl Hazards {
 
 impl Plan {
     pub fn new(dice: &Dice, seed: u64) -> Self {
-        let is_keyed = seed >= FIRST_KEYED_SEED;
-        let is_wide = seed >= FIRST_WIDE_SEED && !is_keyed;
+        let is_keyed = (FIRST_KEYED_SEED..FIRST_CLOCK_SEED).contains(&seed);
+        let is_wide = (FIRST_WIDE_SEED..FIRST_KEYED_SEED).contains(&seed);
         // The lake log is trimmed only after ten minutes, and a failed create after an hour.
         let age = dice.chance(0.15).then(|| seconds(dice.one_of([700, 700, 4000])));
         let relays = if age.is_some() { 0 } else { dice.one_of([0, 0, 1, 2, 3]) };
@@ -235,13 +237,16 @@ impl Plan {
             plan.work.extend(vec![Work::ByKey; dice.one_of([2, 8, 20])]);
             plan.resolvers = ways(dice.one_of([0, 1, 2, 3]));
         }
-        if seed >= FIRST_ENGINE_SEED {
+        if is_keyed && seed >= FIRST_ENGINE_SEED {
             plan.work.extend(vec![Work::Engine; dice.one_of([4, 20])]);
         }
         plan.hazards.expiries = dice.one_of([0.0, 0.0, 0.0, 0.01, 0.05]);
         if age.is_none() && dice.chance(0.14) {
             plan.mergers.extend(ways(3));
             plan.outrun_mergers();
+        }
+        if seed >= FIRST_CLOCK_SEED {
+            plan.mislead(dice);
         }
         plan
     }
@@ -262,6 +267,23 @@ impl Plan {
             // Another engine's file has no date but the store's.
             self.foreign_files *= f64::from(error > 0);
         }
+    }
+
+    /// Has the store mislead some committers, or hide how long their segments were held up.
+    fn mislead(&mut self, dice: &Dice) {
+        let hazards = &mut self.hazards;
+        (hazards.skew, hazards.longest) = (hazards.skew.min(millis(300)), seconds(12));
+        self.foreign_files = 0.0;
+        if dice.chance(0.3) {
+            (hazards.wrong_clock, self.tables) = (Some((WrongClock::Replies, -600)), 3);
+            return;
+        }
+        hazards.wrong_clock = Some((WrongClock::Node, -12));
+        (hazards.stalls, hazards.crashes) = (0.08, dice.one_of([0.0, 0.03]));
+        self.writers.truncate(1);
+        (self.mergers, self.compactors) = (Vec::new(), Vec::new());
+        (self.cleaners, self.settings.retention) = (1, seconds(12));
+        self.rounds = vec![(seconds(4), seconds(0)); 12];
     }
 
     /// Adds a burst that takes one table past its 64th checkpoint, where a stretch of write sets ends.

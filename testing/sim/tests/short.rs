@@ -4,12 +4,15 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::thread;
 
-use ledgerline_sim::{FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_WIDE_SEED, Report, run};
+use ledgerline_sim::{
+    FIRST_CLOCK_SEED, FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_WIDE_SEED, Report, run,
+};
 
 const SEEDS: u64 = 240;
 const WIDE_SEEDS: u64 = 24;
 const KEYED_SEEDS: u64 = 80;
 const ENGINE_SEEDS: u64 = 24;
+const CLOCK_SEEDS: u64 = 12;
 const THREADS: u64 = 4;
 
 /// Nearly all are reached by one seed in twenty or more, so that no change of timing loses them.
@@ -44,6 +47,11 @@ fn so_too_with_changes_by_key_and_their_resolvers() {
 fn so_too_with_engines_commits_that_reach_two_catalogs() {
     let branches = "engine: commit sent twice\nengine: refused while another copy was on its way";
     check(FIRST_ENGINE_SEED..FIRST_ENGINE_SEED + ENGINE_SEEDS, branches);
+}
+
+#[test]
+fn so_too_while_the_store_is_behind() {
+    check(FIRST_CLOCK_SEED..FIRST_CLOCK_SEED + CLOCK_SEEDS, "fault: a node's clock wrong");
 }
 
 fn check(seeds: Range<u64>, branches: &str) {

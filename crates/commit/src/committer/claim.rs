@@ -9,7 +9,7 @@ use ledgerline_format::{Bookmark, Result, Segment, codec, layout};
 use ledgerline_log::Log;
 use tokio::time::Instant;
 
-use super::late::note_if_late;
+use super::late::{lateness, vouch};
 use crate::Writer;
 
 /// No rival has written a segment and its bookmark, and had the segment lost, in less time than this.
@@ -37,7 +37,7 @@ pub(super) async fn claim(
     if let Claim::Lost(winner) = claim? {
         return Ok(Claim::Lost(winner));
     }
-    note_if_late(writer, log.id(), segment);
+    let late = lateness(objects, segment);
     let bookmark = match seen {
         _ if began.elapsed() > HELD_UP => log.bookmark().await?,
         seen => seen.transpose()?.flatten(),
@@ -48,7 +48,7 @@ pub(super) async fn claim(
         // The log went on while this process slept, and its bookmark must not be put back.
         return Ok(Claim::Won);
     }
-    let written = async move { log.write_bookmark(own).await };
+    let written = vouch(writer.clone(), log, own, late);
     // A folder is quick, and may be copied or removed as soon as the call returns.
     if objects.bucket().is_folder() {
         written.await;

@@ -1,28 +1,52 @@
 //! A second witness to when a segment landed, if that was well after its date (R13).
 //!
 //! Retention runs from the landing. The store's date shows a pause, unless the node that gave it is
-//! behind. So a committer that knows of the pause says so itself.
+//! behind. So a committer that knows of the pause says so itself. It may die first, so it writes its
+//! bookmark only afterwards: a segment that has had a bookmark was prompt, or has a note.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_bucket::Hedging;
-use ledgerline_format::{Late, LogId, Segment, codec, layout};
+use ledgerline_bucket::{Hedging, Objects};
+use ledgerline_format::{Bookmark, Late, Position, Result, Segment, codec, layout};
+use ledgerline_log::Log;
 
 use crate::Writer;
 
-/// Any clock may be this far out, so a shorter pause is not worth a note.
-const PAUSE: Duration = Duration::from_secs(2);
+/// A bookmark that takes this long may be lost, or land on top of a later one.
+const HELD_UP: Duration = Duration::from_secs(1);
 
-/// Call it once `segment` has won its position. No commit waits for the note.
-pub(super) fn note_if_late(writer: &Writer, log: LogId, segment: &Segment) {
-    let objects = writer.objects().clone();
-    if objects.now().since(segment.time) <= PAUSE {
-        return;
-    }
-    let (key, late) = (layout::late(log, segment.position), Late { by: objects.now_or_later() });
-    writer.spawn(async move {
-        if let Err(error) = objects.put(&key, codec::encode(&late), Hedging::Normal).await {
-            tracing::debug!(?log, %error, "a late segment was not noted");
+/// The note that a segment needs, if any. Ask once it has won its position.
+pub(super) fn lateness(objects: &Objects, segment: &Segment) -> Option<Late> {
+    (objects.now().since(segment.time) > Late::PAUSE).then(|| Late { by: objects.now_or_later() })
+}
+
+/// Writes a segment's note, if it needs one, and then its bookmark.
+pub(super) async fn vouch(writer: Writer, log: Arc<Log>, own: Bookmark, late: Option<Late>) {
+    let objects = writer.objects();
+    let vouched = async {
+        if let Some(late) = late {
+            note(objects, &log, own.position, late).await?;
         }
-    });
+        if log.write_bookmark(own).await.is_none_or(|took| took < HELD_UP) {
+            return Ok(());
+        }
+        // Or nothing might vouch for the last segment until the next. Whoever has read one can note it.
+        let note_the_last = async {
+            let position = log.refresh().await?.state.position;
+            note(objects, &log, position, Late { by: objects.now_or_later() }).await
+        };
+        tokio::select! {
+            biased;
+            () = writer.closing() => Ok(()),
+            noted = Box::pin(note_the_last) => noted,
+        }
+    };
+    if let Err(error) = vouched.await {
+        tracing::debug!(log = ?log.id(), %error, "a late segment was not noted");
+    }
+}
+
+async fn note(objects: &Objects, log: &Log, position: Position, late: Late) -> Result<()> {
+    objects.put(&layout::late(log.id(), position), codec::encode(&late), Hedging::Normal).await
 }

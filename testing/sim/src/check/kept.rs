@@ -38,21 +38,17 @@ impl Evidence<'_> {
     }
 
     /// When the retention of the version before a commit begins: by the true time, once the commit
-    /// has landed. If the store may date that too early, only a committer's note can make up for it.
+    /// has landed. If the store may date that too early, a short pause goes unnoticed.
     fn landed(&self, table: TableId, commit: &Commit) -> Time {
         let sent = commit.write.map(|write| self.history.writes[write].sent - CLOCK_ERROR);
         let dated = commit.mark.time.max(sent.unwrap_or_default());
         let landed = |(log, position)| {
-            let (at, note) = (written(self.past, log, position), layout::late(log, position));
-            let is_noted = self.past.lives.contains_key(&note) && !self.past.missed.contains(&note);
-            match self.plan.hazards.may_store_be_behind() {
-                true => is_noted.then(|| at - CLOCK_ERROR),
-                false => Some(at),
-            }
+            let at = written(self.past, log, position);
+            if self.plan.hazards.may_store_be_behind() { at - CLOCK_ERROR } else { at }
         };
         let verdict = Some((LogId::Lake, commit.mark.lake)).filter(|(_, position)| *position > 0);
         let segments = verdict.into_iter().chain([(table.into(), commit.position)]);
-        segments.filter_map(landed).fold(dated, Time::max)
+        segments.map(landed).fold(dated, Time::max)
     }
 
     /// How much too early a commit may be dated: as far as its committer knew the store to be

@@ -1,12 +1,12 @@
 //! The bucket's content, with a memory of all that ever happened to it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledgerline_bucket::{Bucket, Creation, Env, Failure, Listed, Memory, Object};
-use ledgerline_format::{Time, layout};
+use ledgerline_format::Time;
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -26,8 +26,6 @@ pub struct Life {
 #[derive(Debug, Default)]
 pub struct Past {
     pub lives: BTreeMap<String, Life>,
-    /// The notes of late segments that somebody looked for in vain.
-    pub missed: BTreeSet<String>,
     /// A hash of every request that arrived, with its time and content.
     pub digest: u64,
 }
@@ -83,9 +81,6 @@ impl Bucket for Store {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>, Failure> {
         self.witness(key, &[]);
         let mut found = self.objects.get(key, range).await?;
-        if found.is_none() && key.contains(layout::LATE) {
-            self.past().missed.insert(key.to_owned());
-        }
         found.iter_mut().for_each(|object| self.misdate(key, &mut object.modified));
         Ok(found)
     }
