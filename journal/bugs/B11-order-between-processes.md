@@ -12,7 +12,7 @@ And a committer ignored a date that a writer did carry, if it was 10 s ahead.
 **Fix.** It now follows one that is up to an hour ahead (R9), which is further than any one wrong clock can put it in a bucket. That seed passes with this change alone.
 So a job that reads the table which it follows is ordered after it.
 
-**Test.** `a_write_follows_what_it_read_though_the_store_misled_both_committers`, `test_a_snapshot_holds_what_a_writer_had_read_however_it_was_dated`, and the model's `order` searches, whose clocks are now half an hour apart. The simulation catches the old limit too, but first at seed 26826, which is past what the mutants' script tries, so that mutant is not kept.
+**Test.** `a_write_follows_what_it_read_though_the_store_misled_both_committers`, `test_a_snapshot_holds_what_a_writer_had_read_however_it_was_dated`, and the model's `order` searches, whose clocks are now half an hour apart. The mutant `behind-r9-follows-only-ten-seconds` has the old limit.
 That test's case of a day, and `test_a_snapshot_holds_what_another_process_had_committed_before`, are expected to fail.
 
 **Cost.** A date that is up to an hour ahead spreads to the tables that its readers write, until it comes. Their history stays that much longer, and reads at the present time are [refused](A42-present-misses-commits.md) meanwhile.

@@ -222,6 +222,7 @@ One that is marked open may be so only in part, and its file says which.
 - [After a short write, a store of one node called itself unhealthy for good](short-write-called-rot.md)
 - [Small wrong answers of SQL, each next to one that was fixed](small-faults-of-sql.md)
 - [A snapshot could go back to before a commit that it had already read](snapshot-lost-a-verdict.md)
+- [One misdated commit had snapshots of busy tables refused until its date came](snapshot-waited-for-a-wrong-date.md)
 - [A store node went on telling a wrong time after its clock was set right](store-date-stayed-ahead.md)
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)
 - [After 2099, SQL kept no summer time](summer-time-after-2099.md)

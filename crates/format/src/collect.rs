@@ -6,6 +6,10 @@
 //!
 //! That is enough because whatever came before a commit is dated before it (R9), and was in its log
 //! before anyone could see that commit. The reader's own clock plays no part.
+//!
+//! Busy logs bring news until the cut's time has come, and a misdated commit may put that far off.
+//! But a round need only find what came before the last round's news, so the cut may be *lowered* to
+//! that. Each log keeps what it had up to the cut under which it was last read.
 
 use std::collections::BTreeMap;
 
@@ -54,8 +58,12 @@ impl Reading {
 pub struct Collect {
     cut: Time,
     complete_to: BTreeMap<LogId, Time>,
+    /// The cut under which each log was last read.
+    read_under: BTreeMap<LogId, Time>,
     /// The logs in which the last round found news up to the cut.
     with_news: Vec<LogId>,
+    /// None of that news is dated later.
+    newest_news: Option<Time>,
 }
 
 impl Collect {
@@ -63,14 +71,27 @@ impl Collect {
     /// is behind nothing that had been acknowledged (P5), unless `as_of` is.
     pub fn new(first: &[Reading], as_of: Time) -> Self {
         let cut = first.iter().map(|it| it.newest).max().map_or(as_of, |time| time.min(as_of));
-        let mut collect = Self { cut, complete_to: BTreeMap::new(), with_news: Vec::new() };
+        let (complete_to, read_under, with_news, newest_news) = Default::default();
+        let mut collect = Self { cut, complete_to, read_under, with_news, newest_news };
         collect.add_round(first);
         collect
     }
 
-    /// The snapshot holds what is dated no later than this.
+    /// The next round takes in what is dated no later than this.
     pub fn cut(&self) -> Time {
         self.cut
+    }
+
+    /// The snapshot holds what this log has up to this time. It is the cut, unless that was lowered.
+    pub fn cut_of(&self, log: LogId) -> Time {
+        self.read_under.get(&log).copied().unwrap_or(self.cut)
+    }
+
+    /// Lowers the cut to the last round's news, if that is earlier. Not for a read at a given time.
+    pub fn lower_cut(&mut self) -> bool {
+        let lower = self.newest_news.filter(|time| *time < self.cut);
+        self.cut = lower.unwrap_or(self.cut);
+        lower.is_some()
     }
 
     /// Takes in the reads of all the logs that were due, which began after the last round ended.
@@ -78,6 +99,10 @@ impl Collect {
         self.complete_to.extend(readings.iter().map(|it| (it.log, it.complete_to)));
         let has_news = |it: &&Reading| it.news.is_some_and(|time| time <= self.cut);
         self.with_news = readings.iter().filter(has_news).map(|it| it.log).collect();
+        self.read_under.extend(readings.iter().map(|it| (it.log, self.cut)));
+        // A new name's table has yet to be read, and may hold what came before any earlier news.
+        let newest = |it: &Reading| if it.log == LogId::Lake { self.cut } else { it.newest };
+        self.newest_news = readings.iter().filter(has_news).map(newest).max();
     }
 
     /// Whether the next round must read this log. The snapshot is in order once none is due.

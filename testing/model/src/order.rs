@@ -51,6 +51,8 @@ pub enum Step {
     /// This writer's next request reaches its log.
     Write(usize),
     Read(usize),
+    /// Between two rounds, the reader lowers its cut.
+    Lower,
 }
 
 fn request_id(writer: usize, commit: usize) -> RequestId {
@@ -117,33 +119,45 @@ impl Snapshots {
         if let Some(collect) = &mut reader.collect {
             collect.add_round(&readings);
         }
-        let collect = reader.collect.get_or_insert_with(|| Collect::new(&readings, limit));
+        reader.collect.get_or_insert_with(|| Collect::new(&readings, limit));
         reader.rounds += 1;
+        self.go_on(reader, remarks);
+    }
+
+    fn go_on(&self, reader: &mut Reader, remarks: &mut Remarks) {
+        let Some(collect) = &reader.collect else { return };
         reader.due = (0..CLOCKS.len()).filter(|table| collect.is_due(log(*table))).collect();
         let stops_early = self.rules.lacks(Rule::ReadAgain)
             || self.rules.lacks(Rule::ReadUntilNoNews) && reader.rounds == 2;
         remarks.reach_if(reader.rounds == 4, "a fourth round is needed");
         if reader.due.is_empty() || stops_early {
-            let cut = if self.rules.has(Rule::CutAtOneTime) { collect.cut() } else { Time::MAX };
-            self.check(reader, cut, remarks);
+            let mut cuts = [0, 1, 2].map(|table| collect.cut_of(log(table)));
+            remarks.reach_if(cuts.iter().any(|cut| *cut != cuts[0]), "a cut is lowered");
+            if self.rules.lacks(Rule::CutAtOneTime) {
+                cuts.fill(Time::MAX);
+            }
+            self.check(reader, cuts, remarks);
             *reader = Reader::default();
         }
     }
 
-    fn check(&self, reader: &Reader, cut: Time, remarks: &mut Remarks) {
-        let time_of =
-            |table: &usize, id| Some(reader.heads[*table].as_ref()?.commit(id)?.mark.time);
+    fn check(&self, reader: &Reader, cuts: [Time; 3], remarks: &mut Remarks) {
+        let is_up_to_cut = |table: &usize, id| {
+            Some(reader.heads[*table].as_ref()?.commit(id)?.mark.time <= cuts[*table])
+        };
         for (writer, script) in self.writers.iter().enumerate() {
             let mut has_gap = false;
             for (index, tables) in script.iter().enumerate() {
-                let mut times =
-                    tables.iter().map(|table| time_of(table, request_id(writer, index)));
-                remarks
-                    .reach_if(times.clone().any(|it| it > Some(cut)), "a commit is past the cut");
-                let is_in = |time: Option<Time>| time.is_some_and(|time| time <= cut);
-                let is_held = times.clone().any(is_in);
+                let mut parts =
+                    tables.iter().map(|table| is_up_to_cut(table, request_id(writer, index)));
+                remarks.reach_if(
+                    parts.clone().any(|it| it == Some(false)),
+                    "a commit is past the cut",
+                );
+                let is_in = |part: Option<bool>| part == Some(true);
+                let is_held = parts.clone().any(is_in);
                 let is_owed = reader.owed.as_ref().is_some_and(|owed| index < owed[writer]);
-                remarks.require(Promise::AllOrNone, !is_held || times.all(is_in));
+                remarks.require(Promise::AllOrNone, !is_held || parts.all(is_in));
                 remarks.require(Promise::Fresh, is_held || !is_owed);
                 remarks.require(Promise::Ordered, !(is_held && has_gap));
                 has_gap |= !is_held;
@@ -168,13 +182,20 @@ impl Protocol for Snapshots {
     fn steps(&self, world: &World) -> Vec<Step> {
         let has_work = |writer: &usize| world.writers[*writer].0 < self.writers[*writer].len();
         let writes = (0..self.writers.len()).filter(has_work).map(Step::Write);
-        writes.chain(world.reader.due.iter().copied().map(Step::Read)).collect()
+        let Reader { due, readings, collect, .. } = &world.reader;
+        let may_lower = readings.is_empty() && collect.clone().is_some_and(|mut it| it.lower_cut());
+        let reads = due.iter().copied().map(Step::Read).chain(may_lower.then_some(Step::Lower));
+        writes.chain(reads).collect()
     }
 
     fn take(&self, world: &mut World, step: Step, remarks: &mut Remarks) {
         match step {
             Step::Write(writer) => self.write(world, writer),
             Step::Read(table) => self.read(world, table, remarks),
+            Step::Lower => {
+                world.reader.collect.as_mut().map(Collect::lower_cut);
+                self.go_on(&mut world.reader, remarks);
+            }
         }
     }
 }

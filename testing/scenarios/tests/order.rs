@@ -105,6 +105,59 @@ async fn a_snapshot_of_many_busy_tables_is_fresh_and_in_order_after_a_few_rounds
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_snapshot_of_busy_tables_does_not_wait_for_a_date_that_is_minutes_ahead() {
+    let world = World::new(Profile::S3, 1);
+    let tables = create(&world.process(Via::Direct), 9).await;
+    let misled = world.process(Via::Direct);
+    misled.bucket.script(|verb, _| (verb == Verb::Get).then_some(Fault::Misdated(600)));
+    misled.append(&tables[..1]).await.unwrap();
+    for pair in 1..5 {
+        let writer = world.process(Via::Direct);
+        if pair <= 2 {
+            // The date spreads to these.
+            writer.logs.view(tables[0], Target::Latest).await.unwrap();
+        }
+        keep_writing(writer, vec![tables[pair], tables[9 - pair]]);
+    }
+    let (reader, other) = (world.process(Via::Direct), world.process(Via::Direct));
+    let names = Vec::from_iter((1..9).map(|number| format!("t{number:03}")));
+    for round in 0..20 {
+        let saved = other.append(&[tables[0]]).await.unwrap().marks[0];
+        let began = tokio::time::Instant::now();
+        let marks = Vec::from_iter(
+            match round % 3 {
+                0 => Vec::from_iter(reader.logs.snapshot(None, None).await.unwrap().into_values()),
+                1 => {
+                    reader
+                        .logs
+                        .cut()
+                        .await
+                        .unwrap()
+                        .views_together(&[], &tables)
+                        .await
+                        .unwrap()
+                        .views
+                }
+                _ => {
+                    let first = reader.logs.view(tables[0], Target::Latest).await.unwrap();
+                    let rest =
+                        reader.logs.snapshot(Some(&names), None).await.unwrap().into_values();
+                    [first].into_iter().chain(rest).collect()
+                }
+            }
+            .into_iter()
+            .map(|view| view.mark),
+        );
+        assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
+        assert_eq!(marks[0], saved);
+        for pair in 1..5 {
+            let (first, second) = (marks[pair].version, marks[9 - pair].version);
+            assert!(first == second || first == second + 1, "{first} and {second}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_snapshot_of_tables_that_have_not_moved_reads_each_once() {
     let mut world = World::new(Profile::S3, 1);
     world.hedge = false;

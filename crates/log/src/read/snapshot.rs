@@ -24,6 +24,8 @@ const PROMPT_ROUNDS: u32 = 4;
 const FIRST_PAUSE: Duration = Duration::from_millis(16);
 /// The pauses add up to 16 s, which is four times as far as committers' clocks are ever apart.
 const MOST_ROUNDS: u32 = PROMPT_ROUNDS + 10;
+/// A cut that is further ahead than right clocks could put it is lowered, and not waited for.
+const SKEW: Duration = Duration::from_secs(4);
 
 type Names = BTreeMap<String, TableId>;
 type Known = BTreeMap<LogId, Arc<Head>>;
@@ -55,19 +57,20 @@ impl Logs {
         let reading = Reading::of_lake(&lake.state, false);
         let mut snapshot = Snapshot::new(self, tables, Naming::ByLake(names), known);
         snapshot.lake = Some(lake);
-        let cut = snapshot.collect(Some(reading), as_of).await?;
-        snapshot.views(cut).await
+        let collect = snapshot.collect(Some(reading), as_of).await?;
+        snapshot.views(&collect).await
     }
 
-    /// Heads of these tables that hold every commit up to one time, and that time.
+    /// Heads of these tables, each with the time up to which it is part of one snapshot.
     pub(super) async fn heads_at_one_time(
         &self,
         tables: Vec<TableId>,
-    ) -> Result<(BTreeMap<TableId, Arc<Head>>, Time)> {
+    ) -> Result<BTreeMap<TableId, (Arc<Head>, Time)>> {
         let tables = tables.into_iter().map(|table| (table.to_string(), table)).collect();
         let mut snapshot = Snapshot::of_tables(self, tables);
-        let cut = snapshot.collect(None, Time::MAX).await?;
-        Ok((snapshot.heads.into_iter().map(|(table, (head, _))| (table, head)).collect(), cut))
+        let collect = snapshot.collect(None, Time::MAX).await?;
+        let heads = snapshot.heads.into_iter();
+        Ok(heads.map(|(table, (head, _))| (table, (head, collect.cut_of(table.into())))).collect())
     }
 
     /// Needs no list of names, which in a busy lake is costly. None if a guess was wrong.
@@ -83,14 +86,15 @@ impl Logs {
         let tables = names.iter().zip(guesses).map(|(name, table)| Some((name.clone(), table?)));
         let Some(tables) = tables.collect() else { return Ok(None) };
         let mut snapshot = Snapshot::of_tables(self, tables);
-        let cut = snapshot.collect(None, as_of).await?;
+        let collect = snapshot.collect(None, as_of).await?;
         let is_right = |(name, table): (&String, &TableId)| {
+            let cut = collect.cut_of((*table).into());
             snapshot.heads.get(table).is_some_and(|(head, _)| head.state.table.was_named(name, cut))
         };
         if !snapshot.tables.iter().all(is_right) {
             return Ok(None);
         }
-        snapshot.views(cut).await.map(Some)
+        snapshot.views(&collect).await.map(Some)
     }
 }
 
@@ -139,20 +143,27 @@ impl<'a> Snapshot<'a> {
         Self::new(logs, tables, Naming::ByGuess, known)
     }
 
-    /// Reads in rounds until the heads hold all that came before the cut, and gives the cut.
-    async fn collect(&mut self, lake: Option<Reading>, as_of: Time) -> Result<Time> {
+    /// Reads in rounds until the heads hold all that came before the cut.
+    async fn collect(&mut self, lake: Option<Reading>, as_of: Time) -> Result<Collect> {
         let (heads, mut first) = self.read_tables(self.tables.values().copied().collect()).await?;
         self.heads.extend(heads);
         first.extend(lake);
         let mut collect = Collect::new(&first, as_of);
-        for round in 1.. {
+        let mut round = 0;
+        loop {
+            // Each lowering leaves one more table at the cut, so those rounds end by themselves.
+            let is_far = collect.cut() > self.logs.objects().now_or_earlier() + SKEW;
+            let is_lowered = as_of == Time::MAX && is_far && collect.lower_cut();
             let due = self.tables.values().copied().filter(|it| collect.is_due((*it).into()));
             let due = Vec::from_iter(due);
             let is_lake_due = lake.is_some() && collect.is_due(LogId::Lake);
             if due.is_empty() && !is_lake_due {
-                break;
+                return Ok(collect);
             }
-            pause_after(round).await?;
+            if !is_lowered {
+                round += 1;
+                pause_after(round).await?;
+            }
             let names = async {
                 let Naming::ByLake(names) = self.naming else { return Ok(None) };
                 if !is_lake_due {
@@ -170,7 +181,6 @@ impl<'a> Snapshot<'a> {
             }
             collect.add_round(&readings);
         }
-        Ok(collect.cut())
     }
 
     async fn read_tables(
@@ -223,11 +233,12 @@ impl<'a> Snapshot<'a> {
         }
     }
 
-    async fn views(&self, cut: Time) -> Result<BTreeMap<String, View>> {
+    async fn views(&self, collect: &Collect) -> Result<BTreeMap<String, View>> {
         let tables = self.tables.iter().filter_map(|(name, table)| {
             Some((name.clone(), self.logs.log(*table), self.heads.get(table)?.0.clone()))
         });
         let views = stream::iter(Vec::from_iter(tables)).map(|(name, log, head)| async move {
+            let cut = collect.cut_of(log.id);
             let view = self.logs.view_in(&log, head.clone(), Target::AsOf(cut), Position::MAX);
             let view = view.await.map_err(purged)?;
             let reach = self.reach(view.reach, &name, &head, cut);

@@ -30,14 +30,14 @@ impl Cut {
     ) -> Result<Together> {
         let logs = &self.logs;
         let all = read.iter().map(|(table, _)| *table).chain(wanted.iter().copied());
-        let (heads, newest) = logs.heads_at_one_time(all.collect()).await?;
+        let heads = logs.heads_at_one_time(all.collect()).await?;
         let view_at = async |table: TableId, time: Time| {
-            let (log, head) = (logs.log(table), heads[&table].clone());
+            let (log, head) = (logs.log(table), heads[&table].0.clone());
             logs.view_in(&log, head, Target::AsOf(time), self.lake.state.position).await
         };
         let next_after = async |table: TableId, mark: Mark| -> Result<Option<Mark>> {
             let later = mark.version.saturating_add(1)..=Version::MAX;
-            let mut batches = pin!(logs.log(table).commits(&heads[&table], later));
+            let mut batches = pin!(logs.log(table).commits(&heads[&table].0, later));
             while let Some(commits) = batches.try_next().await? {
                 let counts = |commit: &&Commit| !commit.change.operation.keeps_rows();
                 if let Some(commit) = commits.iter().find(counts) {
@@ -47,10 +47,14 @@ impl Cut {
             Ok(None)
         };
 
-        let mut views = try_join_all(wanted.iter().map(|table| view_at(*table, newest))).await?;
+        let mut views = try_join_all(wanted.iter().map(|it| view_at(*it, heads[it].1))).await?;
         let marks = read.iter().copied().chain(views.iter().map(|view| (view.table, view.mark)));
         let marks = Vec::from_iter(marks);
         let mut missed = try_join_all(marks.iter().map(|it| next_after(it.0, it.1))).await?;
+        for (table, missed) in wanted.iter().zip(&mut missed[read.len()..]) {
+            // What is past its own table's cut came before nothing that the snapshot holds.
+            missed.take_if(|mark| mark.time > heads[table].1);
+        }
         if let Some(first) = missed.iter().flatten().map(|mark| mark.time).min() {
             // Whatever the clocks say, nothing is left out that the transaction knew to be saved.
             let known = read.iter().map(|(_, mark)| mark.time).fold(self.known, Time::max);
@@ -68,10 +72,10 @@ impl Cut {
     /// It may hold transactions that were decided after this cut.
     pub async fn views_at(&self, tables: &[TableId], time: Time) -> Result<Vec<View>> {
         let logs = &self.logs;
-        let (heads, _) = logs.heads_at_one_time(tables.to_vec()).await?;
+        let heads = logs.heads_at_one_time(tables.to_vec()).await?;
         let view = async |table: &TableId| {
-            let (log, head) = (logs.log(*table), heads[table].clone());
-            logs.view_in(&log, head, Target::AsOf(time), Position::MAX).await
+            let (log, (head, cut)) = (logs.log(*table), heads[table].clone());
+            logs.view_in(&log, head, Target::AsOf(time.min(cut)), Position::MAX).await
         };
         try_join_all(tables.iter().map(view)).await
     }

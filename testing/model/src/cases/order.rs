@@ -7,13 +7,13 @@ pub const CASES: &[Case] = &[
         name: "order/appends",
         is_short: true,
         setup: Setup::Order(&[&[&[0], &[1]], &[&[1], &[2], &[1], &[2]]]),
-        branches: &["a commit is past the cut", "a fourth round is needed"],
+        branches: &["a commit is past the cut", "a cut is lowered", "a fourth round is needed"],
     },
     Case {
         name: "order/transactions",
         is_short: true,
         setup: Setup::Order(&[&[&[0], &[1, 2], &[0]], &[&[2], &[1]]]),
-        branches: &["a commit is past the cut", "a fourth round is needed"],
+        branches: &["a commit is past the cut", "a cut is lowered", "a fourth round is needed"],
     },
     Case {
         name: "past/stalls",
