@@ -15,7 +15,7 @@ So a job that reads the table which it follows is ordered after it.
 **Test.** `a_write_follows_what_it_read_though_the_store_misled_both_committers`, `test_a_snapshot_holds_what_a_writer_had_read_however_it_was_dated`, and the model's `order` searches, whose clocks are now half an hour apart. The mutant `behind-r9-follows-only-ten-seconds` has the old limit.
 That test's case of a day, and `test_a_snapshot_holds_what_another_process_had_committed_before`, are expected to fail.
 
-**Cost.** A date that is up to an hour ahead spreads to the tables that its readers write, until it comes. Their history stays that much longer, and reads at the present time are [refused](A42-present-misses-commits.md) meanwhile.
+**Cost.** A date that is up to an hour ahead spreads to the tables that its readers write, until it comes. Their history stays that much longer, and reads at the present time are [refused](A42-present-misses-commits.md) meanwhile, as are [DuckDB's](engines-and-dates-ahead.md) of those that had a transaction.
 
 **No fix is possible** for a date that is further ahead, as only a folder can have. If `a` is dated next month and its reader then writes `z`, a snapshot at tomorrow cannot have `a`.
 Order demands that it lacks `z`, and reading by time that it has `z`. Following that date would misdate a whole lake for a month, since nearly every writer reads the lake log.

@@ -92,6 +92,42 @@ def test_duckdb_sees_all_or_none_though_its_clock_is_ahead_of_the_writer_s(
         assert found(db, "b") == first
 
 
+def test_duckdb_does_not_miss_a_transaction_that_is_dated_ahead(
+    shared_cluster,
+    folder,
+    run_ahead,  # noqa: F811
+):
+    with Catalog(str(folder)) as catalog:
+        lake, db = catalog.lake, catalog.duckdb()
+        for name in "abc":
+            lake.create_table(name, SCHEMA).append(rows(0))
+        run_ahead(600, folder, "sql", "INSERT INTO c (id) VALUES (1)")
+        # Whatever its reader writes is dated after it.
+        assert ids(lake.table("c").scan()) == found(db, "c") == [0, 1]
+        both(lake, 1)
+        with pytest.raises(duckdb.Error, match=r"DuckDB would miss it.*@v2"):
+            found(db, "a")
+        assert found(db, '"a@v2"') == [0, 1]
+
+
+@pytest.mark.timeout(600)
+def test_spark_writes_to_a_table_that_is_dated_ahead(
+    shared_cluster,
+    folder,
+    run_ahead,  # noqa: F811
+    tmp_path,
+    monkeypatch,
+):
+    monkeypatch.setenv("MASTER", "local[1]")
+    with Catalog(str(folder)) as catalog:
+        table = catalog.lake.create_table("t", SCHEMA)
+        run_ahead(1800, folder, "sql", "INSERT INTO t (id) VALUES (0), (1)")
+        with start_spark(catalog, tmp_path) as spark:
+            spark.sql("INSERT INTO lake.default.t VALUES (2, 'oslo', 1)")
+            spark.sql("DELETE FROM lake.default.t WHERE id = 1")
+        assert ids(table.scan()) == [0, 2]
+
+
 @pytest.mark.xfail(reason="DuckDB's moment goes by its own clock, which it never sends")
 def test_duckdb_sees_all_or_none_though_its_clock_is_ahead_of_the_catalog_s(catalog):
     def date_a_minute_early(method, path, forward):

@@ -23,6 +23,7 @@ mod uploads;
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline::{Error, Table, TableId, TableView, Target, Time, Version};
 use ledgerline_bucket::{Hedging, Objects};
@@ -56,6 +57,9 @@ enum Dead {
     All,
     Some(DeleteFile),
 }
+
+/// Java cannot commit to a table whose last update is logged a minute ahead of its own clock.
+const MOST_LOGGED_AHEAD: Duration = Duration::from_secs(30);
 
 /// All that is needed to serve one version, and to build the next from it.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -103,7 +107,12 @@ impl Served {
         if let Some(((_, list_key), current)) = bait.zip(history.last_mut()) {
             current.list_key = Some(list_key.clone());
         }
-        let mut metadata = metadata_of(&self.view, *day).render(schemas, &history);
+        let mut metadata = metadata_of(&self.view, *day);
+        if library == Library::Java {
+            let now = metadata.lake.logs().objects().now_or_later();
+            metadata.time = metadata.time.min(now + MOST_LOGGED_AHEAD);
+        }
+        let mut metadata = metadata.render(schemas, &history);
         if bait.is_some() {
             // So it looks for new rows in an overwrite's range before it sends that again.
             for key in RETRY_ISOLATIONS {

@@ -25,6 +25,8 @@ const MOST_COMMITS: u64 = 10_000;
 const USUAL_TWINS: usize = 8;
 const RECENT: Duration = Duration::from_secs(2);
 const MOST_TWINS: usize = 64;
+/// Right clocks are never further apart.
+const SKEW: Duration = Duration::from_secs(4);
 
 /// A table's latest transactions of several tables, as far as this server has looked.
 #[derive(Clone, Debug, Default)]
@@ -75,6 +77,9 @@ impl Mirrors {
 
         let marks = known.marks.iter().rev().filter(|mark| mark.version <= view.version());
         let marks = Vec::from_iter(marks.take_while(|mark| mark.time > earliest).copied());
+        if let Some(newest) = marks.first() {
+            check_is_past(view, newest.time)?;
+        }
         let is_wanted = |(count, mark): &(usize, &Mark)| {
             *count < USUAL_TWINS
                 || mark.time > asked - RECENT
@@ -115,6 +120,20 @@ impl Mirrors {
             result => result,
         }
     }
+}
+
+/// DuckDB would take a transaction that is dated ahead for one that was saved after it began.
+fn check_is_past(view: &TableView, time: Time) -> Result<()> {
+    let lead = time.since(view.table().lake().logs().objects().now_or_earlier());
+    if lead <= SKEW {
+        return Ok(());
+    }
+    Err(Failure::from(Error::InvalidInput(format!(
+        "a saved transaction is dated {} s ahead of the catalog's clock, so DuckDB would miss it: \
+         set the clock that is wrong, or wait that long, or put @v{} after the table's name",
+        lead.as_secs(),
+        view.version()
+    ))))
 }
 
 impl Transactions {
