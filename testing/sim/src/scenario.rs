@@ -90,11 +90,16 @@ pub async fn play(world: &Arc<World>) {
     if timeout(ERASURE_PAUSE * 4, erase(world)).await.is_err() {
         world.violate(Checker::Progress, "the last cleanup never ended".to_owned());
     }
-    // This comes last, because it leaves a table that no cleaner of this release may clean.
+    // These come last, because each leaves a table that no cleaner of this release may clean.
     let laggard = Client::new(&Process::start(world, Role::Writer(Via::Direct)));
     match timeout(PROGRESS, laggard.meet_a_later_release()).await {
         Ok(Ok(())) => laggard.process.stop(),
         failure => world.violate(Checker::Progress, format!("a later release gave {failure:?}")),
+    }
+    let loser = Client::new(&Process::start(world, Role::Writer(Via::Direct)));
+    match timeout(PROGRESS, loser.meet_a_lost_segment()).await {
+        Ok(Ok(())) => loser.process.stop(),
+        failure => world.violate(Checker::Progress, format!("a lost segment gave {failure:?}")),
     }
 }
 

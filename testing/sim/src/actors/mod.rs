@@ -7,6 +7,7 @@ mod definer;
 mod draft;
 mod edits;
 mod laggard;
+mod loser;
 mod merger;
 mod names;
 mod padder;

@@ -55,6 +55,11 @@ impl Store {
         self.past.lock()
     }
 
+    /// Breaks the bucket's contract. The checkers still go by what the key held.
+    pub async fn lose(&self, key: String) {
+        let _ = self.objects.delete(&[key]).await;
+    }
+
     fn witness(&self, key: &str, bytes: &[u8]) {
         let digest = &mut self.past().digest;
         *digest = xxh3_64_with_seed(key.as_bytes(), *digest ^ self.env.now().0.cast_unsigned());
