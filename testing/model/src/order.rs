@@ -133,6 +133,9 @@ impl Snapshots {
         if reader.due.is_empty() || stops_early {
             let mut cuts = [0, 1, 2].map(|table| collect.cut_of(log(table)));
             remarks.reach_if(cuts.iter().any(|cut| *cut != cuts[0]), "a cut is lowered");
+            if self.rules.lacks(Rule::KeepWhatWasRead) {
+                cuts.fill(collect.cut());
+            }
             if self.rules.lacks(Rule::CutAtOneTime) {
                 cuts.fill(Time::MAX);
             }

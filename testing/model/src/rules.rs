@@ -167,6 +167,8 @@ rules! {
         ReadAgain,
         /// It does so until a round shows nothing new, and not only once.
         ReadUntilNoNews,
+        /// A lowered cut takes nothing back from a table that is not read again.
+        KeepWhatWasRead,
     }
     R11 {
         /// A read at a past time goes by the names of that time.

@@ -82,7 +82,7 @@ impl Rule {
             | Self::CutAtOneTime
             | Self::ReadAgain
             | Self::ReadUntilNoNews => ("order/appends", Ordered),
-            Self::CutAtNewestCommit => ("order/appends", Fresh),
+            Self::CutAtNewestCommit | Self::KeepWhatWasRead => ("order/appends", Fresh),
             Self::NamesOfThatTime => ("transactions/names", Repeatable),
             Self::ReadOnlyClosedTimes | Self::QueueKeepsTimeOpen => ("past/stalls", Repeatable),
             Self::RereadTable => ("transactions/forgetting", Fresh),
