@@ -17,3 +17,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [An attack on the fixes of the store, of compaction and of checkpoints](store.md)
 - [What the unfinished work knew about bugs of `9bf93ca`](unfinished-work.md)
 - [Upserts, the key index, compaction and restore](upserts.md)
+- [The fixes of H5, and a second hunt in keys, compaction, changes and restore](upserts-again.md)

@@ -12,4 +12,4 @@ All on `d57103c`, optimised.
 | [D29](../bugs/D29-index-of-another-log.md): another log's index, with the same staged file at other row ids, and after sorts on both sides | Held |
 | [B4](../bugs/B4-short-lived-writers.md): 230 processes in turn that each made one transaction, table, SQL insert, upsert, setting, claim or pin, or an append with a timeout of 0.5 s, and ended at once | Every log had checkpoints |
 
-Not attacked: any of this on a store with faults, or with a retention short enough for cleanup to race it.
+The [second review](upserts-again.md) did this on a store with faults, and with a retention short enough for cleanup to race it.
