@@ -21,3 +21,6 @@ An unused source with no rows still empties the table.
 **No fix is possible.** Take `full.to_reader()` after `read_all()`, and `empty.to_reader()` untouched. The first must be refused, and the second must empty the table. Arrow's stream has four calls, for its schema, its next batch,
 its last error and its release, and both answer each alike. pyarrow's object has no other state to show, and cannot be pickled. The readers of DuckDB, of pyarrow's CSV and of Polars' `collect_batches` were tried too: spent or empty,
 each gives its schema and no batch. The reading was done before any code of ours ran, on an object that we did not make, so nothing that we write or serve can make them differ.
+
+**Tried.** Refusing every such reader that gives no batch would close it. But a query of DuckDB's that finds nothing is such a reader, and a job that overwrites a day with it would then fail on each empty day.
+Having our own reader fail when it is pulled past its end does not help where another wraps it: pyarrow lets go of a source that has ended, and never pulls it again.

@@ -13,7 +13,7 @@ It is refused only if what was read gives an effect that neither snapshot does, 
 
 **Test.** `python/tests/test_one_snapshot.py`.
 
-**Cost.** One or two more rounds of reads for a statement of several tables. One whose tables were read apart runs its query up to three times more. If it writes random values, its trials never agree, and it is refused.
+**Cost.** One or two more rounds of reads for a statement of several tables. One whose tables were read apart runs its query up to three times more. If it writes random values, its trials never agree, and it is refused. Sums of floats and a `LIMIT` with no order often differ from run to run too.
 Within a transaction the order goes by commits' times, so a table that joins an earlier one may be read as far back as committers' clocks differ.
 
 **Tried.** Refusing every write from tables that do not fit: on busy tables hardly any got through.

@@ -16,4 +16,4 @@ removed the one that counts presses.
 
 **No fix is possible.** One program's handler exits, and another's only asks it to stop after the present query. After one press the first read must end, and the second must not. Only running the handler tells which it is,
 and Python runs it on the main thread alone. In five runs of six, with a handler that printed, it had not run 1.5 s after the press: that thread was inside DuckDB, waiting for the batch.
-We can free it only with rows, which we do not have, or with an end or an error, which is to stop the read. Run on another thread, a handler could not call `signal.signal`, as many do first.
+We can free it only with rows, which we do not have, or with an end or an error, which is to stop the read. Batches of no rows were tried, one each 50 ms: DuckDB passes over them, and in six runs of six the handler ran only when the stream ended. Run on another thread, a handler could not call `signal.signal`, as many do first.

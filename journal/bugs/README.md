@@ -213,6 +213,7 @@ One that is marked open may be so only in part, and its file says which.
 - [`regr_avgx` of an infinity was NaN, and a constant correlated with anything](regression-mean-of-infinity.md)
 - [`~` matched any part of a text, and `SIMILAR TO` took no regular expression](regular-expressions.md)
 - [A named writer's saved batch was called invalid when it came again](repeat-that-cannot-be-made.md)
+- [A named writer's saved transaction was called expired, or its files committed, when it came again](repeat-refused-by-its-other-table.md)
 - [With disks nearly full, the store moved replicas to and fro without end](replicas-moved-to-and-fro.md)
 - [`resolve` could not tell of a new, idle table's commits within their retention](resolve-on-an-empty-table.md)
 - [A relay acknowledged commits that nobody could read, after a backup was put back](rolled-back-under-a-relay.md)

@@ -75,21 +75,29 @@ impl Writer {
 
     /// Gives back an error that these edits met, unless it only shows that they were saved before.
     pub async fn unless_repeated(&self, edits: &[Edit], error: Error) -> Result<Saved> {
-        if matches!(error, Error::Conflict { .. }) {
-            // A caller may repeat a transaction that was saved, under a new request id. A table to
-            // which it added files recognises that, but any other just sees a conflict with the
-            // first copy. The caller must not hear "conflict" then, or it would take it for unsaved.
-            let heads = edits
-                .iter()
-                .map(async |edit| self.logs().settled(&self.logs().log(edit.table)).await);
-            for (index, (edit, head)) in edits.iter().zip(try_join_all(heads).await?).enumerate() {
-                match check_write(&head.state, edit.change.as_deref(), edit.basis.as_ref()) {
-                    Ok(_) | Err(Refusal::Conflict(..)) => {}
-                    Err(refusal) => return self.refused(edits, index, refusal).await,
-                }
-            }
+        // A caller may repeat a transaction that was saved, under a new request id. A table with its
+        // writer's name or its files recognises that, but any other refuses it for reasons of its
+        // own. The caller must not hear those, or it would take it for unsaved.
+        let is_named = edits.iter().flat_map(|edit| &edit.change).any(|it| it.token.is_some());
+        match error {
+            Error::Conflict { .. } => {}
+            Error::Expired(_) | Error::AlreadyExists(_) if is_named => {}
+            _ => return Err(error),
         }
-        Err(error)
+        let heads =
+            edits.iter().map(async |edit| self.logs().settled(&self.logs().log(edit.table)).await);
+        let refusals = edits.iter().zip(try_join_all(heads).await?).map(|(edit, head)| {
+            check_write(&head.state, edit.change.as_deref(), edit.basis.as_ref()).err()
+        });
+        let telling = refusals
+            .enumerate()
+            .filter_map(|(index, refusal)| Some((index, refusal?)))
+            .filter(|(_, refusal)| !matches!(refusal, Refusal::Conflict(..)))
+            .min_by_key(|(_, refusal)| !matches!(refusal, Refusal::Replayed(..)));
+        match telling {
+            Some((index, refusal)) => self.refused(edits, index, refusal).await,
+            None => Err(error),
+        }
     }
 
     /// Creates a table, whose version 0 this is.

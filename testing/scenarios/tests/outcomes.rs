@@ -85,6 +85,26 @@ async fn a_batch_that_is_repeated_after_a_takeover_gets_its_first_answer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_named_transaction_gets_its_first_answer_whatever_its_other_table_says() {
+    let me = World::new(Profile::S3, 12).process(Via::Direct);
+    let (a, b) = (me.create("a").await, me.create("b").await);
+    // Which of two refusals is heard may go by the tables' ids, so each takes both parts.
+    for (named, other) in [(a, b), (b, a)] {
+        let token = Some(Token { name: "job".to_owned(), epoch: 0, sequence: 0 });
+        let batch = edit(named, Change { token, ..me.staged(named).await });
+        let (committed, expired) = (me.staged(other).await, me.staged(other).await);
+        let send = |rows| me.writer.commit(vec![edit(other, rows), batch.clone()]);
+        let first = send(committed.clone()).await.unwrap();
+        sleep(DAY).await;
+        fence(&me, other.into()).await;
+        for rows in [expired, committed] {
+            let again = send(rows).await.unwrap();
+            assert_eq!((again.replayed, &again.marks), (true, &first.marks));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_table_and_its_first_rows_are_one_request() {
     let world = World::new(Profile::S3, 3);
     let (me, table) = (world.process(Via::Direct), TableId(7));
