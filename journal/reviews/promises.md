@@ -133,7 +133,7 @@ No run was undecided, and none showed a commit lost, doubled or torn, or a wrong
 - **(h)** A reader whose clock was ten minutes fast was told that a pin had lapsed. A store node's clock had been ahead and set right half a minute or more before, but [its replies were still dated ahead](../bugs/store-date-stayed-ahead.md).
 
 Both seeds of `check-meddling` were then run side by side with the mended store, as a debug build, and the same clients and servers. Neither had a violation, and **both are undecided**:
-504 and 92 versions of the hottest table expired unnoted. The notes were late, so the maintainers were frozen for 113 and 121 s, and the rig lets them go when the faults end, however late the notes still are. That is not mended.
+504 and 92 versions of the hottest table expired unnoted. The notes were late, so the maintainers were frozen for 113 and 121 s, and the rig lets them go when the faults end, however late the notes still are. That [was mended later](#the-rig-and-two-mutants).
 
 ### The mutants
 
@@ -159,3 +159,39 @@ To save 80 builds, the patches were put into one behind a switch, and for the ra
 
 **Spark's overwrite (D1)** is now a scene of `--directors`, with catalogs that are killed. On `9bf93ca` it erased an append 16 times of 16, and in `check-edges` above 0 of 39.
 That run of `9bf93ca` also showed the other four scenes failing again: 29 scripts of 29, 8 writes from two tables of 19, 4 erasures of 4, and 3 stalled puts of 4.
+
+## After the second fixes
+
+Run by a fourth person who wrote none of the code, on optimised builds, with a load average of 30 to 330. These are all the runs.
+The amended judge had been lost, and was written again. It demands the refusals of D8 and A9, and three more falsified records test it. The old judge misses the two that concern those refusals.
+
+| The outside check: build | Seed | Relays | Seconds | Faults | Commits | Its own judge | The amended one |
+|---|--:|--:|--:|--:|--:|---|---|
+| `3a1086d` | 873993 | 2 | 220 | 81 | 10,229 | Failed: (a) twice. Also (i) | Undecided: (i). Its first draft failed: (j) |
+| `3a1086d` | 108438 | 0 | 220 | 78 | 12,574 | Failed: (a) twice | Passed |
+| `3a1086d` | 639807 | 2 | 800 | 299 | 33,107 | Failed: (a) 3 times | Passed |
+
+| Our own, on `3a1086d` | Seed | Faults | Versions | |
+|---|--:|--:|--:|---|
+| `check-meddling` | 898179 | 210 | 22,828 | Passed |
+| `check-meddling` | 537310 | 115 | 13,498 | Passed |
+| `check-zombies` | 969415 | 382 | 29,872 | Passed |
+| `check-faces` | 415185 | 30 | 17,267 | Passed |
+| `check-trim` | 148893 | 43 | 18,782 | Passed |
+
+No run showed a commit lost, doubled or torn, a wrong read or a hang. The outside check saw every version, and its long run trimmed the lake log. In our own, maintainers were never held.
+
+- **(i)** The judge missed one of the lies that test it. The lie turns the last get of the record's first 70 s into a 404. That key's only put had no answer and no other get had seen it, so a 404 was right. Told of the whole record, the lie is caught.
+- **(j)** An engine's append was saved over a native append of one of its keys. An append conflicts with nothing (promise 33), so the draft asked too much. It had followed a sentence of `docs/engines.md`, which was wrong and is mended.
+
+The 249 outside cases of the known bugs all pass on `3a1086d`, Spark's and the large upsert included. Two failed at first because their child process could not import `boto3`, and passed once it could.
+
+### The rig and two mutants
+
+| Change | As strict? |
+|---|---|
+| Maintainers are held for late notes until the load ends (`f7bd6d8`) | Yes. The faults and the checkers are the same. The last calm counts only time in which they run, and a run without all of it is undecided. Its test fails with each of three rules taken out. No run above had late notes, so a small one had its auditors frozen for 30 s as the faults ended: the old rig was undecided six times over, and the new one held its maintainer for 37 s and passed |
+| Two mutants of `resolve` (`4fc6e72`) | Yes. Each replaces the one error that it replaced before. Seed 0 catches both, and passes without them |
+| Holds are recorded, and the script of mutants counts only true catches (`aad282a`) | Yes, and more. Tried with three pairs of builds, it counts a true catch, and neither a sound build nor a seed that fails anyway |
+| The scene of an engine's overwrite (`aad282a`) | It only adds a demand. It was read, and not run. It would also pass if every such overwrite were refused |
+| `r13-pause-counts` (`a291b7b`) | **It is coarser:** it now removes two rules, so no mutant shows that a segment's `stored` date is needed by itself. Read, and not run |
