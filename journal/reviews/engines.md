@@ -63,6 +63,7 @@ DuckDB still says that a table does not exist if a query names a time in the hou
   With no token, that one erased an append if any commit came after the other thread's query. Real Spark showed each, in four ways of setting it up.
 - [Two transactions of PyIceberg's that deleted an empty range and then filled it](../bugs/A9-two-upserts-of-a-new-key.md) were both saved.
 - [`inspect.entries()`](../bugs/pyiceberg-could-not-list-entries.md), and [a job's own `app-id`](../bugs/A10-snapshot-properties.md).
+- Two more fixes that were left to try: [a load checks every imported file](../bugs/A13-rewritten-import.md), and [PyIceberg's overwrites of a new table with no key conflict](../bugs/A9-two-upserts-of-a-new-key.md).
 - The documents said that an engine's append is refused by any write of its keys that it missed. A native append claims none, and stays.
 
 **Confirmed, and open.** [The planner that hangs](../bugs/stream-that-plans-ahead-hangs.md), and [DuckDB's wording](../bugs/duckdb-at-a-recent-time.md). PyIceberg's `inspect.all_files()` and `all_manifests()` fail at the signpost, which is unreadable on purpose.
@@ -72,9 +73,11 @@ DuckDB still says that a table does not exist if a query names a time in the hou
 - A handle's token: none of five forged ones could write or got past a wrong token, and neither the most detailed log nor the metrics had a token.
 - DuckDB's load, when the catalog is denied writes: it gave the rows, after 3 s the first time. When every put gets a 503 it fails, after DuckDB's two minutes, where PyIceberg still reads a version that was loaded before. That is the recorded cost of closing the log.
 - Spark's `MERGE`, `UPDATE` and `DELETE` through a handle that another thread had moved past a delete, an upsert or a compaction. Spark refused each itself.
+- The guards: streams from 16 times in and around three shared snapshots, in a history of over 1,000, with each planner and with `availableNow`. Each gave the right rows or named the guard.
+- Null lists: PyIceberg's delete of another row, with ten nested kinds of column. Each null stayed, or the delete was refused.
 - Twelve ordinary statements and two compactions in one thread, in six ways of setting Spark up. With no cache none was refused.
 
 **The changed tests** are as strict. Five lost only their marks as expected failures, and two gained a case. The check of appends that share a snapshot now starts a stream just after them, where it started one near the end, and has one more stream that must fail.
 `test_a_stream_can_start_between_any_two_appends` tries only a time near the end, whatever its name says. It is the check with Spark that tries one among appends that share a snapshot.
 
-**The open bugs.** The files of the null lists, A5, A9, A13 and A41 each show an attempt that failed, or two cases that send the same and must end differently. The planner's code bears out A41's.
+**The open bugs.** For what is left, the files of D1, the null lists, A5, A9, A13 and A41 each show an attempt that failed, or two cases that send the same and must end differently. The planner's code bears out A41's.

@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import ledgerline as ll
@@ -311,6 +312,27 @@ def test_two_upserts_of_one_new_row_conflict_though_the_table_has_no_key(catalog
 
 
 UNUSED = pytest.mark.xfail(reason="version 0 has no snapshot that could hold the bait", strict=True)
+
+
+@pytest.mark.parametrize("key", [[], pytest.param(["id"], marks=UNUSED)])
+def test_overwrites_of_a_new_table_conflict_only_within_a_range(catalog, key):
+    native = catalog.lake.create_table("t", SCHEMA, key=key)
+    first, same, other, appender = (catalog.load("t") for _ in range(4))
+    first.overwrite(rows(7, depot="bern"), "depot = 'bern'")
+    with pytest.raises((CommitFailedException, ValidationException)):
+        same.overwrite(rows(8, depot="bern"), "depot = 'bern'")
+    other.overwrite(rows(9, depot="riga"), "depot = 'riga'")
+    appender.append(rows(10, depot="bern"))
+    assert ids(native.scan()) == [7, 9, 10]
+
+
+@pytest.mark.parametrize("properties", [{}, {"commit.retry.num-retries": "0"}])
+def test_appends_to_a_new_table_at_one_moment_all_pass(catalog, properties):
+    native = catalog.lake.create_table("t", SCHEMA, properties=properties)
+    engines = [catalog.load("t") for _ in range(8)]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda id: engines[id].append(rows(id)), range(8)))
+    assert ids(native.scan()) == list(range(8))
 
 
 @pytest.mark.parametrize("before", [[1], pytest.param([], marks=UNUSED)], ids=["used", "new"])

@@ -305,8 +305,9 @@ def test_an_engine_is_not_shown_an_imported_file_that_was_rewritten(catalog, tmp
         catalog.load("t").scan().to_arrow()
 
 
+@pytest.mark.parametrize("is_limited", [False, True])
 def test_loads_check_many_imported_files_in_turn_and_pass_one_that_was_only_touched(
-    catalog, tmp_path
+    catalog, tmp_path, is_limited
 ):
     (tmp_path / "old").mkdir()
     paths = [tmp_path / f"old/{id:03}.parquet" for id in range(300)]
@@ -315,7 +316,9 @@ def test_loads_check_many_imported_files_in_turn_and_pass_one_that_was_only_touc
     catalog.lake.import_files("t", tmp_path / "old")
     catalog.restart("--allow-imports", tmp_path / "old")
     paths[0].touch()
-    catalog.load("t")
+    if is_limited:
+        catalog.lake.table("t").configure(properties={"ledgerline.imports-per-load": "256"})
+        catalog.load("t")
     pq.write_table(pa.table({"id": [-1]}), paths[-1], compression="none")
     for _ in range(3):
         with pytest.raises(RESTError, match="changed since it was imported"):

@@ -66,6 +66,13 @@ pub fn is_default(key: &str, value: &str) -> bool {
     (key, value) == RETRY_FOR
 }
 
+/// Whether an engine tries a commit again by itself after a conflict.
+pub fn allows_retries(definition: &Definition) -> bool {
+    let limits =
+        ["commit.retry.num-retries", RETRY_FOR.0].map(|key| definition.properties.get(key));
+    limits.into_iter().flatten().all(|limit| limit.parse::<u64>().is_ok_and(|limit| limit > 0))
+}
+
 /// Whether engines are told that bounds of text are never cut short, and so are values. Ours may be.
 pub fn has_full_metrics(definition: &Definition) -> bool {
     definition.properties.iter().any(|(key, mode)| {

@@ -279,8 +279,9 @@ async fn commit_table(
     let occasion = request
         .last_snapshot()
         .map_or(Occasion::Other, |it| Occasion::Writing(it.snapshot_id.cast_unsigned()));
-    let served = catalog.commit_table(&name, request, Client::of(&headers)).await?;
-    after_write(&catalog, &headers, served.response(Library::of(&headers)), occasion).await
+    let library = Library::of(&headers);
+    let served = catalog.commit_table(&name, request, (library, Client::of(&headers))).await?;
+    after_write(&catalog, &headers, served.response(library), occasion).await
 }
 
 /// The answer to a write is a load too.
@@ -324,6 +325,8 @@ async fn commit_tables(
     headers: HeaderMap,
     body: Body<Transaction>,
 ) -> Result<StatusCode> {
-    catalog.commit_tables(read(body)?.table_changes, Client::of(&headers)).await?;
+    catalog
+        .commit_tables(read(body)?.table_changes, (Library::of(&headers), Client::of(&headers)))
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }

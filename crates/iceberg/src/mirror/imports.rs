@@ -10,8 +10,8 @@ use ledgerline_format::{FileId, IdSet};
 use super::{Dead, Mirrors, Served};
 use crate::failure::Result;
 
-/// Each costs a request. A table with more has them checked by its loads in turn.
-const FILES_PER_LOAD: usize = 256;
+/// The table property that says how many a load checks at most, in turn. Each costs a request.
+const FILES_PER_LOAD: &str = "ledgerline.imports-per-load";
 const FILES_AT_ONCE: usize = 64;
 
 /// What this server has found of a table's imported files.
@@ -38,7 +38,8 @@ impl Mirrors {
         let next = checked.lock().next;
         let in_turn = imports().skip_while(|id| *id < next);
         let in_turn = in_turn.chain(imports().take_while(|id| *id < next));
-        let ids = Vec::from_iter(in_turn.take(FILES_PER_LOAD));
+        let most = view.definition().properties.get(FILES_PER_LOAD).and_then(|it| it.parse().ok());
+        let ids = Vec::from_iter(in_turn.take(most.unwrap_or(usize::MAX)));
         let files = view.log_view().files_by_id(&IdSet::from_iter(ids.clone())).await?;
         let check = async |LiveFile { id, file, .. }: &LiveFile| {
             let source = table.lake().source(table.id(), &file.location)?;

@@ -23,7 +23,7 @@ use futures::future::{OptionFuture, try_join_all};
 use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target};
 use ledgerline_commit::Edit;
 use ledgerline_data::Shape;
-use ledgerline_format::{Basis, Change, DataFile, Definition, FileName, layout};
+use ledgerline_format::{Basis, Change, DataFile, Definition, FileName, Filter, layout};
 use serde_json::{Value, json};
 
 use self::adopt::{Adopted, Upload};
@@ -46,6 +46,8 @@ use crate::schema::Schema;
 
 /// How often an append is judged afresh, when the log refuses it for keys that it may not share.
 const MOST_REBASES: usize = 4;
+
+type Sender = (Library, Option<Client>);
 
 /// What a request does to a table.
 struct Prepared {
@@ -112,7 +114,7 @@ impl Catalog {
         &self,
         name: &str,
         request: CommitTable,
-        client: Option<Client>,
+        sender: Sender,
     ) -> Result<Served> {
         let identity = Identity::of(&self.lake, &request);
         let commit = async {
@@ -120,7 +122,7 @@ impl Catalog {
                 return self.finish_creating(name, Wish::new(request.updates)?).await;
             }
             let table = self.lake.table(name).await?;
-            let edit = self.edit(&table, request, client).await.map_err(Failure::of_commit)?;
+            let edit = self.edit(&table, request, sender).await.map_err(Failure::of_commit)?;
             self.finish(Vec::from_iter(edit)).await.map(|()| table.id())
         };
         let table = commit.or_else(|failure| self.saved_before(identity, failure)).await?;
@@ -128,15 +130,11 @@ impl Catalog {
     }
 
     /// Commits to all of several tables, or to none.
-    pub async fn commit_tables(
-        &self,
-        requests: Vec<CommitTable>,
-        client: Option<Client>,
-    ) -> Result<()> {
+    pub async fn commit_tables(&self, requests: Vec<CommitTable>, sender: Sender) -> Result<()> {
         let identity = requests.iter().find_map(|request| Identity::of(&self.lake, request));
         let edits = requests.into_iter().map(|request| async move {
             let name = request.identifier.as_ref().ok_or_else(|| invalid("a table is unnamed"))?;
-            self.edit(&self.lake.table(&name.writable()?).await?, request, client).await
+            self.edit(&self.lake.table(&name.writable()?).await?, request, sender).await
         });
         let commit = async {
             let edits = try_join_all(edits).await.map_err(Failure::of_commit)?;
@@ -176,7 +174,7 @@ impl Catalog {
         &self,
         table: &Table,
         request: CommitTable,
-        client: Option<Client>,
+        sender @ (_, client): Sender,
     ) -> Result<Option<Prepared>> {
         let (wish, now) = (Wish::new(request.updates)?, table.view(Target::Latest).await?);
         wish::check(&request.requirements, table.id(), now.definition())?;
@@ -187,7 +185,7 @@ impl Catalog {
         if wish.snapshots.is_empty() {
             return Ok(alter(table, definition));
         }
-        let changed = self.change_rows(&now, &wish, definition, client).await;
+        let changed = self.change_rows(&now, &wish, definition, sender).await;
         let noted = client.zip(wish.moved(&self.lake));
         if let (Err(Failure::MaybeCached(_)), Some((client, moved))) = (&changed, noted) {
             self.note_end(client, table.id(), moved).await?;
@@ -201,7 +199,7 @@ impl Catalog {
         now: &TableView,
         wish: &Wish,
         definition: Option<Arc<Definition>>,
-        client: Option<Client>,
+        (library, client): Sender,
     ) -> Result<Option<Prepared>> {
         let shape = Shape::new(definition.as_ref().unwrap_or(now.definition()).clone());
         let folder = Folder { lake: &self.lake, table: now.table().id() };
@@ -216,7 +214,13 @@ impl Catalog {
         let change = match intent {
             Intent::Append => {
                 let Some(insert) = insert else {
-                    return Ok(Some(Prepared::new(now.table(), change, None, uploads)));
+                    // With no snapshot there was no bait, so this may be an overwrite. Its retry tells.
+                    let may_overwrite = library == Library::PyIceberg
+                        && wish.parent()? == 0
+                        && properties::allows_retries(now.definition());
+                    let basis =
+                        may_overwrite.then_some(Basis { version: 0, read: Some(Filter::ALL) });
+                    return Ok(Some(Prepared::new(now.table(), change, basis, uploads)));
                 };
                 let job = Job { wish, edit: &edit, parent: now, insert: Some(&insert) };
                 self.check_cached(client, job, seen.surely).await?;
