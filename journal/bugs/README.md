@@ -156,6 +156,8 @@ One that is marked open may be so only in part, and its file says which.
 - [A store node with a bad sector restarted for ever, and was not repaired](bad-sector-never-repaired.md)
 - [A writer that had been held up hid the loss of a log's last segment](bookmark-of-a-slow-writer.md)
 - [Engines were shown another version's files, in a backup whose cache was ahead of its log](cache-ahead-of-its-log.md)
+- [`changes` called a sound file corrupt after a column was widened, dropped and restored](changes-across-a-restored-column.md)
+- [CSV made a null of an empty text, and lost rows of one column](csv-empty-text-and-null.md)
 - [A full compaction ended well and left a row that was deleted by key](erasure-that-could-not-resolve.md)
 - [`changes` told nothing of the values that a restore brought back](changes-missed-a-restored-column.md)
 - [A maintainer went on merging new files after `auto-compact` was turned off](merges-after-auto-compact-off.md)
@@ -232,10 +234,12 @@ One that is marked open may be so only in part, and its file says which.
 - [A statement of very many unions or rows ended a process whose memory is limited](text-too-long-to-parse.md)
 - [SQL stored text with an offset in a `DATE` as its day in UTC](text-with-an-offset-in-a-date.md)
 - [A Spark stream that plans ahead hangs unless it has a limit](stream-that-plans-ahead-hangs.md) **Open**
+- [`to_pandas` rounded long integers beside a null](to-pandas-rounded-long-integers.md)
 - [Trino's insert doubled a key that it had found free](trino-doubled-a-key.md)
 - [Spark's `TRUNCATE` reported success, and left rows that were older than it](truncate-from-a-cached-table.md)
 - [The store obeyed a garbled list of deletes, and a put with no length emptied its object](unchecked-deletes-and-lengths.md)
 - [In a folder, a vacuum that ran only after restarts never did anything](vacuum-after-every-restart.md)
 - [A PyIceberg append that had lost a key took minutes to fail](vain-retries-of-an-append.md)
 - [A loss of power could leave the store without files that it had synced](value-files-names-not-synced.md)
+- [Some of NumPy's and Polars' values were stored as others](values-misread-on-their-way-to-arrow.md)
 - [Vacuum passed over a table whose log was lost, and trimmed the verdicts that it might need](verdicts-of-a-lost-log.md)

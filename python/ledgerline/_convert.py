@@ -22,6 +22,7 @@ from .errors import InvalidInputError
 _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 _LAST = datetime.max.replace(tzinfo=timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
+_PLAIN = {bool, int, float, str, bytes, Decimal}
 
 
 class ArrowStream(Protocol):
@@ -77,6 +78,8 @@ def _capsule(rows: Any) -> object:
     try:
         if is_a(rows, "pandas", "DataFrame") or not hasattr(rows, "__arrow_c_stream__"):
             rows = _to_arrow(rows)
+        if is_a(rows, "polars", "DataFrame"):
+            _refuse_objects(rows.schema)
         if _has_null_rows(rows):
             raise InvalidInputError("a whole row cannot be null: drop it, or make its fields null")
         return rows.__arrow_c_stream__()
@@ -84,6 +87,13 @@ def _capsule(rows: Any) -> object:
         raise
     except (TypeError, ValueError, OverflowError, NotImplementedError) as error:
         raise InvalidInputError(f"these rows cannot be read as Arrow: {error}") from error
+
+
+def _refuse_objects(kinds: Mapping[str, Any]) -> None:
+    """Polars gives Arrow the addresses of Python's objects, as bytes."""
+    for name, kind in kinds.items():
+        if kind.is_object():
+            raise InvalidInputError(f"the column {name!r} holds Python objects: give it a type")
 
 
 def _has_null_rows(rows: Any) -> bool:
@@ -111,13 +121,21 @@ def _to_arrow(rows: Any) -> Any:
                 raise InvalidInputError(
                     f"the column {name!r} must be a list of values: put a single row in a list"
                 )
-        # An iterator gives its values only once, and they are looked at again.
-        given = {name: list(it) if isinstance(it, Iterator) else it for name, it in rows.items()}
+        given = {name: _column(name, values) for name, values in rows.items()}
         return _checked(pa.table(given), given.values())
     if _is_row_list(rows):
         columns = dict.fromkeys(name for row in rows for name in row)
         return _to_arrow({name: [row.get(name) for row in rows] for name in columns})
     raise _not_rows(rows)
+
+
+def _column(name: str, values: Any) -> Any:
+    if is_a(values, "polars", "Series"):
+        _refuse_objects({name: values.dtype})
+    if is_a(values, "numpy", "ndarray") and values.dtype.kind in "SU" and values.ndim:
+        return values.tolist()  # pyarrow would end each value at its first zero byte.
+    # An iterator gives its values only once, and they are looked at again.
+    return list(values) if isinstance(values, Iterator) else values
 
 
 def _checked(table: Any, columns: Iterable[Any]) -> Any:
@@ -126,25 +144,22 @@ def _checked(table: Any, columns: Iterable[Any]) -> Any:
         if is_a(getattr(values, "dtype", None), "pandas", "CategoricalDtype"):
             _to_arrow({name: values.dtype.categories.to_series()})
         has_objects = str(getattr(values, "dtype", "object")) == "object"
-        if has_objects and not hasattr(values, "type") and _may_be_changed(array.type):
-            _check_values(name, array.combine_chunks(), list(values))
+        if has_objects and isinstance(values, Iterable) and not hasattr(values, "type"):
+            _check_values(name, array, list(values))
+        elif is_a(values, "numpy", "ndarray") and values.dtype.kind in "Mm":
+            if ((array.to_numpy() != values) & array.is_valid().to_numpy()).any():
+                raise _changed(name, values.dtype)
     return table
-
-
-def _may_be_changed(kind: Any) -> bool:
-    import pyarrow as pa
-
-    parts = (kind.field(at).type for at in range(kind.num_fields))
-    is_guessed = pa.types.is_temporal(kind) or pa.types.is_floating(kind)
-    return bool(is_guessed) or any(map(_may_be_changed, parts))
 
 
 def _check_values(name: str, array: Any, values: list[Any]) -> None:
     """pyarrow takes the kind of a column's first value, and makes all the others fit it."""
     import pyarrow as pa
 
-    if not _may_be_changed(array.type):
+    kinds = set(map(type, values)) - {type(None)}
+    if len(kinds) < 2 and kinds <= _PLAIN:
         return
+    array = array.combine_chunks() if isinstance(array, pa.ChunkedArray) else array
     if array.null_count:
         values, array = list(compress(values, array.is_valid().to_pylist())), array.drop_null()
     if pa.types.is_struct(array.type):
@@ -153,10 +168,31 @@ def _check_values(name: str, array: Any, values: list[Any]) -> None:
             _check_values(name, part, members)
     elif pa.types.is_list(array.type):
         _check_values(name, array.flatten(), [item for items in values for item in items])
-    elif pa.types.is_temporal(array.type):
-        _check_times(name, array.type, values)
-    elif any(kind.__name__ in ("bool", "bool_") for kind in set(map(type, values))):
-        raise InvalidInputError(f"the column {name!r} mixes numbers with True or False")
+    elif not pa.types.is_boolean(array.type):
+        if pa.types.is_temporal(array.type):
+            _check_times(name, array.type, values)
+        elif any(kind.__name__ in ("bool", "bool_") for kind in kinds):
+            raise InvalidInputError(f"the column {name!r} mixes numbers with True or False")
+        if any(kind.__module__.startswith(("numpy", "pandas")) for kind in kinds):
+            _check_scalars(name, array, values, kinds)
+
+
+def _check_scalars(name: str, array: Any, values: list[Any], kinds: set[type]) -> None:
+    """pyarrow misreads some of NumPy's and pandas' values, so each is held against its result."""
+    import numpy
+
+    results = array.to_numpy(zero_copy_only=False)
+    if results.dtype.kind in "iuf" and kinds == {results.dtype.type}:
+        return
+    for value, made in zip(values, results, strict=True):
+        given = getattr(value, "asm8", value)  # pandas' times, as NumPy's.
+        is_changed = isinstance(given, numpy.generic) and given != made and given == given
+        if is_changed or given is numpy.ma.masked:
+            raise _changed(name, repr(value))
+
+
+def _changed(name: str, what: object) -> InvalidInputError:
+    return InvalidInputError(f"in the column {name!r}, {what} would be changed: cast it first")
 
 
 def _check_times(name: str, kind: Any, times: list[Any]) -> None:

@@ -74,8 +74,14 @@ class Result:
         return reader
 
     def to_pandas(self, **options: Any) -> pandas.DataFrame:
-        """All the rows, as a pandas frame. `options` go to `pyarrow.Table.to_pandas`."""
-        return cast("pandas.DataFrame", self.to_arrow().to_pandas(**options))
+        """All the rows, as a pandas frame. `options` go to `pyarrow.Table.to_pandas`.
+
+        Integers with nulls become floats, or Python's own if a float would round any of them.
+        """
+        rows = self.to_arrow()
+        if any(_would_be_rounded(column) for column in rows.columns):
+            options.setdefault("integer_object_nulls", True)
+        return cast("pandas.DataFrame", rows.to_pandas(**options))
 
     def to_polars(self) -> polars.DataFrame:
         """All the rows, as a Polars frame."""
@@ -212,6 +218,22 @@ class _Stream:
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         return self._capsule
+
+
+def _would_be_rounded(values: Any) -> bool:
+    import pyarrow as pa
+    import pyarrow.compute as pc
+
+    kind = values.type
+    if pa.types.is_struct(kind):
+        return any(map(_would_be_rounded, values.flatten()))
+    if pa.types.is_map(kind):
+        return _would_be_rounded(values.cast(pa.list_(kind.field(0))))
+    if pa.types.is_nested(kind):
+        return _would_be_rounded(pc.list_flatten(values))
+    if not pa.types.is_integer(kind) or not values.null_count:
+        return False
+    return any(abs(end or 0) > 2**53 for end in pc.min_max(values).as_py().values())
 
 
 def _reader(capsule: object) -> pyarrow.RecordBatchReader:

@@ -226,3 +226,20 @@ def test_a_condition_on_times_skips_files_whatever_their_zone_and_unit(lake):
     for where in [*conditions, "took < INTERVAL '36 hours'"]:
         scan = table.scan(where=where)
         assert (len(scan.files()), scan.count()) == (1, 1), where
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_changes_across_a_column_that_was_widened_dropped_and_restored(lake, is_nested):
+    def wrap(value):
+        return {"kept": 1, "n": value} if is_nested else value
+
+    kind = pa.struct({"kept": pa.int8(), "n": pa.int8()}) if is_nested else pa.int8()
+    table = lake.create_table("t", pa.schema({"id": pa.int64(), "v": kind}))
+    table.widen_column(path := "v.n" if is_nested else "v", pa.int64())
+    table.append({"id": [1], "v": [wrap(1000)]})
+    dropped = table.drop_column(path).version
+    table.restore(0)
+    gone = table.changes(dropped).to_arrow().select(["id", "v", "_change_type"])
+    assert gone.to_pylist() == [{"id": 1, "v": wrap(None), "_change_type": "delete"}]
+    with pytest.raises(ll.InvalidInputError, match="read that version whole"):
+        table.changes(0)

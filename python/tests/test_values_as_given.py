@@ -5,10 +5,12 @@ import math
 import subprocess
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
+from uuid import uuid4
 
 import ledgerline as ll
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -17,6 +19,7 @@ from conftest import command
 DAY, TEN = date(2027, 1, 5), datetime(2027, 1, 5, 10)
 LATIN = pa.array([b"Oslo", "Malmö".encode("latin-1")]).view(pa.string())
 REFUSED = object()
+LONG = 2**53 + 1
 
 
 def table_of(lake, kind):
@@ -270,3 +273,81 @@ def test_a_command_that_has_saved_succeeds_though_it_cannot_print(lake, run, tmp
             assert (done.returncode, "cannot be printed" in done.stderr) == (0, True), words
         assert run("scan", "t", stdout=full).returncode == 1
     assert (lake.tables(), stored(lake)) == (["t"], [1, 2])
+
+
+@pytest.mark.parametrize(
+    ("kind", "values"),
+    [
+        (pa.float64(), [np.uint64(2**64 - 1), 0.5]),
+        (pa.int64(), [2, np.True_]),
+        (pa.list_(pa.int64()), [np.ma.array([1, 2], mask=[0, 1])]),
+        (pa.timestamp("us"), np.array([1], "datetime64[10s]")),
+        (pa.timestamp("us"), [pd.Timestamp(np.datetime64("12000-01-01", "s"))]),
+        (pa.date32(), np.array([2**32 + 1], "datetime64[D]")),
+        (pa.duration("us"), [np.timedelta64(1, "10s")]),
+        (pa.binary(), pl.Series([uuid4()], dtype=pl.Object)),
+    ],
+    ids=range(8),
+)
+def test_what_would_reach_arrow_as_another_value_is_refused(lake, kind, values):
+    table = table_of(lake, kind)
+    frames = [values.to_frame("v")] if isinstance(values, pl.Series) else []
+    for given in {"v": values}, *frames:
+        with pytest.raises(ll.InvalidInputError, match="'v'"):
+            table.append(given)
+    assert stored(lake) == []
+
+
+@pytest.mark.parametrize(
+    ("kind", "given", "values"),
+    [
+        (pa.binary(), np.array([b"a\0b", b"a\0c"]), [b"a\0b", b"a\0c"]),
+        (pa.string(), np.array(["a\0b"]), ["a\0b"]),
+        (pa.date32(), np.array([DAY, "NaT"], "datetime64[D]"), [DAY, None]),
+        (pa.float64(), [np.float32(0.5), np.int64(3), None], [0.5, 3, None]),
+        (pa.list_(pa.int64()), [np.arange(2), [np.int8(7)]], [[0, 1], [7]]),
+        (pa.timestamp("us", "UTC"), [pd.Timestamp(TEN, tz="UTC")], [TEN.replace(tzinfo=UTC)]),
+        (
+            pa.map_(pa.string(), pa.string()),
+            [[{"value": "Oslo", "key": "depot"}]],
+            [[("depot", "Oslo")]],
+        ),
+    ],
+    ids=range(7),
+)
+def test_values_in_other_forms_are_kept(lake, kind, given, values):
+    table_of(lake, kind).append({"v": given})
+    assert stored(lake) == values
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.array([LONG, None]),
+        pa.array([[-LONG, None]]),
+        pa.array([{"id": LONG}, None]),
+        pa.array([[("a", LONG), ("b", None)]], pa.map_(pa.string(), pa.int64())),
+    ],
+    ids=range(4),
+)
+def test_a_pandas_frame_keeps_long_integers_beside_nulls(lake, values):
+    table = table_of(lake, values.type)
+    table.append({"v": values})
+    frame = table.scan().to_pandas()
+    assert pa.array(frame["v"], values.type) == values
+    assert lake.sql("VALUES (1), (NULL)").to_pandas()["column1"].dtype == float
+
+
+@pytest.mark.parametrize("columns", ["v", "id,v", "v,id"])
+def test_csv_tells_an_empty_text_from_a_null(lake, run, tmp_path, columns):
+    texts = [None, "", 'a "b",\r\nc', "\n", None]
+    rows = pa.table({"id": range(5), "v": texts}).select(columns.split(","))
+    lake.create_table("t", rows.schema).append(rows)
+    with open(file := tmp_path / "a.csv", "wb") as out:
+        assert run("scan", "t", "--format", "csv", stdout=out).returncode == 0
+    assert pl.read_csv(file)["v"].to_list() == texts
+    file.write_bytes(pl.DataFrame(rows).write_csv(line_terminator="\r\n").encode())
+    assert run("append", "t", file).returncode == 0
+    assert run("create", "u", "--from", file).returncode == 0
+    assert stored(lake) == texts * 2
+    assert lake.table("u").scan().to_arrow() == rows

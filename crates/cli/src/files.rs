@@ -8,14 +8,13 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchIterator, RecordBatchReader};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
-use arrow::{csv, ipc, json};
+use arrow::{ipc, json};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline::{Error, Result, Rows};
 use ledgerline_data::{Guess, as_text, decode, from_text, read_local};
 
-use crate::Progress;
 use crate::brackets::CheckedBrackets;
-use crate::quotes::CheckedQuotes;
+use crate::{Progress, csv};
 
 const BATCH_ROWS: usize = 8192;
 
@@ -62,7 +61,12 @@ fn kind(path: &Path) -> Result<Kind, ArrowError> {
 fn columns(path: &Path) -> Result<SchemaRef, ArrowError> {
     let looks = match kind(path)? {
         Kind::Parquet | Kind::Arrow => return Ok(open(path, &Schema::empty())?.schema()),
-        Kind::Csv => csv_format().infer_schema(csv_bytes(path)?, None)?.0,
+        Kind::Csv => {
+            // Read through first, since Arrow would take in all that follows an open quote.
+            texts(path, &csv_columns(path)?)?.try_for_each(|batch| batch.map(drop))?;
+            let format = arrow::csv::reader::Format::default().with_header(true);
+            format.infer_schema(File::open(path)?, None)?.0
+        }
         Kind::Json => json::reader::infer_json_schema(BufReader::new(File::open(path)?), None)?.0,
     };
     let mut guesses = Vec::from_iter(looks.fields().iter().map(|it| Guess::new(it.data_type())));
@@ -77,7 +81,7 @@ fn open(path: &Path, table: &Schema) -> Result<Reader, ArrowError> {
     let named = match kind(path)? {
         Kind::Parquet => return Ok(Box::new(read_local(file, BATCH_ROWS)?)),
         Kind::Arrow => return arrow_file(file),
-        Kind::Csv => csv_format().infer_schema(csv_bytes(path)?, Some(0))?.0,
+        Kind::Csv => csv_columns(path)?,
         Kind::Json => table.clone(),
     };
     // The table itself refuses a column that it lacks.
@@ -114,20 +118,21 @@ fn arrow_file(file: File) -> Result<Reader, ArrowError> {
 fn texts(path: &Path, columns: &Schema) -> Result<Reader, ArrowError> {
     let schema = retyped(columns, columns.fields().iter().map(|it| as_text(it.data_type())));
     if kind(path)? == Kind::Csv {
-        let builder = csv::ReaderBuilder::new(schema).with_format(csv_format());
-        return Ok(Box::new(builder.with_batch_size(BATCH_ROWS).build(csv_bytes(path)?)?));
+        let (mut rows, typed) = (csv::Reader::new(File::open(path)?)?, schema.clone());
+        let kinds = Vec::from_iter(columns.fields().iter().map(|it| it.data_type().clone()));
+        let batches = std::iter::from_fn(move || rows.columns(&kinds, BATCH_ROWS).transpose())
+            .map(move |columns| RecordBatch::try_new(typed.clone(), columns?));
+        return Ok(Box::new(RecordBatchIterator::new(batches, schema)));
     }
     let builder = json::ReaderBuilder::new(schema).with_strict_mode(true);
     let builder = builder.with_coerce_primitive(true).with_batch_size(BATCH_ROWS);
     Ok(Box::new(builder.build(BufReader::new(CheckedBrackets::new(File::open(path)?)))?))
 }
 
-fn csv_format() -> csv::reader::Format {
-    csv::reader::Format::default().with_header(true)
-}
-
-fn csv_bytes(path: &Path) -> Result<CheckedQuotes<File>, ArrowError> {
-    Ok(CheckedQuotes::new(File::open(path)?))
+/// The columns that a CSV file's first line names, as text.
+fn csv_columns(path: &Path) -> Result<Schema, ArrowError> {
+    let names = csv::Reader::new(File::open(path)?)?.names.into_iter();
+    Ok(Schema::new(Vec::from_iter(names.map(|name| Field::new(name, DataType::Utf8, true)))))
 }
 
 /// Columns of the same names and these types, which may all be null.

@@ -5,13 +5,13 @@
 mod brackets;
 mod commands;
 mod context;
+mod csv;
 mod export;
 mod failure;
 mod files;
 mod logging;
 mod output;
 mod progress;
-mod quotes;
 mod time;
 
 use std::io;

@@ -17,7 +17,7 @@ use serde_json::json;
 use crate::context::Context;
 use crate::export::{NamedFloats, check_times};
 use crate::failure::{Failure, Result};
-use crate::time;
+use crate::{csv, time};
 
 /// A table's columns are as wide as its cells, so a long one is printed in pages.
 const PAGE_ROWS: usize = 1000;
@@ -72,9 +72,8 @@ impl Context {
         let printed = match format.unwrap_or(if self.json { Format::Json } else { Format::Table }) {
             Format::Table => return print_pages(schema, batches).await,
             Format::Csv => {
-                let mut csv = arrow::csv::Writer::new(&mut out);
-                csv.write(&RecordBatch::new_empty(schema.clone()))?;
-                each(batches, |batch| csv.write(batch)).await
+                csv::write_row(&mut out, schema.fields().iter().map(|it| Some(it.name())))?;
+                each(batches, |batch| csv::write_rows(&mut out, batch)).await
             }
             Format::Json => {
                 let mut array = json.build::<_, JsonArray>(&mut out);

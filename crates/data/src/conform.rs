@@ -146,9 +146,8 @@ impl Conform<'_> {
             }
             (_, Type::Map { key, value }) => {
                 let (_, offsets, pairs, nulls) = self.as_list(array, field)?.into_parts();
-                let Some([keys, values]) = pairs.as_struct_opt().map(StructArray::columns) else {
-                    return Err(self.mismatch(array, field));
-                };
+                let (keys, values) =
+                    halves(&pairs).ok_or_else(|| self.mismatch(array, field))?;
                 let parts = vec![self.array(keys, key)?, self.array(values, value)?];
                 let fields = Fields::from(vec![self.form.field(key), self.form.field(value)]);
                 let pairs = StructArray::try_new(fields, parts, None).map_err(misfit)?;
@@ -235,6 +234,14 @@ impl Conform<'_> {
         let (name, wanted) = (&field.name, self.form.data_type(&field.kind));
         invalid(format!("{name:?} must be {wanted}, not {}: cast it first", array.data_type()))
     }
+}
+
+/// A map's keys and values. They come in that order, unless their names say otherwise.
+fn halves(pairs: &ArrayRef) -> Option<(&ArrayRef, &ArrayRef)> {
+    let pairs = pairs.as_struct_opt()?;
+    let [first, second] = pairs.columns() else { return None };
+    let is_reversed = matches!(pairs.column_names()[..], ["value", _] | [_, "key"]);
+    Some(if is_reversed { (second, first) } else { (first, second) })
 }
 
 /// Fails where Arrow's default would put a null, or infinity for a number.
