@@ -146,9 +146,9 @@ def _checked(table: Any, columns: Iterable[Any]) -> Any:
         has_objects = str(getattr(values, "dtype", "object")) == "object"
         if has_objects and isinstance(values, Iterable) and not hasattr(values, "type"):
             _check_values(name, array, list(values))
-        elif is_a(values, "numpy", "ndarray") and values.dtype.kind in "Mm":
-            if ((array.to_numpy() != values) & array.is_valid().to_numpy()).any():
-                raise _changed(name, values.dtype)
+        has_times = is_a(values, "numpy", "ndarray") and values.dtype.kind in "Mm"
+        if has_times and ((array.to_numpy() != values) & array.is_valid().to_numpy()).any():
+            raise _changed(name, values.dtype)
     return table
 
 

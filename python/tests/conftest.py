@@ -24,6 +24,15 @@ def ids(scan):
     return sorted(scan.to_arrow()["id"].to_pylist())
 
 
+def compiled(source, library):
+    """Builds C into a library for `LD_PRELOAD`, and gives its path."""
+    if sys.platform != "linux" or not shutil.which("cc"):
+        pytest.skip("it needs Linux and a C compiler")
+    build = ["cc", "-shared", "-fPIC", "-x", "c", "-o", library, "-"]
+    subprocess.run(build, input=source.encode(), check=True)
+    return str(library)
+
+
 def command():
     """The `ledgerline` that was installed with this Python."""
     return shutil.which("ledgerline", path=Path(sys.executable).parent)

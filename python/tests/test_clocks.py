@@ -4,9 +4,7 @@ import contextlib
 import email.utils
 import json
 import os
-import shutil
 import subprocess
-import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +12,7 @@ from datetime import UTC, datetime, timedelta
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, command, ids, rows
+from conftest import SCHEMA, command, compiled, ids, rows
 from gateway import gateway, s3_error
 
 MINUTE, DAY = 60, 86400
@@ -44,14 +42,10 @@ int fsync(int file) {
 @pytest.fixture(scope="module")
 def run_ahead(tmp_path_factory):
     """Runs the command on a machine whose wall clock is so many seconds ahead."""
-    if sys.platform != "linux" or not shutil.which("cc"):
-        pytest.skip("it needs Linux and a C compiler")
-    library = tmp_path_factory.mktemp("shim") / "clock.so"
-    build = ["cc", "-shared", "-fPIC", "-x", "c", "-o", str(library), "-"]
-    subprocess.run(build, input=SHIM.encode(), check=True)
+    library = compiled(SHIM, tmp_path_factory.mktemp("shim") / "clock.so")
 
     def run(seconds, lake, *arguments):
-        env = os.environ | {"LD_PRELOAD": str(library), "SECONDS_AHEAD": str(seconds)}
+        env = os.environ | {"LD_PRELOAD": library, "SECONDS_AHEAD": str(seconds)}
         line = [command(), "--json", "--lake", str(lake), *arguments]
         done = subprocess.run(line, env=env, capture_output=True, timeout=120)
         assert done.returncode == 0, done.stderr.decode()

@@ -1,14 +1,10 @@
 """The time that our store tells its clients."""
 
-import shutil
-import subprocess
-import sys
 import time
 from email.utils import parsedate_to_datetime
 
-import pytest
 import requests
-from conftest import Server
+from conftest import Server, compiled
 
 SHIM = r"""
 #include <stdlib.h>
@@ -24,11 +20,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 
 
 def test_replies_follow_a_clock_that_is_set_back(tmp_path, monkeypatch):
-    if sys.platform != "linux" or not shutil.which("cc"):
-        pytest.skip("it needs Linux and a C compiler")
-    build = ["cc", "-shared", "-fPIC", "-x", "c", "-o", tmp_path / "clock.so", "-"]
-    subprocess.run(build, input=SHIM.encode(), check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "clock.so"))
+    monkeypatch.setenv("LD_PRELOAD", compiled(SHIM, tmp_path / "clock.so"))
     monkeypatch.setenv("AHEAD", str(tmp_path / "ahead"))
     flags = ["--dir", tmp_path / "node", "--listen", "127.0.0.1:0", "--threads", "1"]
     with Server("store", "serve", *flags) as node:

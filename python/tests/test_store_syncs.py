@@ -10,7 +10,7 @@ from pathlib import Path
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, ids, rows, run_json, wait_until
+from conftest import SCHEMA, compiled, ids, rows, run_json, wait_until
 
 SHIM = r"""
 #include <errno.h>
@@ -47,11 +47,7 @@ ssize_t write(int file, const void *bytes, size_t count) {
 @pytest.fixture
 def store(tmp_path, monkeypatch):
     """Runs `cluster` commands on a store of one node, whose syncs fail while `broken` exists."""
-    if sys.platform != "linux" or not shutil.which("cc"):
-        pytest.skip("it needs Linux and a C compiler")
-    build = ["cc", "-shared", "-fPIC", "-x", "c", "-o", tmp_path / "syncs.so", "-"]
-    subprocess.run(build, input=SHIM.encode(), check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "syncs.so"))
+    monkeypatch.setenv("LD_PRELOAD", compiled(SHIM, tmp_path / "syncs.so"))
     monkeypatch.setenv("BROKEN", str(tmp_path / "broken"))
     monkeypatch.setenv("SHORT", str(tmp_path / "short"))
 

@@ -351,3 +351,11 @@ def test_csv_tells_an_empty_text_from_a_null(lake, run, tmp_path, columns):
     assert run("create", "u", "--from", file).returncode == 0
     assert stored(lake) == texts * 2
     assert lake.table("u").scan().to_arrow() == rows
+
+
+@pytest.mark.parametrize("kind", [pa.binary(), pa.binary(2)], ids=str)
+def test_bytes_in_json_are_pairs_of_hex_digits(lake, run, tmp_path, kind):
+    table_of(lake, kind)
+    for text, code in ('"abc"', 2), ('"abcd"', 0), ("null", 0):
+        assert run("append", "t", text_files(tmp_path, text)[1]).returncode == code
+    assert stored(lake) == [b"\xab\xcd", None]

@@ -146,8 +146,7 @@ impl Conform<'_> {
             }
             (_, Type::Map { key, value }) => {
                 let (_, offsets, pairs, nulls) = self.as_list(array, field)?.into_parts();
-                let (keys, values) =
-                    halves(&pairs).ok_or_else(|| self.mismatch(array, field))?;
+                let (keys, values) = halves(&pairs).ok_or_else(|| self.mismatch(array, field))?;
                 let parts = vec![self.array(keys, key)?, self.array(values, value)?];
                 let fields = Fields::from(vec![self.form.field(key), self.form.field(value)]);
                 let pairs = StructArray::try_new(fields, parts, None).map_err(misfit)?;

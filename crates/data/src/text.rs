@@ -7,7 +7,9 @@ use std::fmt::LowerExp;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray, StringArray, make_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, PrimitiveArray, StringArray, make_array,
+};
 use arrow::datatypes::{
     ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, FieldRef,
     Float32Type, Float64Type, TimeUnit,
@@ -18,12 +20,15 @@ use crate::conform::cast;
 
 type Result<T> = std::result::Result<T, ArrowError>;
 
-/// The same type, with text in place of its numbers and times.
+/// The same type, with text in place of its numbers, times and bytes.
 pub fn as_text(kind: &DataType) -> DataType {
-    map_leaves(kind, &mut |leaf| match leaf.is_numeric() || leaf.is_temporal() {
-        true => DataType::Utf8,
-        false => leaf.clone(),
-    })
+    map_leaves(
+        kind,
+        &mut |leaf| match leaf.is_numeric() || leaf.is_temporal() || leaf.is_binary() {
+            true => DataType::Utf8,
+            false => leaf.clone(),
+        },
+    )
 }
 
 /// Converts an array of the type `as_text(to)`, or fails at a value that `to` would change.
@@ -53,6 +58,11 @@ fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
         DataType::Duration(_) => cast(&parse(texts, &DataType::Int64)?, to),
         DataType::Float32 => Ok(Arc::new(each::<Float32Type>(texts, to, float)?)),
         DataType::Float64 => Ok(Arc::new(each::<Float64Type>(texts, to, float)?)),
+        _ if to.is_binary() => {
+            let bytes = |text| hex::decode(text).map_err(|_| misfit(text, to));
+            let values = texts.iter().map(|text| text.map(bytes).transpose());
+            cast(&(Arc::new(values.collect::<Result<BinaryArray>>()?) as ArrayRef), to)
+        }
         _ if to.is_integer() => cast(&decimals(DECIMAL128_MAX_PRECISION, 0)?, to),
         _ => match texts.iter().flatten().find(|text| !keeps_time(text, to)) {
             Some(text) => Err(misfit(text, to)),
