@@ -3,10 +3,9 @@
 **Showed.** In 3 of about 400 random histories of a table with nested columns: `CorruptError`, "Can't cast value".
 
 **Cause.** Files keep a dropped column's wide values, and were read with the narrow column that the restore brought back. Only the columns just before the restore were checked, and they no longer had it.
-Old rows were made null in such a column after they were read, and not at all in a member of a struct.
 
-**Fix.** Before a restore, rows are read without the fields that their version lacked. Every definition in the range is checked, and one that is wider gives the usual refusal.
+**Fix.** Every definition in the range is checked, and one that is wider gives the usual refusal. A range that begins after the drop can be read, as [rows show only what their version had](changes-missed-a-restored-column.md).
 
 **Test.** `test_changes_across_a_column_that_was_widened_dropped_and_restored`.
 
-**Cost.** A range with a restore in it reads its commits up to that one twice.
+**Cost.** A range with a restore in it reads its commits up to that one twice, where it opened one version for each restore.

@@ -8,7 +8,7 @@
 [empty texts and nulls in CSV](../bugs/csv-empty-text-and-null.md), and [`changes` across a restored column](../bugs/changes-across-a-restored-column.md). No scan, filter or `get` was wrong.
 
 **Left as it is,** since pyarrow or DuckDB does the same: a JSON key that is given twice keeps its last value; a pandas `Period` is stored as its number; a pandas range index that lies only in a Parquet file's metadata is no column.
-A property called `retention` is only a property. A restore that brings a column back gives no rows in `changes`, like any change of columns, and the reference now says so.
+A property called `retention` is only a property.
 
 **The fixes that were reviewed.** The tests of [a rolled-back log](../bugs/rolled-back-under-a-relay.md), [slips in an address](../bugs/one-slash-made-a-folder.md), [settings in capitals](../bugs/settings-in-capitals.md) and [pandas' times](../bugs/pandas-timestamp-as-of.md) each fail without their fix.
 `test_the_journal_indexes_every_entry` is stricter than it was: it makes the same demand of `journal/`, and now of `journal/limits/` too.

@@ -5,6 +5,7 @@
 mod by_key;
 
 use std::collections::{BTreeMap, HashSet};
+use std::pin::pin;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray, TimestampMicrosecondArray, UInt64Array};
@@ -41,12 +42,14 @@ impl Table {
     /// The changes after one version, up to and including another or else the latest.
     pub async fn changes(&self, after: Version, through: Option<Version>) -> Result<Changes> {
         let last = self.view(through.map_or(Target::Latest, Target::Version));
-        // The first version is opened only to learn that it is retained.
-        let (_, through) = futures::try_join!(self.view(Target::Version(after)), last)?;
+        let (first, through) = futures::try_join!(self.view(Target::Version(after)), last)?;
         if after > through.version() {
             return Err(invalid(format!("version {after} is later than {}", through.version())));
         }
-        let reverts = self.check_columns(after, &through).await?;
+        let reverts = match self.check_columns(&first, &through).await {
+            Ok(reverts) => reverts,
+            Err(error) => return Err(first.log_view().explain(error).await),
+        };
         let time = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
         let added = [
             ("_change_type", DataType::Utf8),
@@ -66,20 +69,26 @@ impl Table {
 
     /// Only a restore can narrow a column, or bring back one that later rows cannot fill.
     /// Says whether one may have brought back any.
-    async fn check_columns(&self, after: Version, through: &TableView) -> Result<bool> {
-        let (logs, mut reverts) = (self.lake.logs(), false);
-        let restores = logs.settled(&logs.log(self.id)).await?.state.table.restores.clone();
-        for &version in restores.iter().filter(|v| (after + 1..=through.version()).contains(v)) {
-            let before = self.view(Target::Version(version - 1)).await?;
-            if !evolve::can_read(&through.definition().fields, &before.definition().fields) {
-                return Err(invalid(format!(
-                    "version {version} restored columns that cannot hold the rows before it: \
-                     read that version whole, and the changes after it"
-                )));
-            }
-            reverts |= before.definition().fields != through.definition().fields;
+    async fn check_columns(&self, first: &TableView, through: &TableView) -> Result<bool> {
+        let log = self.lake.logs().log(self.id);
+        let head = self.lake.logs().settled(&log).await?;
+        let versions = first.version() + 1..=through.version();
+        let restores = head.state.table.restores.iter().filter(|it| versions.contains(it));
+        let Some(&last) = restores.max() else { return Ok(false) };
+
+        let mut definitions = vec![first.definition().clone()];
+        let mut commits = pin!(log.commits(&head, first.version() + 1..=last - 1));
+        while let Some(commits) = commits.try_next().await? {
+            definitions.extend(commits.iter().filter_map(|it| it.change.definition.clone()));
         }
-        Ok(reverts)
+        let fields = &through.definition().fields;
+        if !definitions.iter().all(|then| evolve::can_read(fields, &then.fields)) {
+            return Err(invalid(format!(
+                "version {last} restored columns that cannot hold the rows before it: \
+                 read that version whole, and the changes after it"
+            )));
+        }
+        Ok(definitions.iter().any(|then| then.fields != *fields))
     }
 }
 
