@@ -6,6 +6,8 @@
 
 **Fix.** Casts read and write DuckDB's escapes, also within lists and structs, and where text meets bytes (`language/bytes.rs`).
 
-**Test.** `test_sql_functions.py`: `bytes_as_text_have_escapes`.
+At first that missed the casts that functions add, so `SET v = concat(v, 'a')` read escapes that the bytes happened to hold.
 
-**Cost.** `v::TEXT` now escapes all but printable ASCII. `arrow_cast(v, 'Utf8')` reads UTF-8, as that cast did.
+**Test.** `test_sql_functions.py`: `bytes_as_text_have_escapes`, `bytes_do_not_pass_through_a_function_of_text`.
+
+**Cost.** `v::TEXT` now escapes all but printable ASCII. `arrow_cast(v, 'Utf8')` reads UTF-8, as that cast did. As in DuckDB, a function that makes text of text, such as `upper`, refuses bytes.

@@ -287,6 +287,8 @@ def test_intervals_within_a_value_are_compared_by_length(lake, query):
         r"SELECT v::TEXT AS a, v::TEXT::BYTEA AS b, coalesce(v, '\x42') FROM blobs",
         r"SELECT v FROM blobs UNION ALL SELECT '\x43'",
         r"SELECT ['\x41']::BYTEA[]",
+        "UPDATE blobs SET v = concat(v, 'a'); SELECT * FROM blobs",
+        "SELECT [v]::TEXT, concat_ws('-', v, 'a') FROM blobs",
     ],
 )
 def test_bytes_as_text_have_escapes(lake, script):
@@ -384,3 +386,9 @@ def test_summer_time_goes_on_after_2099(lake, zone):
     )
     late = f"TIMESTAMP '9999-07-07 12:00:00' AT TIME ZONE '{zone}' = '9999-07-07 12:00:00 {zone}'"
     check(lake, f"SELECT {late}, '9999-12-31 23:00:00-05:00'::TIMESTAMPTZ")
+
+
+def test_bytes_do_not_pass_through_a_function_of_text(lake):
+    lake.sql(r"CREATE TABLE blobs (v BYTEA); INSERT INTO blobs VALUES ('\x5Cx41')")
+    with pytest.raises(ll.InvalidInputError, match="not bytes"):
+        lake.sql("UPDATE blobs SET v = reverse(reverse(v))")

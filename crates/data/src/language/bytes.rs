@@ -48,19 +48,21 @@ impl Kernel for Escapes {
     }
 
     fn run(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
-        let change = |values: &ArrayRef| -> Result<ArrayRef> {
-            let values = cast(values, &DataType::Binary)?;
-            let values = values.as_binary::<i32>().iter();
-            Ok(match self {
-                Self::Read(_) => Arc::new(BinaryArray::from_iter(values.map(|it| it.map(bytes)))),
-                Self::Spelt(_) => Arc::new(StringArray::from_iter(values.map(|it| it.map(text)))),
-            })
-        };
         match self {
-            Self::Read(to) => change_within(&arguments[0], to, reads, &change),
-            Self::Spelt(to) => change_within(&arguments[0], to, spells, &change),
+            Self::Read(to) => change_within(&arguments[0], to, reads, &unescaped),
+            Self::Spelt(to) => change_within(&arguments[0], to, spells, &spelt),
         }
     }
+}
+
+fn unescaped(texts: &ArrayRef) -> Result<ArrayRef> {
+    let texts = cast(texts, &DataType::Binary)?;
+    Ok(Arc::new(BinaryArray::from_iter(texts.as_binary::<i32>().iter().map(|it| it.map(bytes)))))
+}
+
+pub fn spelt(bytes: &ArrayRef) -> Result<ArrayRef> {
+    let bytes = cast(bytes, &DataType::Binary)?;
+    Ok(Arc::new(StringArray::from_iter(bytes.as_binary::<i32>().iter().map(|it| it.map(text)))))
 }
 
 /// What is no escape stands for its UTF-8.

@@ -22,7 +22,7 @@ use super::arithmetic::is_whole_days;
 use super::casts::{change_within, timestamp};
 use super::kernel::{Around, Kernel};
 use super::spans::{Months, check_key, to_duration};
-use super::{constants, settle_operation};
+use super::{bytes, constants, settle_operation};
 use crate::conform::{self, item_of};
 
 /// What a call becomes before its operands come to one type, if it is another.
@@ -151,7 +151,10 @@ impl Kernel for Spelt {
         let format_options = FormatOptions::default().with_null("NULL");
         let options = CastOptions { safe: false, format_options };
         let is_text = |kind: &DataType, _: &DataType| kind.is_string();
-        let lists = change_within(&arguments[0], arguments[0].data_type(), is_text, &|texts| {
+        let is_bytes = |kind: &DataType, _: &DataType| kind.is_binary();
+        let lists =
+            change_within(&arguments[0], arguments[0].data_type(), is_bytes, &bytes::spelt)?;
+        let lists = change_within(&lists, lists.data_type(), is_text, &|texts| {
             let texts = conform::cast(texts, &DataType::Utf8)?;
             let texts = texts.as_string::<i32>().iter().map(|text| text.map(quoted));
             Ok(Arc::new(StringArray::from_iter(texts)))

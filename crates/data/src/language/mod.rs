@@ -111,6 +111,10 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let expr = coerce(expr, schema)?;
     for (from, to) in given.iter().zip(operand_types(&expr, schema)?) {
         check_unasked(from, &to)?;
+        // Such text would be read for escapes if it became bytes again.
+        if from.is_binary() && to.is_string() && expr.get_type(schema)?.is_string() {
+            return plan_err!("this takes text and not bytes: cast them");
+        }
     }
     let expr = lists::settle(patterns::settle(zones::settle(expr)), schema)?;
     let expr = zeros::settle(order::settle(expr, schema)?, schema)?;

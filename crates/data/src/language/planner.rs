@@ -116,12 +116,15 @@ impl TypePlanner for Hooks {
 impl ExprPlanner for Hooks {
     fn plan_scalar(
         &self,
-        call: RawScalarExpr,
+        mut call: RawScalarExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawScalarExpr>> {
         depth::check_columns(schema)?;
         if matches!(call.func.name(), "arrow_cast" | "arrow_try_cast") {
             call.args.iter().skip(1).try_for_each(depth::check_spelt)?;
+        }
+        if matches!(call.func.name(), "concat" | "concat_ws") {
+            spell_beside_text(call.args.iter_mut().collect(), schema);
         }
         Ok(PlannerResult::Planned(match (call.func.name(), &call.args[..]) {
             ("now", _) => cast(call.func.call(call.args), timestamp(TimeUnit::Microsecond, true)),
@@ -174,7 +177,7 @@ impl ExprPlanner for Hooks {
         let kind = |side: &Expr| side.get_type(schema).unwrap_or(DataType::Null);
         let op = match raw.op {
             BinaryOperator::StringConcat => {
-                return Ok(joined([kind(&raw.left), kind(&raw.right)], raw));
+                return Ok(joined(raw, schema));
             }
             BinaryOperator::Plus => Operator::Plus,
             BinaryOperator::Minus => Operator::Minus,
@@ -188,17 +191,24 @@ impl ExprPlanner for Hooks {
     }
 }
 
+/// Bytes that are joined to text are cast to text first, with their escapes.
+fn spell_beside_text(values: Vec<&mut Expr>, schema: &DFSchema) {
+    let kind = |value: &Expr| value.get_type(schema).unwrap_or(DataType::Null);
+    if values.iter().any(|it| kind(it).is_string()) {
+        for value in values.into_iter().filter(|it| kind(it).is_binary()) {
+            *value = cast(std::mem::take(value), DataType::Utf8);
+        }
+    }
+}
+
 /// `||` of lists, or of text and bytes.
-fn joined(kinds: [DataType; 2], mut raw: RawBinaryExpr) -> PlannerResult<RawBinaryExpr> {
+fn joined(mut raw: RawBinaryExpr, schema: &DFSchema) -> PlannerResult<RawBinaryExpr> {
+    let kinds = [&raw.left, &raw.right].map(|it| it.get_type(schema).unwrap_or(DataType::Null));
     let is_list = |kind: &DataType| item_of(kind).is_some();
     if kinds.iter().any(is_list) && kinds.iter().all(|it| is_list(it) || it.is_null()) {
         return PlannerResult::Planned(lists::joined(raw.left, raw.right));
     }
-    for (side, kind) in [&mut raw.left, &mut raw.right].into_iter().zip(&kinds) {
-        if kind.is_binary() && kinds.iter().any(DataType::is_string) {
-            *side = cast(std::mem::take(side), DataType::Utf8);
-        }
-    }
+    spell_beside_text(vec![&mut raw.left, &mut raw.right], schema);
     PlannerResult::Original(raw)
 }
 
