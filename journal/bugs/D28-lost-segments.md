@@ -1,6 +1,6 @@
 # Two lost segments passed for the end of the log, and vacuum deleted the later commits' files
 
-**Open.** Only if the bookmark is lost with the segments, had not been written yet, or was put back by a rival's put that landed late. `test_and_one_that_has_taken_the_bookmark_too` and `a_bookmark_that_lands_late_hides_no_loss` are expected to fail.
+**Open.** Only if the bookmark is lost with the segments, had not been written yet, or was put back by a rival's put that landed late without its knowing. `test_and_one_that_has_taken_the_bookmark_too` and `nor_does_one_that_lands_after_its_writer_has_given_it_up` are expected to fail.
 
 **Showed.** With two adjacent segments gone, a reader got an old version as the latest. Vacuum wrote its fence into the gap and took all later files for orphans, so putting the segments back no longer helped.
 
@@ -19,4 +19,7 @@ The bookmark takes one get for each read and each claim, and at most one put for
 
 **No fix is possible** for the rest. Take one log that ended at a position, and another that went on and then lost all that told of that. A get of any key that can be worked out gives the same in both, yet one must be read and the other refused. One more bookmark only moves the question to its own loss. A listing shows what lies past a gap, if it does not lag, and so cleanup and `verify` list. A reader that listed would be no surer, since a listing may lag for any time.
 
-That argument does not cover a bookmark that was put back, which stays old until the next commit. A witness of its own for each position could not be put back. It would double a log's objects, need trimming, and leave a busy log no put to skip. It has not been built. [Two other ways to an old bookmark](bookmark-of-a-slow-writer.md) are closed.
+That argument does not cover a bookmark that was put back, which stays old until the next commit. [Three ways to that](bookmark-of-a-slow-writer.md) are closed. Two are left.
+
+- A put that lands after its writer has given it up, or died. The store offers no put that depends on what it replaces, so nothing can keep that from an object that is overwritten. A witness of its own for each position could not be put back, but would double a log's objects, need trimming, and leave a busy log no put to skip. It has not been built.
+- A put that takes under a second, and is still overtaken by a rival's claim and its bookmark. To see that would take a get after every put. In 400 races of three writers, half with S3's delays and half in a folder, the loss of the last segment never went unnoticed.

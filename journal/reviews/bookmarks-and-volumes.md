@@ -16,7 +16,7 @@ No sound lake was made to look corrupt, and no saved commit was called unsaved.
 ## Found
 
 - [A writer that had been held up hid a loss](../bugs/bookmark-of-a-slow-writer.md), in two ways. Fixed.
-- A bookmark that lands late still can: [D28](../bugs/D28-lost-segments.md), open.
+- A bookmark that lands late still could: see [the second look](bookmarks-and-the-store-again.md).
 - [A private `/tmp` was taken for a volume](../bugs/private-tmp-taken-for-a-volume.md). Fixed.
 
 ## Only read

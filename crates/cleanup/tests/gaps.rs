@@ -230,19 +230,42 @@ async fn a_read_that_was_held_up_does_not_excuse_a_claim_from_the_bookmark() {
     assert!(is_corrupt(world.process().files(table, Target::Latest).await));
 }
 
-/// Expected to fail: see `journal/bugs/D28-lost-segments.md`.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the loss went unnoticed")]
-async fn a_bookmark_that_lands_late_hides_no_loss() {
+/// A rival commits while a request for the bookmark has a fault, and its segment is then lost.
+async fn overtake_a_bookmark(
+    fault: impl Fn(Verb) -> Option<Fault> + Send + Sync + 'static,
+    closes: bool,
+) {
     let world = World::new(1);
     let (table, _) = table_of(&world, 0).await;
     let (slow, other) = (world.process(), world.process());
-    slow.faulty.script(|_, key| key.ends_with("/end").then_some(Fault::Stall(MINUTE / 60)));
+    slow.faulty.script(move |verb, key| key.ends_with("/end").then(|| fault(verb))?);
     slow.append(table).await.unwrap();
     other.append(table).await.unwrap();
+    if closes {
+        slow.writer.close().await;
+    }
     sleep(MINUTE).await;
     let last = other.logs.log(table).refresh().await.unwrap().state.position;
     world.bucket.delete(&[layout::segment(table.into(), last)]).await.unwrap();
     let read = world.process().files(table, Target::Latest).await;
     assert!(is_corrupt(read), "the loss went unnoticed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bookmark_that_lands_late_hides_no_loss() {
+    overtake_a_bookmark(|_| Some(Fault::Stall(MINUTE / 60)), false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_if_its_writer_closes_meanwhile() {
+    let next = std::sync::Mutex::new(Some(Fault::Stall(MINUTE / 40)));
+    overtake_a_bookmark(move |verb| next.lock().unwrap().take_if(|_| verb == Verb::Put), true)
+        .await;
+}
+
+/// Expected to fail: see `journal/bugs/D28-lost-segments.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the loss went unnoticed")]
+async fn nor_does_one_that_lands_after_its_writer_has_given_it_up() {
+    overtake_a_bookmark(|verb| (verb == Verb::Put).then_some(Fault::Late(MINUTE / 2)), true).await;
 }

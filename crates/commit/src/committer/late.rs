@@ -7,9 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Bookmark, Late, Position, Result, Segment, codec, layout};
 use ledgerline_log::Log;
+use tokio::time::sleep;
 
 use crate::Writer;
 
@@ -31,15 +33,21 @@ pub(super) async fn vouch(writer: Writer, log: Arc<Log>, own: Bookmark, late: Op
         if log.write_bookmark(own).await.is_none_or(|took| took < HELD_UP) {
             return Ok(());
         }
-        // Or nothing might vouch for the last segment until the next. Whoever has read one can note it.
-        let note_the_last = async {
-            let position = log.refresh().await?.state.position;
-            note(objects, &log, position, Late { by: objects.now_or_later() }).await
+        // Or nothing might vouch for the last segment until the next, nor show that it was lost.
+        // Whoever has read one can note it.
+        let vouch_for_the_last = async {
+            let head = log.refresh().await?;
+            let last = Bookmark { position: head.state.position, segment: head.state.segment };
+            note(objects, &log, last.position, Late { by: objects.now_or_later() }).await?;
+            if !log.was_bookmarked(last.segment) {
+                log.write_bookmark(last).await;
+            }
+            Result::<()>::Ok(())
         };
         tokio::select! {
             biased;
-            () = writer.closing() => Ok(()),
-            noted = Box::pin(note_the_last) => noted,
+            () = writer.closing().then(|()| sleep(HELD_UP)) => Ok(()),
+            vouched = Box::pin(vouch_for_the_last) => vouched,
         }
     };
     if let Err(error) = vouched.await {
