@@ -2,6 +2,9 @@
 
 What was attacked, what held and what was found. Each bug has [a file of its own](../bugs/README.md).
 
+- [The library and the command as a new user meets them, and the documents](as-a-new-user.md)
+- [A second look at the bookmark, the notes of a folder, and the store](bookmarks-and-the-store-again.md)
+- [Attacks on the bookmark, the notes of a folder, and the store's changed tests](bookmarks-and-volumes.md)
 - [A review of the fixes to buckets](buckets.md)
 - [Cleanup, `verify`, imports and lifetimes](cleanup.md)
 - [Attacks on reads at the present time, and on the simulation's excuses](clocks.md)
@@ -9,6 +12,7 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Review of the catalog's fixes](engines.md)
 - [Review of the inbox, relays' calls, named writers and `resolve`](inbox-relays-and-outcomes.md)
 - [Memory, planning, interrupts and unresolved keys](memory.md)
+- [A review of writes from tables read apart, spent sources, and what an interrupted call says](outcomes-and-sources.md)
 - [The promises under faults, after the fixes](promises.md)
 - [A review of the fixes that earlier reviews made](second-fixes.md)
 - [Review of functions, casts and sorts, and a long run of the fuzzer](sql-functions.md)
@@ -16,5 +20,5 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [An attack on the store, by running it](store-by-running.md)
 - [An attack on the fixes of the store, of compaction and of checkpoints](store.md)
 - [What the unfinished work knew about bugs of `9bf93ca`](unfinished-work.md)
-- [Upserts, the key index, compaction and restore](upserts.md)
 - [The fixes of H5, and a second hunt in keys, compaction, changes and restore](upserts-again.md)
+- [Upserts, the key index, compaction and restore](upserts.md)
