@@ -9,7 +9,7 @@ It may die first. So it writes its [bookmark](D28-lost-segments.md) only after a
 A bookmark that is held up can land on top of a later one, and then left garbage in `writers_pinners_and_cleaners_race_and_freeze_at_random`. So its committer notes the log's last segment afterwards.
 In a folder a segment is dated by its link and not its draft. Every reply's `Date` can now dispute the clock; an upload whose name proves stale is written again, and a pin that was held up is made again.
 
-**Test.** `crates/cleanup/tests/lifetimes.rs` and `python/tests/test_clocks.py`. The simulation now judges retention by the true time of landing, and has a whole store that is minutes behind. It excuses no pause of over 2 s, whoever dies. The mutants are `r13-pause-counts`, `behind-r13-late-note-is-ignored` and `behind-r13-no-bookmark-is-needed`. One that ignored the committer's own clock was not caught in 15 minutes of seeds, and is not kept: only `a_store_that_was_behind_shortens_no_retention` guards that clause.
+**Test.** `crates/cleanup/tests/lifetimes.rs` and `python/tests/test_clocks.py`. The simulation now judges retention by the true time of landing, and has a whole store that is minutes behind. It excuses no pause of over 2 s, whoever dies. The mutants are `behind-r13-pause-counts`, `behind-r13-late-note-is-ignored` and `behind-r13-no-bookmark-is-needed`. One that ignored the committer's own clock was not caught in 15 minutes of seeds, and is not kept: only `a_store_that_was_behind_shortens_no_retention` guards that clause.
 
 **Cost.** A vacuum that expires versions reads about 40 more segments. Segments and named pins gain an optional field. A copy of a lake has new dates, so its history stays for one more retention. A late segment costs one more put, which only `close` waits for. A vacuum that expires versions looks for one more segment, the bookmark and one note, and a full sweep lists the notes.
 If the bookmark of a quiet table's last commit was lost or overtaken, the version before it stays until a retention after the next write or vacuum. A late segment whose note cannot be saved gets no bookmark. A bookmark that takes over a second costs a read of the log and a put.
