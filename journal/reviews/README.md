@@ -9,6 +9,7 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Cleanup, `verify`, imports and lifetimes](cleanup.md)
 - [Attacks on reads at the present time, and on the simulation's excuses](clocks.md)
 - [Review of the fixes to commits, SQL writes and Python's sources](commits.md)
+- [Dates that are ahead, restarts, and the checks of time](dates-ahead.md)
 - [Review of the catalog's fixes](engines.md)
 - [Review of the inbox, relays' calls, named writers and `resolve`](inbox-relays-and-outcomes.md)
 - [Memory, planning, interrupts and unresolved keys](memory.md)
