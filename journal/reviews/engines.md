@@ -81,3 +81,6 @@ DuckDB still says that a table does not exist if a query names a time in the hou
 `test_a_stream_can_start_between_any_two_appends` tries only a time near the end, whatever its name says. It is the check with Spark that tries one among appends that share a snapshot.
 
 **The open bugs.** For what is left, the files of D1, the null lists, A5, A9, A13 and A41 each show an attempt that failed, or two cases that send the same and must end differently. The planner's code bears out A41's.
+
+**Runs.** At `6c96a10`, `make test-engines` passed: both tests of Trino, and the compatibility kit with just the listed failures. Under load, the new tests with no Spark passed 20 times of 20.
+Spark's two long tests, of races and of streams, never failed, but were run only a few times each. The first now keeps Spark's cache from lapsing, which a statement of 30 seconds would have let it do.

@@ -11,11 +11,17 @@ from gateway import gateway
 from test_spark import start_spark
 
 
+def cache_tables(spark, prefix):
+    """As by default, but that no slow statement lets the cache lapse."""
+    for setting in "cache-enabled", "header.x-ledgerline-cache-enabled":
+        spark.sql(f"RESET `spark.sql.catalog.{prefix}.{setting}`")
+    spark.sql(f"SET `spark.sql.catalog.{prefix}.cache.expiration-interval-ms` = -1")
+
+
 def check_cached(spark, catalog):
     """With Spark's defaults, a statement rests on the load of an earlier one."""
     spark.call("add_catalog", "cached", catalog.url)
-    for setting in "cache-enabled", "header.x-ledgerline-cache-enabled":
-        spark.sql(f"RESET `spark.sql.catalog.cached.{setting}`")
+    cache_tables(spark, "cached")
     table, name = catalog.lake.create_table("t", SCHEMA), "cached.default.t"
     for statement, left in [
         (f"TRUNCATE TABLE {name}", []),
@@ -161,8 +167,7 @@ def check_threads(spark, catalog):
             spark.sql(f"SET `spark.sql.catalog.{prefix}.header.Authorization` = Bearer {TOKEN}")
         # With the cache, the other thread's commit moves the job's own handle past the append.
         for prefix in "shared", "plain":
-            for setting in "cache-enabled", "header.x-ledgerline-cache-enabled":
-                spark.sql(f"RESET `spark.sql.catalog.{prefix}.{setting}`")
+            cache_tables(spark, prefix)
             race(prefix, [3], inserts=True)
             take_its_own_rows(prefix)
         for prefix, later in (
