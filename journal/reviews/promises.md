@@ -170,14 +170,18 @@ The amended judge had been lost, and was written again. It demands the refusals 
 | `3a1086d` | 873993 | 2 | 220 | 81 | 10,229 | Failed: (a) twice. Also (i) | Undecided: (i). Its first draft failed: (j) |
 | `3a1086d` | 108438 | 0 | 220 | 78 | 12,574 | Failed: (a) twice | Passed |
 | `3a1086d` | 639807 | 2 | 800 | 299 | 33,107 | Failed: (a) 3 times | Passed |
+| `380b129` | 769909 | 2 | 220 | 76 | 4,626 | Failed: (a) | Passed |
+| `380b129` | 989044 | 0 | 220 | 76 | 3,987 | Failed: (a) | Passed |
 
-| Our own, on `3a1086d` | Seed | Faults | Versions | |
+| Our own, on `3a1086d` unless it says | Seed | Faults | Versions | |
 |---|--:|--:|--:|---|
 | `check-meddling` | 898179 | 210 | 22,828 | Passed |
 | `check-meddling` | 537310 | 115 | 13,498 | Passed |
 | `check-zombies` | 969415 | 382 | 29,872 | Passed |
 | `check-faces` | 415185 | 30 | 17,267 | Passed |
 | `check-trim` | 148893 | 43 | 18,782 | Passed |
+| `check-meddling`, on `380b129` | 898179 | 203 | 17,827 | Passed |
+| `check-meddling`, on `380b129` | 537310 | 220 | 18,623 | Passed |
 
 No run showed a commit lost, doubled or torn, a wrong read or a hang. The outside check saw every version, and its long run trimmed the lake log. In our own, maintainers were never held.
 
@@ -185,6 +189,7 @@ No run showed a commit lost, doubled or torn, a wrong read or a hang. The outsid
 - **(j)** An engine's append was saved over a native append of one of its keys. An append conflicts with nothing (promise 33), so the draft asked too much. It had followed a sentence of `docs/engines.md`, which was wrong and is mended.
 
 The 249 outside cases of the known bugs all pass on `3a1086d`, Spark's and the large upsert included. Two failed at first because their child process could not import `boto3`, and passed once it could.
+On `380b129`, 247 passed, the large upsert was left out, and a sort that spills failed as the machine's disk was full for a moment. Those two then passed on `0a9af3a`.
 
 ### The rig and two mutants
 
