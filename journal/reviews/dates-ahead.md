@@ -19,7 +19,7 @@ This reviews `93d0489`, `1d2d158`, `9e24e8d`, `ac510a3`, `5e3e840` and `f7b12a4`
 | The model's clocks half an hour apart | Stricter: R9's old limit now matters to it |
 | `erased::abandoned` | Only adds a demand. It does not see a set that was deleted and then written again |
 | `mutants/run` | Stricter: no fuzz, and no catch that the sound code or a busy machine shares |
-| Two mutants removed in `1d2d158` | Weaker. Both are back, and are caught within 100 of the new seeds in which the store is behind |
+| Two mutants removed in `1d2d158` | Weaker. Both are back, and are caught within 3,500 of the new seeds in which the store is behind |
 
 The mutant of pauses was no longer caught once notes covered for the store's date, so it now removes both. The simulation had no mutant of the bookmark, since it never lost a segment. It now loses one at its end.
 
