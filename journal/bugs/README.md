@@ -199,6 +199,7 @@ One that is marked open may be so only in part, and its file says which.
 - [One flipped bit in a node's map could misdirect the whole cluster](map-without-a-checksum.md)
 - [The `median` of minus infinity and a number was NaN](median-next-to-infinity.md)
 - [DuckDB gave one member of a struct for another whose name differs only in case](members-that-differ-in-case.md)
+- [`ORDER BY -id` is refused after `JOIN ... USING (id)`](minus-before-a-shared-column.md) **Open**
 - [`-INTERVAL '1 day 2 hours'` was minus 22 hours](minus-before-an-interval.md)
 - [Small wrong answers of functions that the fuzzer did not call](more-small-faults-of-sql.md)
 - [`nullif` gave its value in the type in which it was compared](nullif-lost-digits.md)

@@ -6,7 +6,7 @@
 
 **Fix.** Casts read and write DuckDB's escapes, also within lists and structs, and where text meets bytes (`language/bytes.rs`).
 
-At first that missed the casts that functions add, so `SET v = concat(v, 'a')` read escapes that the bytes happened to hold.
+At first that missed the casts that functions add, so `SET v = concat(v, 'a')` read escapes that the bytes happened to hold. `array_to_string` of bytes did so too, and `concat(v, 1)` added the number's eight bytes, not its digit.
 
 **Test.** `test_sql_functions.py`: `bytes_as_text_have_escapes`, `bytes_do_not_pass_through_a_function_of_text`.
 

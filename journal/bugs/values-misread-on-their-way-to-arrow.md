@@ -6,7 +6,7 @@ A map that was given as `[{"value": ..., "key": ...}]` had the two swapped. In a
 
 **Cause.** pyarrow and Polars convert them so, and say nothing. The swap was ours: a map's halves went by position.
 
-**Fix.** Each value of NumPy's or pandas' is held against what pyarrow made of it, and refused if they differ. Arrays of bytes and text go through Python's own. Polars' objects are refused. A map's halves go by name, if they have those names. Hex digits must come in pairs.
+**Fix.** Each value of NumPy's or pandas' is held against what pyarrow made of it, and refused if they differ. Arrays of bytes and text, also in a pandas series, go through Python's own. Polars' objects are refused. A map's halves go by name, if they have those names. Hex digits must come in pairs.
 
 **Test.** `test_what_would_reach_arrow_as_another_value_is_refused`, `test_values_in_other_forms_are_kept`, `test_bytes_in_json_are_pairs_of_hex_digits`.
 

@@ -132,7 +132,8 @@ def _to_arrow(rows: Any) -> Any:
 def _column(name: str, values: Any) -> Any:
     if is_a(values, "polars", "Series"):
         _refuse_objects({name: values.dtype})
-    if is_a(values, "numpy", "ndarray") and values.dtype.kind in "SU" and values.ndim:
+    is_numpys = is_a(getattr(values, "dtype", None), "numpy", "dtype") and hasattr(values, "tolist")
+    if is_numpys and values.dtype.kind in "SU" and values.ndim:
         return values.tolist()  # pyarrow would end each value at its first zero byte.
     # An iterator gives its values only once, and they are looked at again.
     return list(values) if isinstance(values, Iterator) else values

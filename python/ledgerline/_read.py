@@ -227,10 +227,10 @@ def _would_be_rounded(values: Any) -> bool:
     kind = values.type
     if pa.types.is_struct(kind):
         return any(map(_would_be_rounded, values.flatten()))
-    if pa.types.is_map(kind):
-        return _would_be_rounded(values.cast(pa.list_(kind.field(0))))
     if pa.types.is_nested(kind):
-        return _would_be_rounded(pc.list_flatten(values))
+        # Also the items that lie under a null list, since pyarrow converts those too.
+        items = [chunk.values for chunk in values.chunks]
+        return _would_be_rounded(pa.chunked_array(items, kind.field(0).type))
     if not pa.types.is_integer(kind) or not values.null_count:
         return False
     return any(abs(end or 0) > 2**53 for end in pc.min_max(values).as_py().values())

@@ -289,6 +289,9 @@ def test_intervals_within_a_value_are_compared_by_length(lake, query):
         r"SELECT ['\x41']::BYTEA[]",
         "UPDATE blobs SET v = concat(v, 'a'); SELECT * FROM blobs",
         "SELECT [v]::TEXT, concat_ws('-', v, 'a') FROM blobs",
+        "UPDATE blobs SET v = concat(v, id); SELECT * FROM blobs",
+        "SELECT v || id, concat(v, DATE '2027-01-05') FROM blobs",
+        "UPDATE blobs SET v = array_to_string([v, v], '-') WHERE id < 4; SELECT * FROM blobs",
     ],
 )
 def test_bytes_as_text_have_escapes(lake, script):
@@ -386,6 +389,33 @@ def test_summer_time_goes_on_after_2099(lake, zone):
     )
     late = f"TIMESTAMP '9999-07-07 12:00:00' AT TIME ZONE '{zone}' = '9999-07-07 12:00:00 {zone}'"
     check(lake, f"SELECT {late}, '9999-12-31 23:00:00-05:00'::TIMESTAMPTZ")
+
+
+@pytest.mark.parametrize(
+    ("value", "seconds"),
+    [
+        ("to_unixtime('2150-07-01 12:00:00 America/New_York')", 5695977600),
+        ("to_timestamp('2150-07-01 12:00:00 America/New_York')", 5695977600),
+        ("to_timestamp_seconds('2150-07-01 12:00:00 America/New_York')", 5695977600),
+        ("'2150-12-31 23:59:60'::TIMESTAMP", 5711817600),
+    ],
+)
+def test_a_late_text_is_read_as_an_early_one_is(lake, value, seconds):
+    value = value if "unixtime" in value else f"extract(epoch FROM {value})"
+    assert lake.sql(f"SELECT {value}").to_arrow()[0].to_pylist() == [seconds]
+
+
+@pytest.mark.xfail(reason="it is refused: journal/bugs/minus-before-a-shared-column.md")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT depot FROM loads JOIN bids USING (depot) ORDER BY -depot",
+        "SELECT count(*) FROM loads JOIN bids USING (depot) GROUP BY -depot",
+        "SELECT -depot FROM loads NATURAL JOIN (SELECT depot FROM bids)",
+    ],
+)
+def test_a_shared_column_may_be_negated_by_its_bare_name(lake, query):
+    check(lake, query)
 
 
 def test_bytes_do_not_pass_through_a_function_of_text(lake):

@@ -312,8 +312,9 @@ def test_what_would_reach_arrow_as_another_value_is_refused(lake, kind, values):
             [[{"value": "Oslo", "key": "depot"}]],
             [[("depot", "Oslo")]],
         ),
+        (pa.binary(), pd.Series(np.array([b"a\0b"]), dtype="S3"), [b"a\0b"]),
     ],
-    ids=range(7),
+    ids=range(8),
 )
 def test_values_in_other_forms_are_kept(lake, kind, given, values):
     table_of(lake, kind).append({"v": given})
@@ -359,3 +360,15 @@ def test_bytes_in_json_are_pairs_of_hex_digits(lake, run, tmp_path, kind):
     for text, code in ('"abc"', 2), ('"abcd"', 0), ("null", 0):
         assert run("append", "t", text_files(tmp_path, text)[1]).returncode == code
     assert stored(lake) == [b"\xab\xcd", None]
+
+
+def test_a_pandas_frame_keeps_long_integers_beside_a_null_list(lake):
+    lists = f"(VALUES ([{LONG}]), (NULL))"
+    found = lake.sql(f"SELECT arrow_cast(column1, 'FixedSizeList(1, Int64)') AS v FROM {lists}")
+    assert [int(it) for it in found.to_pandas()["v"][0]] == [LONG]
+
+
+def test_a_line_of_csv_is_read_no_further_than_its_first_spare_value(lake, run, tmp_path):
+    table_of(lake, pa.string())
+    (file := tmp_path / "a.csv").write_text("v\n" + "," * 1000)
+    assert "line 2 has 2 values or more, and not 1" in run("append", "t", file).stderr

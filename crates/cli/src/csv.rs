@@ -82,14 +82,18 @@ impl Reader {
             match self.values()? {
                 Some(values) if width != 1 && values == [None] => {}
                 Some(values) if width != 0 && values.len() != width => {
-                    let found = values.len();
-                    return Err(bad(format!("line {line} has {found} values, and not {width}")));
+                    let (found, or_more) =
+                        (values.len(), if values.len() > width { " or more" } else { "" });
+                    return Err(bad(format!(
+                        "line {line} has {found} values{or_more}, and not {width}"
+                    )));
                 }
                 values => return Ok(values),
             }
         }
     }
 
+    /// Those of one line. It stops at the first that has no column, since a line may have no end.
     fn values(&mut self) -> Result<Option<Vec<Option<String>>>> {
         let (mut values, mut text) = (Vec::new(), Vec::new());
         let (mut place, mut began_on) = (Place::StartOfValue, self.line);
@@ -115,7 +119,7 @@ impl Reader {
                     let not_text = |_| bad(format!("line {began_on} is not UTF-8"));
                     let value = String::from_utf8(std::mem::take(&mut text)).map_err(not_text)?;
                     values.push((place != Place::StartOfValue).then_some(value));
-                    if byte != Some(b',') {
+                    if byte != Some(b',') || (1..values.len()).contains(&self.names.len()) {
                         return Ok(Some(values));
                     }
                     Place::StartOfValue

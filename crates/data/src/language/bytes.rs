@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, StringArray};
 use arrow::datatypes::DataType;
-use datafusion::common::Result;
-use datafusion::logical_expr::Expr;
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{Expr, ExprSchemable};
 
 use super::casts::{change_within, within};
 use super::kernel::Kernel;
@@ -25,6 +25,19 @@ pub fn spell(value: &mut Expr, from: &DataType, to: &DataType) {
     }
 }
 
+/// Makes text of all the bytes within a value.
+pub fn spell_all(value: &mut Expr, schema: &DFSchema) -> Result<()> {
+    let kind = value.get_type(schema)?;
+    if within(&kind, &kind, &is_bytes) {
+        *value = Escapes::AllSpelt.of([std::mem::take(value)]);
+    }
+    Ok(())
+}
+
+fn is_bytes(kind: &DataType, _: &DataType) -> bool {
+    kind.is_binary()
+}
+
 fn reads(from: &DataType, to: &DataType) -> bool {
     from.is_string() && to.is_binary()
 }
@@ -33,11 +46,12 @@ fn spells(from: &DataType, to: &DataType) -> bool {
     reads(to, from)
 }
 
-/// Each holds the type that the whole value is cast to.
+/// A type is the one that the whole value is cast to.
 #[derive(Debug, PartialEq, Eq, Hash)]
 enum Escapes {
     Read(DataType),
     Spelt(DataType),
+    AllSpelt,
 }
 
 impl Kernel for Escapes {
@@ -51,6 +65,7 @@ impl Kernel for Escapes {
         match self {
             Self::Read(to) => change_within(&arguments[0], to, reads, &unescaped),
             Self::Spelt(to) => change_within(&arguments[0], to, spells, &spelt),
+            Self::AllSpelt => all_spelt(&arguments[0]),
         }
     }
 }
@@ -60,7 +75,11 @@ fn unescaped(texts: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(BinaryArray::from_iter(texts.as_binary::<i32>().iter().map(|it| it.map(bytes)))))
 }
 
-pub fn spelt(bytes: &ArrayRef) -> Result<ArrayRef> {
+pub fn all_spelt(values: &ArrayRef) -> Result<ArrayRef> {
+    change_within(values, values.data_type(), is_bytes, &spelt)
+}
+
+fn spelt(bytes: &ArrayRef) -> Result<ArrayRef> {
     let bytes = cast(bytes, &DataType::Binary)?;
     Ok(Arc::new(StringArray::from_iter(bytes.as_binary::<i32>().iter().map(|it| it.map(text)))))
 }

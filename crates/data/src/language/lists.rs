@@ -73,6 +73,7 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             Strict.wrap(call);
         }
         ("array_has", _) => Strict.wrap(call),
+        ("array_to_string", [list, ..]) => bytes::spell_all(list, schema)?,
         ("array_distinct" | "array_intersect", [list, ..]) => without_nulls(list),
         ("array_sort", [_, order @ ..]) => {
             // DataFusion would sort each list as the first row of its batch says.
@@ -151,9 +152,7 @@ impl Kernel for Spelt {
         let format_options = FormatOptions::default().with_null("NULL");
         let options = CastOptions { safe: false, format_options };
         let is_text = |kind: &DataType, _: &DataType| kind.is_string();
-        let is_bytes = |kind: &DataType, _: &DataType| kind.is_binary();
-        let lists =
-            change_within(&arguments[0], arguments[0].data_type(), is_bytes, &bytes::spelt)?;
+        let lists = bytes::all_spelt(&arguments[0])?;
         let lists = change_within(&lists, lists.data_type(), is_text, &|texts| {
             let texts = conform::cast(texts, &DataType::Utf8)?;
             let texts = texts.as_string::<i32>().iter().map(|text| text.map(quoted));

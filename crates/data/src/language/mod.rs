@@ -116,7 +116,7 @@ pub fn settle_operation(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             return plan_err!("this takes text and not bytes: cast them");
         }
     }
-    let expr = lists::settle(patterns::settle(zones::settle(expr)), schema)?;
+    let expr = lists::settle(patterns::settle(zones::settle(expr, schema)?), schema)?;
     let expr = zeros::settle(order::settle(expr, schema)?, schema)?;
     floats::settle(sizes::settle(once::settle(expr, schema)?)?, schema)
 }

@@ -191,10 +191,11 @@ impl ExprPlanner for Hooks {
     }
 }
 
-/// Bytes that are joined to text are cast to text first, with their escapes.
+/// Bytes that are joined to text, a number or a time are cast to text first, with their escapes.
 fn spell_beside_text(values: Vec<&mut Expr>, schema: &DFSchema) {
     let kind = |value: &Expr| value.get_type(schema).unwrap_or(DataType::Null);
-    if values.iter().any(|it| kind(it).is_string()) {
+    let is_other = |kind: DataType| !kind.is_binary() && !kind.is_null() && !kind.is_nested();
+    if values.iter().map(|it| kind(it)).any(is_other) {
         for value in values.into_iter().filter(|it| kind(it).is_binary()) {
             *value = cast(std::mem::take(value), DataType::Utf8);
         }

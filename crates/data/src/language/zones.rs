@@ -7,11 +7,11 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringArray};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::compute::kernels::numeric::{add, sub};
 use arrow::datatypes::DataType::{self, Int64, Timestamp, Utf8};
-use arrow::datatypes::Int64Type;
+use arrow::datatypes::{Int64Type, TimeUnit};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
-use chrono::{Datelike, NaiveDate, SecondsFormat, TimeDelta, Utc};
-use datafusion::common::Result;
-use datafusion::logical_expr::{ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF};
+use chrono::{Datelike, Days, NaiveDate, SecondsFormat, Utc};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF};
 
 use super::casts::{change_within, within};
 use super::kernel::{Around, Kernel};
@@ -32,13 +32,18 @@ fn stand_in(year: i32) -> Option<(i32, i64)> {
 }
 
 /// For an operation whose operands have their types.
-pub fn settle(mut expr: Expr) -> Expr {
-    if let Expr::ScalarFunction(call) = &mut expr
-        && matches!(call.name(), "timezone" | "to_local_time")
-    {
-        InKnownYears.wrap(call);
+pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    if let Expr::ScalarFunction(call) = &mut expr {
+        match (call.func.name(), &mut call.args[..]) {
+            ("timezone" | "to_local_time", _) => InKnownYears.wrap(call),
+            (name, [text]) if name.starts_with("to_timestamp") || name == "to_unixtime" => {
+                let kind = text.get_type(schema)?;
+                prepare(text, &kind, &Timestamp(TimeUnit::Microsecond, None));
+            }
+            _ => {}
+        }
     }
-    expr
+    Ok(expr)
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -95,6 +100,8 @@ impl Kernel for LateTimes {
 fn in_utc(text: &str) -> Option<String> {
     let (year, rest) = text.trim().split_at_checked(4)?;
     let (year, days) = stand_in(year.parse().ok()?)?;
-    let time = string_to_datetime(&Utc, &format!("{year}{rest}")).ok()? + TimeDelta::days(days);
+    let time = string_to_datetime(&Utc, &format!("{year}{rest}")).ok()?;
+    // To add a length of time would lose a leap second.
+    let time = time.checked_add_days(Days::new(days.unsigned_abs()))?;
     (time.year() <= 9999).then(|| time.to_rfc3339_opts(SecondsFormat::AutoSi, true))
 }
