@@ -10,4 +10,4 @@ Two smaller faults lay beside it. A deleted row showed a dropped member of a str
 **Test.** `python/tests/test_restored_columns.py`, and the model in `crates/ledgerline/tests/tables/model/`, which had expected no such updates.
 
 **Cost.** The changes of such a restore may be twice as long as the table, and take one more pass over that column. If only a member comes back, every row that has its column is updated, though the member may be null.
-A drop of a column still gives no rows: the changes lack that column from then on.
+A drop of a column gives rows [only in a range that brings it back](changes-doubled-restored-rows.md).

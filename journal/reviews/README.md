@@ -24,3 +24,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [The fixes of H5, and a second hunt in keys, compaction, changes and restore](upserts-again.md)
 - [Upserts, the key index, compaction and restore](upserts.md)
 - [The CSV reader, values from Python, and the last fixes of SQL](values-csv-and-functions.md)
+- [Changes across restores, erasure, repeats, and the ids of interrupted calls](restores-and-repeats.md)

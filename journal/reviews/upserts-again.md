@@ -14,7 +14,7 @@ Of `a5d5cf5`, `4e2c5e6`, `09f9ae2`, `a72c25f` and `6c7b82d`, by someone who wrot
 | 17 tables dropped and renamed under streams and two maintainers | All were purged, and no visit failed |
 | 300 tables of random nested types, through sorts, widenings, drops of members and restores | No compaction or restore changed a value |
 | The changes of a restore that brings back a column | **They [lacked its values](../bugs/changes-missed-a-restored-column.md).** Fixed. With those values in the replay, a run of the first kind had 88 wrong feeds without the fix, and one with it had none |
-| A restore to a version between a delete and its full compaction | The row stays dead, but its file is live again until the next full compaction. A restore copies no data, so that stays. `SECURITY.md` excepted the rows that a restore brings back, and now says that dead ones count |
+| A restore to a version between a delete and its full compaction | The row stays dead, but its file is live again until the next full compaction. **That [undoes the erasure](../bugs/restore-undid-an-erasure.md).** Since fixed in part |
 
 **The benchmark's audit,** by reading, is as strict as at `9bf93ca`. A plan then had to give the exact count. It must now give the count plus exactly what its unresolved changes took, and exactly their keys and bounds, which come from the writers' records and a hash of the checker's own.
 A plan that names too late a first change has too many rows. That a reader applies those keys is shown only by the scans.

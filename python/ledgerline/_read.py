@@ -130,7 +130,7 @@ class Changes(Result):
 
     After the table's columns come `_change_type` (`insert`, `delete`, `update_preimage` or
     `update_postimage`), `_commit_version` and `_commit_timestamp`. A restore that brings back a
-    dropped column updates the rows that have a value in it.
+    dropped column updates the rows that have a value in it, and then so does the drop.
     """
 
     @property

@@ -1,5 +1,6 @@
 """A copy that follows `changes` ends with the table's rows, though restores bring back columns."""
 
+import itertools
 import random
 
 import ledgerline as ll
@@ -52,6 +53,8 @@ def test_a_restore_updates_the_rows_whose_values_it_brings_back(lake, path, is_c
         "c.value.b": lambda n: [(0, {"a": -n, "b": None})],
     }[path]
     assert feed(table, whole) == [
+        *[("update_preimage", id, value(id)) for id in (1, 2, 3)],
+        *[("update_postimage", id, blank(id)) for id in (1, 2, 3)],
         ("delete", 3, blank(3)),
         ("delete", 2, blank(2)),
         ("update_preimage", 1, blank(1)),
@@ -59,7 +62,30 @@ def test_a_restore_updates_the_rows_whose_values_it_brings_back(lake, path, is_c
         ("insert", 2, value(2)),
         ("insert", 3, value(3)),
     ]
-    assert feed(table, restored - 1) == feed(table, whole)[2:]
+    assert feed(table, restored - 1) == feed(table, whole)[8:]
+    assert table.changes(whole, whole + 1).to_arrow().num_rows == 0
+
+
+@pytest.mark.parametrize("path", SHAPES)
+def test_a_copy_that_goes_by_whole_rows_keeps_up_over_any_range(lake, path):
+    table, rows = create(lake, path)
+    whole = table.append(rows(0, 1, 2)).version
+    table.drop_column(path)
+    table.delete("id = 2")
+    rewritten = table.compact(effort="full").version
+    for version in [whole, rewritten, whole, 0, whole]:
+        table.restore(version)
+
+    def scan(version):
+        return table.scan(version=version).to_arrow().sort_by("id").to_pylist()
+
+    with_column = [v for v in range(table.version() + 1) if table.at(v).schema == table.schema]
+    for after, through in itertools.combinations(with_column, 2):
+        copy = scan(after)
+        for kind, id, value in feed(table, after, through):
+            change = copy.append if kind in ("insert", "update_postimage") else copy.remove
+            change({"id": id, "c": value})
+        assert sorted(copy, key=lambda row: row["id"]) == scan(through), (after, through)
 
 
 def test_a_new_row_shows_no_value_that_its_version_lacked(lake):

@@ -28,7 +28,8 @@ const KEYS_AT_ONCE: u64 = 32 << 10;
 /// is `insert`, `delete`, `update_preimage` or `update_postimage`. Commits come in order, and each
 /// gives its old rows before its new ones. An old row shows null in any column that the table lacked
 /// just before its commit, and a new row in any that it lacked just after. A restore that brings back
-/// a dropped column updates each row that stays and has a value in it.
+/// a dropped column updates each row that stays and has a value in it. So does the drop, if the last
+/// version has that column again: an old row is always one that the earlier changes left.
 #[derive(Clone, Debug)]
 pub struct Changes {
     after: Version,
@@ -166,7 +167,7 @@ impl Changes {
     /// The changes of one of the [`runs`].
     async fn of_run(self, run: Vec<Commit>) -> Result<Batches> {
         if let [commit] = run.as_slice()
-            && !commit.change.is_blind()
+            && (!commit.change.is_blind() || self.may_refill(commit))
         {
             return self.of_commit(commit).await;
         }
@@ -207,15 +208,12 @@ impl Changes {
         };
         let was = self.as_shown(before.definition());
         let is = self.as_shown(change.definition.as_ref().unwrap_or(before.definition()));
-        let refilled = match change.operation {
-            Operation::Restore(_) => self.refilled(mark.version, &was, &is, &back).await?,
-            _ => Selection::default(),
-        };
+        let [stayed, stays] = self.refilled(commit, &before, &gone, &back).await?;
         let mut parts = Vec::new();
         for (rows, updated, is_old) in [
             (gone, updated.clone(), true),
-            (refilled.clone(), Updated::All, true),
-            (refilled, Updated::All, false),
+            (stayed, Updated::All, true),
+            (stays, Updated::All, false),
             (back, updated.clone(), false),
             (new, updated, false),
         ] {
@@ -231,33 +229,58 @@ impl Changes {
         Shape::new(Arc::new(evolve::as_shown(self.through.definition(), then)))
     }
 
-    /// The rows that stay through a restore, and have a value in a column that it fills again in
-    /// whole or in part. `was` and `is` show the columns before and after it.
+    /// Whether a commit may take away or bring back a column that the last version has.
+    fn may_refill(&self, commit: &Commit) -> bool {
+        self.reverts && commit.change.definition.is_some()
+    }
+
+    /// The rows that stay through a commit, and have a value in a column that it empties or fills
+    /// again: in the files before it, and in those after. Only one side's files may have the value.
     async fn refilled(
         &self,
-        restore: Version,
-        was: &Shape,
-        is: &Shape,
+        commit: &Commit,
+        before: &TableView,
+        gone: &Selection,
         back: &Selection,
-    ) -> Result<Selection> {
-        let pairs = is.definition().fields.iter().zip(&was.definition().fields);
+    ) -> Result<[Selection; 2]> {
+        if !self.may_refill(commit) {
+            return Ok(Default::default());
+        }
+        let after = self.through.table().view(Target::Version(commit.mark.version)).await?;
+        let mut ids = self.showing_more(before, after.definition()).await?;
+        if let Operation::Restore(_) = commit.change.operation {
+            ids |= self.showing_more(&after, before.definition()).await?;
+        }
+        gone.ids.iter().chain(&back.ids).for_each(|others| ids -= &**others);
+        if ids.is_empty() {
+            return Ok(Default::default());
+        }
+        let (all, ids) = (Filter::ALL, Arc::new(ids));
+        let files = futures::try_join!(before.files(&all), after.files(&all))?;
+        Ok(<[_; 2]>::from(files).map(|mut files| {
+            files.retain(|live| ids.range_cardinality(live.row_range()) > 0);
+            Selection { files, ids: Some(ids.clone()) }
+        }))
+    }
+
+    /// The rows of a version that have a value in a column which `other` lacks, in whole or in part.
+    async fn showing_more(&self, view: &TableView, other: &Definition) -> Result<IdSet> {
+        let (shown, mut ids) = (self.as_shown(view.definition()), IdSet::new());
+        let shared = evolve::as_shown(shown.definition(), other);
+        let pairs = shown.definition().fields.iter().zip(&shared.fields);
         let mut columns = Vec::from_iter(pairs.filter(|(a, b)| a != b).map(|it| it.0.name.clone()));
         if columns.is_empty() {
-            return Ok(Selection::default());
+            return Ok(ids);
         }
         columns.push(ROW_ID_COLUMN.to_owned());
-        let after = self.through.table().view(Target::Version(restore)).await?;
-        let (plan, mut ids) = (after.plan(&Filter::ALL).await?, IdSet::new());
-        let mut files = plan.files.clone();
-        let mut batches = after.read(Reader::new(is, &columns, None)?, plan);
+        let plan = view.plan(&Filter::ALL).await?;
+        let mut batches = view.read(Reader::new(&shown, &columns, None)?, plan);
         while let Some(batch) = batches.try_next().await? {
             let values = &batch.columns()[..columns.len() - 1];
             let has_value = |(row, _): &_| values.iter().any(|column| column.is_valid(*row));
             ids.extend(row_ids(&batch).enumerate().filter(has_value).map(|(_, id)| id));
         }
-        back.ids.iter().for_each(|back| ids -= &**back);
-        files.retain(|live| ids.range_cardinality(live.row_range()) > 0);
-        Ok(Selection { files, ids: Some(Arc::new(ids)) })
+        Ok(ids)
     }
 
     async fn keys(&self, rows: Selection) -> Result<HashSet<u128>> {
@@ -367,7 +390,7 @@ async fn superseded(before: &TableView, change: &Change, by_key: &ByKey) -> Resu
     Ok(Selection { files, ids: Some(Arc::new(ids)) })
 }
 
-async fn ids(view: &TableView, set: &Option<Attached<IdSet>>) -> Result<IdSet> {
+pub(crate) async fn ids(view: &TableView, set: &Option<Attached<IdSet>>) -> Result<IdSet> {
     let Some(set) = set else { return Ok(IdSet::new()) };
     attached(view, set).await.cloned()
 }

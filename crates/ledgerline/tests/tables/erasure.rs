@@ -337,6 +337,36 @@ async fn erase(table: &Table) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_maintainer_erases_again_a_deleted_row_whose_file_a_restore_brought_back() {
+    for is_by_key in [false, true] {
+        let world = World::new(14);
+        let table = people(&world).await;
+        let automatic = [("auto-compact".to_owned(), None)];
+        table.configure(None, None, None, automatic.into()).await.unwrap();
+        table.append(emails(&["a", "b", "c", "d", "e", "f", "g", SECRET])).await.unwrap();
+        let deleted = match is_by_key {
+            true => table.delete_keys(emails(&[SECRET])).await,
+            false => table.delete(format!("email = '{SECRET}'")).await,
+        };
+        let deleted = deleted.unwrap().version;
+        table.delete("email = 'a'").await.unwrap();
+        table.compact(CompactOptions { effort: Effort::Full, ..Default::default() }).await.unwrap();
+        let restore = async {
+            sleep(DAY).await;
+            table.restore(deleted).await.unwrap();
+            sleep(HOUR).await;
+            let again = table.restore(deleted).await.unwrap().version;
+            sleep((RETENTION_DAYS + ERASURE_DAYS) * DAY).await;
+            assert_eq!(table.version().await, Ok(again + 1));
+        };
+        process(&world).maintainer().run(restore).await.unwrap();
+        assert_eq!(places(&world).await, [].into());
+        assert_eq!(table.scan(ScanOptions::default()).await.unwrap().count().await, Ok(7));
+        table.verify().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pin_keeps_only_its_own_version_of_a_dropped_table() {
     for is_erased in [true, false] {
         let world = World::new(11);
