@@ -22,4 +22,4 @@ The bookmark takes one get for each read and each claim, and at most one put for
 That argument does not cover a bookmark that was put back, which stays old until the next commit. [Three ways to that](bookmark-of-a-slow-writer.md) are closed. Two are left.
 
 - A put that lands after its writer has given it up, or died. The store offers no put that depends on what it replaces, so nothing can keep that from an object that is overwritten. A witness of its own for each position could not be put back, but would double a log's objects, need trimming, and leave a busy log no put to skip. It has not been built.
-- A put that takes under a second, and is still overtaken by a rival's claim and its bookmark. To see that would take a get after every put. In 400 races of three writers, half with S3's delays and half in a folder, the loss of the last segment never went unnoticed.
+- A put that ends within a second of its win, and is still overtaken by a rival's claim and its bookmark. To see that would take a get after every put. In 400 races of three writers, half with S3's delays and half in a folder, the loss of the last segment never went unnoticed.

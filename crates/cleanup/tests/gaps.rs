@@ -263,9 +263,55 @@ async fn nor_if_its_writer_closes_meanwhile() {
         .await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_had_to_wait_for_an_earlier_one_or_for_its_note() {
+    let earlier = vec![("/end", MINUTE / 40)];
+    let note = vec![("/log/", MINUTE / 12), ("/late/", MINUTE / 12)];
+    for (stalls, appends) in [(earlier, 2), (note, 1)] {
+        let world = World::new(1);
+        let (table, _) = table_of(&world, 0).await;
+        let (slow, other) = (world.process(), world.process());
+        let left = std::sync::Mutex::new(stalls.clone());
+        slow.faulty.script(move |verb, key| {
+            let is_next = |(part, _): &mut (&str, _)| verb != Verb::Get && key.contains(*part);
+            left.lock().unwrap().extract_if(.., is_next).next().map(|it| Fault::Stall(it.1))
+        });
+        for _ in 0..appends {
+            slow.append(table).await.unwrap();
+        }
+        other.append(table).await.unwrap();
+        sleep(MINUTE).await;
+        let last = other.logs.log(table).refresh().await.unwrap().state.position;
+        world.bucket.delete(&[layout::segment(table.into(), last)]).await.unwrap();
+        assert!(is_corrupt(world.process().files(table, Target::Latest).await), "{stalls:?}");
+    }
+}
+
 /// Expected to fail: see `journal/bugs/D28-lost-segments.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the loss went unnoticed")]
 async fn nor_does_one_that_lands_after_its_writer_has_given_it_up() {
     overtake_a_bookmark(|verb| (verb == Verb::Put).then_some(Fault::Late(MINUTE / 2)), true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_was_rolled_back_and_written_as_far_again_takes_no_stale_commit() {
+    // The new segment's id may be the greater or the lesser.
+    for seed in 0..8 {
+        let world = World::new(seed);
+        let (table, _) = table_of(&world, 0).await;
+        let stale = world.process();
+        stale.append(table).await.unwrap();
+        sleep(MINUTE / 60).await;
+        let last = stale.logs.log(table).refresh().await.unwrap().state.position;
+        let undone = [layout::segment(table.into(), last), layout::bookmark(table.into())];
+        world.bucket.delete(&undone).await.unwrap();
+        let other = world.process();
+        other.append(table).await.unwrap();
+        other.writer.close().await;
+        if stale.append(table).await.is_ok() {
+            let read = world.process().files(table, Target::Latest).await;
+            assert!(!is_corrupt(read), "seed {seed}");
+        }
+    }
 }

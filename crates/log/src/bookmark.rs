@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{Bookmark, Error, Result, Segment, State, codec, layout};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::Log;
 
@@ -32,8 +32,9 @@ impl Log {
     pub async fn bookmark(&self) -> Result<Option<Bookmark>> {
         let known = *self.bookmarks.known.lock();
         let found = self.objects.read_advice(&layout::bookmark(self.id), Hedging::Prompt).await?;
+        let told: Bookmark = found.unwrap_or_default();
         // A folder has its own way to tell a log that is away, and looks before every claim.
-        if found.unwrap_or_default() < known && !self.objects.bucket().is_folder() {
+        if told.position <= known.position && told != known && !self.objects.bucket().is_folder() {
             Box::pin(self.check_still_has(known)).await?;
         }
         Ok(found.inspect(|it| *self.bookmarks.last_read.lock() = *it))
@@ -65,8 +66,8 @@ impl Log {
     }
 
     /// Notes a segment that is in the bucket, or a later one. A failure leaves an older bookmark.
-    /// Gives the time that its put took, unless this process has a later one to write.
-    pub async fn write_bookmark(&self, bookmark: Bookmark) -> Option<Duration> {
+    /// Says whether it sent a put, and has no later one to send.
+    pub async fn write_bookmark(&self, bookmark: Bookmark) -> bool {
         let newest = || {
             let mut newest = self.bookmarks.newest.lock();
             *newest = bookmark.max(*newest);
@@ -75,16 +76,15 @@ impl Log {
         newest();
         let mut sent = self.bookmarks.sent.lock().await;
         if *sent >= bookmark {
-            return None;
+            return false;
         }
         *sent = newest();
-        let (key, bytes, began) =
-            (layout::bookmark(self.id), codec::encode(&*sent), Instant::now());
+        let (key, bytes) = (layout::bookmark(self.id), codec::encode(&*sent));
         let put = timeout(WRITTEN_WITHIN, self.objects.put(&key, bytes, Hedging::Idle)).await;
         if matches!(put, Ok(Ok(_))) {
             self.know(*sent);
         }
-        (*sent == newest()).then(|| began.elapsed())
+        *sent == newest()
     }
 
     /// Fails if the log cannot be read on from `end`, though a bookmark tells of more.

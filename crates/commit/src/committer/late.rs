@@ -11,11 +11,11 @@ use futures::FutureExt;
 use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Bookmark, Late, Position, Result, Segment, codec, layout};
 use ledgerline_log::Log;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Writer;
 
-/// A bookmark that takes this long may be lost, or land on top of a later one.
+/// A bookmark that takes this long, with all that it waits for, may be lost, or land on top of a later one.
 const HELD_UP: Duration = Duration::from_secs(1);
 
 /// The note that a segment needs, if any. Ask once it has won its position.
@@ -25,12 +25,12 @@ pub(super) fn lateness(objects: &Objects, segment: &Segment) -> Option<Late> {
 
 /// Writes a segment's note, if it needs one, and then its bookmark.
 pub(super) async fn vouch(writer: Writer, log: Arc<Log>, own: Bookmark, late: Option<Late>) {
-    let objects = writer.objects();
+    let (objects, began) = (writer.objects(), Instant::now());
     let vouched = async {
         if let Some(late) = late {
             note(objects, &log, own.position, late).await?;
         }
-        if log.write_bookmark(own).await.is_none_or(|took| took < HELD_UP) {
+        if !log.write_bookmark(own).await || began.elapsed() < HELD_UP {
             return Ok(());
         }
         // Or nothing might vouch for the last segment until the next, nor show that it was lost.
