@@ -305,6 +305,18 @@ def test_a_snapshot_holds_what_another_process_had_committed_before(folder, run_
     assert lake.snapshot(as_of=then).versions == {"a": 1, "z": 1}
 
 
+@pytest.mark.xfail(reason="dates order tables: journal/bugs/B11-order-between-processes.md")
+def test_a_join_in_a_transaction_holds_what_was_committed_before_it_began(folder, run_ahead):
+    with ll.open(folder) as lake:
+        lake.create_table("a", SCHEMA)
+        lake.create_table("z", SCHEMA).append(rows(1))
+    run_ahead(3, folder, "sql", "INSERT INTO a (id) VALUES (1)")
+    transaction = ll.open(folder).transaction()
+    assert ids(transaction.sql("SELECT id FROM z")) == [1]
+    run_ahead(0, folder, "sql", "INSERT INTO z (id) VALUES (2)")
+    assert ids(transaction.sql("SELECT id FROM a JOIN z USING (id)")) == [1]
+
+
 TOO_FAR = pytest.mark.xfail(
     reason="R9 stops at an hour: journal/bugs/B11-order-between-processes.md"
 )
