@@ -172,6 +172,7 @@ The amended judge had been lost, and was written again. It demands the refusals 
 | `3a1086d` | 639807 | 2 | 800 | 299 | 33,107 | Failed: (a) 3 times | Passed |
 | `380b129` | 769909 | 2 | 220 | 76 | 4,626 | Failed: (a) | Passed |
 | `380b129` | 989044 | 0 | 220 | 76 | 3,987 | Failed: (a) | Passed |
+| `0a9af3a` | 43283 | 2 | 220 | 86 | 14,461 | Failed: (a) twice | Passed |
 
 | Our own, on `3a1086d` unless it says | Seed | Faults | Versions | |
 |---|--:|--:|--:|---|
