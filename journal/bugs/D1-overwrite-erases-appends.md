@@ -2,7 +2,7 @@
 
 **Open.** Only among the threads of one Spark that has its cache on, which the documents say to turn off. An overwrite there can undo what another of those threads writes to the table while it runs.
 It can still undo somebody else's write if that other thread has been refused meanwhile, as a refusal lets the handle's next job pass, or if Spark has no token and has opened the table again.
-`test_an_overwrite_spares_what_another_thread_inserted_through_its_cached_table` is expected to fail.
+`test_an_overwrite_spares_what_another_thread_inserted_through_its_cached_table`, `test_an_overwrite_spares_an_append_for_which_another_thread_was_refused` and `test_an_overwrite_spares_an_append_after_which_its_spark_opened_the_table_again[False]` are expected to fail.
 
 **Showed.** `INSERT OVERWRITE t SELECT ... FROM t` removed the rows of every append that was acknowledged while it ran.
 
@@ -41,11 +41,13 @@ A `MERGE`, and an `INSERT` of the keys that were missing, [doubled a key](A9-two
 **Cause.** The threads share a cached handle, which any commit of theirs moves on. A job asks it for a folder only when its last stage begins. So the folder named a version that the job had never read.
 
 **Fix.** A job of a client that may cache may have read any version since its handle was opened (`crates/iceberg/src/write/cached.rs`). It is refused with a 400 if it takes a row that somebody else has written since, if it writes rows over a table from which somebody else has taken some, or if it doubles a key that came since.
-The refusal notes where the next run begins, so that one passes. A `MERGE` is asked only about keys, as Spark checks its files from the snapshot that it read. A client's own commits are known by the last 256 of its snapshots' ids.
+The refusal notes where the next run begins, so that one passes. A `MERGE` is asked only about keys, as Spark checks its files from the snapshot that it read. A client's own commits are known by their versions, among the table's last 10,000. A stream's batch is not asked.
+At first only 256 were known, so one thread's 258th overwrite was refused, and a stream that replaces its table was asked too, and so could be stopped (`test_a_cached_table_is_emptied_of_its_own_rows_after_hundreds_of_commits`, `test_a_stream_that_replaces_its_cached_table_is_not_stopped_by_an_earlier_append`).
 
 **Test.** `check_shared` and `check_threads` with a real Spark, and the tests of `test_iceberg_races.py` that use `Cached`.
 
-**Cost.** With the cache on, one thread's statements are refused once in the same cases: an append by somebody else, an `INSERT`, and then an overwrite, `UPDATE` or `DELETE` of the appended rows; or two `INSERT`s of one key.
+**Cost.** With the cache on, one thread's statements are refused once in the same cases: an append by somebody else, an `INSERT`, and then an overwrite, `UPDATE` or `DELETE` of the appended rows; or two `INSERT`s of one key. So is a rewrite through a handle that has been in use for 10,000 commits, or for longer than the table keeps versions.
+A statement that failed by a conflict has moved its handle too, so its second run can be refused, and only its third passes. The catalog never hears of a conflict that Spark finds itself.
 Unless a client says that it caches nothing, each of its rewrites and keyed appends reads its notes once more. If its handle has moved, it reads up to 10,000 commits, and the keys of the newer files.
 
 **No fix is possible** for the rest, short of refusing ordinary statements. Iceberg 1.12 builds a commit from its handle's latest load: the parent, the folder, the summary and the manifests' headers.

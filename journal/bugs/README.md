@@ -212,6 +212,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A new lake in `/tmp` was refused after a sandbox had used the same path](private-tmp-taken-for-a-volume.md)
 - [`as_of=pd.Timestamp.now()` raised a `TypeError` about `tz_convert`](pandas-timestamp-as-of.md)
 - [A transaction deleted a row that its earlier write had passed over](passed-over-rows-taken-away.md)
+- [PyIceberg's listings of what all snapshots hold raise](pyiceberg-cannot-list-all-snapshots.md) **Open**
 - [PyIceberg's `inspect.entries()` raised](pyiceberg-could-not-list-entries.md)
 - [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
 - [A program hung at its end if a library was reading ahead, and Ctrl-C did not stop DuckDB over `to_batches()`](read-ahead-at-exit.md)

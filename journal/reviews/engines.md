@@ -84,3 +84,24 @@ DuckDB still says that a table does not exist if a query names a time in the hou
 
 **Runs.** At `6c96a10`, `make test-engines` passed: both tests of Trino, and the compatibility kit with just the listed failures. Under load, the new tests with no Spark passed 20 times of 20.
 Spark's two long tests, of races and of streams, never failed, but were run only a few times each. The first now keeps Spark's cache from lapsing, which a statement of 30 seconds would have let it do.
+
+## A fifth look
+
+At the fixes of the fourth, for what they newly refuse.
+
+**Found and fixed.**
+- With Spark's defaults, [one thread's 258th overwrite was refused](../bugs/D1-overwrite-erases-appends.md), as was a `TRUNCATE` after as many inserts. The same check could stop a stream that replaces its table.
+- [PyIceberg's first append](../bugs/A9-two-upserts-of-a-new-key.md) was refused for another's, if the table's own limit on the time for retries had passed.
+- A table property that let loads check fewer imported files is gone. No fix needed it, and it brought the bug back.
+
+**Found and left.** With the cache on, a statement that fails by a conflict can be refused at its second run too: 4 of 119 beside another writer. Each third run passed.
+PyIceberg's [listings of all snapshots](../bugs/pyiceberg-cannot-list-all-snapshots.md) raise. Polars' `sink_iceberg`, which is not offered, is refused for a snapshot property of its own. Its `write_iceberg` passes.
+
+**Held.**
+- 410 random statements of a real Spark in one thread, set up in five ways, between native writes, restores and compactions. No result was wrong. With no cache none was refused, and with it no refusal for the cache came twice.
+- PyIceberg's first append beside another's, with properties, a new column or a second append in its transaction. Its deletes beside steady appends. DuckDB's inserts and transactions beside them.
+- Of the engines' ordinary writes only Spark's carry `app-id`, beside `iceberg-version`.
+
+**The changed tests.** Those of Spark's races only gained cases, and a cache that cannot lapse. The test of 300 imports had lost the load which shows that a touched file passes before another is rewritten. It has that again.
+
+**Not attacked.** Trino, and dates that are ahead beyond their two tests.

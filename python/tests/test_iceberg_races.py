@@ -140,10 +140,10 @@ class Cached:
         if has_token:
             self.headers["Authorization"] = f"Bearer {self.load['config']['token']}"
 
-    def commit(self, write):
+    def commit(self, write, **summary):
         def as_spark(transaction):
             transaction._table.metadata.properties.update(properties)
-            write(transaction, {"spark.app.id": "job"})
+            write(transaction, {"spark.app.id": "job", **summary})
 
         folder = {"write.data.path": self.load["metadata"]["properties"]["write.data.path"]}
         moved = requests.get(self.url, headers=self.headers).json()
@@ -198,6 +198,31 @@ def test_a_cached_table_is_emptied_of_its_own_rows_past_a_compaction(catalog, ha
     assert (spark.overwrite(), ids(native.scan())) == (200, [])
 
 
+def test_a_cached_table_is_emptied_of_its_own_rows_after_hundreds_of_commits(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    spark = Cached(catalog)
+    assert spark.insert(2) == 200
+    change = prepare(catalog, "t", lambda it: it.append(rows()))
+    add, move = change["updates"]
+    for id in range(1000, 1256):
+        add["snapshot"]["snapshot-id"] = move["snapshot-id"] = id
+        requests.post(spark.url, json=change, headers=spark.headers).raise_for_status()
+    assert spark.insert(3) == 200 and native.version() == 259
+    assert (spark.overwrite(), ids(native.scan())) == (200, [])
+
+
+def test_a_stream_that_replaces_its_cached_table_is_not_stopped_by_an_earlier_append(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    spark = Cached(catalog)
+    native.append(rows(2))
+    assert spark.insert(3) == 200
+    batch = {"spark.sql.streaming.queryId": "totals", "spark.sql.streaming.epochId": "0"}
+    status = spark.commit(lambda it, summary: it.delete("true", summary), **batch)
+    assert (status, ids(native.scan())) == (200, [])
+
+
 def test_an_insert_doubles_no_key_that_another_thread_moved_its_cached_table_past(catalog):
     native = catalog.lake.create_table("t", SCHEMA, key=["id"])
     native.append(rows(1))
@@ -233,6 +258,36 @@ def test_an_overwrite_spares_what_another_thread_inserted_through_its_cached_tab
     spark = Cached(catalog)
     spark.insert(2)
     assert (spark.overwrite(), ids(native.scan())) in [(200, [2]), (400, [1, 2])]
+
+
+@pytest.mark.xfail(reason="the refused job's next run sends the same", strict=True)
+@pytest.mark.parametrize("has_token", [True, False])
+def test_an_overwrite_spares_an_append_for_which_another_thread_was_refused(catalog, has_token):
+    """The job has read by the first load. The other thread's TRUNCATE comes before its commit."""
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    spark = Cached(catalog, has_token)
+    native.append(rows(2))
+    spark.overwrite()
+    assert (spark.overwrite(), ids(native.scan())) in [(200, [2]), (400, [1, 2])]
+
+
+@pytest.mark.parametrize(
+    "has_token",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="it may be either", strict=True))],
+)
+def test_an_overwrite_spares_an_append_after_which_its_spark_opened_the_table_again(
+    catalog, has_token
+):
+    """Another thread moves the job's handle past the append, and then opens a second one."""
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    spark = Cached(catalog, has_token)
+    native.append(rows(2))
+    spark.insert(9)
+    Cached(catalog, has_token)
+    spark.overwrite()
+    assert 2 in ids(native.scan())
 
 
 def test_a_tables_token_may_do_only_what_its_clients_may(catalog):
@@ -326,7 +381,9 @@ def test_overwrites_of_a_new_table_conflict_only_within_a_range(catalog, key):
     assert ids(native.scan()) == [7, 9, 10]
 
 
-@pytest.mark.parametrize("properties", [{}, {"commit.retry.num-retries": "0"}])
+@pytest.mark.parametrize(
+    "properties", [{}, {"commit.retry.num-retries": "0"}, {"commit.retry.total-timeout-ms": "1"}]
+)
 def test_appends_to_a_new_table_at_one_moment_all_pass(catalog, properties):
     native = catalog.lake.create_table("t", SCHEMA, properties=properties)
     engines = [catalog.load("t") for _ in range(8)]

@@ -220,6 +220,13 @@ def test_pyiceberg_lists_the_entries_of_manifests(catalog):
     assert {(0, 3), (1, 1)} <= {(file["content"], file["record_count"]) for file in files}
 
 
+@pytest.mark.xfail(reason="they open the signpost", raises=FileNotFoundError, strict=True)
+@pytest.mark.parametrize("listing", ["all_files", "all_manifests"])
+def test_pyiceberg_lists_what_all_snapshots_hold(catalog, listing):
+    catalog.lake.create_table("t", SCHEMA).append(rows(1))
+    assert len(getattr(catalog.load("t").inspect, listing)()) > 0
+
+
 def test_a_name_at_a_past_time_is_the_table_that_had_it(catalog):
     lake = catalog.lake
     lake.create_table("next", SCHEMA).append(rows(99))
@@ -305,10 +312,7 @@ def test_an_engine_is_not_shown_an_imported_file_that_was_rewritten(catalog, tmp
         catalog.load("t").scan().to_arrow()
 
 
-@pytest.mark.parametrize("is_limited", [False, True])
-def test_loads_check_many_imported_files_in_turn_and_pass_one_that_was_only_touched(
-    catalog, tmp_path, is_limited
-):
+def test_a_load_checks_every_imported_file_and_passes_one_that_was_only_touched(catalog, tmp_path):
     (tmp_path / "old").mkdir()
     paths = [tmp_path / f"old/{id:03}.parquet" for id in range(300)]
     for id, path in enumerate(paths):
@@ -316,9 +320,7 @@ def test_loads_check_many_imported_files_in_turn_and_pass_one_that_was_only_touc
     catalog.lake.import_files("t", tmp_path / "old")
     catalog.restart("--allow-imports", tmp_path / "old")
     paths[0].touch()
-    if is_limited:
-        catalog.lake.table("t").configure(properties={"ledgerline.imports-per-load": "256"})
-        catalog.load("t")
+    catalog.load("t")
     pq.write_table(pa.table({"id": [-1]}), paths[-1], compression="none")
     for _ in range(3):
         with pytest.raises(RESTError, match="changed since it was imported"):

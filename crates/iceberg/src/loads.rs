@@ -5,11 +5,12 @@
 //! given an id, which it sends back, and its loads of each version are noted. The notes
 //! are in the cache, so that every server has them. A [handle](crate::client::Handle) has a note too.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use futures::future::OptionFuture;
 use ledgerline::{Result, TableId, Time, Version};
 use ledgerline_bucket::{Claim, Hedging};
+use ledgerline_format::IdSet;
 use ledgerline_format::codec::{self, Framed};
 use ledgerline_format::layout::{self, Load};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,8 @@ use crate::client::Client;
 use crate::properties::DATA_PATH;
 
 const VERSIONS_NOTED: usize = 64;
-const WRITES_NOTED: usize = 256;
+/// A client's own commits are known among this many of a table's last.
+pub const COMMITS_NOTED: u64 = 10_000;
 /// Ends the folder for manifests that a handle is given when it loads its table again.
 pub const REFRESHED: &str = "/refreshed";
 
@@ -37,9 +39,9 @@ pub struct Loads {
     /// Whether it is known to have opened only one.
     #[serde(default)]
     pub has_only_one: bool,
-    /// The ids of the last snapshots that it has saved, if it may cache.
+    /// The versions that it has made, if it may cache.
     #[serde(default)]
-    written: VecDeque<u64>,
+    made: IdSet,
     /// How many edits have made this note.
     edits: u64,
 }
@@ -67,8 +69,8 @@ impl Loads {
         self.versions.contains_key(&version)
     }
 
-    pub fn has_written(&self, snapshot: u64) -> bool {
-        self.written.contains(&snapshot)
+    pub fn has_made(&self, version: Version) -> bool {
+        self.made.contains(version)
     }
 
     /// The newest version that the client can have read before it made `moved`, if that is known.
@@ -97,8 +99,8 @@ impl Notes {
 #[derive(Clone, Copy)]
 pub enum Occasion {
     Opening,
-    /// It has saved the snapshot with this id.
-    Writing(u64),
+    /// It has made this version.
+    Writing(Version),
     Other,
 }
 
@@ -130,9 +132,9 @@ impl Catalog {
                     loads.has_only_one = loads.floor.is_none();
                     loads.floor.get_or_insert(load.version);
                 }
-                Occasion::Writing(snapshot) if client.may_cache => {
-                    loads.written.push_front(snapshot);
-                    loads.written.truncate(WRITES_NOTED);
+                Occasion::Writing(version) if client.may_cache => {
+                    loads.made.insert(version);
+                    loads.made.remove_range(..version.saturating_sub(COMMITS_NOTED));
                 }
                 Occasion::Writing(_) | Occasion::Other => {}
             }

@@ -275,12 +275,10 @@ async fn commit_table(
     body: Body<CommitTable>,
 ) -> Result<Json<Value>> {
     let name = TableName::parse(&path.0, &path.1)?.writable()?;
-    let request = read(body)?;
-    let occasion = request
-        .last_snapshot()
-        .map_or(Occasion::Other, |it| Occasion::Writing(it.snapshot_id.cast_unsigned()));
-    let library = Library::of(&headers);
-    let served = catalog.commit_table(&name, request, (library, Client::of(&headers))).await?;
+    let (request, library) = (read(body)?, Library::of(&headers));
+    let (served, made) =
+        catalog.commit_table(&name, request, (library, Client::of(&headers))).await?;
+    let occasion = made.map_or(Occasion::Other, Occasion::Writing);
     after_write(&catalog, &headers, served.response(library), occasion).await
 }
 

@@ -18,11 +18,8 @@ use super::wish::Wish;
 use crate::Catalog;
 use crate::client::Client;
 use crate::failure::{Failure, Result};
-use crate::loads::Loads;
+use crate::loads::{COMMITS_NOTED, Loads};
 use crate::mirror::history::Operation;
-
-/// Beyond this many the job is refused, whatever they did.
-const MOST_COMMITS: u64 = 10_000;
 
 /// What a job would do to the version onto which it has moved.
 pub struct Job<'a> {
@@ -41,8 +38,8 @@ impl Catalog {
         seen: Version,
     ) -> Result<()> {
         let says = |key| job.wish.summaries(key).next().is_some();
-        // A stream's append reads nothing, and nobody could run it again.
-        let is_in_doubt = says(SPARK) && !(says(QUERY) && job.is_append());
+        // A stream's batch reads nothing of the table, and nobody could run it again.
+        let is_in_doubt = says(SPARK) && !says(QUERY);
         let Some(client) = client.filter(|client| client.may_cache && is_in_doubt) else {
             return Ok(());
         };
@@ -89,15 +86,14 @@ impl Job<'_> {
     ) -> Result<bool> {
         let is_taken = |live: LiveFile| taken.range_cardinality(live.row_range()) > 0;
         let is_undone = |commit @ Commit { change, .. }: &Commit| {
-            let is_own = change.idempotency_key.is_some_and(|key| own.has_written(key.origin));
             let took_rows = Operation::of(change) > Operation::Replace;
-            !is_own
+            !own.has_made(commit.mark.version)
                 && !change.operation.keeps_rows()
                 && (matches!(change.operation, Native::Restore(_))
                     || commit.added().any(is_taken)
                     || took_rows && !self.edit.added.is_empty())
         };
-        if through - after > MOST_COMMITS {
+        if through - after > COMMITS_NOTED {
             return Ok(true);
         }
         let mut batches = pin!(self.parent.log_view().commits_in(after + 1..=through).await?);

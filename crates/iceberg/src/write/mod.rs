@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use futures::future::{OptionFuture, try_join_all};
-use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target};
+use ledgerline::{Error, Operation, Reason, Table, TableId, TableView, Target, Version};
 use ledgerline_commit::Edit;
 use ledgerline_data::Shape;
 use ledgerline_format::{Basis, Change, DataFile, Definition, FileName, Filter, layout};
@@ -109,13 +109,14 @@ impl Catalog {
         Ok(self.after_commit(&lake.table_by_id(table, name)).await?.response(library))
     }
 
-    /// Commits to one table, and gives its new metadata.
+    /// Commits to one table, and gives its new metadata, and the version if this request made one.
     pub async fn commit_table(
         &self,
         name: &str,
         request: CommitTable,
         sender: Sender,
-    ) -> Result<Served> {
+    ) -> Result<(Served, Option<Version>)> {
+        let mut made = None;
         let identity = Identity::of(&self.lake, &request);
         let commit = async {
             if request.requirements.iter().any(|r| matches!(r, Requirement::AssertCreate)) {
@@ -123,10 +124,11 @@ impl Catalog {
             }
             let table = self.lake.table(name).await?;
             let edit = self.edit(&table, request, sender).await.map_err(Failure::of_commit)?;
-            self.finish(Vec::from_iter(edit)).await.map(|()| table.id())
+            made = self.finish(Vec::from_iter(edit)).await?;
+            Ok(table.id())
         };
         let table = commit.or_else(|failure| self.saved_before(identity, failure)).await?;
-        self.after_commit(&self.lake.table_by_id(table, name)).await
+        Ok((self.after_commit(&self.lake.table_by_id(table, name)).await?, made))
     }
 
     /// Commits to all of several tables, or to none.
@@ -138,7 +140,7 @@ impl Catalog {
         });
         let commit = async {
             let edits = try_join_all(edits).await.map_err(Failure::of_commit)?;
-            self.finish(edits.into_iter().flatten().collect()).await
+            self.finish(edits.into_iter().flatten().collect()).await.map(drop)
         };
         commit.or_else(|failure| self.saved_before(identity, failure).map_ok(drop)).await
     }
@@ -277,11 +279,14 @@ impl Catalog {
         })
     }
 
-    async fn finish(&self, mut prepared: Vec<Prepared>) -> Result<()> {
+    async fn finish(&self, mut prepared: Vec<Prepared>) -> Result<Option<Version>> {
         let mut rebases = 0..MOST_REBASES;
-        while let Err(failure) =
-            self.save(prepared.iter().map(|it| it.edit.clone()).collect()).await
-        {
+        let made = loop {
+            let failure = match self.save(prepared.iter().map(|it| it.edit.clone()).collect()).await
+            {
+                Ok(made) => break made,
+                Err(failure) => failure,
+            };
             let is_doubtful = matches!(
                 failure,
                 Failure::Outdated(_)
@@ -294,9 +299,9 @@ impl Catalog {
             if !moved.await.map_err(Failure::of_commit)?.contains(&true) {
                 return Err(failure);
             }
-        }
+        };
         adopt::discard(&self.lake, prepared.into_iter().flat_map(|it| it.uploads).collect()).await;
-        Ok(())
+        Ok(made)
     }
 
     async fn after_commit(&self, table: &Table) -> Result<Served> {

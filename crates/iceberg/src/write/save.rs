@@ -13,13 +13,17 @@ use crate::failure::{Failure, Result, invalid};
 impl Catalog {
     /// A batch that was saved, and then undone by a restore, is saved again. The log would not take
     /// it from the same writer, so it goes by a name that also says which restore it follows.
-    pub(super) async fn save(&self, mut edits: Vec<Edit>) -> Result<()> {
+    ///
+    /// Gives the version that it made of the first table. A repeat makes none.
+    pub(super) async fn save(&self, mut edits: Vec<Edit>) -> Result<Option<Version>> {
         let first_attempt = edits.clone();
         while !edits.is_empty() {
             let saved = self.lake.writer().commit(edits.clone()).await.map_err(failure)?;
+            if !saved.replayed {
+                return Ok(saved.marks.first().map(|mark| mark.version));
+            }
             let mut is_undone = false;
-            let marks = saved.marks.iter().filter(|_| saved.replayed);
-            for ((edit, first), mark) in edits.iter_mut().zip(&first_attempt).zip(marks) {
+            for ((edit, first), mark) in edits.iter_mut().zip(&first_attempt).zip(&saved.marks) {
                 if let Some(restore) = self.undone_by(edit.table, mark.version).await? {
                     edit.change = first.change.as_deref().map(|it| after(restore, it));
                     is_undone = true;
@@ -32,7 +36,7 @@ impl Catalog {
                 return Err(invalid("this batch was saved before, and a restore has undone it"));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// The restore that has left a commit out of the table, if one has.
