@@ -21,4 +21,4 @@ A reader that only gets sees the same in both, and changes nothing. In the first
 Only the store's date of the object could say so. But a segment that was prompt has just such a date on a node that is ahead, and in every copy of the lake, and there a read at its acknowledged time must have it.
 Believing that date would make one wrong node, or any restored backup, lose commits from the past.
 
-Nor does the bookmark help, as it did for [retention](D14-lifetimes-end-early.md). Cleanup may wait where it cannot tell, and a reader must answer. A segment with no bookmark was either prompt and acknowledged, so that its date must find it, or late, so that its date must not.
+Nor does a witness help, as it did for [retention](D14-lifetimes-end-early.md). Cleanup may wait where it cannot tell, and a reader must answer. A segment with no witness was either prompt and acknowledged, so that its date must find it, or late, so that its date must not.

@@ -1,6 +1,6 @@
 # Two lost segments passed for the end of the log, and vacuum deleted the later commits' files
 
-**Open.** Only if the bookmark is lost with the segments, had not been written yet, or was put back by a rival's put that landed late without its knowing. `test_and_one_that_has_taken_the_bookmark_too` and `nor_does_one_that_lands_after_its_writer_has_given_it_up` are expected to fail.
+**Open.** Only if the first lost segment's witness was lost with it or never written, and the bookmark is lost or behind as well. `test_and_one_that_has_taken_the_bookmark_too` is expected to fail.
 
 **Showed.** With two adjacent segments gone, a reader got an old version as the latest. Vacuum wrote its fence into the gap and took all later files for orphans, so putting the segments back no longer helped.
 
@@ -9,6 +9,7 @@
 **Fix.** A process that opens a log reads every position up to where the next checkpoint would have moved the hint, and must reach the record of the hint's checkpoint (`crates/log/src/read/end.rs`). Cleanup and `verify` also list the log, so for them a gap of any length shows (`crates/cleanup/src/end.rs`). Cleanup does so before it writes anything.
 
 That left a writer who had only just read the log, a long gap with no hint, and the very last segments. For those each log now has a *bookmark*, a small object that names its last segment (`crates/log/src/bookmark.rs`). A committer overwrites it after each win. Every read of the head and every claim that does not follow one at once fetches it at the same time, so it costs no round. A claim that it contradicts is not acknowledged, and no reader takes that segment.
+A late put can put it back, so each position also has [a witness](bookmark-put-back.md) that nothing overwrites.
 
 **Test.** `crates/cleanup/tests/gaps.rs`, `python/tests/test_lost_segments.py`, `test_the_last_segment_of_a_table_is_lost`, the mutants `bookmark-is-not-read` and `bookmark-bars-no-claim`.
 
@@ -19,7 +20,5 @@ The bookmark takes one get for each read and each claim, and at most one put for
 
 **No fix is possible** for the rest. Take one log that ended at a position, and another that went on and then lost all that told of that. A get of any key that can be worked out gives the same in both, yet one must be read and the other refused. One more bookmark only moves the question to its own loss. A listing shows what lies past a gap, if it does not lag, and so cleanup and `verify` list. A reader that listed would be no surer, since a listing may lag for any time.
 
-That argument does not cover a bookmark that was put back, which stays old until the next commit. [Three ways to that](bookmark-of-a-slow-writer.md) are closed. Two are left.
-
-- A put that lands after its writer has given it up, or died. The store offers no put that depends on what it replaces, so nothing can keep that from an object that is overwritten. A witness of its own for each position could not be put back, but would double a log's objects, need trimming, and leave a busy log no put to skip. It has not been built.
-- A put that ends within a second of its win, and is still overtaken by a rival's claim and its bookmark. To see that would take a get after every put. In 400 races of three writers, half with S3's delays and half in a folder, the loss of the last segment never went unnoticed.
+A witness is written after its segment, so a committer that dies in between leaves none. The bookmark covers for that, and the witness for a bookmark that was put back. Only both faults at once, and then the loss of just that segment, go unnoticed.
+A writer that is refused for a lost segment leaves its own in that place, and [for a moment](bookmark-put-back.md) a rival may build on it.

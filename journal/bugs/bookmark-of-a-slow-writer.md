@@ -7,8 +7,8 @@ And a put of the bookmark that was held up landed on top of a rival's later one.
 **Cause.** Every win wrote the bookmark, whatever it had just read there. And a read counted as fresh from its end, however long ago its answers were given.
 
 **Fix.** A win leaves a later bookmark alone. A claim looks if the read or claim before it began over 500 ms ago (`crates/commit/src/committer/claim.rs`).
-A committer whose put ended a second after its win reads the log, and bookmarks its last segment (`late.rs`).
+A put that lands late is covered by [the witnesses](bookmark-put-back.md).
 
 **Test.** `a_writer_that_wakes_does_not_put_the_bookmark_back`, `a_read_that_was_held_up_does_not_excuse_a_claim_from_the_bookmark`, `a_bookmark_that_lands_late_hides_no_loss`, `nor_if_its_writer_closes_meanwhile`, `nor_does_one_that_had_to_wait_for_an_earlier_one_or_for_its_note`.
 
-**Cost.** One more get beside a claim that follows a slow request, and no more rounds. After a slow put of the bookmark, one more put, and `close` waits up to a second longer.
+**Cost.** One more get beside a claim that follows a slow request, and no more rounds.

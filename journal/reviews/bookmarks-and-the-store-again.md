@@ -5,7 +5,7 @@ This follows [the first](bookmarks-and-volumes.md), whose two tests of a held-up
 ## Found
 
 - [An old copy under a mount point stood in for its volume](../bugs/copy-under-a-volume.md), and took commits that then vanished. Fixed.
-- [A bookmark that landed late hid a loss](../bugs/bookmark-of-a-slow-writer.md). Fixed where its writer sees that it was held up. The rest is [open](../bugs/D28-lost-segments.md).
+- [A bookmark that landed late hid a loss](../bugs/bookmark-of-a-slow-writer.md). Fixed where its writer sees that it was held up. The rest was [fixed later](../bugs/bookmark-put-back.md).
 - [A short write](../bugs/short-write-called-rot.md) and [half a copy](../bugs/half-a-copy-kept-its-space.md) in the store. Fixed.
 
 ## Run, and held

@@ -46,6 +46,7 @@ def test_the_last_segment_of_the_lake_log_held_a_rename(lake, table, folder, has
         segment.unlink()
     if not has_bookmark:
         (folder / "lake/end").unlink()
+        lose(folder, "lake/ends/*/*")
     assert_fails(folder, "lake/log/")
 
 
@@ -58,6 +59,9 @@ def test_the_last_segment_of_a_table_is_lost(lake, table, folder):
         ll.open(folder).table("shipments").scan().count()
     # Whoever accepts the loss says so.
     lose(folder, "tables/*/end")
+    with pytest.raises(ll.CorruptError, match=r"and all of tables/.*/ends/"):
+        ll.open(folder).table("shipments").scan().count()
+    lose(folder, "tables/*/ends/*/*")
     assert ll.open(folder).table("shipments").append(rows(2)).version == 1
 
 

@@ -9,15 +9,16 @@ from conftest import SCHEMA, rows, wait_until
 from pyarrow.fs import FileSelector, S3FileSystem
 
 
-def append_and_lose(folder, lost):
-    """Another handle appends, and the first of its segments go, as does the hint."""
+def append_and_lose(folder, lost, has_witness=False):
+    """Another handle appends, and its first segments go, as do their witnesses and the hint."""
     before = set(folder.glob("tables/*/log/*/*"))
     with ll.open(folder, via="direct") as lake:
         table = lake.table("t")
         for id in range(lost + 3):
             table.append(rows(id))
     new = sorted(set(folder.glob("tables/*/log/*/*")) - before, key=lambda file: file.name)
-    for file in [*new[:lost], *folder.glob("tables/*/hint")]:
+    witnesses = [file.parents[2] / "ends" / file.parent.name / file.name for file in new[:lost]]
+    for file in [*new[:lost], *witnesses[int(has_witness) :], *folder.glob("tables/*/hint")]:
         file.unlink()
 
 
@@ -31,6 +32,15 @@ def table(folder):
 
 def test_a_new_reader_notices_a_long_gap_with_no_hint(table, folder):
     append_and_lose(folder, 60)
+    with pytest.raises(ll.CorruptError):
+        ll.open(folder).table("t").scan().count()
+
+
+def test_and_one_whose_bookmark_was_put_back(table, folder):
+    bookmark = next(folder.glob("tables/*/end"))
+    old = bookmark.read_bytes()
+    append_and_lose(folder, 60, has_witness=True)
+    bookmark.write_bytes(old)
     with pytest.raises(ll.CorruptError):
         ll.open(folder).table("t").scan().count()
 
@@ -98,7 +108,9 @@ def test_a_process_notices_that_a_bucket_was_rolled_back(
     def is_bookmarked():
         found = objects()
         last = max(int(path[-20:]) for path in found if "/tables/" in path and "/log/" in path)
-        end = next(body for path, body in found.items() if "/tables/" in path and "/end" in path)
+        end = next(
+            body for path, body in found.items() if "/tables/" in path and path.endswith("/end")
+        )
         return b"position" + bytes([last]) in end
 
     wait_until(is_bookmarked)

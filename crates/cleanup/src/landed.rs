@@ -61,18 +61,15 @@ impl Sweep<'_> {
     /// Whether a segment may have landed after `then`, though its own dates say otherwise.
     async fn was_late(&self, log: &Log, position: Position, id: u64, then: Time) -> Result<bool> {
         if self.now().since(then) <= Late::PAUSE {
-            // It has landed by now, and a bookmark may still be on its way.
+            // It has landed by now, and its witness may still be on its way.
             return Ok(false);
         }
-        let is_vouched_for = match log.segment(position + 1, Hedging::Idle).await? {
-            Some(next) if next.parent != id => false,
-            Some(next) if next.landed_by() <= then => return Ok(false),
-            Some(next) => !next.doubts_parent,
-            None => {
-                log.was_bookmarked(id) || log.bookmark().await?.is_some_and(|it| it.segment == id)
-            }
-        };
-        // Any note came before the bookmark, and so is read after it.
+        let next = log.segment(position + 1, Hedging::Idle).await?;
+        if next.is_some_and(|next| next.parent == id && next.landed_by() <= then) {
+            return Ok(false);
+        }
+        let is_vouched_for = log.witness(position).await?.is_some_and(|it| it.segment == id);
+        // Any note came before the witness, and so is read after it.
         let key = layout::late(log.id(), position);
         let note = self.objects.read_advice(&key, Hedging::Idle).await?;
         Ok(note.map_or(!is_vouched_for, |Late { by }| by > then))

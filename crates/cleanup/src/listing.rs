@@ -39,8 +39,13 @@ impl Listing {
 
     /// The segments up to and including a position.
     pub fn segments(log: LogId, through: Position) -> Self {
+        Self::positions(log, "log/", through)
+    }
+
+    /// The same for any folder whose objects are named as segments are.
+    pub fn positions(log: LogId, folder: &str, through: Position) -> Self {
         let end = format!("{:020}", through.saturating_add(1));
-        Self::sharded(Self::all(log, "log/").folder, String::new()..end)
+        Self::sharded(Self::all(log, folder).folder, String::new()..end)
     }
 
     /// The segments after a position, and perhaps that one.

@@ -72,6 +72,10 @@ impl Sweep<'_> {
         };
         self.sweep_listed(Kind::Metadata, Listing::segments(log, checkpoint.position), fate)
             .await?;
+        let witnesses = Listing::positions(log, layout::WITNESSES, checkpoint.position);
+        let is_witness =
+            |key: &str, _| number(key, 0).is_some_and(|at| layout::witness(log, at) == key);
+        self.delete_listed(Kind::Metadata, witnesses, is_witness).await?;
 
         // Whatever later checkpoints and pins use, they either made later or got from this one.
         let mut used = BTreeSet::from_iter(root.manifest.pieces());

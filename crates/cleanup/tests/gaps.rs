@@ -22,15 +22,15 @@ async fn table_of(world: &World, commits: u64) -> (TableId, Position) {
     (table, process.logs.log(table).refresh().await.unwrap().state.position)
 }
 
-/// The bookmark goes too, so that the other proofs are tested.
+/// The bookmark and the witnesses go too, so that the other proofs are tested.
 async fn lose(world: &World, log: LogId, positions: std::ops::Range<Position>) {
     world.bucket.delete(&[layout::bookmark(log)]).await.unwrap();
     lose_segments(world, log, positions).await;
 }
 
-/// Without its hint, a log is read from the start.
+/// Their witnesses go with them. Without its hint, a log is read from the start.
 async fn lose_segments(world: &World, log: LogId, positions: std::ops::Range<Position>) {
-    let keys = positions.map(|position| layout::segment(log, position));
+    let keys = positions.flat_map(|at| [layout::segment(log, at), layout::witness(log, at)]);
     world.bucket.delete(&Vec::from_iter(keys.chain([layout::hint(log)]))).await.unwrap();
 }
 
@@ -78,7 +78,9 @@ async fn the_hint_shows_that_the_last_segments_are_lost() {
     let (table, last) = table_of(&world, 20).await;
     let head = world.process().logs.log(table).refresh().await.unwrap();
     let after = head.state.checkpoints.newest().unwrap().position + 1..=last;
-    let keys = Vec::from_iter(after.map(|position| layout::segment(table.into(), position)));
+    let keys =
+        after.flat_map(|at| [layout::segment, layout::witness].map(|key| key(table.into(), at)));
+    let keys = Vec::from_iter(keys);
     world.bucket.delete(&keys).await.unwrap();
     world.bucket.delete(&[layout::bookmark(table.into())]).await.unwrap();
     assert!(is_corrupt(world.process().files(table, Target::Latest).await));
@@ -157,7 +159,7 @@ async fn a_bookmark_that_is_held_up_delays_no_commit_and_does_no_harm_when_it_la
     let world = World::new(1);
     let process = world.process();
     process.faulty.script(|verb, key| {
-        (verb == Verb::Put && key.ends_with("/end")).then_some(Fault::Stall(HOUR))
+        (verb == Verb::Put && key.contains("/end")).then_some(Fault::Stall(HOUR))
     });
     let (table, began) = (process.create("t", MINUTE, MINUTE).await, Instant::now());
     for _ in 0..20 {
@@ -202,7 +204,8 @@ async fn a_writer_that_wakes_does_not_put_the_bookmark_back() {
         let last = other.logs.log(table).refresh().await.unwrap().state.position;
         sleep(HOUR * 2).await;
         world.process().verify(table).await.unwrap();
-        world.bucket.delete(&[layout::segment(table.into(), last)]).await.unwrap();
+        let lost = [layout::segment, layout::witness].map(|key| key(table.into(), last));
+        world.bucket.delete(&lost).await.unwrap();
         assert!(is_corrupt(world.process().files(table, Target::Latest).await), "{fault:?}");
     }
 }
@@ -273,7 +276,9 @@ async fn nor_does_one_that_had_to_wait_for_an_earlier_one_or_for_its_note() {
         let (slow, other) = (world.process(), world.process());
         let left = std::sync::Mutex::new(stalls.clone());
         slow.faulty.script(move |verb, key| {
-            let is_next = |(part, _): &mut (&str, _)| verb != Verb::Get && key.contains(*part);
+            let is_next = |(part, _): &mut (&str, _)| {
+                verb != Verb::Get && key.contains(*part) && !key.contains(layout::WITNESSES)
+            };
             left.lock().unwrap().extract_if(.., is_next).next().map(|it| Fault::Stall(it.1))
         });
         for _ in 0..appends {
@@ -287,9 +292,7 @@ async fn nor_does_one_that_had_to_wait_for_an_earlier_one_or_for_its_note() {
     }
 }
 
-/// Expected to fail: see `journal/bugs/D28-lost-segments.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the loss went unnoticed")]
 async fn nor_does_one_that_lands_after_its_writer_has_given_it_up() {
     overtake_a_bookmark(|verb| (verb == Verb::Put).then_some(Fault::Late(MINUTE / 2)), true).await;
 }
@@ -304,8 +307,7 @@ async fn a_log_that_was_rolled_back_and_written_as_far_again_takes_no_stale_comm
         stale.append(table).await.unwrap();
         sleep(MINUTE / 60).await;
         let last = stale.logs.log(table).refresh().await.unwrap().state.position;
-        let undone = [layout::segment(table.into(), last), layout::bookmark(table.into())];
-        world.bucket.delete(&undone).await.unwrap();
+        lose(&world, table.into(), last..last + 1).await;
         let other = world.process();
         other.append(table).await.unwrap();
         other.writer.close().await;
@@ -314,4 +316,68 @@ async fn a_log_that_was_rolled_back_and_written_as_far_again_takes_no_stale_comm
             assert!(!is_corrupt(read), "seed {seed}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_one_that_is_overtaken_in_under_a_second() {
+    let stall = Fault::Stall(MINUTE / 120);
+    overtake_a_bookmark(move |verb| (verb == Verb::Put).then_some(stall), false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_witnesses_stop_everyone_however_far_the_bookmark_was_put_back() {
+    for (lost, kept) in [(1, 0), (1, 2), (3, 0), (60, 3)] {
+        for (is_early, pause) in [(false, MINUTE / 600), (true, MINUTE / 6), (false, HOUR)] {
+            let world = World::new(1);
+            let (table, _) = table_of(&world, 0).await;
+            let (reader, writer, other) = (world.process(), world.process(), world.process());
+            let key = layout::bookmark(table.into());
+            let bookmark = async || world.bucket.get(&key, None).await.unwrap().unwrap().bytes;
+            let early = bookmark().await;
+            for _ in 0..4 {
+                writer.append(table).await.unwrap();
+            }
+            sleep(MINUTE / 600).await;
+            let old = if is_early { early } else { bookmark().await };
+            let last = reader.logs.log(table).refresh().await.unwrap().state.position;
+            for _ in 0..lost + kept {
+                other.append(table).await.unwrap();
+            }
+            other.writer.close().await;
+            world.bucket.put(&key, old).await.unwrap();
+            let gone = (last + 1..=last + lost).map(|at| layout::segment(table.into(), at));
+            let gone = Vec::from_iter(gone.chain([layout::hint(table.into())]));
+            world.bucket.delete(&gone).await.unwrap();
+            sleep(pause).await;
+
+            let case = format!("{lost} {kept} {pause:?}");
+            assert!(is_corrupt(reader.logs.log(table).recheck().await), "{case}");
+            assert!(is_corrupt(reader.files(table, Target::Latest).await), "{case}");
+            assert!(world.process().append(table).await.is_err(), "{case}");
+            for _ in 0..3 {
+                assert!(writer.append(table).await.is_err(), "{case}");
+            }
+            // The segment that the writer was not told of does not pass for the lost one.
+            assert!(is_corrupt(world.process().files(table, Target::Latest).await), "{case}");
+            assert!(world.process().append(table).await.is_err(), "{case}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn witnesses_are_trimmed_with_their_segments() {
+    let world = World::new(1);
+    let process = world.process();
+    let table = process.create("t", MINUTE, MINUTE).await;
+    for _ in 0..3 {
+        for _ in 0..40 {
+            process.append(table).await.unwrap();
+        }
+        sleep(MINUTE * 10).await;
+        vacuum_table(&process.writer, table, FULL).await.unwrap();
+    }
+    process.writer.close().await;
+    let segments = world.keys(table, "log/").await.len();
+    assert!(segments < 80, "{segments}");
+    assert_eq!(world.keys(table, layout::WITNESSES).await.len(), segments);
 }

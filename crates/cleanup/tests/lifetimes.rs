@@ -149,7 +149,7 @@ async fn nor_if_its_committer_dies_before_it_can_say_so() {
         sleep(MINUTE).await;
         let thaw = Instant::now() + MINUTE * 6;
         writer.faulty.script(move |verb, key| match verb {
-            Verb::Put if key.contains(layout::LATE) || key.ends_with("/end") => {
+            Verb::Put if key.contains(layout::LATE) || key.contains("/end") => {
                 Some(Fault::Rejected)
             }
             Verb::Create if key.starts_with(home) && key.contains("/log/") => {

@@ -307,7 +307,7 @@ async fn a_table_whose_creation_failed_leaves_only_a_floor() {
         keys.retain(|key| !key.contains(&table.to_string()));
         keys
     };
-    assert!(strays().await[1].contains("/log/"));
+    assert!(strays().await[2].contains("/log/"));
     sleep(HOUR * 2).await;
     assert!(matches!(&strays().await[..], [floor, _] if floor.ends_with("/floor/0")));
     process.append(table).await.unwrap();

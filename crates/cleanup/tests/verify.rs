@@ -25,7 +25,7 @@ async fn every_object_that_is_altered_or_lost_is_named() {
     assert_eq!((sound.commits, sound.files, sound.pins), (17, 13, 1));
 
     let mut keys = world.keys(table, "").await;
-    keys.retain(|key| !key.ends_with("hint") && !key.ends_with("/end"));
+    keys.retain(|key| !key.ends_with("hint") && !key.contains("/end"));
     for key in &keys {
         let whole = world.bucket.get(key, None).await.unwrap().unwrap().bytes;
         let assert_named = async || {

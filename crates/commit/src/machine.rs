@@ -524,7 +524,6 @@ impl NextSegment {
             parent: tip.state.segment,
             time: plan.time.max(tip.state.time),
             latest: plan.latest,
-            doubts_parent: false,
             stored: Time::default(),
             by: process,
             holds: plan.holds,

@@ -42,7 +42,7 @@ pub struct Root {
 }
 
 /// Tells of a segment that was written, so that its loss cannot pass for the end of the log.
-/// Overwritten at will: any copy may be old, but is true.
+/// A log's bookmark is overwritten at will, and may be old. A position's witness is not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Bookmark {
     /// Where the segment lay.

@@ -101,6 +101,15 @@ pub fn bookmark(log: LogId) -> String {
     format!("{}/end", home(log))
 }
 
+/// The folder, within a log's home, of the witnesses. It sorts before the segments, as the bookmark
+/// does, so that a copy which is made in order of key has no witness of a segment that it lacks.
+pub const WITNESSES: &str = "ends/";
+
+/// The witness of a position: the bookmark of its segment, under a key of its own.
+pub fn witness(log: LogId, position: Position) -> String {
+    format!("{}/{WITNESSES}{:x}/{position:020}", home(log), position % SHARDS)
+}
+
 /// The list of a key index's runs. Overwritten at will: any copy may be old, but is true.
 pub fn index_root(table: TableId) -> String {
     format!("{}/index/root", home(table.into()))

@@ -27,9 +27,6 @@ pub struct Segment {
     /// Present if a witness that its committer did not believe gave a later time (R13).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub latest: Option<Time>,
-    /// Whether its committer had seen no bookmark of its parent, which may so have been late (R13).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub doubts_parent: bool,
     /// The store's date of the object that it was read from. It is no part of that object.
     #[serde(skip)]
     pub stored: Time,
@@ -51,7 +48,7 @@ pub struct Segment {
 
 impl Segment {
     /// All segments before it had landed by this time, though committers paused and one clock was
-    /// wrong. So had this one, if a bookmark vouched for it and it has no [`Late`] note (R13).
+    /// wrong. So had this one, if it has a witness and no [`Late`] note (R13).
     pub fn landed_by(&self) -> Time {
         const ROUNDING_AND_SKEW: Duration = Duration::from_secs(4);
         if self.stored + ROUNDING_AND_SKEW < self.time {

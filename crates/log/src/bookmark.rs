@@ -3,15 +3,19 @@
 //! A position that the store has lost looks like one that was never written, to a get and to a
 //! put-if-absent alike. So a committer notes each segment that it wins here, and whoever takes a
 //! position for the end of the log reads the bookmark at the same time.
+//!
+//! The bookmark is overwritten, so a put that lands late can put it back. Each position therefore
+//! also has a *witness*: the same bytes, under a key that only its winner writes. A witness shows
+//! the loss of its own segment, and the bookmark that of segments whose writers left none.
 
 use std::time::Duration;
 
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{Bookmark, Error, Result, Segment, State, codec, layout};
+use ledgerline_format::{Bookmark, Error, Position, Result, Segment, State, codec, layout};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::Log;
+use crate::{Head, Log};
 
 /// A process that is closing waits for its last bookmark, but not through an outage.
 const WRITTEN_WITHIN: Duration = Duration::from_secs(2);
@@ -20,7 +24,6 @@ const WRITTEN_WITHIN: Duration = Duration::from_secs(2);
 #[derive(Debug, Default)]
 pub(crate) struct Bookmarks {
     newest: Mutex<Bookmark>,
-    last_read: Mutex<Bookmark>,
     /// Held while one is sent, so that they land in order and a busy log skips some.
     sent: tokio::sync::Mutex<Bookmark>,
     /// The furthest that has been in the bucket, of those whose segments this process has seen.
@@ -37,7 +40,7 @@ impl Log {
         if told.position <= known.position && told != known && !self.objects.bucket().is_folder() {
             Box::pin(self.check_still_has(known)).await?;
         }
-        Ok(found.inspect(|it| *self.bookmarks.last_read.lock() = *it))
+        Ok(found)
     }
 
     /// A bookmark goes back when puts land out of order, and also when a backup is put in the log's place.
@@ -58,16 +61,15 @@ impl Log {
         *known = bookmark.max(*known);
     }
 
-    /// Whether the segment with this id is the last whose bookmark this process has read, or made.
-    /// Its committer then lived to say so if it was late (R13).
-    pub fn was_bookmarked(&self, segment: u64) -> bool {
-        let Bookmarks { newest, last_read, .. } = &self.bookmarks;
-        [newest, last_read].iter().any(|it| it.lock().segment == segment)
+    /// The witness of a position. One that is damaged counts as absent.
+    pub async fn witness(&self, position: Position) -> Result<Option<Bookmark>> {
+        let key = layout::witness(self.id, position);
+        let found = self.objects.read_advice::<Bookmark>(&key, Hedging::Prompt).await?;
+        Ok(found.filter(|it| it.position == position))
     }
 
     /// Notes a segment that is in the bucket, or a later one. A failure leaves an older bookmark.
-    /// Says whether it sent a put, and has no later one to send.
-    pub async fn write_bookmark(&self, bookmark: Bookmark) -> bool {
+    pub async fn write_bookmark(&self, bookmark: Bookmark) {
         let newest = || {
             let mut newest = self.bookmarks.newest.lock();
             *newest = bookmark.max(*newest);
@@ -76,7 +78,7 @@ impl Log {
         newest();
         let mut sent = self.bookmarks.sent.lock().await;
         if *sent >= bookmark {
-            return false;
+            return;
         }
         *sent = newest();
         let (key, bytes) = (layout::bookmark(self.id), codec::encode(&*sent));
@@ -84,7 +86,6 @@ impl Log {
         if matches!(put, Ok(Ok(_))) {
             self.know(*sent);
         }
-        *sent == newest()
     }
 
     /// Fails if the log cannot be read on from `end`, though a bookmark tells of more.
@@ -100,14 +101,46 @@ impl Log {
         Ok(())
     }
 
-    /// Fails if a segment that has just been won took the place of one that was lost.
-    pub async fn check_won(&self, won: &Segment, bookmark: Option<Bookmark>) -> Result<()> {
+    /// Fails if a witness shows that the segment at `end`, or the one after it, has been lost.
+    pub(crate) async fn check_witnesses(&self, head: &Head) -> Result<()> {
+        let end = Bookmark { position: head.state.position, segment: head.state.segment };
+        // A busy log's bookmark is always behind. There it is for `check_won` to put it forward.
+        let is_believed = *self.bookmarks.known.lock() == end || self.is_busy(head);
+        let own = async { if is_believed { Ok(None) } else { self.witness(end.position).await } };
+        let found = futures::try_join!(own, self.witness(end.position.saturating_add(1)))?;
+        self.check_unless_trimmed(end, found.into()).await
+    }
+
+    /// Fails if a segment that has just been won took the place of one that was lost, by the
+    /// bookmark or by the witness of its position.
+    pub async fn check_won(&self, won: &Segment, seen: [Option<Bookmark>; 2]) -> Result<()> {
         let own = Bookmark { position: won.position, segment: won.id };
-        match self.check_leads_to(own, bookmark).await {
+        match self.check_unless_trimmed(own, seen).await {
             Err(Error::Corrupt { .. }) => {
-                // A position that cleanup emptied is the business of the committer's own rules (R1).
+                // The bookmark may have been put back, and others go by it for now.
+                if let [bookmark, Some(witness)] = seen
+                    && bookmark < Some(witness)
+                {
+                    self.write_bookmark(witness).await;
+                }
+                Err(self.replaced(own))
+            }
+            checked => checked,
+        }
+    }
+
+    async fn check_unless_trimmed(&self, end: Bookmark, seen: [Option<Bookmark>; 2]) -> Result<()> {
+        let checked = async {
+            for bookmark in seen {
+                self.check_leads_to(end, bookmark).await?;
+            }
+            Ok(())
+        };
+        match checked.await {
+            Err(error @ Error::Corrupt { .. }) => {
+                // A position that cleanup emptied is the business of the floors' own rule (R1).
                 let floors = self.floors(self.known_floors(), Hedging::Normal).await?;
-                floors.cover(won.position).then_some(()).ok_or_else(|| self.replaced(own))
+                floors.cover(end.position).then_some(()).ok_or(error)
             }
             checked => checked,
         }
@@ -127,8 +160,10 @@ impl Log {
             None => {
                 let problem = format!(
                     "it is missing: put it back, or if it and all after it are lost for good, \
-                     delete {} to go on without them",
-                    layout::bookmark(self.id)
+                     delete {} and all of {}/{} to go on without them",
+                    layout::bookmark(self.id),
+                    layout::home(self.id),
+                    layout::WITNESSES
                 );
                 Err(Error::corrupt(&layout::segment(self.id, end.position + 1), problem))
             }

@@ -103,7 +103,7 @@ impl Log {
     }
 
     /// As [`Self::refresh`], for a process that writes most of this log's segments itself. If the
-    /// log has not moved it takes three requests and not seven, and otherwise a round longer.
+    /// log has not moved it takes four requests and not eight, and otherwise a round longer.
     pub async fn recheck(&self) -> Result<Arc<Head>> {
         let is_quiet = |head: &Arc<Head>| self.objects.now().since(head.state.time) > LIVELY;
         // A crowd does better to share one refresh.
@@ -115,7 +115,7 @@ impl Log {
                 self.bookmark()
             )
             && self.check_bookmark(&head.state, bookmark).await.is_ok()
-            && !self.floors(head.floors, Hedging::Prompt).await?.cover(head.state.position)
+            && !self.floors_after(&head, Hedging::Prompt).await?.cover(head.state.position)
         {
             return Ok(head);
         }

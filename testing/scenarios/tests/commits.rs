@@ -58,34 +58,37 @@ async fn a_storm_of_new_processes_makes_a_bounded_number_of_requests() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_quiet_writer_pays_for_a_segment_and_its_bookmark_and_an_idle_one_nothing() {
+async fn a_quiet_writer_pays_for_a_segment_its_witness_and_its_bookmark_and_an_idle_one_nothing() {
     let mut world = World::new(Profile::S3, 3);
     world.hedge = false;
     let me = world.process(Via::Inbox);
-    let bookmarks = Arc::new([AtomicU64::new(0), AtomicU64::new(0)]);
+    let bookmarks = Arc::<[[AtomicU64; 2]; 2]>::default();
     let counted = bookmarks.clone();
     me.bucket.script(move |verb, key| {
-        counted[usize::from(verb == Verb::Get)].fetch_add(key.ends_with("/end").into(), Relaxed);
+        let counted = &counted[usize::from(key.contains("/ends/"))];
+        counted[usize::from(verb == Verb::Get)].fetch_add(key.contains("/end").into(), Relaxed);
         None
     });
-    // The puts and gets of the bookmark, and all other requests.
-    let take_counts = || {
-        let ([puts, gets], all) =
-            (bookmarks.each_ref().map(|it| it.swap(0, Relaxed)), world.take_counts());
-        ((puts, gets), (all.creates, all.puts - puts, all.gets - gets))
+    // The puts and gets of the bookmark, and all other requests but those of ten witnesses.
+    let take_counts = |is_checked: bool| {
+        let [[puts, gets], [written, read]] =
+            bookmarks.each_ref().map(|it| it.each_ref().map(|it| it.swap(0, Relaxed)));
+        assert!(!is_checked || (9..=11).contains(&written) && read == 10, "{written} {read}");
+        let all = world.take_counts();
+        ((puts, gets), (all.creates, all.puts - puts - written, all.gets - gets - read))
     };
     let warm_up_and_write_quietly = async |name, idle| {
         let table = me.create(name).await;
         for _ in 0..5 {
             me.append(&[table]).await.unwrap();
         }
-        take_counts();
+        take_counts(false);
         for _ in 0..10 {
             sleep(Duration::from_millis(50)).await;
             me.append(&[table]).await.unwrap();
         }
         sleep(idle).await;
-        let ((puts, gets), others) = take_counts();
+        let ((puts, gets), others) = take_counts(true);
         assert_eq!(others, (10, 0, 0));
         // A bookmark is written after its commit has returned, so the warm-up's last may count.
         assert!((1..=11).contains(&puts) && gets == 10, "{puts} {gets}");
@@ -101,7 +104,7 @@ async fn a_quiet_writer_pays_for_a_segment_and_its_bookmark_and_an_idle_one_noth
     }
     let polls = began.elapsed().as_millis() as u64 / 200 + 1;
     sleep(Duration::from_secs(600)).await;
-    let (bookmark, (creates, puts, gets)) = take_counts();
+    let (bookmark, (creates, puts, gets)) = take_counts(true);
     assert!((creates, puts) == (10, 0) && gets <= polls, "{creates} {puts} {gets}");
     assert!(bookmark.0 <= 11 && bookmark.1 <= 1, "{bookmark:?}");
 }

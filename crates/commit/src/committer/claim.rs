@@ -1,15 +1,16 @@
-//! Putting a segment, with the bookmark read beside it and written after it.
+//! Putting a segment, with the bookmark and its witness read beside it and written after it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::FutureExt;
+use futures::future::{OptionFuture, try_join};
 use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_format::{Bookmark, Result, Segment, codec, layout};
 use ledgerline_log::Log;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::late::{lateness, vouch};
+use super::late::{WAITED_FOR, lateness, vouch};
 use crate::Writer;
 
 /// No rival has written a segment and its bookmark, and had the segment lost, in less time than this.
@@ -31,29 +32,26 @@ pub(super) async fn claim(
     let (objects, key) = (writer.objects(), layout::segment(log.id(), segment.position));
     // Side by side, so that the look costs no round.
     let is_old = staleness >= JUST_SEEN || asked.elapsed() > HELD_UP;
-    let look = OptionFuture::from(is_old.then(|| log.bookmark()));
+    let look = |is_old: bool| {
+        let bookmark = OptionFuture::from(is_old.then(|| log.bookmark()));
+        try_join(bookmark.map(|it| it.unwrap_or(Ok(None))), log.witness(segment.position))
+    };
     let began = Instant::now();
-    let (claim, seen) = futures::join!(objects.claim(&key, codec::encode(segment), hedging), look);
+    let (claim, seen) =
+        futures::join!(objects.claim(&key, codec::encode(segment), hedging), look(is_old));
     if let Claim::Lost(winner) = claim? {
         return Ok(Claim::Lost(winner));
     }
     let late = lateness(objects, segment);
-    let bookmark = match seen {
-        _ if began.elapsed() > HELD_UP => log.bookmark().await?,
-        seen => seen.transpose()?.flatten(),
-    };
-    log.check_won(segment, bookmark).await?;
+    let (bookmark, witness) = if began.elapsed() > HELD_UP { look(true).await } else { seen }?;
+    log.check_won(segment, [bookmark, witness]).await?;
     let own = Bookmark { position: segment.position, segment: segment.id };
-    if bookmark > Some(own) {
-        // The log went on while this process slept, and its bookmark must not be put back.
-        return Ok(Claim::Won);
-    }
-    let written = vouch(writer.clone(), log, own, late);
+    // The log may have gone on while this process slept.
+    let is_last = bookmark <= Some(own);
+    let written = writer.spawn(vouch(writer.clone(), log, own, late, is_last));
     // A folder is quick, and may be copied or removed as soon as the call returns.
     if objects.bucket().is_folder() {
-        written.await;
-    } else {
-        writer.spawn(written);
+        let _ = timeout(WAITED_FOR, written).await;
     }
     Ok(Claim::Won)
 }

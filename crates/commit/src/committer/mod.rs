@@ -251,8 +251,7 @@ impl Committer {
         }
     }
 
-    fn put(&mut self, mut segment: Segment, requests: &[Number]) {
-        segment.doubts_parent = segment.position > 1 && !self.log.was_bookmarked(segment.parent);
+    fn put(&mut self, segment: Segment, requests: &[Number]) {
         let waiters = requests.iter().filter_map(|number| self.waiters.get(number));
         let deliveries = waiters.map(|waiter| waiter.delivery.clone());
         let sent: Vec<_> = deliveries.filter(Delivery::send).collect();

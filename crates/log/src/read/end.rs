@@ -1,7 +1,7 @@
 //! Telling the end of a log from a run of segments that the store has lost.
 //!
 //! Both begin with an empty position. What tells them apart is anything that was written later: a
-//! segment further on, a hint, or the [bookmark](crate::bookmark).
+//! segment further on, a hint, the [bookmark](crate::bookmark) or a witness.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use ledgerline_bucket::{Hedging, Objects};
 use ledgerline_format::{Hint, Position, Result};
 
 use super::Head;
+use super::floors::Floors;
 use super::head::NEAR;
 use crate::Log;
 
@@ -39,12 +40,34 @@ impl Log {
         self.check_bookmark(&head.state, bookmark).await.map(|()| head)
     }
 
+    /// The floors that confirm a head or not. Its witnesses are checked in the same round.
+    pub(crate) async fn floors_after(&self, head: &Head, hedging: Hedging) -> Result<Floors> {
+        let (floors, witnessed) = (self.floors(head.floors, hedging), self.check_witnesses(head));
+        Ok(futures::try_join!(floors, Box::pin(witnessed))?.0)
+    }
+
+    /// Checks the witnesses of a head that a committer will build on. In a busy log that round would
+    /// lose it the race, so there it relies on the witness that it reads beside its claim.
+    pub(super) async fn check_unless_busy(&self, head: &Head) -> Result<()> {
+        if self.is_busy(head) {
+            return Ok(());
+        }
+        self.check_witnesses(head).await
+    }
+
+    pub(crate) fn is_busy(&self, head: &Head) -> bool {
+        self.is_newer_than(head, STILL_BUSY)
+    }
+
+    fn is_newer_than(&self, head: &Head, span: Duration) -> bool {
+        let now = self.objects.now();
+        (now - span..now + span).contains(&head.state.time) && self.objects.bucket().is_remote()
+    }
+
     /// Fails if a later segment is there while the one after `head` is not.
     pub(super) async fn check_no_gap(&self, head: &Head) -> Result<()> {
-        let (now, written) = (self.objects.now(), head.state.time);
         let span = if head.is_abridged { STILL_BUSY } else { JUST_NOW };
-        let is_new = (now - span..now + span).contains(&written);
-        if is_new && self.objects.bucket().is_remote() || self.last_beyond(head).await?.is_none() {
+        if self.is_newer_than(head, span) || self.last_beyond(head).await?.is_none() {
             return Ok(());
         }
         self.require_next(head).await

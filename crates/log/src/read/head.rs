@@ -137,7 +137,7 @@ impl Log {
             None => self.open_to(Floors::default(), Need::Whole, restarts).await?,
         };
         loop {
-            head.floors = self.floors(head.floors, Hedging::Copies(2)).await?;
+            head.floors = self.floors_after(&head, Hedging::Copies(2)).await?;
             if !head.floors.cover(head.state.position) {
                 return Ok(head);
             }
@@ -148,7 +148,8 @@ impl Log {
 
     /// Reads on past all that was written before this call. The result is unconfirmed.
     pub async fn read_on(&self, head: Head, staleness: Duration) -> Result<Head> {
-        self.catch_up(head, staleness, &mut Restarts::default()).await
+        let head = self.catch_up(head, staleness, &mut Restarts::default()).await?;
+        self.check_unless_busy(&head).await.map(|()| head)
     }
 
     async fn catch_up(
@@ -186,7 +187,8 @@ impl Log {
 
     /// Finds the head with no earlier one to go by. The result is unconfirmed.
     pub async fn open(&self, floors: Floors) -> Result<Head> {
-        self.open_to(floors, Need::Whole, &mut Restarts::default()).await
+        let head = self.open_to(floors, Need::Whole, &mut Restarts::default()).await?;
+        self.check_unless_busy(&head).await.map(|()| head)
     }
 
     async fn open_to(&self, floors: Floors, need: Need, restarts: &mut Restarts) -> Result<Head> {

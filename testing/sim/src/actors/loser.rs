@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use ledgerline_format::{Action, Error, Result, layout};
+use ledgerline_bucket::Hedging;
+use ledgerline_format::{Action, Error, Result, codec, layout};
 use tokio::time::sleep;
 
 use super::Client;
@@ -13,17 +14,27 @@ use crate::plan::seconds;
 const SETTLED: Duration = seconds(15);
 
 impl Client {
-    /// The bookmark must keep a new reader from an old version, and a warm writer from the gap.
+    /// The bookmark and the witness must each keep a new reader from an old version, and a warm
+    /// writer from the gap.
     pub async fn meet_a_lost_segment(&self) -> Result<()> {
         let table = self.naming(None, Some("lossy"), self.create("lossy")).await?;
         let _ = self.writer.record(table.into(), Action::Nothing).await?;
         sleep(SETTLED).await;
+        let old = self.logs.log(table).bookmark().await?.unwrap_or_default();
         let other = Self::new(&self.process);
         let _ = other.writer.record(table.into(), Action::Nothing).await?;
         other.writer.close().await;
         let last = other.logs.log(table).refresh().await?.state.position;
         sleep(SETTLED).await;
         self.world.store.lose(layout::segment(table.into(), last)).await;
+        let objects = self.logs.objects();
+        if objects.env().random().is_multiple_of(2) {
+            self.world.store.lose(layout::witness(table.into(), last)).await;
+        } else {
+            // As a put that lands late does.
+            let key = layout::bookmark(table.into());
+            objects.put(&key, codec::encode(&old), Hedging::Idle).await?;
+        }
 
         let read = Self::new(&self.process).logs.log(table).refresh().await.map(drop);
         if !matches!(read, Err(Error::Corrupt { .. })) {
