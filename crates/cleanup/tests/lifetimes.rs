@@ -100,6 +100,23 @@ async fn a_node_that_is_far_behind_does_not_hide_a_pause() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_does_a_committer_whose_clock_stood_still_through_it() {
+    let world = World::new(1);
+    let (writer, cleaner) = (world.process(), world.process());
+    let table = writer.create("t", MINUTE * 5, DAY).await;
+    writer.append(table).await.unwrap();
+    writer.compact(table).await.unwrap();
+    // It wrote no note, so only the store's date tells that the segment landed four minutes late.
+    let last = writer.logs.log(table).refresh().await.unwrap().state.position;
+    let late = layout::segment(table.into(), last);
+    sleep(MINUTE * 6).await;
+    cleaner.faulty.script(move |_, key| (key == late).then_some(Fault::Misdated(240)));
+    assert_eq!(cleaner.vacuum(table).await.data_files, 0);
+    sleep(MINUTE * 4).await;
+    assert_eq!(cleaner.vacuum(table).await.data_files, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn nor_does_a_node_that_is_behind_by_just_as_long_as_the_pause() {
     for home in ["tables/", "lake/"] {
         let world = World::new(1);

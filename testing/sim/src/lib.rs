@@ -19,6 +19,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
+use std::thread;
 
 pub use check::{Checker, Violation};
 pub use plan::{FIRST_CLOCK_SEED, FIRST_ENGINE_SEED, FIRST_KEYED_SEED, FIRST_WIDE_SEED};
@@ -37,8 +38,18 @@ pub struct Report {
     pub digest: u64,
 }
 
-/// Runs one seed on this thread. If `is_traced`, prints its plan and every request and reply.
+/// Without optimisation, the actors' frames and a vacuum's all but fill a thread's usual 2 MiB.
+const STACK_BYTES: usize = 8 << 20;
+
+/// Runs one seed on a thread of its own. If `is_traced`, prints its plan and every request and reply.
 pub fn run(seed: u64, is_traced: bool) -> Report {
+    let thread = thread::Builder::new().stack_size(STACK_BYTES);
+    #[allow(clippy::expect_used, reason = "a seed that cannot run fails")]
+    let thread = thread.spawn(move || run_here(seed, is_traced)).expect("a thread starts");
+    thread.join().unwrap_or_else(|panic| panic::resume_unwind(panic))
+}
+
+fn run_here(seed: u64, is_traced: bool) -> Report {
     let (report, panics) = noting_panics(|| {
         let mut builder = tokio::runtime::Builder::new_current_thread();
         #[allow(
