@@ -19,6 +19,7 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Review of functions, casts and sorts, and a long run of the fuzzer](sql-functions.md)
 - [Review of the fixes to SQL and to text files](sql.md)
 - [Where the changes to the bookmark meet, lowered cuts, and the changed checks](where-bookmarks-meet.md)
+- [The witnesses](witnesses.md)
 - [An attack on the store, by running it](store-by-running.md)
 - [An attack on the fixes of the store, of compaction and of checkpoints](store.md)
 - [What the unfinished work knew about bugs of `9bf93ca`](unfinished-work.md)

@@ -3,9 +3,9 @@
 
 mod common;
 
-use common::{FULL, HOUR, MINUTE, World};
+use common::{FULL, HOUR, MINUTE, Process, World};
 use ledgerline_bucket::Bucket;
-use ledgerline_bucket::testing::{Fault, Listing, Verb};
+use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
 use ledgerline_cleanup::{vacuum_lake, vacuum_table};
 use ledgerline_format::{Error, LogId, Position, TableId, layout};
 use ledgerline_log::Target;
@@ -228,7 +228,8 @@ async fn a_read_that_was_held_up_does_not_excuse_a_claim_from_the_bookmark() {
     other.append(table).await.unwrap();
     other.writer.close().await;
     let last = other.logs.log(table).refresh().await.unwrap().state.position;
-    world.bucket.delete(&[layout::segment(table.into(), last)]).await.unwrap();
+    let lost = [layout::segment, layout::witness].map(|key| key(table.into(), last));
+    world.bucket.delete(&lost).await.unwrap();
     assert!(commit.await.unwrap().is_err());
     assert!(is_corrupt(world.process().files(table, Target::Latest).await));
 }
@@ -362,6 +363,64 @@ async fn the_witnesses_stop_everyone_however_far_the_bookmark_was_put_back() {
             assert!(world.process().append(table).await.is_err(), "{case}");
         }
     }
+}
+
+/// The last segment is lost and the bookmark put back, and a warm writer claims that place with
+/// this fault. Gives a new process just after. Only across a network does a log count as busy.
+async fn claim_a_lost_place(fault: Option<Fault>) -> (Process, TableId) {
+    let world = World::new(1);
+    let (table, _) = table_of(&world, 0).await;
+    let [writer, other, next] = [(); 3].map(|()| world.process());
+    for process in [&writer, &other, &next] {
+        process.faulty.set(|faults| faults.profile = Profile::Express);
+    }
+    writer.append(table).await.unwrap();
+    sleep(MINUTE / 600).await;
+    let key = layout::bookmark(table.into());
+    let old = world.bucket.get(&key, None).await.unwrap().unwrap().bytes;
+    other.append(table).await.unwrap();
+    other.writer.close().await;
+    let last = other.logs.log(table).refresh().await.unwrap().state.position;
+    let place = layout::segment(table.into(), last);
+    world.bucket.put(&key, old).await.unwrap();
+    world.bucket.delete(std::slice::from_ref(&place)).await.unwrap();
+
+    writer.faulty.script(move |verb, _| fault.filter(|_| verb == Verb::Create));
+    tokio::spawn(async move { writer.append(table).await });
+    sleep(MINUTE / 120).await;
+    assert!(world.bucket.get(&place, None).await.unwrap().is_some());
+    (next, table)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_a_witness_refused_warns_others_off_its_segment() {
+    let (next, table) = claim_a_lost_place(None).await;
+    assert!(is_corrupt(next.files(table, Target::Latest).await));
+    assert!(next.append(table).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn if_it_dies_first_the_witness_does_once_the_log_is_quiet() {
+    let (next, table) = claim_a_lost_place(Some(Fault::SlowReply(HOUR))).await;
+    sleep(MINUTE / 30).await;
+    assert!(is_corrupt(next.files(table, Target::Latest).await));
+    assert!(next.append(table).await.is_err());
+}
+
+/// Expected to fail: see `journal/bugs/D28-lost-segments.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it passed for the lost segment")]
+async fn no_reader_takes_the_segment_that_a_dead_writer_left_in_a_lost_place() {
+    let (next, table) = claim_a_lost_place(Some(Fault::SlowReply(HOUR))).await;
+    assert!(is_corrupt(next.files(table, Target::Latest).await), "it passed for the lost segment");
+}
+
+/// Expected to fail: see `journal/bugs/D28-lost-segments.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it passed for the lost segment")]
+async fn nor_does_a_rival_build_on_it() {
+    let (next, table) = claim_a_lost_place(Some(Fault::SlowReply(HOUR))).await;
+    assert!(next.append(table).await.is_err(), "it passed for the lost segment");
 }
 
 #[tokio::test(start_paused = true)]
