@@ -235,6 +235,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A store node went on telling a wrong time after its clock was set right](store-date-stayed-ahead.md)
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)
 - [After 2099, SQL kept no summer time](summer-time-after-2099.md)
+- [`to_timestamp` with a format dropped an hour or a zone](formatted-times.md)
 - [A late transaction was told that a sound table is corrupt](swept-file-called-damage.md)
 - [A statement of very many unions or rows ended a process whose memory is limited](text-too-long-to-parse.md)
 - [SQL stored text with an offset in a `DATE` as its day in UTC](text-with-an-offset-in-a-date.md)

@@ -1,7 +1,8 @@
 """Functions, operators and sorts that DataFusion by itself gets wrong, against DuckDB."""
 
 import sqlite3
-from datetime import time
+from datetime import datetime, time
+from zoneinfo import ZoneInfo
 
 import duckdb
 import ledgerline as ll
@@ -403,6 +404,36 @@ def test_summer_time_goes_on_after_2099(lake, zone):
 def test_a_late_text_is_read_as_an_early_one_is(lake, value, seconds):
     value = value if "unixtime" in value else f"extract(epoch FROM {value})"
     assert lake.sql(f"SELECT {value}").to_arrow()[0].to_pylist() == [seconds]
+
+
+@pytest.mark.parametrize("year", [2027, 2150])
+def test_a_format_s_zone_is_read_as_a_cast_reads_it(lake, year):
+    zoned, zone, utc = "'%d.%m.%Y %H:%M %Z'", "America/New_York", ZoneInfo("UTC")
+    texts = f"(VALUES ('1.7.{year} 19:30 {zone}'), ('1.7.{year}'), (NULL))"
+    calls = [f"{name}(column1, '%d.%m.%Y', {zoned})" for name in ["to_unixtime", "to_date"]]
+    found = lake.sql(f"SELECT {', '.join(calls)} FROM {texts}").to_arrow()
+    times = [datetime(year, 7, 1, 19, 30, tzinfo=ZoneInfo(zone)), datetime(year, 7, 1, tzinfo=utc)]
+    assert found[0].to_pylist() == [*(it.timestamp() for it in times), None]
+    assert found[1].to_pylist() == [*(it.astimezone(utc).date() for it in times), None]
+    with pytest.raises(ll.InvalidInputError, match="only supported at the end"):
+        lake.sql(f"SELECT to_timestamp('{zone} {year}-07-01', '%Z %F')").to_arrow()
+
+
+@pytest.mark.parametrize(
+    ("text", "form"),
+    [
+        ("2027-03-14 02:30 America/New_York", "%Y-%m-%d %H:%M %Z"),
+        ("2027-11-07 01:30 America/New_York", "%Y-%m-%d %H:%M %Z"),
+        ("2027-01-05 Asia/Tokyo", "%Y-%m-%d %Z"),
+        ("2027-01-05 -0330", "%Y-%m-%d %z"),
+        ("2027-01-05 17", "%Y-%m-%d %H"),
+        ("2027-01-05 05:30", "%Y-%m-%d %I:%M"),
+    ],
+)
+def test_a_formatted_time_keeps_its_hour_and_its_zone(lake, text, form):
+    (seconds,) = duckdb.sql(f"SELECT epoch(strptime('{text}', '{form}'))").fetchone()
+    found = lake.sql(f"SELECT extract(epoch FROM to_timestamp('{text}', '{form}'))")
+    assert found.to_arrow()[0].to_pylist() == [seconds]
 
 
 @pytest.mark.xfail(reason="it is refused: journal/bugs/minus-before-a-shared-column.md")
