@@ -17,3 +17,5 @@ A review of [the witness of each position](../bugs/bookmark-put-back.md), by som
 
 **The tests that it changed** are as strict. Exact counts of requests rose by just the witness's. Tests of the bookmark and the other proofs now lose the witnesses too, and the simulation tests each of the two without the other. No limit, timing or seed was changed.
 Two things were missing, and are mended. `a_read_that_was_held_up_does_not_excuse_a_claim_from_the_bookmark` had come to pass by the witness alone. And no test in `gaps.rs` had a bucket with delays, so none met the rules for a busy log.
+
+**A test that failed now and then.** `test_ctrl_c_in_a_write_gives_the_id_to_resolve` took its child's first claim for saved. In 7 of 80 runs under load that had lost its position to the note of the table's creation, so `resolve` was right to say no. The creating handle is now closed first, and 80 of 80 claims won.

@@ -391,8 +391,11 @@ INTERRUPTED = """if True:
 @pytest.mark.parametrize("is_saved", [True, False])
 @pytest.mark.parametrize("way", ["append", "sql", "command"])
 def test_ctrl_c_in_a_write_gives_the_id_to_resolve(shared_cluster, tmp_path, way, is_saved):
-    lake = ll.open(f"s3://corvid/{tmp_path.name}")
-    table, insert = lake.create_table("t", SCHEMA), "INSERT INTO t (id) VALUES (1)"
+    # Closed, or its note of the creation could take the position that the child claims.
+    with ll.open(f"s3://corvid/{tmp_path.name}") as creator:
+        creator.create_table("t", SCHEMA)
+    lake = ll.open(creator.uri)
+    table, insert = lake.table("t"), "INSERT INTO t (id) VALUES (1)"
     committing, ended = threading.Event(), threading.Event()
 
     def hold_the_commit(method, path, forward):
