@@ -24,4 +24,19 @@ The machine's cores waited for its host's for 21, 9 and 39 s in the old build's 
 One difference flatters the new build. In its `corvid` runs vacuum expired nothing (`vacuum.did_nothing`). The likely cause is that the benchmark backdates its history,
 and retention now [runs from when a commit landed](bugs/D14-lifetimes-end-early.md). The benchmark now shows its cleaners the history's own dates, which it did not in these runs.
 
-`changes` was not run in turn with the old build. [H5](bugs/H5-reads-under-upserts.md) has its single runs.
+## Changes
+
+`changes` on 100 million rows, with `--set changes.rest_s=10`, in turn and three times on an idle machine of 32 cores. This is the case of [H5](bugs/H5-reads-under-upserts.md).
+`f6bd3e6` is from before [witnesses](bugs/bookmark-put-back.md), which add to the bill.
+
+| | `9bf93ca` | `f6bd3e6` | Its limit |
+|---|---|---|---|
+| Changes not saved, of about 36,000 | 13,232, 10,480, 18,660 | none | |
+| A change's p99 | | 291, 296, 316 | 160: **missed** |
+| Reads | none of the latest version ended | all 1,329, 1,323 and 1,364 were right | |
+| p99 of a read of the latest version | | 663, 538, 581 | 400: **missed** |
+| A scan under load, over one at rest | | 3.07, 2.52, 2.92 | 1.5: **missed** |
+| Analysts' MB | 7,466, 8,882, 13,557 | 939, 942, 932 | |
+| Their growth | | 1.09, 1.05, 0.98 | |
+| $ a million commits | 8.51, 8.14, 9.11 | 9.15, 9.30, 9.25 | |
+| Cores | about 31 | about 11 | |

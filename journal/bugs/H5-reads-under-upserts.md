@@ -27,7 +27,10 @@ In the last two the analysts were short of processor time, and their memory rose
 Two longer runs on smaller tables, to reach the rewriting of worn files, met a load of six to ten times the cores, and **most of their later reads were refused.** On 20 million rows a read took 0.3 to 0.5 s for the first minute, at a load of 70.
 Then the load rose to 300 as the rewrites began, and the maintainer fell behind, to 6 million keys. On 10 million rows it kept up through the rewrites, under 1.8 million keys, though it waited for a core as long as it ran.
 A repeat on 100 million rows got four cores in all, store included, and collapsed: half of the commits were not saved either, and 278 reads ended.
-No read was wrong in any run. Only a run on an idle machine can tell the load's share from ours.
+No read was wrong in any run.
+
+On an idle machine, with 100 million rows, [three runs in turn with the old build](../cost-of-the-fixes.md#changes) had every read end with the right rows, none refused, and the analysts level at 0.9 GB.
+They were too short to reach the rewriting of worn files, so how that fares on an idle machine is not known.
 
 **Test.** `crates/ledgerline/tests/tables/crowds.rs`, and `a_crowd_of_handles_shares_the_memory_for_caches`. Only the benchmark shows the steps of a build, and which thread unpacks.
 The benchmark holds a plan's rows and its keys against the writers' own records.
