@@ -162,7 +162,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A full compaction ended well and left a row that was deleted by key](erasure-that-could-not-resolve.md)
 - [`changes` told nothing of the values that a restore brought back](changes-missed-a-restored-column.md)
 - [A copy that went by whole rows doubled them, over a drop of a column and its restore](changes-doubled-restored-rows.md)
-- [A restore undid the erasure of a row that it left deleted](restore-undid-an-erasure.md) **Open**
+- [A restore undid the erasure of a row that it left deleted](restore-undid-an-erasure.md)
 - [A maintainer went on merging new files after `auto-compact` was turned off](merges-after-auto-compact-off.md)
 - [A heavy plan was refused after 30 s, however long its `timeout`](plan-ignored-a-long-timeout.md)
 - [`ifnull(NULL, NULL)` and `nullif(NULL, NULL)` were refused where a number is wanted](calls-on-bare-nulls.md)

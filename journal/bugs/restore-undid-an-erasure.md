@@ -1,19 +1,19 @@
 # A restore undid the erasure of a row that it left deleted
 
-**Open.** Where no maintainer compacts the table, and for a pin that is made before it does.
-
 **Showed.** A row was deleted, and dropped by `compact(effort="full")`. A restore to a version between the two left it deleted, but its file was live again, and the value stayed in the bucket for good.
 `SECURITY.md` had excepted only the rows that a restore brings back.
 
-**Cause.** A restore takes the old version's files as they are, and background compaction waits until a fifth of a file is dead.
+**Cause.** A restore took the old version's files as they were, and background compaction waits until a fifth of a file is dead.
 
-**Fix.** A maintainer reads each retained restore once, and rewrites every file that it brought back with a deleted row. The time for erasure then counts from the restore.
+**Fix.** A restore revives no file with a dead row that is not dead or superseded in the table now. It copies that file's live rows first, with their ids, and adds the copy in the same commit.
+So no version after the erasure names the file, whoever maintains or pins the table. The change feed takes a copy for a revived file. No rule of the committer changed.
 
-**Test.** `a_maintainer_erases_again_a_deleted_row_whose_file_a_restore_brought_back`. `test_a_restore_undoes_no_erasure_though_no_maintainer_runs` is expected to fail.
+**Test.** `a_restore_neither_undoes_nor_delays_the_erasure_of_a_row_that_stays_deleted`, `a_restore_outlasts_the_erasures_and_changes_of_columns_that_come_while_it_copies`, `test_a_restore_undoes_no_erasure_though_no_maintainer_runs`.
+`random_operations_match_the_model` now demands of each restore that its rows have the ids that they had, and that its files hold no dead row which the files before it lacked.
 
-**Cost.** After a restore of a table with scattered deletes or upserts, a maintainer may rewrite most of it. One that starts reads the retained restores again.
+**Cost.** A restore used to copy nothing. One that goes back past a compaction or an overwrite of a table with scattered deletes or upserts may now copy most of it, and must do so within the grace period and its target's retention.
+It looks at the table again after copying, since any compaction meanwhile would otherwise refuse it. So it undoes what was saved while it copied. History counts the copies' rows as added, as it does a compaction's.
+The change feed of an earlier release would show the copied rows as deleted and inserted again.
 
-**Left.** `vacuum` alone does not do it, nor a maintainer with `auto-compact` off, nor one that first sees the table when cleanup has passed the restore. Run the full compaction again.
-
-**Weighed, and not built.** Keeping the compacted files is not enough: a row that was deleted after the restore's target may be in no file but the old one. So someone must copy data.
-A restore promises to copy none, and a vacuum makes no version. To close it all, a restore must rewrite such files before it commits, and the format must let it add files whose rows keep their ids.
+**Tried.** First a maintainer rewrote such files after the restore. That did nothing without one, with `auto-compact` off, or for a pin that came first, and it is gone.
+Keeping the compacted files is not enough: a row that was deleted after the restore's target may be in no file but the old one.

@@ -101,7 +101,10 @@ class Table(RowWrites[Commit]):
         return Staged(*feed(self._handle.stage(), rows))
 
     def restore(self, version: int | TableView) -> Commit:
-        """Makes a new version with the rows and columns of an old one. No data is copied."""
+        """Makes a new version with the rows and columns of an old one.
+
+        It copies only the files that would bring back a deleted row which has since left the table.
+        """
         if not isinstance(version, TableView):
             version = self.at(_convert.whole("version", version))
         return Commit._of(self._handle.restore(version._view))

@@ -82,11 +82,6 @@ def test_settings_may_be_written_in_capitals(lake, folder):
     assert len(lake.table("t").scan().files()) == 2
 
 
-@pytest.mark.xfail(
-    reason="a vacuum rewrites no file: journal/bugs/restore-undid-an-erasure.md",
-    raises=AssertionError,
-    strict=True,
-)
 def test_a_restore_undoes_no_erasure_though_no_maintainer_runs(lake, table):
     table.append(rows(*range(10)))
     deleted = table.delete("id = 1").version

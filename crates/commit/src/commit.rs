@@ -315,7 +315,7 @@ fn check_tables(edits: &[Edit]) -> Result<()> {
 fn check_size(edits: &[Edit]) -> Result<()> {
     let changes = || edits.iter().filter_map(|edit| edit.change.as_ref());
     let bytes: usize = changes().map(|c| c.add.packed_bytes() + c.revive.packed_bytes()).sum();
-    let is_restore = changes().any(|change| !change.revive.is_empty());
+    let is_restore = changes().any(|change| matches!(change.operation, Operation::Restore(_)));
     let most = if is_restore { MOST_REVIVED_BYTES } else { MOST_LISTED_BYTES };
     if bytes <= most {
         return Ok(());

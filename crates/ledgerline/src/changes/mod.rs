@@ -192,11 +192,14 @@ impl Changes {
     async fn of_commit(self, commit: &Commit) -> Result<Batches> {
         let (mark, change) = (commit.mark, &commit.change);
         let before = self.through.table().view(Target::Version(mark.version - 1)).await?;
+        // What a restore adds are copies of old rows, which the table may have had all along.
+        let (copies, new): (Vec<_>, _) =
+            commit.added().partition(|live| live.file.stored_ids.is_some());
         let (gone, back) = match &change.by_key {
             Some(by_key) => (superseded(&before, change, by_key).await?, Selection::default()),
-            None => difference(&before, change).await?,
+            None => difference(&before, change, &copies).await?,
         };
-        let new = Selection { files: commit.added().collect(), ids: None };
+        let new = Selection { files: new, ids: None };
         let updated = match change.operation {
             Operation::Update => Updated::All,
             Operation::Upsert | Operation::Merge if !before.definition().key.is_empty() => {
@@ -354,8 +357,13 @@ fn runs(commits: Vec<Commit>) -> Vec<Vec<Commit>> {
     runs
 }
 
-/// The older rows that a change takes away, and those that it brings back.
-async fn difference(before: &TableView, change: &Change) -> Result<(Selection, Selection)> {
+/// The older rows that a change takes away, and those that it brings back, as they were or in `copies`.
+async fn difference(
+    before: &TableView,
+    change: &Change,
+    copies: &[LiveFile],
+) -> Result<(Selection, Selection)> {
+    let returning = [&change.revive, copies].concat();
     let (kill, retire) =
         futures::try_join!(ids(before, &change.kill), ids(before, &change.retire))?;
     let touches = |set: &IdSet, live: &LiveFile| set.range_cardinality(live.row_range()) > 0;
@@ -368,7 +376,7 @@ async fn difference(before: &TableView, change: &Change) -> Result<(Selection, S
         before.plan_for(files.clone()),
         before.row_ids(&removed),
         before.row_ids(&staying),
-        before.row_ids(&change.revive),
+        before.row_ids(&returning),
     )?;
     let live_before = (removed | &staying_ids) - &*plan.dead;
     let live_after = (revived | staying_ids) - ((&*plan.dead - retire) | kill);
@@ -376,7 +384,7 @@ async fn difference(before: &TableView, change: &Change) -> Result<(Selection, S
         files.retain(|live| touches(&ids, live));
         Selection { files, ids: Some(Arc::new(ids)) }
     };
-    let after = [staying.as_slice(), &change.revive].concat();
+    let after = [staying, returning].concat();
     Ok((select(files, &live_before - &live_after), select(after, live_after - live_before)))
 }
 
@@ -390,7 +398,7 @@ async fn superseded(before: &TableView, change: &Change, by_key: &ByKey) -> Resu
     Ok(Selection { files, ids: Some(Arc::new(ids)) })
 }
 
-pub(crate) async fn ids(view: &TableView, set: &Option<Attached<IdSet>>) -> Result<IdSet> {
+async fn ids(view: &TableView, set: &Option<Attached<IdSet>>) -> Result<IdSet> {
     let Some(set) = set else { return Ok(IdSet::new()) };
     attached(view, set).await.cloned()
 }

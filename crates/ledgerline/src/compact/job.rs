@@ -1,5 +1,6 @@
 //! One reservation, one rewrite and one commit.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -86,7 +87,12 @@ impl<'a> Job<'a> {
     /// Gives the new files, and the dead rows that were left out of them.
     async fn rewrite(&self) -> Result<(Vec<DataFile>, IdSet)> {
         // A superseded row stays until it is marked dead, since a resolver may be about to mark it.
-        let Plan { mut files, dead, .. } = self.view.marked_in(self.groups.concat()).await?;
+        self.copy_without(self.view.marked_in(self.groups.concat()).await?.dead).await
+    }
+
+    /// The same for any rows that are to be left out. It neither reserves nor commits.
+    pub async fn copy_without(&self, dead: Arc<IdSet>) -> Result<(Vec<DataFile>, IdSet)> {
+        let mut files = self.groups.concat();
         files.retain(|live| dead.range_cardinality(live.row_range()) > 0);
         let plans = self.groups.iter().map(|g| Plan {
             files: g.clone(),
@@ -96,7 +102,9 @@ impl<'a> Job<'a> {
         let writes = Vec::from_iter(plans.map(|plan| self.write(plan)));
         let writes = stream::iter(writes).buffered(GROUPS_AT_ONCE).try_concat();
         let (add, ids) = futures::try_join!(writes, self.view.row_ids(&files))?;
-        Ok((add, ids & &*dead))
+        let dropped = ids & &*dead;
+        self.check_rows(&self.groups.concat(), &add, &dropped)?;
+        Ok((add, dropped))
     }
 
     async fn write(&self, plan: Plan) -> Result<Vec<DataFile>> {
@@ -135,7 +143,6 @@ impl<'a> Job<'a> {
 
     async fn commit(&self, add: Vec<DataFile>, dropped: IdSet) -> Result<CompactReport> {
         let (table, old) = (self.view.table(), self.groups.concat());
-        self.check_rows(&old, &add, &dropped)?;
         let report = CompactReport {
             attempts: 1,
             commits: 1,

@@ -25,7 +25,6 @@ use tokio::time::Instant;
 use self::job::Job;
 pub use self::plan::RIPE_AGE;
 use self::plan::{Group, Rules};
-use self::revived::Revived;
 use self::survey::{Horizon, Surveyor};
 use crate::by_key::BACKLOG;
 use crate::{Definition, Error, Result, Table, TableView, Target, Time, Version, invalid};
@@ -168,8 +167,8 @@ impl Table {
     /// For compacting with progress, or again and again: it remembers what it has had to read.
     pub fn compactor(&self, options: CompactOptions) -> Compactor {
         let table = Self { token: None, ..self.clone() };
-        let (surveyor, revived) = Default::default();
-        Compactor { table, options, surveyor, revived, is_automatic: false, is_light: false }
+        let surveyor = Surveyor::default();
+        Compactor { table, options, surveyor, is_automatic: false, is_light: false }
     }
 
     /// One for a maintainer. It begins no job in a version that has `auto-compact` off.
@@ -189,7 +188,6 @@ pub struct Compactor {
     table: Table,
     options: CompactOptions,
     surveyor: Surveyor,
-    revived: Revived,
     is_automatic: bool,
     is_light: bool,
 }
@@ -288,11 +286,6 @@ impl Compactor {
         } else if !sorts || groups.is_empty() && !doomed.is_empty() {
             // Another compactor may have moved doomed rows to a file that is past the horizon.
             groups = self.surveyor.tidy(view, rules, horizon, &reserved, doomed).await?;
-        }
-        if self.is_automatic && !self.is_light {
-            let busy = groups.iter().flatten().map(|live| live.id).collect::<IdSet>() | reserved;
-            let revived = Box::pin(self.revived.files(view)).await?.into_iter();
-            groups.extend(revived.filter(|live| !busy.contains(live.id)).map(|live| vec![live]));
         }
         let mut jobs = rules.jobs(groups);
         jobs.sort_by_cached_key(|_| objects.env().random());

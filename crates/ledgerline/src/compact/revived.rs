@@ -1,54 +1,57 @@
-//! Files that a restore brought back with deleted rows in them.
+//! Files that a restore would bring back with deleted rows in them.
 //!
-//! Those rows may have been compacted away in order to erase them. So a maintainer rewrites such a
-//! file however few they are.
+//! Those rows may have been compacted away in order to erase them. So the restore brings back a
+//! copy of such a file's other rows instead, however few the deleted ones are.
 
 use std::slice;
-use std::time::Duration;
+use std::sync::Arc;
 
-use futures::TryStreamExt;
-use ledgerline_format::{Filter, IdSet, Location};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_format::{DataFile, IdSet};
 
-use crate::changes::ids;
-use crate::{LiveFile, Result, TableView, Version};
+use super::job::Job;
+use super::plan::Rules;
+use super::survey::COUNTS_AT_ONCE;
+use super::{CompactOptions, JOBS_AT_ONCE, Settings, TARGET_BYTES, sort};
+use crate::{LiveFile, Result, TableView};
 
-/// Remembers them, so that each restore is read once.
-#[derive(Debug, Default)]
-pub struct Revived {
-    last_restore: Version,
-    files: IdSet,
-}
+impl TableView {
+    /// Those of its `files` that hold any of these rows.
+    pub(crate) async fn holding(
+        &self,
+        mut files: Vec<LiveFile>,
+        rows: &IdSet,
+    ) -> Result<Vec<LiveFile>> {
+        files.retain(|live| rows.range_cardinality(live.row_range()) > 0);
+        let reads = Vec::from_iter(files.into_iter().map(|live| async move {
+            let ids = self.row_ids(slice::from_ref(&live)).await?;
+            Ok((!ids.is_disjoint(rows)).then_some(live))
+        }));
+        let found: Result<Vec<_>> =
+            stream::iter(reads).buffered(COUNTS_AT_ONCE).try_collect().await;
+        Ok(found?.into_iter().flatten().collect())
+    }
 
-impl Revived {
-    /// Those that are still live.
-    pub async fn files(&mut self, view: &TableView) -> Result<Vec<LiveFile>> {
-        let log = view.table().lake().logs().log(view.table().id());
-        let head = log.recent(Duration::MAX).await?;
-        let unread = self.last_restore.max(head.state.fence.oldest) + 1..=view.version();
-        let restores = head.state.table.restores.iter().filter(|it| unread.contains(it));
-        let restores = Vec::from_iter(restores.copied());
-        if restores.is_empty() && self.files.is_empty() {
-            return Ok(Vec::new());
+    /// Copies each of `files` without the `dead` rows, and commits nothing. The other rows keep
+    /// their ids. Gives the copies, and the rows that were left out.
+    pub(crate) async fn copy_without(
+        &self,
+        files: Vec<LiveFile>,
+        dead: IdSet,
+    ) -> Result<(Vec<DataFile>, IdSet)> {
+        let CompactOptions { sort_by, sort_memory_bytes, effort, .. } = CompactOptions::default();
+        let (sort_memory, dead) = (sort::Memory::new(sort_memory_bytes), Arc::new(dead));
+        let settings = Settings { target_bytes: TARGET_BYTES, sort_by, sort_memory };
+        let rules = Rules { effort, target_bytes: TARGET_BYTES, now: self.timestamp() };
+        let jobs = rules.jobs(files.into_iter().map(|live| vec![live]).collect());
+        let jobs = Vec::from_iter(jobs.into_iter().map(|job| Job::new(self, &settings, job)));
+        let copies = Vec::from_iter(jobs.iter().map(|job| job.copy_without(dead.clone())));
+        let mut copies = stream::iter(copies).buffered(JOBS_AT_ONCE);
+        let (mut files, mut dropped) = (Vec::new(), IdSet::new());
+        while let Some((more_files, more_dropped)) = copies.try_next().await? {
+            files.extend(more_files);
+            dropped |= more_dropped;
         }
-        let mut files = view.files(&Filter::ALL).await?;
-        // An imported file is never deleted, so to rewrite it would erase nothing.
-        files.retain(|live| !matches!(live.file.location, Location::Imported(..)));
-        for version in restores {
-            for commit in log.commits(&head, version..=version).try_concat().await? {
-                let revived: IdSet = commit.change.revive.iter().map(|live| live.id).collect();
-                let dead = ids(view, &commit.change.kill).await?;
-                for live in files.iter().filter(|live| revived.contains(live.id)) {
-                    if dead.range_cardinality(live.row_range()) > 0
-                        && !dead.is_disjoint(&view.row_ids(slice::from_ref(live)).await?)
-                    {
-                        self.files.insert(live.id);
-                    }
-                }
-            }
-            self.last_restore = version;
-        }
-        files.retain(|live| self.files.contains(live.id));
-        self.files = files.iter().map(|live| live.id).collect();
-        Ok(files)
+        Ok((files, dropped))
     }
 }

@@ -14,7 +14,7 @@ use crate::{LiveFile, Result, TableView};
 /// In the background, a table with more files is listed only when it is sure to have a worn one.
 const CHEAP_TO_LIST: u64 = 4096;
 const LIGHT_BYTES: u64 = 32 << 20;
-const COUNTS_AT_ONCE: usize = 16;
+pub const COUNTS_AT_ONCE: usize = 16;
 /// A file's ids are kept if they take no more than one part in so many of its length.
 const IDS_SHARE: u64 = 256;
 

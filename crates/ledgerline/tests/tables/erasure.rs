@@ -333,37 +333,90 @@ async fn a_full_compaction_fails_if_it_could_not_find_the_rows_that_were_deleted
 
 async fn erase(table: &Table) {
     table.delete(format!("email = '{SECRET}'")).await.unwrap();
+    compact_fully(table).await;
+}
+
+/// Gives a version at which the secret is deleted, and a row that is deleted later is not.
+async fn delete_secret_and_then_another(table: &Table, is_by_key: bool) -> u64 {
+    table.append(emails(&["a", "b", "c", "d", "e", "f", "g", SECRET])).await.unwrap();
+    let deleted = match is_by_key {
+        true => table.delete_keys(emails(&[SECRET])).await,
+        false => table.delete(format!("email = '{SECRET}'")).await,
+    };
+    table.delete("email = 'a'").await.unwrap();
+    deleted.unwrap().version
+}
+
+async fn compact_fully(table: &Table) {
     table.compact(CompactOptions { effort: Effort::Full, ..Default::default() }).await.unwrap();
 }
 
+async fn count(table: &Table) -> u64 {
+    table.scan(ScanOptions::default()).await.unwrap().count().await.unwrap()
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_maintainer_erases_again_a_deleted_row_whose_file_a_restore_brought_back() {
-    for is_by_key in [false, true] {
+async fn a_restore_neither_undoes_nor_delays_the_erasure_of_a_row_that_stays_deleted() {
+    for (is_by_key, is_overwritten) in [(false, false), (true, false), (false, true), (true, true)]
+    {
         let world = World::new(14);
         let table = people(&world).await;
-        let automatic = [("auto-compact".to_owned(), None)];
-        table.configure(None, None, None, automatic.into()).await.unwrap();
-        table.append(emails(&["a", "b", "c", "d", "e", "f", "g", SECRET])).await.unwrap();
-        let deleted = match is_by_key {
-            true => table.delete_keys(emails(&[SECRET])).await,
-            false => table.delete(format!("email = '{SECRET}'")).await,
-        };
-        let deleted = deleted.unwrap().version;
-        table.delete("email = 'a'").await.unwrap();
-        table.compact(CompactOptions { effort: Effort::Full, ..Default::default() }).await.unwrap();
-        let restore = async {
-            sleep(DAY).await;
-            table.restore(deleted).await.unwrap();
-            sleep(HOUR).await;
-            let again = table.restore(deleted).await.unwrap().version;
-            sleep((RETENTION_DAYS + ERASURE_DAYS) * DAY).await;
-            assert_eq!(table.version().await, Ok(again + 1));
-        };
-        process(&world).maintainer().run(restore).await.unwrap();
+        let deleted = delete_secret_and_then_another(&table, is_by_key).await;
+        if is_overwritten {
+            table.overwrite(emails(&["h"]), None).await.unwrap();
+        }
+        compact_fully(&table).await;
+        wait_out(&table, RETENTION_DAYS - 1, u32::MAX).await;
+        table.restore(deleted).await.unwrap();
+        let again = table.restore(deleted).await.unwrap().version;
+        table.lake().snapshot(None, None).await.unwrap().pin("audit", 100 * DAY).await.unwrap();
+        wait_out(&table, 1 + ERASURE_DAYS, u32::MAX).await;
         assert_eq!(places(&world).await, [].into());
-        assert_eq!(table.scan(ScanOptions::default()).await.unwrap().count().await, Ok(7));
+        assert_eq!((table.version().await, count(&table).await), (Ok(again), 7));
         table.verify().await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_copies_no_file_whose_deleted_rows_the_table_still_holds() {
+    for is_by_key in [false, true] {
+        let world = World::new(15);
+        let table = people(&world).await;
+        table.append(emails(&["x", "y"])).await.unwrap();
+        let deleted = delete_secret_and_then_another(&table, is_by_key).await;
+        table.overwrite(emails(&[]), only("email >= 'x' and email <= 'y'")).await.unwrap();
+        table.restore(deleted).await.unwrap();
+        assert_eq!((table.history(1).await.unwrap()[0].bytes_added, count(&table).await), (0, 9));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_outlasts_the_erasures_and_changes_of_columns_that_come_while_it_copies() {
+    let (world, second) = (World::new(16), Duration::from_secs(1));
+    let table = people(&world).await;
+    table.append(emails(&["a", "b"])).await.unwrap();
+    table.delete("email = 'a'").await.unwrap();
+    let before = table.append(emails(&["c", SECRET])).await.unwrap().version;
+    table.delete(format!("email = '{SECRET}'")).await.unwrap();
+    table.overwrite(emails(&[]), only("email <= 'b'")).await.unwrap();
+    let slow = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
+    slow.script(move |verb, key| {
+        (verb == Verb::Put && key.contains("/data/")).then_some(Fault::Stall(3 * second))
+    });
+    let slow = Lake::new(slow, world.env.clone(), Options { hedge: false, ..Options::default() });
+    let slow = slow.table_by_id(table.id(), "people");
+    let meanwhile = async {
+        sleep(second).await;
+        compact_fully(&table).await;
+        table.rename_column("email", "address").await.unwrap();
+        table.restore(table.version().await.unwrap() - 1).await.unwrap();
+        table.add_column(&Field::new("age", DataType::Int64, true)).await.unwrap().version
+    };
+    let (restored, last) = futures::join!(slow.restore(before + 1), meanwhile);
+    assert_eq!(restored.unwrap().version, last + 1);
+    wait_out(&table, RETENTION_DAYS + ERASURE_DAYS, u32::MAX).await;
+    assert_eq!((places(&world).await, count(&table).await), ([].into(), 2));
+    table.verify().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

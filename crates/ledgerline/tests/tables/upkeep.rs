@@ -42,7 +42,7 @@ async fn a_pin_keeps_rows_that_cleanup_would_take() {
 #[tokio::test(start_paused = true)]
 async fn a_pinned_version_can_be_restored_after_its_history_is_gone() {
     let world = World::new(1);
-    let table = world.table("t", &[&[(1, 10), (2, 20)]]).await;
+    let table = world.table("t", &[&[(1, 10), (2, 20)], &[(3, 30)]]).await;
     let version = table.delete("id = 2").await.unwrap().version;
     table.lake().snapshot(None, None).await.unwrap().pin("good", DAY * 900).await.unwrap();
     table.overwrite(rows(&[(4, 40)]), None).await.unwrap();
@@ -51,8 +51,9 @@ async fn a_pinned_version_can_be_restored_after_its_history_is_gone() {
     table.restore(version).await.unwrap();
     table.lake().unpin("good").await.unwrap();
     sleep(DAY * 400).await;
-    assert_eq!(table.vacuum(VacuumOptions::default()).await.unwrap().data_files, 1);
-    assert_eq!(latest(&world.lake().table("t").await.unwrap()).await, [(1, 10)]);
+    // The overwrite's file goes, and the one that the restore copied without its deleted row.
+    assert_eq!(table.vacuum(VacuumOptions::default()).await.unwrap().data_files, 2);
+    assert_eq!(latest(&world.lake().table("t").await.unwrap()).await, [(1, 10), (3, 30)]);
     let history = world.lake().table("t").await.unwrap().history(9).await.unwrap();
     let history = Vec::from_iter(history.iter().map(|entry| (entry.version, entry.operation)));
     assert_eq!(history, [(version + 2, Operation::Restore(version))]);

@@ -3,11 +3,29 @@
 use std::time::Duration;
 
 use ledgerline::arrow::datatypes::{DataType, Field};
-use ledgerline::{CompactOptions, Error, Table, VacuumOptions};
+use ledgerline::{CompactOptions, Error, Result, Table, Target, VacuumOptions};
+use ledgerline_format::{Filter, IdSet};
 use rand::Rng;
 
 use super::plain::Column;
 use super::{NAMES, Run};
+
+/// The ids of the rows in a version's files, and of those that it shows.
+struct Rows {
+    stored: IdSet,
+    live: IdSet,
+}
+
+async fn rows_in(table: &Table, target: Target) -> Result<Rows> {
+    let view = table.view(target).await?;
+    let files = view.files(&Filter::ALL).await?;
+    let (stored, marked) =
+        (view.row_ids(&files).await?, view.log_view().dead_rows(&[0..=u64::MAX]).await?);
+    let rows: u64 = files.iter().map(|live| live.file.rows).sum();
+    assert_eq!(stored.len(), rows, "a row is in two files");
+    assert!(marked.is_subset(&stored), "a dead row is in no file");
+    Ok(Rows { live: &stored - &*view.plan_for(files).await?.dead, stored })
+}
 
 impl Run {
     pub async fn restore(&mut self, index: usize, table: &Table) {
@@ -15,8 +33,21 @@ impl Run {
         if let Some(pinned) = self.pinned.values().next().filter(|_| self.random.random()) {
             version = pinned[index];
         }
+        let (before, then) = (
+            rows_in(table, Target::Latest).await,
+            rows_in(table, Target::Version(version as u64)).await,
+        );
         match table.restore(version as u64).await {
-            Ok(commit) => self.saved(index, commit, self.versions[index][version].clone()),
+            Ok(commit) => {
+                let after = rows_in(table, Target::Latest).await.unwrap();
+                assert_eq!(after.live, then.unwrap().live, "the rows have other ids");
+                let back = after.stored - after.live - before.unwrap().stored;
+                assert!(back.is_empty(), "deleted rows are in its files again: {back:?}");
+                if table.history(1).await.unwrap()[0].rows_added > 0 {
+                    self.note("a restore copied a file");
+                }
+                self.saved(index, commit, self.versions[index][version].clone());
+            }
             Err(Error::Expired(_)) if self.may_expire(index, version) => {}
             Err(error) => panic!("restoring {version}: {error}"),
         }

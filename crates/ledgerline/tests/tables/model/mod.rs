@@ -264,7 +264,7 @@ async fn run(seeds: impl Iterator<Item = u64>) {
         Box::pin(run.check(1)).await;
         seen.append(&mut run.seen);
     }
-    assert_eq!(seen.len(), 5, "some cases never came up: {seen:?}");
+    assert_eq!(seen.len(), 6, "some cases never came up: {seen:?}");
 }
 
 #[tokio::test(start_paused = true)]
