@@ -179,3 +179,20 @@ async fn folders_that_would_give_wrong_rows_are_refused_and_make_no_table() {
     assert!(matches!(import(&lake, &home.path().join("no"), false).await, Err(Error::NotFound(_))));
     assert_eq!(lake.tables().await.unwrap().len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_copies_an_imported_file_by_the_names_that_its_columns_had() {
+    let (folder, lake) = (three_files(), World::new(1).lake());
+    import(&lake, folder.path(), false).await.unwrap();
+    let table = lake.table("t").await.unwrap();
+    table.rename_column("kg", "weight").await.unwrap();
+    let deleted = table.delete("id = 2").await.unwrap().version;
+    table.rename_column("id", "kg").await.unwrap();
+    table.compact(CompactOptions::default()).await.unwrap();
+    table.restore(deleted).await.unwrap();
+    assert_eq!(latest(&table).await, [(1, 1), (3, 3)]);
+    assert_eq!(table.history(1).await.unwrap()[0].rows_added, 1);
+    let again = import(&lake, folder.path(), false).await;
+    assert!(matches!(again, Err(Error::AlreadyExists(_))), "{again:?}");
+    table.verify().await.unwrap();
+}
