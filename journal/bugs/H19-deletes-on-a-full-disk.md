@@ -17,3 +17,13 @@ On a disk of 128 MiB, 28,546 small objects fitted, 11,418 were deleted, and 10,7
 A node with one shard of only small objects holds half as many; one with the usual nine replicas, a tenth fewer.
 
 **Tried.** Merging a few tables of keys at a time. That takes a compaction strategy of our own, and the engine (lsm-tree 3.1) keeps private the types that one must name.
+
+Also holding the room on the disk: a file as long as the largest merge and 3 MiB, given up when a pass did not fit. A node with 7,000 objects of 400 bytes ran on a disk of 96 MiB, another program took all but 1 MiB, and 3,000 were deleted.
+
+| The other program | The deletes | Tables, from 3.8 MB |
+|---|---|---|
+| stopped | one at a time | 2.1 MB |
+| stopped | in bulk | 3.8 MB: they took 17 MB in memory, and a flush waits for that much room |
+| went on taking what came free | one at a time | 3.9 MB: it took the room before the merge did |
+
+The engine cannot write into room that is held, so the file must go first, and no size of it closes the last case. It also cost a second copy's room on every node, so it was left out.
