@@ -8,7 +8,7 @@
 **Cause.** An upsert that finds no row arrives as an append, which claimed nothing unless a table property said so.
 
 **Fix.** On a table with a key, every engine's append claims its keys, and the property is gone. `inserts` marks such a change, so that it conflicts only by key.
-The log cannot tell which keys a restore or an overwrite brought, so after a refusal the catalog looks for the keys in the latest version, and goes on from there if none is there.
+The log cannot tell which keys a restore or an overwrite brought, so after a refusal the catalog looks for the keys in the latest version, and goes on from there if none is there, or [only in rows that were there all along](append-refused-for-an-old-key.md).
 
 **Test.** `test_an_append_is_refused_only_for_a_key_that_came_meanwhile`, `test_of_two_engines_that_upsert_a_new_key_one_is_refused_however_it_retries`, `pairs_conflict_for_the_documented_reason_in_either_order`.
 

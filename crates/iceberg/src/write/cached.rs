@@ -12,7 +12,7 @@ use ledgerline_format::{Commit, IdSet};
 
 use super::files::FileEdit;
 use super::insert::Insert;
-use super::rewrite::{end_of_rows, removed_files};
+use super::rewrite::removed_files;
 use super::summary::{QUERY, SPARK, is_metric};
 use super::wish::Wish;
 use crate::Catalog;
@@ -108,10 +108,7 @@ impl Job<'_> {
     /// Whether it writes the key of a row that came after a version, and leaves that row.
     async fn doubles_a_key(&self, after: Version, taken: IdSet) -> Result<bool> {
         let Some(insert) = self.insert else { return Ok(false) };
-        let first = end_of_rows(self.parent.table(), after).await?;
-        let mut plan = insert.plan(self.parent).await?;
-        plan.files.retain(|live| *live.row_range().end() >= first);
-        plan.dead = (taken | &*plan.dead).into();
-        Ok(insert.is_taken_among(self.parent, plan).await?)
+        let old = insert.old_rows(after, self.parent).await?;
+        Ok(insert.is_taken_besides(old | taken, self.parent).await?)
     }
 }

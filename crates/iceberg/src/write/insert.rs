@@ -5,12 +5,12 @@
 //! come after it.
 
 use futures::TryStreamExt;
-use ledgerline::{Plan, Result, Table, TableView, Target, Version};
+use ledgerline::{Error, Result, Table, TableView, Target, Version};
 use ledgerline_data::{Reader, key_hashes};
-use ledgerline_format::{Bounds, Change, DataFile, Filter, KeySet};
+use ledgerline_format::{Bounds, Change, DataFile, Filter, IdSet, KeySet};
 use ledgerline_manifest::attach_keys;
 
-use super::rewrite::MOST_BOUNDS;
+use super::rewrite::{MOST_BOUNDS, end_of_rows};
 
 pub struct Insert {
     table: Table,
@@ -39,27 +39,54 @@ impl Insert {
         Ok(Change { keys, inserts: Some(self.within.clone()), ..append })
     }
 
-    /// The latest version, if it is after `seen` and has none of the keys either.
+    /// The latest version, if it is after `seen` and no row with one of the keys has come since.
     ///
     /// An upsert that had read it would have sent just the same. The log refuses more than it must,
     /// as it cannot tell which keys a restore brought back, nor judge by a version that has expired.
     pub async fn later_basis(&self, seen: Version) -> Result<Option<Version>> {
         let view = self.table.view(Target::Latest).await?;
-        let is_free = view.version() > seen && !self.is_taken_in(&view).await?;
+        let is_free = view.version() > seen && !self.is_taken_since(seen, &view).await?;
         Ok(is_free.then_some(view.version()))
     }
 
-    /// Whether a version has a row with one of the keys.
-    pub async fn is_taken_in(&self, view: &TableView) -> Result<bool> {
-        self.is_taken_among(view, self.plan(view).await?).await
+    /// Whether `view` has a row with one of the keys that came after `seen`. If that version has
+    /// expired, any row may have.
+    pub async fn is_taken_since(&self, seen: Version, view: &TableView) -> Result<bool> {
+        let old = match self.old_rows(seen, view).await {
+            Err(Error::Expired(_)) => IdSet::new(),
+            old => old?,
+        };
+        self.is_taken_besides(old, view).await
     }
 
-    /// The rows of a version that may have one of the keys.
-    pub async fn plan(&self, view: &TableView) -> Result<Plan> {
-        view.plan(&self.within).await
+    /// Ids such that a row of `view` which has one was in every version from `seen` on. Only rows
+    /// that may have one of the keys are sure to be listed.
+    ///
+    /// A row keeps its id through a compaction, and only a restore brings an old id back. The engine
+    /// may have read a later version than `seen`, so a row that left and came back is not old.
+    pub async fn old_rows(&self, seen: Version, view: &TableView) -> Result<IdSet> {
+        let logs = self.table.lake().logs();
+        let head = logs.settled(&logs.log(self.table.id())).await?;
+        // A pin may keep that version readable, but the log forgets the restores that followed it.
+        if seen < head.state.swept.oldest {
+            return Err(Error::Expired(format!("version {seen} has expired")));
+        }
+        let mut old = IdSet::new();
+        old.insert_range(..end_of_rows(&self.table, seen).await?);
+        let restores = head.state.table.restores.range(seen + 1..).copied();
+        for restore in Vec::from_iter(restores.take_while(|it| *it <= view.version())) {
+            let before = self.table.view(Target::Version(restore - 1)).await?;
+            let files = before.files(&self.within).await?;
+            old &= before.row_ids(&files).await? - &*before.plan_for(files).await?.dead;
+        }
+        Ok(old)
     }
 
-    pub async fn is_taken_among(&self, view: &TableView, plan: Plan) -> Result<bool> {
+    /// Whether `view` has a row with one of the keys, other than those `ignored`.
+    pub async fn is_taken_besides(&self, ignored: IdSet, view: &TableView) -> Result<bool> {
+        let mut plan = view.plan(&self.within).await?;
+        plan.files.retain(|live| !ignored.contains_range(live.row_range()));
+        plan.dead = (ignored | &*plan.dead).into();
         let shape = view.shape();
         let reader = Reader::new(shape, &shape.key_names(), None)?.skipping(self.within.clone());
         let mut batches = view.read(reader, plan);

@@ -252,7 +252,7 @@ impl Catalog {
         // Only PyIceberg knows its range. When it tries again, it has found that still empty.
         let is_unstated = edit.matched_nothing() && wish.summaries(REPLACES).next().is_none();
         if is_unstated && seen.basis < parent.version() {
-            let is_taken = insert.as_ref().map(|insert| insert.is_taken_in(&parent));
+            let is_taken = insert.as_ref().map(|insert| insert.is_taken_since(seen.basis, &parent));
             if OptionFuture::from(is_taken).await.transpose()? != Some(true) {
                 seen = seen.up_to_its_move(parent.version());
             }

@@ -94,7 +94,7 @@ async fn was_moved_past_a_restore(table: &Table, seen: Seen) -> Result<bool> {
 }
 
 /// Above the id of every row of a version, and no higher than that of any row added later.
-pub async fn end_of_rows(table: &Table, version: Version) -> Result<RowId> {
+pub async fn end_of_rows(table: &Table, version: Version) -> ledgerline::Result<RowId> {
     let view = table.view(Target::Version(version)).await?;
     let files = view.files(&Filter::ALL).await?;
     Ok(files.iter().map(|live| live.row_range().end().saturating_add(1)).max().unwrap_or(0))
