@@ -201,3 +201,32 @@ On `380b129`, 247 passed, the large upsert was left out, and a sort that spills 
 | Holds are recorded, and the script of mutants counts only true catches (`aad282a`) | Yes, and more. Tried with three pairs of builds, it counts a true catch, and neither a sound build nor a seed that fails anyway |
 | The scene of an engine's overwrite (`aad282a`) | It only adds a demand. It was read, and not run. It would also pass if every such overwrite were refused |
 | `r13-pause-counts` (`a291b7b`) | **It is coarser:** it now removes two rules, so no mutant shows that a segment's `stored` date is needed by itself. Read, and not run |
+
+## With witnesses, at `c511f11`
+
+Run by a fifth person who wrote none of the code, on the optimised build, with a load average of 90 to 270. These are all the runs.
+In place of an amended judge, a script looked up each failure in the record. It calls one (a) only if a write that the engine had missed brought one of its keys. It also demands the refusals of D8 and A9.
+
+| The outside check: seed | Relays | Seconds | Faults | Commits | Its own judge | In the record |
+|--:|--:|--:|--:|--:|---|---|
+| 576802 | 2 | 220 | 82 | 5,849 | Failed 4 times | (a) 3 times, and **(k)** |
+| 508583 | 0 | 220 | 79 | 5,726 | Failed 3 times | All (a) |
+| 92833 | 2 | 800 | 285 | 13,912 | Failed 5 times | All (a) |
+
+| Our own | Seed | Faults | Versions | |
+|---|--:|--:|--:|---|
+| `check-meddling` | 898179 | 228 | 19,093 | Passed |
+| `check-meddling` | 537310 | 212 | 20,006 | Passed |
+| `check-zombies` | 49114 | 425 | 37,453 | Passed |
+| `check-trim` | 972876 | 46 | 15,984 | Passed |
+| `check-edges` | 208623 | 15 | 8,149 | Passed |
+| `check-gateway` | 572457 | 10 | 4,280 | Passed |
+
+No run was undecided, or showed a commit lost, doubled or torn, a wrong read or a hang. The outside check saw every version, and its long run trimmed the lake log. Its judge caught every lie that it was told, 25 to 27.
+Only 12 appends by an engine to a table with a key were saved in all, so these runs say little of A9. The 249 outside cases of the known bugs all pass, with none skipped.
+
+- **(k)** An engine's append was refused though none of its keys had come meanwhile, which breaks promise 79 beyond what A9 needs. One of its keys was in the table before its load, and a racing delete named the other, which had no row.
+  `Insert::later_basis` asks whether the table has any of the keys, and not whether one came after the load. A racing restore does the same. Both show with no faults, and nothing is lost.
+
+**The change to `test_ctrl_c_in_a_write_gives_the_id_to_resolve`** (`14b1577`) is as strict. Only its setup changed, and its six cases, demands and limits are the same. It passed 60 times of 60 under load, and all six cases fail if the gateway saves the opposite of what they expect.
+`close` waits at most 3 s for the creator's note, so the race is left on a machine that stalls for longer. It would then fail the test, and never pass it.
