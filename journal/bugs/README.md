@@ -164,6 +164,8 @@ One that is marked open may be so only in part, and its file says which.
 - [`changes` told nothing of the values that a restore brought back](changes-missed-a-restored-column.md)
 - [A copy that went by whole rows doubled them, over a drop of a column and its restore](changes-doubled-restored-rows.md)
 - [A restore undid the erasure of a row that it left deleted](restore-undid-an-erasure.md)
+- [A restore that copied undid the writes that raced it](restore-undid-racing-writes.md)
+- [A stream's batch that outlived a racing restore was saved twice](batch-that-outlived-a-restore.md)
 - [A maintainer went on merging new files after `auto-compact` was turned off](merges-after-auto-compact-off.md)
 - [A heavy plan was refused after 30 s, however long its `timeout`](plan-ignored-a-long-timeout.md)
 - [`ifnull(NULL, NULL)` and `nullif(NULL, NULL)` were refused where a number is wanted](calls-on-bare-nulls.md)

@@ -12,7 +12,7 @@ So no version after the erasure names the file, whoever maintains or pins the ta
 `random_operations_match_the_model` now demands of each restore that its rows have the ids that they had, and that its files hold no dead row which the files before it lacked. It passed 1,600 further seeds.
 
 **Cost.** A restore used to copy nothing. One that goes back past a compaction or an overwrite of a table with scattered deletes or upserts may now copy most of it, and must do so within the grace period and its target's retention.
-It looks at the table again after copying, since any compaction meanwhile would otherwise refuse it. So it undoes what was saved while it copied. History counts the copies' rows as added, as it does a compaction's.
+It looks at the table again after copying, since any compaction meanwhile would otherwise refuse it. [That undid other writes](restore-undid-racing-writes.md), and no longer does. History counts the copies' rows as added, as it does a compaction's.
 The change feed of an earlier release would show the copied rows as deleted and inserted again.
 
 **Tried.** First a maintainer rewrote such files after the restore. That did nothing without one, with `auto-compact` off, or for a pin that came first, and it is gone.

@@ -28,3 +28,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [The CSV reader, values from Python, and the last fixes of SQL](values-csv-and-functions.md)
 - [Changes across restores, erasure, repeats, and the ids of interrupted calls](restores-and-repeats.md)
 - [Revived files, a cached Spark's own commits, rollbacks, and formatted times](revived-files-and-own-commits.md)
+- [Restores that copy](restores-that-copy.md)

@@ -1,6 +1,7 @@
 """An engine's write takes no row that it never read, and leaves no key twice."""
 
 import itertools
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -11,6 +12,7 @@ import pytest
 import requests
 from conftest import SCHEMA, ids, rows
 from engines import READ_TOKEN, TOKEN, Catalog
+from gateway import gateway
 from pyiceberg.exceptions import CommitFailedException, ValidationException
 from pyiceberg.schema import Schema
 from pyiceberg.types import LongType, NestedField
@@ -501,3 +503,35 @@ def test_a_streams_batches_are_saved_again_once_a_restore_has_undone_them(catalo
     assert send_batches(0, 1, 2, 3) == [0, 1, 2, 3]
     native.restore(2)
     assert send_batches(0, 1, 2, 3, 3) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("held", ["/log/", "/data/"], ids=["commit", "copy"])
+def test_a_streams_batch_that_outlived_a_racing_restore_is_not_saved_again(catalog, held):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(8, 9))
+    deleted = native.delete("id = 9").version
+    native.compact(effort="full")
+    is_held, is_let_go = threading.Event(), threading.Event()
+
+    def send_batch(n):
+        summary = {"spark.sql.streaming.queryId": "q", "spark.sql.streaming.epochId": str(n)}
+        catalog.load("t").append(rows(n), summary)
+        return ids(native.scan())
+
+    def hold(method, path, forward):
+        if method == "PUT" and held in path:
+            is_held.set()
+            is_let_go.wait(60)
+        return forward()
+
+    send_batch(0)
+    with gateway(catalog.endpoint, hold) as url, ThreadPoolExecutor(1) as pool:
+        slow = ll.open(catalog.uri, {"endpoint": url}, via="direct", timeout=60).table("t")
+        restore = pool.submit(slow.restore, deleted)
+        assert is_held.wait(60)
+        send_batch(1)
+        is_let_go.set()
+        restore.result()
+    assert ids(native.scan()) == [1, 8]
+    assert [send_batch(n) for n in (1, 0, 1)] == [[1, 8], [0, 1, 8], [0, 1, 8]]
+    catalog.check("t", native.scan())

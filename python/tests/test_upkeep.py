@@ -88,4 +88,5 @@ def test_a_restore_undoes_no_erasure_though_no_maintainer_runs(lake, table):
     table.compact(effort="full")
     table.restore(deleted)
     lake.vacuum(full=True)
+    assert ids(table.scan()) == [0, *range(2, 10)]
     assert table.compact(effort="full").rows_dropped == 0

@@ -1,14 +1,23 @@
 //! Going back to an earlier version, as a new commit.
 
+use std::collections::BTreeMap;
+use std::slice;
 use std::sync::Arc;
 
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_commit::explain;
 use ledgerline_data::evolve;
-use ledgerline_format::{Basis, Change, DataFile, Filter, IdSet};
+use ledgerline_format::{Basis, Change, DataFile, FileId, Filter, IdSet, Refusal, RowId, conflict};
 use ledgerline_manifest::{attach_edit, attach_ids};
 
 use crate::{
-    Commit, Isolation, LiveFile, Operation, Result, Table, TableView, Target, Version, invalid,
+    Commit, Isolation, LiveFile, Operation, Reason, Result, Table, TableView, Target, Version,
+    invalid,
 };
+
+const PARTED_AT_ONCE: usize = 4;
+/// After so many, it commits on the basis that it has, and a compaction may refuse it.
+const MOST_PARTINGS: u32 = 16;
 
 impl Table {
     /// Makes a new version with the rows and columns of an old one.
@@ -36,21 +45,22 @@ impl Table {
         let (mut now, mut wanted) = futures::try_join!(self.latest(), Contents::of(then))?;
         // A restore resolves: the rows that are superseded at its target are dead after it.
         wanted.dead |= std::mem::take(&mut wanted.superseded);
-        let mut copies = Vec::new();
+        let mut restore = Restore::new(then, &now.0)?;
         loop {
             let undoing = Self::undoing_erasures(then, &wanted, &now.1).await?;
-            if undoing.is_empty() {
-                return self.commit_restore(then, wanted, copies, now).await;
+            if undoing.is_empty() && !restore.part_appends(&now.0, &now.1.files).await? {
+                return self.commit_restore(restore, wanted, now).await;
             }
             now.0.definition().check_writable()?;
             let copied = ids(&undoing);
             let (files, dropped) = then.copy_without(undoing, wanted.dead.clone()).await?;
             wanted.files.retain(|live| !copied.contains(live.id));
             wanted.dead -= dropped;
-            copies.extend(files);
-            // Copies depend on the old version alone. Had it kept the basis that it began with, any
-            // compaction meanwhile would refuse it, and a busy table could never be restored.
+            restore.add(files);
+            // Had it kept the basis that it began with, any compaction meanwhile would refuse it,
+            // and a busy table could never be restored.
             now = self.latest().await?;
+            restore.catch_up(&now.0).await?;
         }
     }
 
@@ -74,14 +84,14 @@ impl Table {
         then.holding(revived, &(&wanted.dead - &now.dead - &now.superseded)).await
     }
 
-    /// Makes the table hold what is `wanted`, and the rows of `copies`.
+    /// Makes the table hold what is `wanted`, the copies, and what was appended meanwhile.
     async fn commit_restore(
         &self,
-        then: &TableView,
+        restore: Restore,
         mut wanted: Contents,
-        copies: Vec<DataFile>,
-        (now, held): (TableView, Contents),
+        (now, mut held): (TableView, Contents),
     ) -> Result<Commit> {
+        held.files.retain(|live| live.first_row < restore.first_appended);
         let (ids_then, ids_now) = (ids(&wanted.files), ids(&held.files));
         wanted.files.retain(|live| !ids_now.contains(live.id));
 
@@ -92,15 +102,37 @@ impl Table {
             attach_edit(objects, self.id, &held.imported, &wanted.imported),
         )?;
         let mut change = Change {
-            operation: Operation::Restore(then.version()),
             revive: wanted.files.into(),
             remove: ids_now - ids_then,
             kill,
             retire,
             imported,
-            replaces: Some(Filter::ALL),
-            ..Change::default()
+            ..restore.change
         };
+        change.add.extend(restore.parted.into_values().flatten());
+        self.commit_change(change, Some(Basis { version: now.version(), ..restore.basis })).await
+    }
+}
+
+/// A restore under way. While it copies it moves its basis past compactions and resolves. Every
+/// other commit races it from its first look at the table: it is refused, or that commit outlives it.
+struct Restore {
+    /// All of it that a later basis does not alter.
+    change: Change,
+    basis: Basis,
+    /// The revision that it leaves in force, if no other change of columns races it.
+    revision: u32,
+    /// The rows from this one on were appended meanwhile.
+    first_appended: RowId,
+    /// Copies of those rows, for each file in which a compaction has put them among older ones.
+    parted: BTreeMap<FileId, Vec<DataFile>>,
+    partings: u32,
+}
+
+impl Restore {
+    fn new(then: &TableView, now: &TableView) -> Result<Self> {
+        let operation = Operation::Restore(then.version());
+        let mut change = Change { operation, replaces: Some(Filter::ALL), ..Change::default() };
         if then.definition().fields != now.definition().fields {
             let revert = |next: &mut _| {
                 evolve::revert(next, then.definition());
@@ -108,15 +140,68 @@ impl Table {
             };
             change.definition = Some(Arc::new(evolve::revise(now.definition(), revert)?));
         }
-        // The copies have the fields of this revision, and the log refuses a file of a far older one.
-        let revision = change.definition.as_ref().unwrap_or(now.definition()).revision;
-        let copies = copies.into_iter().map(|file| DataFile { revision, ..file });
-        change.add = Vec::from_iter(copies).into();
         // An append that slips in ahead would outlive the restore, and may not fit the old columns.
         let is_strict =
             change.definition.is_some() || now.definition().isolation == Isolation::Serializable;
-        let basis = Basis { version: now.version(), read: is_strict.then_some(Filter::ALL) };
-        self.commit_change(change, Some(basis)).await
+        Ok(Self {
+            basis: Basis { version: now.version(), read: is_strict.then_some(Filter::ALL) },
+            revision: change.definition.as_ref().unwrap_or(now.definition()).revision,
+            change,
+            first_appended: RowId::MAX,
+            parted: BTreeMap::new(),
+            partings: 0,
+        })
+    }
+
+    /// The copies have the fields of its revision, and the log refuses a file of a far older one.
+    fn add(&mut self, copies: Vec<DataFile>) {
+        let revision = self.revision;
+        self.change.add.extend(copies.into_iter().map(|file| DataFile { revision, ..file }));
+    }
+
+    /// Judges the commits up to `now` as a committer would, but for those that only move or mark rows.
+    async fn catch_up(&mut self, now: &TableView) -> Result<()> {
+        let table = now.table();
+        let (log, head) = (table.lake.logs().log(table.id), table.head().await?);
+        let mut batches = log.commits(&head, self.basis.version + 1..=now.version()).boxed();
+        while let Some(commits) = batches.try_next().await? {
+            for commit in commits.iter().filter(|it| !it.change.operation.keeps_rows()) {
+                let (mine, read) = (Some(&self.change), self.basis.read.as_ref());
+                // It has no sets yet, so none need be fetched.
+                let reason = conflict::check(mine, read, &commit.change);
+                if let Some(reason) = reason.unwrap_or(Some(Reason::Replaced)) {
+                    let refusal = Refusal::Conflict(commit.mark.version, reason);
+                    return Err(explain(table.name(), refusal));
+                }
+                self.first_appended = self.first_appended.min(commit.first_row);
+            }
+        }
+        self.basis.version = now.version();
+        Ok(())
+    }
+
+    /// Copies the appended rows out of those `files` of `now` that also hold older ones, which the
+    /// restore will remove. Says whether it should look at the table again.
+    async fn part_appends(&mut self, now: &TableView, files: &[LiveFile]) -> Result<bool> {
+        let first = self.first_appended;
+        let is_mixed =
+            |live: &&LiveFile| live.first_row < first && first <= *live.row_range().end();
+        let mut mixed = Vec::from_iter(files.iter().filter(is_mixed).cloned());
+        let live = ids(&mixed);
+        self.parted.retain(|id, _| live.contains(*id));
+        mixed.retain(|live| !self.parted.contains_key(&live.id));
+        if mixed.is_empty() {
+            return Ok(false);
+        }
+        let copies = Vec::from_iter(mixed.into_iter().map(|live| async move {
+            let mut older = now.row_ids(slice::from_ref(&live)).await?;
+            older.remove_range(first..);
+            Result::<_>::Ok((live.id, now.copy_without(vec![live], older).await?.0))
+        }));
+        let copies: Vec<_> = stream::iter(copies).buffered(PARTED_AT_ONCE).try_collect().await?;
+        self.parted.extend(copies);
+        self.partings += 1;
+        Ok(self.partings < MOST_PARTINGS)
     }
 }
 

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use ledgerline::{Error, Operation, Reason, TableId, Token, Version};
+use ledgerline::{Error, Operation, Reason, Target, Token, Version};
 use ledgerline_commit::Edit;
-use ledgerline_format::Change;
+use ledgerline_format::{Change, Filter, RowId};
 
 use crate::Catalog;
 use crate::failure::{Failure, Result, invalid};
@@ -24,7 +24,7 @@ impl Catalog {
             }
             let mut is_undone = false;
             for ((edit, first), mark) in edits.iter_mut().zip(&first_attempt).zip(&saved.marks) {
-                if let Some(restore) = self.undone_by(edit.table, mark.version).await? {
+                if let Some(restore) = self.undone_by(edit, mark.version).await? {
                     edit.change = first.change.as_deref().map(|it| after(restore, it));
                     is_undone = true;
                 }
@@ -40,8 +40,8 @@ impl Catalog {
     }
 
     /// The restore that has left a commit out of the table, if one has.
-    async fn undone_by(&self, table: TableId, commit: Version) -> Result<Option<Version>> {
-        let (logs, log) = (self.lake.logs(), self.lake.logs().log(table));
+    async fn undone_by(&self, edit: &Edit, commit: Version) -> Result<Option<Version>> {
+        let (logs, log) = (self.lake.logs(), self.lake.logs().log(edit.table));
         let head = logs.settled(&log).await?;
         let (state, mut shown) = (&head.state, head.state.table.mark.version);
         if state.table.last_resolve > commit && commit < state.swept.oldest {
@@ -58,10 +58,26 @@ impl Catalog {
                 shown = to;
             }
             if shown < commit {
-                return Ok(Some(restore));
+                let commits: Vec<_> = log.commits(&head, commit..=commit).try_concat().await?;
+                let append =
+                    commits.iter().find(|it| it.change.is_blind() && it.change.listed() > 0);
+                let is_kept = match append {
+                    Some(append) => self.stores(edit, restore, append.first_row).await?,
+                    None => false,
+                };
+                return Ok((!is_kept).then_some(restore));
             }
         }
         Ok(None)
+    }
+
+    /// Whether a version's files hold a row. An append that raced a restore has outlived it.
+    async fn stores(&self, edit: &Edit, version: Version, row: RowId) -> Result<bool> {
+        let table = self.lake.table_by_id(edit.table, &edit.name);
+        let view = table.view(Target::Version(version)).await?;
+        let mut files = view.files(&Filter::ALL).await?;
+        files.retain(|live| live.row_range().contains(&row));
+        Ok(view.row_ids(&files).await?.contains(row))
     }
 }
 

@@ -5,8 +5,8 @@ use std::io::Read;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use ledgerline::arrow::array::StringArray;
-use ledgerline::{CompactOptions, Effort, Error, VacuumOptions, Via};
+use ledgerline::arrow::array::{AsArray, StringArray};
+use ledgerline::{CompactOptions, Effort, Error, Isolation, Reason, VacuumOptions, Via};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{
@@ -19,6 +19,7 @@ use super::*;
 
 /// It sorts after every other key, so it is the upper bound of whatever covers it.
 const SECRET: &str = "zz.forget.me";
+const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_hours(1);
 const DAY: Duration = Duration::from_hours(24);
 const RETENTION_DAYS: u32 = 3;
@@ -390,26 +391,104 @@ async fn a_restore_copies_no_file_whose_deleted_rows_the_table_still_holds() {
     }
 }
 
+/// Another process's handle, whose data files take three seconds to store.
+fn slow_to_copy(world: &World, table: &Table) -> Table {
+    let slow = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
+    slow.script(|verb, key| {
+        (verb == Verb::Put && key.contains("/data/")).then_some(Fault::Stall(3 * SECOND))
+    });
+    let slow = Lake::new(slow, world.env.clone(), Options { hedge: false, ..Options::default() });
+    slow.table_by_id(table.id(), "people")
+}
+
+/// A table of six rows, and a version of seven to which a restore must copy.
+async fn to_copy(world: &World) -> (Table, u64) {
+    let table = people(world).await;
+    let deleted = delete_secret_and_then_another(&table, false).await;
+    compact_fully(&table).await;
+    (table, deleted)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_is_refused_by_the_writes_that_come_while_it_copies() {
+    let cases = ["upsert", "delete", "overwrite", "restore", "serializable", "columns", "alter"];
+    for case in cases {
+        let world = World::new(17);
+        let (table, deleted) = to_copy(&world).await;
+        match case {
+            "serializable" => {
+                let strict = Some(Isolation::Serializable);
+                table.configure(None, None, strict, [].into()).await.unwrap();
+            }
+            "columns" | "alter" => {
+                table.add_column(&Field::new("age", DataType::Int64, true)).await.unwrap();
+            }
+            _ => {}
+        }
+        let meanwhile = async {
+            sleep(SECOND).await;
+            let (saved, reason) = match case {
+                "upsert" => (table.upsert(emails(&["x"])).await, Reason::Replaced),
+                "delete" => (table.delete("email = 'b'").await, Reason::Replaced),
+                "overwrite" => (table.overwrite(emails(&["x"]), None).await, Reason::Replaced),
+                "restore" => (table.restore(deleted - 1).await, Reason::Replaced),
+                "alter" => (table.rename_column("age", "years").await, Reason::Definition),
+                _ => (table.append(emails(&["x"])).await, Reason::ReadChanged),
+            };
+            Error::Conflict { table: "people".to_owned(), version: saved.unwrap().version, reason }
+        };
+        let slow = slow_to_copy(&world, &table);
+        let (restored, conflict) = futures::join!(slow.restore(deleted), meanwhile);
+        assert_eq!(restored.map(|it| it.version), Err(conflict), "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn appends_that_come_while_a_restore_copies_outlive_it() {
+    // With compactions, they come to lie among the rows that the restore takes away.
+    for compactions in [0, 1, 3] {
+        let world = World::new(18);
+        let (table, deleted) = to_copy(&world).await;
+        table.append(emails(&["undone"])).await.unwrap();
+        let meanwhile = async {
+            for (round, email) in ["x", "y", "z"].into_iter().enumerate() {
+                sleep(if round == 0 { SECOND } else { 3 * SECOND }).await;
+                table.append(emails(&[email])).await.unwrap();
+                if round < compactions {
+                    compact_fully(&table).await;
+                }
+            }
+        };
+        let slow = slow_to_copy(&world, &table);
+        let restored = futures::join!(slow.restore(deleted), meanwhile).0.unwrap().version;
+        let kept = table.scan(ScanOptions::default()).await.unwrap().collect().await.unwrap();
+        let kept = kept.iter().flat_map(|batch| batch.column(0).as_string::<i32>()).flatten();
+        let mut kept = Vec::from_iter(kept);
+        kept.sort_unstable();
+        assert_eq!(kept.concat(), "abcdefgxyz");
+        let changes = table.changes(restored - 1, Some(restored)).await.unwrap();
+        let changes = changes.collect().await.unwrap();
+        assert_eq!(changes.iter().map(RecordBatch::num_rows).sum::<usize>(), 2);
+        wait_out(&table, RETENTION_DAYS + ERASURE_DAYS, u32::MAX).await;
+        assert_eq!((places(&world).await, count(&table).await), ([].into(), 10));
+        table.verify().await.unwrap();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restore_outlasts_the_erasures_and_changes_of_columns_that_come_while_it_copies() {
-    let (world, second) = (World::new(16), Duration::from_secs(1));
+    let world = World::new(16);
     let table = people(&world).await;
     table.append(emails(&["a", "b"])).await.unwrap();
     table.delete("email = 'a'").await.unwrap();
     let before = table.append(emails(&["c", SECRET])).await.unwrap().version;
     table.delete(format!("email = '{SECRET}'")).await.unwrap();
     table.overwrite(emails(&[]), only("email <= 'b'")).await.unwrap();
-    let slow = Faulty::new(world.bucket.clone(), world.env.clone(), Faults::default());
-    slow.script(move |verb, key| {
-        (verb == Verb::Put && key.contains("/data/")).then_some(Fault::Stall(3 * second))
-    });
-    let slow = Lake::new(slow, world.env.clone(), Options { hedge: false, ..Options::default() });
-    let slow = slow.table_by_id(table.id(), "people");
+    let slow = slow_to_copy(&world, &table);
     let meanwhile = async {
-        sleep(second).await;
+        sleep(SECOND).await;
         compact_fully(&table).await;
         table.rename_column("email", "address").await.unwrap();
-        table.restore(table.version().await.unwrap() - 1).await.unwrap();
         table.add_column(&Field::new("age", DataType::Int64, true)).await.unwrap().version
     };
     let (restored, last) = futures::join!(slow.restore(before + 1), meanwhile);
