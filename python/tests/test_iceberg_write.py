@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 import requests
 from conftest import SCHEMA, ids, rows
-from engines import TOKEN, racing
+from engines import TOKEN, by_id, racing
 from pyiceberg.exceptions import (
     BadRequestError,
     NamespaceAlreadyExistsError,
@@ -130,6 +130,63 @@ def test_schema_changes(catalog):
         schema.update_column("id", LongType())
     assert native.scan().to_arrow().to_pylist() == [{"id": 1, "c": "x", "d": None}]
     assert native.schema.field("id").type == pa.int64()
+
+
+@pytest.mark.parametrize(
+    "change, undo",
+    [
+        (lambda it: it.add_column("n", LongType()), lambda it: it.delete_column("n")),
+        (lambda it: it.rename_column("kg", "n"), lambda it: it.rename_column("n", "kg")),
+        (lambda it: it.move_first("kg"), lambda it: it.move_after("kg", "depot")),
+    ],
+    ids=["added", "renamed", "moved"],
+)
+def test_a_change_of_columns_can_be_undone(catalog, change, undo):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+    for step in [change, undo]:
+        step(catalog.load("t").update_schema()).commit()
+    catalog.load("t").append(rows(2))
+    assert by_id(native.scan().to_arrow()) == rows(1, 2).to_pylist()
+    assert native.schema.names == SCHEMA.names
+    catalog.check("t", native.scan())
+
+
+def test_an_earlier_schema_brings_back_no_dropped_column_and_replaces_no_table(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    native.append(rows(1))
+
+    def go_back(to, asserted):
+        known = [{"type": "assert-current-schema-id", "current-schema-id": id} for id in asserted]
+        updates = [{"action": "set-current-schema", "schema-id": to}]
+        name = {"namespace": ["default"], "name": "t"}
+        catalog.load("t")
+        return send(catalog, {"identifier": name, "requirements": known, "updates": updates})
+
+    catalog.load("t")
+    native.rename_column("kg", "n")
+    assert [go_back(0, []), go_back(1, [1])] == [406, 406]
+    native.drop_column("n")
+    assert [go_back(0, [1]), go_back(0, [2])] == [409, 406]
+    assert native.schema.names == ["id", "depot"]
+
+
+@pytest.mark.parametrize("part", ["element", "value"])
+def test_members_change_within_lists_and_maps(catalog, part):
+    def holding(item):
+        return [item] if part == "element" else [("k", item)]
+
+    item = pa.struct({"a": pa.int32(), "b": pa.string(), "c": pa.string()})
+    kind = pa.list_(item) if part == "element" else pa.map_(pa.string(), item)
+    native = catalog.lake.create_table("t", pa.schema({"id": pa.int64(), "v": kind}))
+    row = {"id": 1, "v": holding({"a": 1, "b": "x", "c": "y"})}
+    native.append(pa.Table.from_pylist([row], native.schema))
+    with catalog.load("t").update_schema() as schema:
+        schema.update_column(("v", part, "a"), LongType()).rename_column(("v", part, "b"), "d")
+        schema.delete_column(("v", part, "c")).add_column(("v", part, "e"), StringType())
+    row["v"] = holding({"a": 1, "d": "x", "e": None})
+    assert native.scan().to_arrow().to_pylist() == [row]
+    assert catalog.load("t").scan().to_arrow().to_pylist() == [row]
 
 
 def test_appends_are_never_refused(catalog):

@@ -101,6 +101,9 @@ def check_statements(spark, lake):
     spark.sql("INSERT INTO lake.default.made VALUES (7, 7, 'new')")
     spark.sql("UPDATE lake.default.made SET note = 'old' WHERE id = 2")
     assert [row["note"] for row in by_id(table.scan().to_arrow())] == ["old", "new"]
+    for change in ["ADD COLUMN slip string", "DROP COLUMN slip"]:
+        spark.sql(f"ALTER TABLE lake.default.made {change}")
+    assert table.schema.names == ["id", "n", "note"]
     spark.sql("INSERT OVERWRITE lake.default.made VALUES (8, 8, '')")
     for replacement in ["AS FROM lake.default.made", "AS SELECT 1L AS id", "(id long, n long)"]:
         with pytest.raises(EngineError, match="cannot be replaced"):

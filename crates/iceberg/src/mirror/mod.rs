@@ -125,6 +125,14 @@ impl Served {
     pub fn version(&self) -> Version {
         self.mirror.version
     }
+
+    /// One of the schemas that a load shows. An engine that loads again sends a forgotten one whole.
+    pub fn schema(&self, revision: u32) -> Result<Schema> {
+        let found = self.mirror.schemas.iter().find(|schema| schema.schema_id == revision);
+        found
+            .cloned()
+            .ok_or_else(|| Failure::Outdated(format!("the schema {revision} is forgotten")))
+    }
 }
 
 pub fn metadata_of(view: &TableView, day: u64) -> Metadata<'_> {

@@ -112,13 +112,23 @@ fn evolve_struct(
         if was.name != column.name {
             evolve::rename(next, &path(&was.name), &column.name)?;
         }
-        match (&was.kind, &column.kind) {
-            (Kind::Struct { fields: old }, Kind::Struct { fields: new }) => {
-                evolve_struct(next, Some(&path(&column.name)), old, new)?;
-            }
-            (old, new) if old != new => evolve::widen(next, &path(&column.name), &new.to_arrow()?)?,
-            _ => {}
-        }
+        evolve_kind(next, &path(&column.name), &was.kind, &column.kind)?;
     }
     Ok(last.iter().try_for_each(|was| evolve::remove(next, &path(&was.name)))?)
+}
+
+fn evolve_kind(next: &mut Definition, path: &str, old: &Kind, new: &Kind) -> Result<()> {
+    match (old, new) {
+        _ if old == new => Ok(()),
+        (Kind::Struct { fields: old }, Kind::Struct { fields: new }) => {
+            evolve_struct(next, Some(path), old, new)
+        }
+        (Kind::List { element: old, .. }, Kind::List { element: new, .. }) => {
+            evolve_kind(next, &format!("{path}.element"), old, new)
+        }
+        (Kind::Map { value: old, .. }, Kind::Map { value: new, .. }) => {
+            evolve_kind(next, &format!("{path}.value"), old, new)
+        }
+        _ => Ok(evolve::widen(next, path, &new.to_arrow()?)?),
+    }
 }

@@ -178,8 +178,12 @@ impl Catalog {
         request: CommitTable,
         sender @ (_, client): Sender,
     ) -> Result<Option<Prepared>> {
-        let (wish, now) = (Wish::new(request.updates)?, table.view(Target::Latest).await?);
+        let (mut wish, now) = (Wish::new(request.updates)?, table.view(Target::Latest).await?);
+        let earlier = wish.earlier_revision(&request.requirements)?;
         wish::check(&request.requirements, table.id(), now.definition())?;
+        if let Some(revision) = earlier {
+            wish.schema = Some(self.mirrors.latest(&now).await?.schema(revision)?);
+        }
         wish.check_fits(&self.lake, table.id(), now.definition())?;
         let day = layout::cache_day(self.lake.logs().objects().now());
         let shown = metadata_of(&now, day).properties();

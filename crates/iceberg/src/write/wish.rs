@@ -23,6 +23,8 @@ pub struct Wish {
     pub uuid: Option<String>,
     location: Option<String>,
     pub schema: Option<Schema>,
+    /// In place of `schema`. An engine does not send again one that its load had, but names it.
+    earlier_schema: Option<i64>,
     pub order: Option<SortOrder>,
     pub set: Properties,
     pub unset: BTreeSet<String>,
@@ -40,9 +42,9 @@ impl Wish {
                 Update::SetLocation { location } => wish.location = Some(location),
                 Update::AddSchema { schema } => added_schema = Some(schema),
                 Update::SetCurrentSchema { schema_id } => {
-                    let is_meant = |s: &Schema| [-1, s.schema_id.into()].contains(&schema_id);
-                    let schema = added_schema.take().filter(is_meant);
-                    wish.schema = Some(schema.ok_or_else(|| unsupported(NO_REPLACING))?);
+                    let is_meant = |s: &mut Schema| [-1, s.schema_id.into()].contains(&schema_id);
+                    wish.schema = added_schema.take_if(is_meant);
+                    wish.earlier_schema = wish.schema.is_none().then_some(schema_id);
                 }
                 Update::AddSortOrder { sort_order } => added_order = Some(sort_order),
                 Update::SetDefaultSortOrder { sort_order_id: 0 } => {
@@ -101,6 +103,19 @@ impl Wish {
             ));
         }
         self.snapshots.iter().try_for_each(|snapshot| summary::check(&snapshot.summary))
+    }
+
+    /// The earlier revision whose schema it asks for, as it does to undo a change of columns.
+    ///
+    /// `REPLACE TABLE` names a schema too, but that may be the current one, which it never requires.
+    pub fn earlier_revision(&self, requirements: &[Requirement]) -> Result<Option<u32>> {
+        let current = requirements.iter().find_map(|requirement| match requirement {
+            Requirement::AssertCurrentSchemaId { current_schema_id } => Some(*current_schema_id),
+            _ => None,
+        });
+        let earlier = |id| u32::try_from(id).ok().filter(|id| Some(*id) < current);
+        let refusal = || unsupported(NO_REPLACING);
+        self.earlier_schema.map(|id| earlier(id).ok_or_else(refusal)).transpose()
     }
 
     pub fn summaries(&self, key: &str) -> impl Iterator<Item = &String> {
