@@ -189,6 +189,19 @@ def test_members_change_within_lists_and_maps(catalog, part):
     assert catalog.load("t").scan().to_arrow().to_pylist() == [row]
 
 
+def test_one_commit_adds_columns_at_several_depths(catalog):
+    place = pa.struct({"x": pa.int64()})
+    native = catalog.lake.create_table("t", pa.schema({"id": pa.int64(), "a": place, "b": place}))
+    native.append([{"id": 1, "a": {"x": 2}, "b": {"x": 3}}])
+    with catalog.load("t").update_schema() as schema:
+        for path in ["n", ("b", "y"), ("a", "z")]:
+            schema.add_column(path, LongType())
+        schema.delete_column("b.x")
+    row = {"id": 1, "a": {"x": 2, "z": None}, "b": {"y": None}, "n": None}
+    assert native.scan().to_arrow().to_pylist() == [row]
+    catalog.check("t", native.scan())
+
+
 def test_appends_are_never_refused(catalog):
     native = catalog.lake.create_table("t", SCHEMA)
     changes = [prepare(catalog, "t", lambda t, n=n: t.append(rows(-n))) for n in range(1, 6)]

@@ -1,8 +1,12 @@
 //! Definitions from Iceberg's schemas. No I/O.
 
-use arrow::datatypes::Schema as ArrowSchema;
+use std::collections::BTreeMap;
+
+use arrow::datatypes::{Field as ArrowField, Schema as ArrowSchema};
+use itertools::Itertools;
 use ledgerline::{Definition, TableOptions};
 use ledgerline_data::{define, evolve};
+use ledgerline_format::ColumnId;
 
 use super::protocol::{PartitionField, Spec};
 use super::wish::Wish;
@@ -57,7 +61,9 @@ pub fn revise(now: &Definition, wish: &Wish, shown: &Properties) -> Result<Optio
     next.properties.extend(stored.map(|(key, value)| (key.clone(), value.clone())));
     next.properties.retain(|key, _| !wish.unset.contains(key));
     if let Some(wanted) = &wish.schema {
-        evolve_struct(&mut next, None, &Schema::of(now)?.fields, &wanted.fields)?;
+        let mut later = Later::default();
+        evolve_struct(&mut next, &mut later, None, &Schema::of(now)?.fields, &wanted.fields)?;
+        later.apply(&mut next)?;
         let place = |id| wanted.fields.iter().position(|column| column.id == id);
         next.fields.sort_by_key(|field| place(field.id));
         keep_comments(wanted, &mut next)?;
@@ -88,46 +94,68 @@ pub fn check_same(definition: &Definition, wanted: &Schema) -> Result<()> {
     Ok(())
 }
 
+/// What waits until every struct has been gone through.
+#[derive(Default)]
+struct Later {
+    /// By id, as the engine numbered them across all structs. Each has the path of its struct.
+    added: BTreeMap<ColumnId, (Option<String>, ArrowField)>,
+    /// A struct may never be empty, so these go last.
+    dropped: Vec<String>,
+}
+
+impl Later {
+    fn apply(self, next: &mut Definition) -> Result<()> {
+        for (within, field) in self.added.values() {
+            evolve::add(next, within.as_deref(), field)?;
+        }
+        Ok(self.dropped.iter().try_for_each(|path| evolve::remove(next, path))?)
+    }
+}
+
 fn evolve_struct(
     next: &mut Definition,
+    later: &mut Later,
     within: Option<&str>,
     old: &[Column],
     new: &[Column],
 ) -> Result<()> {
     let path = |name: &str| within.map_or(name.to_owned(), |within| format!("{within}.{name}"));
-    // A struct may never be empty, so only those whose names are wanted go first.
-    let dropped = old.iter().filter(|was| new.iter().all(|column| column.id != was.id));
-    let (first, last): (Vec<_>, _) =
-        dropped.partition(|was| new.iter().any(|column| column.name == was.name));
-    for was in first {
-        evolve::remove(next, &path(&was.name))?;
+    for was in old.iter().filter(|was| new.iter().all(|column| column.id != was.id)) {
+        match new.iter().any(|column| column.name == was.name) {
+            true => evolve::remove(next, &path(&was.name))?,
+            false => later.dropped.push(path(&was.name)),
+        }
     }
-    let mut new = Vec::from_iter(new);
-    new.sort_by_key(|column| column.id);
-    for column in new {
+    for column in new.iter().sorted_by_key(|column| column.id) {
         let Some(was) = old.iter().find(|was| was.id == column.id) else {
-            evolve::add(next, within, &column.to_arrow()?)?;
+            later.added.insert(column.id, (within.map(str::to_owned), column.to_arrow()?));
             continue;
         };
         if was.name != column.name {
             evolve::rename(next, &path(&was.name), &column.name)?;
         }
-        evolve_kind(next, &path(&column.name), &was.kind, &column.kind)?;
+        evolve_kind(next, later, &path(&column.name), &was.kind, &column.kind)?;
     }
-    Ok(last.iter().try_for_each(|was| evolve::remove(next, &path(&was.name)))?)
+    Ok(())
 }
 
-fn evolve_kind(next: &mut Definition, path: &str, old: &Kind, new: &Kind) -> Result<()> {
+fn evolve_kind(
+    next: &mut Definition,
+    later: &mut Later,
+    path: &str,
+    old: &Kind,
+    new: &Kind,
+) -> Result<()> {
     match (old, new) {
         _ if old == new => Ok(()),
         (Kind::Struct { fields: old }, Kind::Struct { fields: new }) => {
-            evolve_struct(next, Some(path), old, new)
+            evolve_struct(next, later, Some(path), old, new)
         }
         (Kind::List { element: old, .. }, Kind::List { element: new, .. }) => {
-            evolve_kind(next, &format!("{path}.element"), old, new)
+            evolve_kind(next, later, &format!("{path}.element"), old, new)
         }
         (Kind::Map { value: old, .. }, Kind::Map { value: new, .. }) => {
-            evolve_kind(next, &format!("{path}.value"), old, new)
+            evolve_kind(next, later, &format!("{path}.value"), old, new)
         }
         _ => Ok(evolve::widen(next, path, &new.to_arrow()?)?),
     }
