@@ -11,8 +11,8 @@ import ledgerline as ll
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import ids
-from engines import Catalog, by_id
+from conftest import SCHEMA, ids, rows
+from engines import TOKEN, Catalog, by_id
 from pyiceberg.exceptions import RESTError
 from test_spark import start_spark
 
@@ -161,6 +161,47 @@ def test_duckdb_does_not_take_two_members_in_different_cases_for_one(local, valu
         local.duckdb().sql("FROM lake.default.t").fetchall()
     table.drop_column("v")
     local.check("t", table.scan())
+
+
+@pytest.mark.parametrize(
+    "names, spelt",
+    [
+        (["T", "t"], ['"default"."T"', '"default".t']),
+        (["S.t", "s.t"], ['"S".t', "s.t"]),
+        (["Default.t", "t"], ['"Default".t', '"default".t']),
+    ],
+)
+def test_duckdb_does_not_take_two_tables_in_different_cases_for_one(local, names, spelt):
+    tables = [local.lake.create_table(name, SCHEMA) for name in names]
+    then = [table.append(rows(id)) for id, table in enumerate(tables)][-1].timestamp
+    local.lake.snapshot().pin("both")
+    first, second = (f"lake.{name}" for name in spelt)
+    for statement in [
+        f"FROM {first} UNION ALL FROM {second}",
+        f"INSERT INTO {second} FROM {first}",
+        f"FROM {first}; DROP TABLE {second}",
+    ]:
+        with pytest.raises(duckdb.Error, match="in another case"):
+            local.duckdb(TOKEN).execute(statement)
+    assert [ids(table.scan()) for table in tables] == [[0], [1]]
+    assert local.load("t", names[1].rpartition(".")[0] or "default").scan().count() == 1
+
+    local.lake.rename_table(names[0], "other")
+    assert local.duckdb().sql(f"SELECT id FROM {second}").fetchall() == [(1,)]
+    for when in ["pin-both", f"{then:%Y-%m-%dT%H:%M:%S.%fZ}"]:
+        with pytest.raises(duckdb.Error, match="in another case"):
+            local.duckdb().execute(f'FROM {second.removesuffix("t")}"t@{when}"')
+
+
+def test_nor_two_pins(local):
+    table = local.lake.create_table("t", SCHEMA)
+    for id, pin in enumerate(["P", "p"]):
+        table.append(rows(id))
+        local.lake.snapshot().pin(pin)
+    with pytest.raises(duckdb.Error, match="in another case"):
+        local.duckdb().execute('FROM lake."default@pin-P".t UNION ALL FROM lake."default@pin-p".t')
+    local.lake.unpin("P")
+    local.check("t@pin-p", table.scan())
 
 
 def test_appends_from_a_widening_that_was_undone_are_not_misread(local):

@@ -6,7 +6,7 @@ use ledgerline::Error;
 use ledgerline_format::{Action, Catalog as Names, LogId, NamespaceEdit, Refusal};
 
 use crate::Catalog;
-use crate::failure::{Failure, Result, invalid};
+use crate::failure::{Failure, Result, invalid, unsupported};
 use crate::names::{self, DEFAULT, NOW, Namespace, When};
 use crate::properties::Properties;
 
@@ -42,6 +42,27 @@ impl Listing {
             return Err(Failure::NoNamespace(namespace.name()));
         }
         Ok(self.names.namespaces.get(&namespace.name()).cloned().unwrap_or_default())
+    }
+
+    /// Of two names that differ only in case, DuckDB reads and writes whichever it was given first.
+    pub fn check_for_duckdb(&self, table: &str, when: &When) -> Result<()> {
+        let (levels, name) = names::split(table);
+        let namespace = levels.join(".");
+        let is_twin = |other: &&String| {
+            let (levels, its_name) = names::split(other);
+            *other != table
+                && its_name.eq_ignore_ascii_case(name)
+                && levels.join(".").eq_ignore_ascii_case(&namespace)
+        };
+        let twin = self.tables.iter().find(is_twin).or_else(|| match when {
+            When::Pinned(pin) => {
+                self.names.pins.keys().find(|it| *it != pin && it.eq_ignore_ascii_case(pin))
+            }
+            When::At(_) => None,
+        });
+        twin.map_or(Ok(()), |twin| {
+            Err(unsupported(format!("DuckDB cannot tell {twin:?} from a name in another case")))
+        })
     }
 }
 

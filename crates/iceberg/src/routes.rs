@@ -214,6 +214,12 @@ async fn load_table(
     let is_duckdb = library == Library::DuckDb;
     if is_duckdb {
         check_for_duckdb(&view.definition().fields)?;
+        let listing = match catalog.listing(&when).await {
+            // A table that has always had its name can be found at a time whose others are forgotten.
+            Err(Failure::Lake(Error::Expired(_))) => catalog.listing(&NOW).await,
+            listing => listing,
+        };
+        listing?.check_for_duckdb(&name, &when)?;
     }
     let served = match when {
         When::At(Target::Latest) if is_duckdb => {
