@@ -11,6 +11,7 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Review of the fixes to commits, SQL writes and Python's sources](commits.md)
 - [Dates that are ahead, restarts, and the checks of time](dates-ahead.md)
 - [Review of the catalog's fixes](engines.md)
+- [Random histories shared with engines, odd names, and the known issues](histories-with-engines.md)
 - [Review of the inbox, relays' calls, named writers and `resolve`](inbox-relays-and-outcomes.md)
 - [Memory, planning, interrupts and unresolved keys](memory.md)
 - [A review of writes from tables read apart, spent sources, and what an interrupted call says](outcomes-and-sources.md)

@@ -6,7 +6,7 @@
 - [Engines' filters missed NaN and -0.0](../bugs/A40-nan-through-engines.md).
 
 **Found or confirmed, and open,** each with a test that is expected to fail: [DuckDB with a fast clock](../bugs/A5-duckdb-saw-half-a-transaction.md),
-[two overwrites that matched nothing](../bugs/A9-two-upserts-of-a-new-key.md), and [a misdated upload from an old load](../bugs/D33-engines-uploads-go-early.md).
+[two overwrites that matched nothing](../bugs/A9-two-upserts-of-a-new-key.md), and [a misdated upload from an old load](../bugs/D33-engines-uploads-go-early.md). The last has since been fixed.
 
 **Held.** With real Spark, an append, an update or a restore before each request of a write, now that the above is fixed.
 The two changed tests of `test_iceberg_write.py` are as strict as before: one lost only the case that demanded doubled keys, and the other keeps an append that passes and adds one that is refused.

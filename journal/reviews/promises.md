@@ -100,11 +100,11 @@ Each was compared with `9bf93ca`. The Rust was read, and not run.
 | `shows_queues` | Yes. The test is new, and skips only where the kernel hides what the client needs. It was true 200 times of 200 |
 | `refusals.slt` | **No.** Its query is now refused before DataFusion panics, which is right, but no other test expects the error of a caught panic (`unwound`). 39,000 odd calls of functions found no query to take its place |
 
-Since then `a_panic_in_a_query_is_an_error` tests the guard against panics again. The benchmark's audit of plans has not been mended.
+Since then `a_panic_in_a_query_is_an_error` tests the guard against panics again. The benchmark's audit of plans was mended in `4e2c5e6`, and is [as strict as it was](upserts-again.md).
 
 ## The model and the simulation
 
-At `6f27532` the whole model passed, with every removal. Of 10,000 fresh seeds of the simulation, 2,500 of each kind, one failed: 1099520000749, [which is open](../bugs/B11-order-between-processes.md).
+At `6f27532` the whole model passed, with every removal. Of 10,000 fresh seeds of the simulation, 2,500 of each kind, one failed: 1099520000749, which has passed since [a part of B11](../bugs/B11-order-between-processes.md) was fixed.
 
 ## Every check, at `d57103c`
 

@@ -7,4 +7,4 @@
 
 **Found and fixed.** [Nulls in lists](../bugs/nulls-in-lists.md).
 
-**Left,** each with a test that is expected to fail: the open parts of D6, D7, A11 and A43, [`DISTINCT` sorted by an expression](../bugs/distinct-sorted-by-an-expression.md), and [text with an offset in a date](../bugs/text-with-an-offset-in-a-date.md).
+**Left then,** though only parts of D6 and A43 are still open: the open parts of D6, D7, A11 and A43, [`DISTINCT` sorted by an expression](../bugs/distinct-sorted-by-an-expression.md), and [text with an offset in a date](../bugs/text-with-an-offset-in-a-date.md).

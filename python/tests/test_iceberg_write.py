@@ -202,6 +202,14 @@ def test_one_commit_adds_columns_at_several_depths(catalog):
     catalog.check("t", native.scan())
 
 
+def test_a_swap_of_names_is_not_called_a_race(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+    swap = catalog.load("t").update_schema().rename_column("id", "kg").rename_column("kg", "id")
+    with pytest.raises(RESTError, match="rename that one first"):
+        swap.commit()
+    assert native.version() == 0
+
+
 def test_appends_are_never_refused(catalog):
     native = catalog.lake.create_table("t", SCHEMA)
     changes = [prepare(catalog, "t", lambda t, n=n: t.append(rows(-n))) for n in range(1, 6)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::{Field as ArrowField, Schema as ArrowSchema};
 use itertools::Itertools;
-use ledgerline::{Definition, TableOptions};
+use ledgerline::{Definition, Error, TableOptions};
 use ledgerline_data::{define, evolve};
 use ledgerline_format::ColumnId;
 
@@ -132,7 +132,11 @@ fn evolve_struct(
             continue;
         };
         if was.name != column.name {
-            evolve::rename(next, &path(&was.name), &column.name)?;
+            evolve::rename(next, &path(&was.name), &column.name).map_err(|error| match error {
+                // Engines would take this for a race, and try again.
+                Error::AlreadyExists(why) => unsupported(format!("{why}: rename that one first")),
+                error => error.into(),
+            })?;
         }
         evolve_kind(next, later, &path(&column.name), &was.kind, &column.kind)?;
     }
