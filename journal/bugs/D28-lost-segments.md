@@ -1,7 +1,6 @@
 # Two lost segments passed for the end of the log, and vacuum deleted the later commits' files
 
 **Open.** If the first lost segment's witness was lost with it or never written, and the bookmark is lost or behind as well. `test_and_one_that_has_taken_the_bookmark_too` is expected to fail.
-Also for up to 2 s after a writer has claimed a lost place, if the bookmark is lost or behind. `no_reader_takes_the_segment_that_a_dead_writer_left_in_a_lost_place` and `nor_does_a_rival_build_on_it` are expected to fail.
 
 **Showed.** With two adjacent segments gone, a reader got an old version as the latest. Vacuum wrote its fence into the gap and took all later files for orphans, so putting the segments back no longer helped.
 
@@ -22,5 +21,4 @@ The bookmark takes one get for each read and each claim, and at most one put for
 **No fix is possible** once nothing tells of the loss. Take one log that ended at a position, and another that went on and then lost all that told of that. A get of any key that can be worked out gives the same in both, yet one must be read and the other refused. One more bookmark only moves the question to its own loss. A listing shows what lies past a gap, if it does not lag, and so cleanup and `verify` list. A reader that listed would be no surer, since a listing may lag for any time.
 
 A witness is written after its segment, so a committer that dies in between leaves none. The bookmark covers for that, and the witness for a bookmark that was put back. Only both faults at once, and then the loss of just that segment, go unnoticed.
-A writer that is refused for a lost segment leaves its own in that place, and [for a moment](bookmark-put-back.md) a rival may build on it. That takes a bookmark that is lost or behind, and a writer that dies or a rival that races it. `verify` then passes, as it reads only the witnesses at a log's end.
-Before there were witnesses that writer was itself told "saved". A fix is possible, and was not built: every reader would fetch the last segment's witness, and every claim that of a parent that is not its own.
+A writer that is refused for a lost segment leaves its own in that place, but [nobody takes it](segment-in-a-lost-place.md).

@@ -16,5 +16,5 @@ A store with room for 1,500 requests a second took 334 commits in ten seconds an
 A storm of 200 new processes makes about 25,500 gets and not 24,900, in the mean of six seeds. Its test allows 26,000 on one seed, which three of the others now exceed, and one did before.
 To go on after a loss, or with a copy of a live lake whose witnesses are newer than its log, `ends/` must be deleted as well as `end`.
 
-**Tried.** With that extra round in a busy log too, the same test's store took 159 commits and not 551. So there a committer goes by the witness beside its claim. One that is refused by it puts the bookmark forward, so that nobody builds on the segment that it has left. Until it has, or for 2 s if it dies, a reader may take that segment, and a rival may build on it.
+**Tried.** With that extra round in a busy log too, the same test's store took 159 commits and not 551. So there a committer goes by the witness beside its claim. One that is refused by it puts the bookmark forward, so that nobody builds on the segment that it has left. That left a moment in which others took that segment, which is [now closed](segment-in-a-lost-place.md).
 A get after every put was not built: it cannot see a put that lands after its writer has gone. Nor was a conditional put, which the bucket need not have.

@@ -12,7 +12,7 @@ A review of [the witness of each position](../bugs/bookmark-put-back.md), by som
 
 **Broke.**
 
-- With the bookmark put back, the segment that a refused writer leaves can pass for the lost one. That is [open](../bugs/D28-lost-segments.md). It is what is left of a wider hole: before witnesses, 118 of 120 such cases went wrong.
+- With the bookmark put back, the segment that a refused writer leaves could pass for the lost one. That is [mended](../bugs/segment-in-a-lost-place.md). It was what was left of a wider hole: before witnesses, 118 of 120 such cases went wrong.
 - [cleanup.md](../../docs/cleanup.md) said that deleting `end` is enough to go on after a loss. Mended.
 
 **The tests that it changed** are as strict. Exact counts of requests rose by just the witness's. Tests of the bookmark and the other proofs now lose the witnesses too, and the simulation tests each of the two without the other. No limit, timing or seed was changed.

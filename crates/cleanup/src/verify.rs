@@ -156,6 +156,7 @@ impl<'a, 'f> Check<'a, 'f> {
         }
         let mut replay = self.log.replay(self.head, start);
         while let Some(run) = replay.next().await? {
+            self.log.check_each_witness(&run.segments).await?;
             for segment in &run.segments {
                 self.segment(segment).await?;
             }

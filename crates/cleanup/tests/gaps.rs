@@ -4,10 +4,11 @@
 mod common;
 
 use common::{FULL, HOUR, MINUTE, Process, World};
-use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
+use ledgerline_bucket::{Bucket, Hedging};
 use ledgerline_cleanup::{vacuum_lake, vacuum_table};
-use ledgerline_format::{Error, LogId, Position, TableId, layout};
+use ledgerline_commit::{Delivery, Local, Route};
+use ledgerline_format::{Error, LogId, Position, Record, Request, TableId, layout};
 use ledgerline_log::Target;
 use tokio::time::{Instant, sleep};
 
@@ -365,15 +366,18 @@ async fn the_witnesses_stop_everyone_however_far_the_bookmark_was_put_back() {
     }
 }
 
+/// Only across a network does a log count as busy.
+fn remote(world: &World) -> Process {
+    let process = world.process();
+    process.faulty.set(|faults| faults.profile = Profile::Express);
+    process
+}
+
 /// The last segment is lost and the bookmark put back, and a warm writer claims that place with
-/// this fault. Gives a new process just after. Only across a network does a log count as busy.
-async fn claim_a_lost_place(fault: Option<Fault>) -> (Process, TableId) {
-    let world = World::new(1);
-    let (table, _) = table_of(&world, 0).await;
-    let [writer, other, next] = [(); 3].map(|()| world.process());
-    for process in [&writer, &other, &next] {
-        process.faulty.set(|faults| faults.profile = Profile::Express);
-    }
+/// this fault. Gives a new process just after.
+async fn claim_a_lost_place(world: &World, fault: Option<Fault>) -> (Process, TableId) {
+    let (table, _) = table_of(world, 0).await;
+    let [writer, other, next] = [(); 3].map(|()| remote(world));
     writer.append(table).await.unwrap();
     sleep(MINUTE / 600).await;
     let key = layout::bookmark(table.into());
@@ -394,33 +398,100 @@ async fn claim_a_lost_place(fault: Option<Fault>) -> (Process, TableId) {
 
 #[tokio::test(start_paused = true)]
 async fn a_writer_that_a_witness_refused_warns_others_off_its_segment() {
-    let (next, table) = claim_a_lost_place(None).await;
+    let (next, table) = claim_a_lost_place(&World::new(1), None).await;
     assert!(is_corrupt(next.files(table, Target::Latest).await));
     assert!(next.append(table).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
 async fn if_it_dies_first_the_witness_does_once_the_log_is_quiet() {
-    let (next, table) = claim_a_lost_place(Some(Fault::SlowReply(HOUR))).await;
+    let (next, table) = claim_a_lost_place(&World::new(1), Some(Fault::SlowReply(HOUR))).await;
     sleep(MINUTE / 30).await;
     assert!(is_corrupt(next.files(table, Target::Latest).await));
     assert!(next.append(table).await.is_err());
 }
 
-/// Expected to fail: see `journal/bugs/D28-lost-segments.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it passed for the lost segment")]
 async fn no_reader_takes_the_segment_that_a_dead_writer_left_in_a_lost_place() {
-    let (next, table) = claim_a_lost_place(Some(Fault::SlowReply(HOUR))).await;
+    let (next, table) = claim_a_lost_place(&World::new(1), Some(Fault::SlowReply(HOUR))).await;
     assert!(is_corrupt(next.files(table, Target::Latest).await), "it passed for the lost segment");
 }
 
-/// Expected to fail: see `journal/bugs/D28-lost-segments.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it passed for the lost segment")]
 async fn nor_does_a_rival_build_on_it() {
-    let (next, table) = claim_a_lost_place(Some(Fault::SlowReply(HOUR))).await;
+    let (next, table) = claim_a_lost_place(&World::new(1), Some(Fault::SlowReply(HOUR))).await;
     assert!(next.append(table).await.is_err(), "it passed for the lost segment");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_anyone_take_what_the_rivals_leave_on_top_of_it() {
+    let world = World::new(1);
+    let (_, table) = claim_a_lost_place(&world, Some(Fault::SlowReply(HOUR))).await;
+    let (before, poller) = (world.keys(table, "log/").await.len(), remote(&world));
+    let mut rivals = Vec::new();
+    for rival in 0..40 {
+        let process = remote(&world);
+        // So it cannot warn the next.
+        process.faulty.script(|verb, key| {
+            (verb == Verb::Put && key.ends_with("/end")).then_some(Fault::Rejected)
+        });
+        rivals.push(tokio::spawn(async move { process.append(table).await }));
+        sleep(MINUTE / 300).await;
+        assert!(is_corrupt(poller.files(table, Target::Latest).await), "rival {rival}");
+        assert!(is_corrupt(remote(&world).files(table, Target::Latest).await), "rival {rival}");
+    }
+    for rival in rivals {
+        assert!(rival.await.unwrap().is_err());
+    }
+    assert_eq!(world.keys(table, "log/").await.len(), before + 40);
+    sleep(HOUR / 2).await;
+    assert!(is_corrupt(world.process().files(table, Target::Latest).await));
+    assert!(is_corrupt(vacuum_table(&world.process().writer, table, FULL).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_rival_warns_off_the_rest() {
+    let world = World::new(1);
+    let (_, table) = claim_a_lost_place(&world, Some(Fault::SlowReply(HOUR))).await;
+    let before = world.keys(table, "log/").await.len();
+    for _ in 0..5 {
+        assert!(remote(&world).append(table).await.is_err());
+    }
+    assert_eq!(world.keys(table, "log/").await.len(), before + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_reaches_another_committer_is_not_answered_from_its_segment_there() {
+    let world = World::new(1);
+    let (next, table) = claim_a_lost_place(&world, Some(Fault::SlowReply(HOUR))).await;
+    let last = world.keys(table, "log/").await.len() as Position;
+    let stray = next.logs.log(table).segment(last, Hedging::Idle).await.unwrap().unwrap();
+    let Record::Accepted { id, .. } = stray.records[0] else { panic!("{stray:?}") };
+    let (request, delivery) = (Request::Withdraw(id), Delivery::default());
+    assert!(is_corrupt(Local.submit(&next.writer, table.into(), request, &delivery).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_finds_a_segment_in_a_lost_place_however_much_was_built_on_it() {
+    let world = World::new(1);
+    let (table, last) = table_of(&world, 2).await;
+    let key = layout::witness(table.into(), last);
+    let witness = world.bucket.get(&key, None).await.unwrap().unwrap().bytes;
+    lose(&world, table.into(), last..last + 1).await;
+    let writer = world.process();
+    for _ in 0..20 {
+        writer.append(table).await.unwrap();
+    }
+    writer.writer.close().await;
+    writer.verify(table).await.unwrap();
+    // The lost segment's witness lands only now.
+    world.bucket.put(&key, witness).await.unwrap();
+    let place = layout::segment(table.into(), last);
+    let error = writer.verify(table).await.unwrap_err();
+    assert!(
+        matches!(error, Error::Corrupt { .. }) && error.to_string().contains(&place),
+        "{error}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -33,6 +33,10 @@
 //!    the holder's segment is confirmed, and its first claim of the next position succeeds, it is
 //!    the first to have written there. This needs each process to have one machine for each log.
 //!
+//! A store that loses a segment empties a position with no floor to show it. The machine's owner
+//! guards against that: it reports no claim as won, and no floor read as ended well, until the tip's
+//! [unchecked](Head::unchecked) segments have been set against their witnesses.
+//!
 //! # Why a commit is neither lost nor doubled
 //!
 //! **The process is paused** between building a segment and writing it. If another committer has
@@ -247,6 +251,11 @@ impl Machine {
         self.confirmed.as_deref()
     }
 
+    /// The tip, or former tip, that ends with this segment and waits for its floor read.
+    pub fn confirming(&self, segment: u64) -> Option<&Head> {
+        self.confirming.get(&segment)
+    }
+
     /// Whether a read or a claim is under way.
     pub fn is_moving(&self) -> bool {
         self.in_flight.is_some()
@@ -373,6 +382,7 @@ impl Machine {
     fn win(&mut self) {
         let Some(InFlight::Claiming { mut next, held_by }) = self.take_in_flight() else { return };
         next.drop_old_commits();
+        next.unchecked.clear();
         if let Some(parent) = &self.tip {
             next.floors = next.floors.or_later(parent.floors);
         }
@@ -434,6 +444,7 @@ impl Machine {
             return;
         };
         head.floors = floors;
+        head.unchecked.clear();
         self.note_floors(floors);
         if !is_trimmed(&head) {
             return self.accept(head);

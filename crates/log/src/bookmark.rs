@@ -7,11 +7,16 @@
 //! The bookmark is overwritten, so a put that lands late can put it back. Each position therefore
 //! also has a *witness*: the same bytes, under a key that only its winner writes. A witness shows
 //! the loss of its own segment, and the bookmark that of segments whose writers left none.
+//!
+//! A writer that claims a lost position is refused, but its segment stays there, and a rival may put
+//! one on top before it is refused too. Neither gets a witness. So a head counts only once the
+//! witnesses have been read back to one that names its segment, which vouches for all before it.
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use ledgerline_bucket::Hedging;
-use ledgerline_format::{Bookmark, Error, Position, Result, Segment, State, codec, layout};
+use ledgerline_format::{Bookmark, Error, Position, Result, Segment, codec, layout};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -19,6 +24,9 @@ use crate::{Head, Log};
 
 /// A process that is closing waits for its last bookmark, but not through an outage.
 const WRITTEN_WITHIN: Duration = Duration::from_secs(2);
+/// So many witnesses are read first. A busy log's last one is often still on its way.
+const LIKELY: usize = 2;
+const EARLIER_AT_ONCE: usize = 32;
 
 /// What a process has to tell of one log, and what it knows to have been told.
 #[derive(Debug, Default)]
@@ -28,6 +36,8 @@ pub(crate) struct Bookmarks {
     sent: tokio::sync::Mutex<Bookmark>,
     /// The furthest that has been in the bucket, of those whose segments this process has seen.
     known: Mutex<Bookmark>,
+    /// The furthest segment up to which this process has checked the witnesses.
+    checked: Mutex<Bookmark>,
 }
 
 impl Log {
@@ -88,27 +98,75 @@ impl Log {
         }
     }
 
-    /// Fails if the log cannot be read on from `end`, though a bookmark tells of more.
-    /// As with any missing segment, a floor may explain that.
+    /// Fails if the log cannot be read on from `head`, though a bookmark tells of more, or if that
+    /// names another segment than one of its own. As with any missing segment, a floor may explain it.
     pub(crate) async fn check_bookmark(
         &self,
-        end: &State,
+        head: &Head,
         bookmark: Option<Bookmark>,
     ) -> Result<()> {
-        let end = Bookmark { position: end.position, segment: end.segment };
-        self.check_leads_to(end, bookmark).await?;
-        bookmark.filter(|it| *it <= end).inspect(|it| self.know(*it));
+        self.check_leads_to(head.end(), bookmark).await?;
+        if let Some(stray) = head.unchecked.iter().find(|it| contradicts(bookmark, it)) {
+            return Err(self.replaced(*stray));
+        }
+        bookmark.filter(|it| *it <= head.end()).inspect(|it| self.know(*it));
         Ok(())
     }
 
-    /// Fails if a witness shows that the segment at `end`, or the one after it, has been lost.
+    /// Fails if a witness shows that one of a head's segments, or the one after it, has been lost.
     pub(crate) async fn check_witnesses(&self, head: &Head) -> Result<()> {
-        let end = Bookmark { position: head.state.position, segment: head.state.segment };
-        // A busy log's bookmark is always behind. There it is for `check_won` to put it forward.
+        let (end, unchecked) = (head.end(), self.still_unchecked(&head.unchecked));
+        // A quiet log's last witness is read each time, as it may have landed late.
         let is_believed = *self.bookmarks.known.lock() == end || self.is_busy(head);
-        let own = async { if is_believed { Ok(None) } else { self.witness(end.position).await } };
-        let found = futures::try_join!(own, self.witness(end.position.saturating_add(1)))?;
-        self.check_unless_trimmed(end, found.into()).await
+        let run = if unchecked.is_empty() && !is_believed { &[end] } else { unchecked };
+        let next = self.witness(end.position.saturating_add(1));
+        let found = futures::try_join!(self.find_lost(run), next)?;
+        found.0.map_or(Ok(()), |lost| Err(self.replaced(lost)))?;
+        self.check_unless_trimmed(end, [found.1, None]).await
+    }
+
+    /// Fails if one of a head's [unchecked](Head::unchecked) segments took the place of a lost one.
+    pub async fn check_run(&self, run: &[Bookmark]) -> Result<()> {
+        let Some(lost) = self.find_lost(self.still_unchecked(run)).await? else { return Ok(()) };
+        // Committers of a busy log claim before they look, and the bookmark stops them sooner.
+        self.write_bookmark(lost).await;
+        Err(self.replaced(lost))
+    }
+
+    /// Fails if any of these has another's witness, whatever vouches for it. No floor may cover them.
+    pub async fn check_each_witness(&self, segments: &[Segment]) -> Result<()> {
+        let checks = segments.iter().map(|segment| async move {
+            let seen = Bookmark { position: segment.position, segment: segment.id };
+            let is_stray = contradicts(self.witness(seen.position).await?, &seen);
+            if is_stray { Err(self.replaced(seen)) } else { Ok(()) }
+        });
+        try_join_all(checks).await.map(drop)
+    }
+
+    /// The part of a run of segments that follows all which this process knows to be vouched for.
+    pub(crate) fn still_unchecked<'a>(&self, run: &'a [Bookmark]) -> &'a [Bookmark] {
+        let (known, checked) = (*self.bookmarks.known.lock(), *self.bookmarks.checked.lock());
+        run.rsplit(|it| *it == known || *it == checked).next().unwrap_or(run)
+    }
+
+    /// Reads the witnesses of a run from its end, and gives one that names another segment.
+    async fn find_lost(&self, run: &[Bookmark]) -> Result<Option<Bookmark>> {
+        let (earlier, last) = run.split_at(run.len().saturating_sub(LIKELY));
+        for part in [last].into_iter().chain(earlier.rchunks(EARLIER_AT_ONCE)) {
+            let found = try_join_all(part.iter().map(|it| self.witness(it.position))).await?;
+            let mut pairs = found.iter().zip(part);
+            if let Some((&lost, at)) = pairs.rfind(|(witness, at)| contradicts(**witness, at)) {
+                // A position that cleanup emptied is the business of the floors' own rule (R1).
+                let floors = self.floors(self.known_floors(), Hedging::Normal).await?;
+                return Ok(lost.filter(|_| !floors.cover(at.position)));
+            }
+            if found.iter().any(Option::is_some) {
+                break;
+            }
+        }
+        let mut checked = self.bookmarks.checked.lock();
+        *checked = run.last().map_or(*checked, |end| *end.max(&checked));
+        Ok(None)
     }
 
     /// Fails if a segment that has just been won took the place of one that was lost, by the
@@ -174,4 +232,9 @@ impl Log {
         let problem = "the segment that was first written there has been lost";
         Error::corrupt(&layout::segment(self.id, position), problem)
     }
+}
+
+/// Whether a bookmark or a witness names another segment at this one's position.
+fn contradicts(told: Option<Bookmark>, seen: &Bookmark) -> bool {
+    told.is_some_and(|told| told.position == seen.position && told != *seen)
 }

@@ -114,7 +114,7 @@ impl Log {
                 self.segment(head.state.position + 1, Hedging::Prompt),
                 self.bookmark()
             )
-            && self.check_bookmark(&head.state, bookmark).await.is_ok()
+            && self.check_bookmark(&head, bookmark).await.is_ok()
             && !self.floors_after(&head, Hedging::Prompt).await?.cover(head.state.position)
         {
             return Ok(head);
@@ -174,7 +174,7 @@ impl Log {
         if head.is_abridged {
             self.hear_of(&head);
             let tail = Tail::new(head.state.table.mark.version);
-            let kept = Head { state: head.state.clone(), tail, ..head };
+            let kept = Head { state: head.state.clone(), tail, unchecked: Vec::new(), ..head };
             *self.skimmed.lock() = Some(Arc::new(kept));
             *skims = [skims[1], Some(Instant::now())];
             return Ok(Arc::new(head));

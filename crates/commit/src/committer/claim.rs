@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{OptionFuture, try_join};
+use futures::future::{OptionFuture, join, try_join};
 use ledgerline_bucket::{Claim, Hedging};
 use ledgerline_format::{Bookmark, Result, Segment, codec, layout};
 use ledgerline_log::Log;
@@ -18,13 +18,15 @@ const JUST_SEEN: Duration = Duration::from_millis(25);
 /// A read or a put that takes longer was held up, so what was seen at its start is old.
 const HELD_UP: Duration = Duration::from_millis(500);
 
-/// Puts a segment if its position is empty. A position that the store has lost is not won.
+/// Puts a segment if its position is empty. A position that the store has lost is not won, and nor
+/// is one after it: `before` has the segments under this one whose witnesses are yet to be read.
 /// The log was found to end before that position `staleness` ago, by a read or a claim that began
 /// at `asked`.
 pub(super) async fn claim(
     writer: &Writer,
     log: Arc<Log>,
     segment: &Segment,
+    before: &[Bookmark],
     hedging: Hedging,
     staleness: Duration,
     asked: Instant,
@@ -37,11 +39,15 @@ pub(super) async fn claim(
         try_join(bookmark.map(|it| it.unwrap_or(Ok(None))), log.witness(segment.position))
     };
     let began = Instant::now();
-    let (claim, seen) =
-        futures::join!(objects.claim(&key, codec::encode(segment), hedging), look(is_old));
-    if let Claim::Lost(winner) = claim? {
-        return Ok(Claim::Lost(winner));
-    }
+    let put = objects.claim(&key, codec::encode(segment), hedging);
+    // Only a winner waits for what is read beside its put.
+    let won = put.map(|it| if matches!(it, Ok(Claim::Won)) { Ok(()) } else { Err(it) });
+    let (seen, checked) =
+        match try_join(won, join(look(is_old), log.check_run(before)).map(Ok)).await {
+            Ok(((), read)) => read,
+            Err(not_won) => return not_won,
+        };
+    checked?;
     let late = lateness(objects, segment);
     let (bookmark, witness) = if began.elapsed() > HELD_UP { look(true).await } else { seen }?;
     log.check_won(segment, [bookmark, witness]).await?;

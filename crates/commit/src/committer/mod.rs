@@ -17,7 +17,7 @@ use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_bucket::Claim;
 use ledgerline_format::{
-    Answer, Error, LogId, Request, Result, Segment, State, Verdict, codec, layout,
+    Answer, Bookmark, Error, LogId, Request, Result, Segment, State, Verdict, codec, layout,
 };
 use ledgerline_log::{Floors, Head, Log};
 use tokio::time::{Instant, timeout};
@@ -221,7 +221,12 @@ impl Committer {
             Action::Put(segment, requests) => self.put(segment, &requests),
             Action::ReadFloors(segment, known) => {
                 let hedging = self.tactics.confirming(segment);
-                self.start(async move { Done::Floors(segment, log.floors(known, hedging).await) });
+                let unchecked = unchecked(self.machine.confirming(segment));
+                self.start(async move {
+                    let read =
+                        futures::try_join!(log.floors(known, hedging), log.check_run(&unchecked));
+                    Done::Floors(segment, read.map(|(floors, ())| floors))
+                });
             }
             Action::Answer(number, answer) => {
                 self.waiters.remove(&number).inspect(|waiter| waiter.finish(Ok(answer)));
@@ -263,8 +268,9 @@ impl Committer {
         let (writer, log) = (self.writer.clone(), self.log.clone());
         let (hedging, staleness) = (self.tactics.claiming(&segment), self.tactics.staleness());
         let asked = std::mem::replace(&mut self.asked, Instant::now());
+        let before = unchecked(self.machine.tip());
         self.start(async move {
-            let result = claim(&writer, log, &segment, hedging, staleness, asked).await;
+            let result = claim(&writer, log, &segment, &before, hedging, staleness, asked).await;
             Done::Put(Box::new(segment), result)
         });
     }
@@ -357,6 +363,10 @@ impl Committer {
             });
         }
     }
+}
+
+fn unchecked(head: Option<&Head>) -> Vec<Bookmark> {
+    head.map(|head| head.unchecked.clone()).unwrap_or_default()
 }
 
 impl Worker for Committer {

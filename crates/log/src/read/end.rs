@@ -37,7 +37,7 @@ impl Log {
     /// The head that `read` finds, unless the bookmark shows that segments are lost after it.
     pub(super) async fn with_bookmark(&self, read: BoxFuture<'_, Result<Head>>) -> Result<Head> {
         let (head, bookmark) = futures::try_join!(read, self.bookmark())?;
-        self.check_bookmark(&head.state, bookmark).await.map(|()| head)
+        self.check_bookmark(&head, bookmark).await.map(|()| head)
     }
 
     /// The floors that confirm a head or not. Its witnesses are checked in the same round.
@@ -47,12 +47,13 @@ impl Log {
     }
 
     /// Checks the witnesses of a head that a committer will build on. In a busy log that round would
-    /// lose it the race, so there it relies on the witness that it reads beside its claim.
-    pub(super) async fn check_unless_busy(&self, head: &Head) -> Result<()> {
-        if self.is_busy(head) {
-            return Ok(());
+    /// lose it the race, so there it leaves them [unchecked](Head::unchecked) until it claims.
+    pub(super) async fn check_unless_busy(&self, mut head: Head) -> Result<Head> {
+        if !self.is_busy(&head) {
+            self.check_witnesses(&head).await?;
         }
-        self.check_witnesses(head).await
+        head.unchecked = self.still_unchecked(&head.unchecked).to_vec();
+        Ok(head)
     }
 
     pub(crate) fn is_busy(&self, head: &Head) -> bool {

@@ -9,7 +9,8 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesOrdered, StreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Checkpoint, Error, Floor, Hint, Position, Result, SCRUB_AGE, Segment, State, Tail, Time, layout,
+    Bookmark, Checkpoint, Error, Floor, Hint, Position, Result, SCRUB_AGE, Segment, State, Tail,
+    Time, layout,
 };
 
 use super::end::long_away;
@@ -43,6 +44,9 @@ pub struct Head {
     pub tail: Tail,
     /// The floors.
     pub floors: Floors,
+    /// Its last segments, if they have yet to be set against their witnesses. Any of them may lie in
+    /// the place of one that was lost. A confirmed head has none.
+    pub unchecked: Vec<Bookmark>,
     /// Whether the state came from a summary. Only [`Log::skim`] gives such a head, and never shares it.
     pub(crate) is_abridged: bool,
 }
@@ -63,7 +67,13 @@ impl Head {
     pub fn apply(&mut self, segment: &Segment) {
         self.state.apply(segment, &mut self.tail);
         self.floors.note_reported(segment.floors);
+        self.unchecked.push(self.end());
         self.drop_old_commits();
+    }
+
+    /// Names its last segment.
+    pub(crate) fn end(&self) -> Bookmark {
+        Bookmark { position: self.state.position, segment: self.state.segment }
     }
 
     /// Drops the commits that a checkpoint covers, but for some recent ones.
@@ -139,6 +149,7 @@ impl Log {
         loop {
             head.floors = self.floors_after(&head, Hedging::Copies(2)).await?;
             if !head.floors.cover(head.state.position) {
+                head.unchecked.clear();
                 return Ok(head);
             }
             restarts.allow()?;
@@ -149,7 +160,7 @@ impl Log {
     /// Reads on past all that was written before this call. The result is unconfirmed.
     pub async fn read_on(&self, head: Head, staleness: Duration) -> Result<Head> {
         let head = self.catch_up(head, staleness, &mut Restarts::default()).await?;
-        self.check_unless_busy(&head).await.map(|()| head)
+        self.check_unless_busy(head).await
     }
 
     async fn catch_up(
@@ -188,7 +199,7 @@ impl Log {
     /// Finds the head with no earlier one to go by. The result is unconfirmed.
     pub async fn open(&self, floors: Floors) -> Result<Head> {
         let head = self.open_to(floors, Need::Whole, &mut Restarts::default()).await?;
-        self.check_unless_busy(&head).await.map(|()| head)
+        self.check_unless_busy(head).await
     }
 
     async fn open_to(&self, floors: Floors, need: Need, restarts: &mut Restarts) -> Result<Head> {
@@ -269,7 +280,7 @@ impl Log {
         let (root, probed) = futures::try_join!(self.root(at), probe)?;
         Ok(root.map(|root| {
             let tail = Tail::new(root.state.table.mark.version);
-            (Head { state: root.state, tail, floors, is_abridged: false }, probed)
+            (Head { state: root.state, tail, floors, ..Head::default() }, probed)
         }))
     }
 
