@@ -246,6 +246,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A Spark stream that plans ahead hangs unless it has a limit](stream-that-plans-ahead-hangs.md) **Open**
 - [DuckDB read and wrote the wrong one of two tables whose names differ only in case](tables-that-differ-in-case.md)
 - [Ordinary changes of columns by an engine were refused](engines-changes-of-columns.md)
+- [Spark could not read an imported file of pyarrow's that has booleans](imported-booleans.md)
 - [`to_pandas` rounded long integers beside a null](to-pandas-rounded-long-integers.md)
 - [Trino's insert doubled a key that it had found free](trino-doubled-a-key.md)
 - [Spark's `TRUNCATE` reported success, and left rows that were older than it](truncate-from-a-cached-table.md)

@@ -4,7 +4,7 @@ Of `14b1577`, by someone who wrote none of it.
 
 | Attacked | Result |
 |---|---|
-| About 170 histories of 70 steps on up to three tables, against a plain model, in a folder and in the store. Random columns, keys and partitions; every native write, transactions, imports, changes of columns, renames, drops, pins, restores, compactions and vacuums. PyIceberg and DuckDB wrote too, and in some Spark. Upkeep and changes of columns also fell between a write and its commit. Each way of reading was tried on the latest version, old ones, pins and times | No row was lost or wrong. **[Three kinds of change to columns were refused](../bugs/engines-changes-of-columns.md).** Fixed |
+| About 200 histories of 70 steps on up to three tables, against a plain model, in a folder and in the store. Random columns, keys and partitions; every native write, transactions, imports, changes of columns, renames, drops, pins, restores, compactions and vacuums. PyIceberg and DuckDB wrote too, and in some Spark. Upkeep and changes of columns also fell between a write and its commit. Each way of reading was tried on the latest version, old ones, pins and times | No row was lost or wrong. **[Three kinds of change to columns were refused](../bugs/engines-changes-of-columns.md), and Spark [failed at imported booleans](../bugs/imported-booleans.md).** Both fixed |
 | Seven such histories with writes of up to 120,000 rows, against DuckDB. Files of up to 50 MB, which are uploaded in parts, from racing native writers and PyIceberg | Held |
 | Names that differ only in case | **[DuckDB read and wrote the wrong table](../bugs/tables-that-differ-in-case.md).** Fixed |
 | Eleven odd characters and forms in the paths of lakes and of imports, and 18 odd names of columns, with dead rows, through five readers | Each was right or refused |
@@ -18,5 +18,7 @@ The property `sort-by` does not follow a column that is renamed, which changes n
 
 **The known issues.** All 29 Python cases that are expected to fail do so, each at the check that states its bug. With the four in Rust, which were read and name their panics, they are the README's 21 issues, no more and no fewer.
 Four sentences of earlier reviews called things open that have been fixed, and are mended.
+
+With the fixes for names and for columns, the compatibility kit fails just the cases that are listed.
 
 Not attacked: Trino, and a change of day, which [an earlier review](engines.md#a-third-look) tried.

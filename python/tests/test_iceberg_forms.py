@@ -86,7 +86,12 @@ def odd_tables(catalog, old):
     imported(catalog, old, "items", [[{"n": 1}], [{"n": 2}]], use_compliant_nested_type=False)
     imported(catalog, old, "nothing", [None, None], pa.string())
     imported(catalog, old, "categories", pa.array(["a", "b"]).dictionary_encode())
-    yield from [(name, "id = 2") for name in ("items", "nothing", "categories")]
+    for name, values, encoding in [
+        ("flags", [False, True], "RLE"),
+        ("split", [1, 2], "BYTE_STREAM_SPLIT"),
+    ]:
+        imported(catalog, old, name, values, use_dictionary=False, column_encoding={"v": encoding})
+    yield from [(name, "id = 2") for name in ("items", "nothing", "categories", "flags", "split")]
 
 
 def test_engines_read_and_rewrite_files_in_other_forms(local, old):

@@ -2,11 +2,14 @@
 //!
 //! Engines take a file's numbers to be in those forms, whatever its footer says.
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use ledgerline_format::{DataFile, Definition, LiveFile, Result};
-use parquet::basic::{ConvertedType, Repetition, Type as Physical};
+use parquet::basic::{ConvertedType, Encoding, Repetition, Type as Physical};
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::schema::types::Type as Node;
 
 use crate::conform::{Origin, item_of};
@@ -37,9 +40,14 @@ pub async fn file_form(table: &Definition, file: &DataFile, source: Source) -> R
     let (origin, fields) = (Origin::of(file, table), footer.fields());
     let nodes = footer.metadata.parquet_schema().root_schema().get_fields();
     let has_field_ids = fields.iter().any(|field| stored_id(field).is_some());
+    let chunks = footer.metadata.metadata().row_groups().iter();
+    let chunks = chunks.flat_map(|group| group.columns().iter().enumerate());
+    let undecodable = chunks.filter(|(_, chunk)| !is_decodable(chunk));
+    let root_of = |(leaf, _)| footer.metadata.parquet_schema().get_column_root_idx(leaf);
+    let undecodable = BTreeSet::from_iter(undecodable.map(root_of));
     let is_sound = |root: usize| {
         let is_stored_so = nodes.get(root).is_some_and(|it| is_portable(it, has_field_ids));
-        is_stored_so && !has_odd_note(fields[root].data_type())
+        is_stored_so && !has_odd_note(fields[root].data_type()) && !undecodable.contains(&root)
     };
     let roots = || table.fields.iter().filter_map(|field| origin.find(fields, 0, field));
     let has_floats = roots().any(|root| has_floats(fields[root].data_type()));
@@ -63,6 +71,17 @@ pub async fn holds_odd_floats(shape: &Shape, live: LiveFile, source: Source) -> 
         }
     }
     Ok(false)
+}
+
+/// Spark fails at booleans in runs, as pyarrow writes them, and DuckDB at split streams but of floats.
+fn is_decodable(chunk: &ColumnChunkMetaData) -> bool {
+    let has = |wanted| chunk.encodings().any(|encoding| encoding == wanted);
+    match chunk.column_type() {
+        // Levels are in runs too, so only the other encoding tells.
+        Physical::BOOLEAN => has(Encoding::PLAIN),
+        Physical::FLOAT | Physical::DOUBLE => true,
+        _ => !has(Encoding::BYTE_STREAM_SPLIT),
+    }
 }
 
 fn is_portable(node: &Node, has_ids: bool) -> bool {
