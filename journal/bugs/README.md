@@ -206,7 +206,8 @@ One that is marked open may be so only in part, and its file says which.
 - [One flipped bit in a node's map could misdirect the whole cluster](map-without-a-checksum.md)
 - [The `median` of minus infinity and a number was NaN](median-next-to-infinity.md)
 - [DuckDB gave one member of a struct for another whose name differs only in case](members-that-differ-in-case.md)
-- [`ORDER BY -id` is refused after `JOIN ... USING (id)`](minus-before-a-shared-column.md) **Open**
+- [A merge read nulls from the side that had no row](merge-read-the-absent-side.md)
+- [After `JOIN ... USING (id)`, the bare name was refused or taken for another column](minus-before-a-shared-column.md)
 - [`-INTERVAL '1 day 2 hours'` was minus 22 hours](minus-before-an-interval.md)
 - [Small wrong answers of functions that the fuzzer did not call](more-small-faults-of-sql.md)
 - [`nullif` gave its value in the type in which it was compared](nullif-lost-digits.md)
@@ -237,6 +238,8 @@ One that is marked open may be so only in part, and its file says which.
 - [A snapshot could go back to before a commit that it had already read](snapshot-lost-a-verdict.md)
 - [One misdated commit had snapshots of busy tables refused until its date came](snapshot-waited-for-a-wrong-date.md)
 - [A store node went on telling a wrong time after its clock was set right](store-date-stayed-ahead.md)
+- [`DISTINCT` of some `CASE`s raised "Internal error"](distinct-case-internal-error.md)
+- [A correlated subquery took one column for another of the same name](subquery-columns-of-one-name.md)
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)
 - [After 2099, SQL kept no summer time](summer-time-after-2099.md)
 - [`to_timestamp` with a format dropped an hour or a zone](formatted-times.md)

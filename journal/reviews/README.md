@@ -30,3 +30,4 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Changes across restores, erasure, repeats, and the ids of interrupted calls](restores-and-repeats.md)
 - [Revived files, a cached Spark's own commits, rollbacks, and formatted times](revived-files-and-own-commits.md)
 - [Restores that copy](restores-that-copy.md)
+- [Names in SQL, formatted times, and writes beside changes of schema](sql-names-and-writes.md)

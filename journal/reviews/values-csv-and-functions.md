@@ -10,7 +10,7 @@
 **Broke, and fixed.** [Bytes joined to a number, or in `array_to_string`](../bugs/escapes-in-bytes.md); [late texts in `to_timestamp`, and a late leap second](../bugs/summer-time-after-2099.md);
 [a pandas series of bytes](../bugs/values-misread-on-their-way-to-arrow.md); [long integers beside a null list](../bugs/to-pandas-rounded-long-integers.md); [the memory of a ragged line](../bugs/csv-empty-text-and-null.md).
 
-**Open.** [A minus before a shared column](../bugs/minus-before-a-shared-column.md), which is older than these fixes.
+**Fixed later.** [A minus before a shared column](../bugs/minus-before-a-shared-column.md), which is older than these fixes.
 
 **Left as it is.** An export's durations and bytes cannot be appended from CSV: both are refused, as they were. `ln` with `FILTER` in a window now fails outside its domain, as in DuckDB.
 

@@ -414,7 +414,7 @@ def test_a_format_s_zone_is_read_as_a_cast_reads_it(lake, year):
     found = lake.sql(f"SELECT {', '.join(calls)} FROM {texts}").to_arrow()
     times = [datetime(year, 7, 1, 19, 30, tzinfo=ZoneInfo(zone)), datetime(year, 7, 1, tzinfo=utc)]
     assert found[0].to_pylist() == [*(it.timestamp() for it in times), None]
-    assert found[1].to_pylist() == [*(it.astimezone(utc).date() for it in times), None]
+    assert found[1].to_pylist() == [*(it.date() for it in times), None]
     with pytest.raises(ll.InvalidInputError, match="only supported at the end"):
         lake.sql(f"SELECT to_timestamp('{zone} {year}-07-01', '%Z %F')").to_arrow()
 
@@ -436,7 +436,41 @@ def test_a_formatted_time_keeps_its_hour_and_its_zone(lake, text, form):
     assert found.to_arrow()[0].to_pylist() == [seconds]
 
 
-@pytest.mark.xfail(reason="it is refused: journal/bugs/minus-before-a-shared-column.md")
+@pytest.mark.parametrize(
+    ("text", "form", "seconds"),
+    [
+        ("1970-01-01 17 Asia/Tokyo ", "%F %H %Z ", 8 * 3600),
+        ("1970-01-01 00:30.5", "%F %R%.f", 1800.5),
+        ("1970-01-01 %Z", "%F %%Z", 0),
+        ("90.25 +0900", "%s%.f %z", 90.25),
+    ],
+)
+def test_no_part_of_a_formatted_time_is_dropped(lake, text, form, seconds):
+    found = lake.sql(f"SELECT extract(epoch FROM to_timestamp('{text}', '{form}'))")
+    assert found.to_arrow()[0].to_pylist() == [seconds]
+
+
+@pytest.mark.parametrize(
+    ("call", "why"),
+    [
+        ("to_timestamp('2027-01-05T10:00JST', '%FT%R %Z')", "no zone"),
+        ("to_timestamp('2027-01-05 10:00 +9900', '%F %R %z')", "out of range"),
+        ("to_timestamp(20270105, '%Y%m%d')", "only text"),
+        ("to_date(20270105, '%Y%m%d')", "only text"),
+    ],
+)
+def test_what_a_format_cannot_read_is_refused(lake, call, why):
+    with pytest.raises(ll.InvalidInputError, match=why):
+        lake.sql(f"SELECT {call}").to_arrow()
+
+
+@pytest.mark.parametrize("text", ["2027-01-01 23:30 -0500", "2027-01-01 00:30 +0900"])
+def test_a_formatted_date_is_the_day_that_is_written(lake, text):
+    form = "%Y-%m-%d %H:%M %z"
+    found = lake.sql(f"SELECT to_date('{text}', '{form}')").to_arrow()
+    assert found[0].to_pylist() == [datetime.strptime(text, form).date()]
+
+
 @pytest.mark.parametrize(
     "query",
     [
@@ -447,6 +481,13 @@ def test_a_formatted_time_keeps_its_hour_and_its_zone(lake, text, form):
 )
 def test_a_shared_column_may_be_negated_by_its_bare_name(lake, query):
     check(lake, query)
+
+
+@pytest.mark.parametrize("query", ["SELECT DISTINCT {} FROM t", "SELECT {} FROM t GROUP BY 1"])
+def test_a_case_that_is_never_null_may_be_grouped(lake, query):
+    day = "CASE WHEN landed >= seen THEN seen::DATE ELSE DATE '2027-01-01' END"
+    table = "CREATE TABLE t AS SELECT seen, seen::TIMESTAMPTZ AS landed FROM bids;"
+    check(lake, table + query.format(day))
 
 
 def test_bytes_do_not_pass_through_a_function_of_text(lake):

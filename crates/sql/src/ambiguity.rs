@@ -11,11 +11,15 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
 
+use crate::shared;
+
 /// The names that a statement's subqueries use without a table. A plan no longer shows that.
 #[derive(Default)]
 pub struct BareNames {
     names: BTreeSet<String>,
     depth: usize,
+    /// Whether the next name is one of a [`shared`] choice, which never passes over its own query.
+    is_chosen: bool,
 }
 
 impl BareNames {
@@ -59,7 +63,8 @@ impl Visitor for BareNames {
     }
 
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
-        if let (ast::Expr::Identifier(name), 2..) = (expr, self.depth) {
+        let is_chosen = std::mem::replace(&mut self.is_chosen, shared::name_in(expr).is_some());
+        if let (ast::Expr::Identifier(name), 2.., false) = (expr, self.depth, is_chosen) {
             self.names.insert(name.value.clone());
         }
         ControlFlow::Continue(())

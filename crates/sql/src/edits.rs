@@ -108,18 +108,27 @@ async fn plan(
     let LogicalPlan::Projection(select) = engine.plan(query).await? else {
         return Err(unsupported("this change"));
     };
-    if matches!(*select.input, LogicalPlan::Aggregate(_) | LogicalPlan::Unnest(_)) {
-        return Err(invalid("a change cannot aggregate or unnest its rows: use a subquery"));
+    if let LogicalPlan::Aggregate(_) | LogicalPlan::Unnest(_) | LogicalPlan::Window(_) =
+        *select.input
+    {
+        return Err(invalid(
+            "a change cannot aggregate or unnest its rows, or have a window: use a subquery",
+        ));
     }
     let mut items = select.expr.into_iter().skip(1).map(Expr::unalias);
     let (mut conditions, mut values, mut writers) = (Vec::new(), Vec::new(), Vec::new());
     for (number, branch) in (0_i64..).zip(&change.branches) {
-        let condition = items.next().into_iter().fold(change.is_on(branch.side), Expr::and);
+        let condition = items.next();
+        condition.iter().try_for_each(|it| change.check_side(branch.side, it))?;
+        let condition = condition.into_iter().fold(change.is_on(branch.side), Expr::and);
         let is_idle = matches!(branch.action, Action::Nothing);
         conditions.push((condition, lit(if is_idle { -1 } else { number })));
         if branch.writes() {
             writers.push(lit(number));
-            values.push(items.by_ref().take(new.len()).collect::<Vec<_>>());
+            let row = Vec::from_iter(items.by_ref().take(new.len()));
+            let mut given = row.iter().zip(new).filter(|(_, name)| branch.may_set(name));
+            given.try_for_each(|(value, _)| change.check_side(branch.side, value))?;
+            values.push(row);
         }
     }
 
@@ -183,6 +192,21 @@ impl Change {
         };
         !inserts_all && on(Side::Both).any(|branch| acts(&branch))
             || on(Side::TargetOnly).filter(acts).flat_map(|it| &it.condition).any(may_name_a_key)
+    }
+
+    /// Refuses a column of the side that has no row, which would always be null.
+    fn check_side(&self, side: Side, expr: &Expr) -> Result<()> {
+        let absent = match (side, &self.source) {
+            (_, Some((source, _))) if *source == self.alias => return Ok(()),
+            (Side::SourceOnly, _) => &self.alias,
+            (Side::TargetOnly, Some((source, _))) => source,
+            _ => return Ok(()),
+        };
+        let is_absent = |it: &&Column| it.relation.as_ref().is_some_and(|of| of.table() == absent);
+        match expr.column_refs().into_iter().filter(is_absent).min() {
+            Some(column) => Err(invalid(format!("{column} has no row in this WHEN NOT MATCHED"))),
+            None => Ok(()),
+        }
     }
 
     fn is_on(&self, side: Side) -> Expr {

@@ -30,6 +30,7 @@ mod script;
 mod session;
 mod set_operations;
 mod settle;
+mod shared;
 mod sorting;
 mod spill;
 mod stack;

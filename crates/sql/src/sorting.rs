@@ -37,7 +37,7 @@ pub fn register(state: &mut SessionState) -> Result<()> {
     state.register_expr_planner(Arc::new(Typed))
 }
 
-fn stand_in(name: &str, kind: DataType) -> ScalarUDF {
+pub fn stand_in(name: &str, kind: DataType) -> ScalarUDF {
     let fail = Arc::new(|_: &[_]| plan_err!("this query must be sorted by its columns' numbers"));
     create_udf(name, vec![DataType::Utf8; 2], kind, Volatility::Volatile, fail)
 }
@@ -77,10 +77,14 @@ impl ExprPlanner for Typed {
 
 type Named<'a> = (Option<&'a TableReference>, &'a FieldRef);
 
-/// What a bare name means among the columns that have it. The one that a join shares is the first.
+/// What a bare name means among the columns that have it. One that a join shares comes first.
 fn the_one<'a>(named: &[Named<'a>]) -> Option<Named<'a>> {
-    let is_shared = |(of, _): &Named| of.is_some_and(|it| using::is_shared(it.table()));
-    named.first().copied().filter(|first| named.len() == 1 || is_shared(first))
+    let is_shared = |(of, _): &&Named| of.is_some_and(|it| using::is_shared(it.table()));
+    let mut shared = named.iter().filter(is_shared);
+    match shared.next() {
+        Some(first) => shared.all(|other| other.0 == first.0).then_some(*first),
+        None => named.first().copied().filter(|_| named.len() == 1),
+    }
 }
 
 pub fn prepare(statement: &mut ast::Statement) {
@@ -105,7 +109,7 @@ impl VisitorMut for Prepare {
 }
 
 /// Brackets around it make no difference, unless it has an order or a limit of its own.
-fn select_of(body: &SetExpr) -> Option<&ast::Select> {
+pub fn select_of(body: &SetExpr) -> Option<&ast::Select> {
     match body {
         SetExpr::Query(it) if it.order_by.is_none() && it.limit_clause.is_none() => {
             select_of(&it.body)
@@ -151,7 +155,7 @@ fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
     let _ = key.visit(&mut Hide { aliases, casts, hides_all, skipped: 0, in_total: 0 });
 }
 
-fn bare(expr: &ast::Expr) -> &ast::Expr {
+pub fn bare(expr: &ast::Expr) -> &ast::Expr {
     if let ast::Expr::Nested(inner) = expr { bare(inner) } else { expr }
 }
 

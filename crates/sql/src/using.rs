@@ -4,7 +4,6 @@
 //! whose name sorts first, so an outer join gives nulls. Here the join gains a third column: `id` of
 //! a table called `(a, b)`, which is first by place and is made first by name. `a.id` and `b.id` stay as they are.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -19,13 +18,15 @@ use datafusion::logical_expr::planner::{
 use datafusion::logical_expr::utils::expand_wildcard;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
-    self, JoinOperator, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    self, JoinOperator, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
 };
 
-use crate::tables::{alias_of, quoted};
+use crate::shared::{Offer, Offered};
+use crate::sorting::select_of;
+use crate::tables::alias_of;
 
 /// Puts brackets around each such join, since a [`RelationPlanner`] is shown no other joins, and
-/// gives each bare name of a `USING` list its table, which the planner would not always find.
+/// helps the planner to find the columns that they share by their bare names.
 pub fn prepare(statement: &mut ast::Statement) {
     let _ = statement.visit(&mut Prepare::default());
 }
@@ -40,13 +41,24 @@ impl VisitorMut for Prepare {
     type Break = ();
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
-        let mut qualify = Qualify::default();
-        for from in &mut select.from {
-            nest(from, &mut self.unnamed);
-            qualify.learn(from);
+        select.from.iter_mut().for_each(|from| nest(from, &mut self.unnamed));
+        Offer::of(sharings(select)).within(select);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        let offered = select_of(&query.body).map_or(Vec::new(), sharings);
+        match &mut *query.body {
+            _ if offered.is_empty() || query.order_by.is_none() => {}
+            // Outside of brackets, an order would see only the result's columns.
+            SetExpr::Query(inner) => {
+                inner.order_by = query.order_by.take();
+                inner.limit_clause = query.limit_clause.take();
+                return self.post_visit_query(inner);
+            }
+            _ => Offer::of(offered).within_order(&mut query.order_by),
         }
-        select.projection.visit(&mut qualify)?;
-        select.selection.visit(&mut qualify)
+        ControlFlow::Continue(())
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
@@ -89,52 +101,18 @@ fn nested(joins: TableWithJoins) -> TableFactor {
     TableFactor::NestedJoin { table_with_joins: joins.into(), alias: None }
 }
 
-/// Qualifies the shared columns in the expressions of one query, and not in its subqueries.
-#[derive(Default)]
-struct Qualify {
-    tables: BTreeMap<String, String>,
-    depth: usize,
-}
-
-impl Qualify {
-    fn learn(&mut self, from: &TableWithJoins) {
+/// The joins whose shared columns a query may name.
+fn sharings(select: &ast::Select) -> Vec<Offered> {
+    let (mut unseen, mut found) = (Vec::from_iter(&select.from), Vec::new());
+    while let Some(from) = unseen.pop() {
+        found.extend(Sharing::at_end(from).map(|it| Offered { table: it.table, names: it.names }));
         for factor in factors(from) {
             if let TableFactor::NestedJoin { table_with_joins, alias: None } = factor {
-                self.learn(table_with_joins);
+                unseen.push(table_with_joins);
             }
         }
-        match Sharing::at_end(from) {
-            Some(Sharing { names: Some(names), table, .. }) => {
-                self.tables.extend(names.into_iter().map(|name| (name, table.clone())));
-            }
-            // A natural join may share any of them anew.
-            Some(_) => self.tables.clear(),
-            None => {}
-        }
     }
-}
-
-impl VisitorMut for Qualify {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
-        self.depth += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
-        self.depth -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
-        if let (ast::Expr::Identifier(name), 0) = (&*expr, self.depth)
-            && let Some(table) = self.tables.get(&name.value)
-        {
-            *expr = ast::Expr::CompoundIdentifier(vec![quoted(table), name.clone()]);
-        }
-        ControlFlow::Continue(())
-    }
+    found
 }
 
 fn factors(from: &TableWithJoins) -> impl Iterator<Item = &TableFactor> {

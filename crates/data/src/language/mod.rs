@@ -25,6 +25,7 @@ mod parse;
 mod patterns;
 mod peers;
 mod planner;
+mod pulled;
 mod pushdown;
 mod quantified;
 mod sizes;

@@ -13,6 +13,7 @@ use datafusion::logical_expr::planner::{
     RawWindowExpr, TypePlanner,
 };
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
+use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
@@ -23,6 +24,7 @@ use super::casts::timestamp;
 use super::kernel::Kernel;
 use super::last::LastTouches;
 use super::once::NullIf;
+use super::pulled::NamePulled;
 use super::pushdown::careful;
 use super::quantified::Unsettled;
 use super::{arithmetic, depth, lists};
@@ -40,6 +42,8 @@ pub fn session() -> &'static SessionState {
         options.execution.time_zone = "+00:00".parse().ok();
         // It sets memory aside for the whole limit, however few rows there are.
         options.optimizer.enable_topk_aggregation = false;
+        // It fails where only the logical plan can tell that a `CASE` is never null.
+        options.execution.skip_physical_aggregate_schema_check = true;
         let mut planners = SessionStateDefaults::default_expr_planners();
         planners.insert(0, Arc::new(Hooks));
         let mut functions = SessionStateDefaults::default_scalar_functions();
@@ -58,7 +62,15 @@ pub fn session() -> &'static SessionState {
 }
 
 fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    Optimizer::new().rules.into_iter().map(careful).chain([Arc::new(LastTouches) as _]).collect()
+    let mut rules = Vec::new();
+    for rule in Optimizer::new().rules {
+        if rule.name() == DecorrelatePredicateSubquery::new().name() {
+            rules.push(Arc::new(NamePulled) as _);
+        }
+        rules.push(careful(rule));
+    }
+    rules.push(Arc::new(LastTouches));
+    rules
 }
 
 /// Conditions are not moved a second time. No scan of ours would take one at that stage.

@@ -46,8 +46,9 @@ pub fn reparse(expr: &mut ast::Expr) {
 }
 
 /// A call of one of our own functions.
-pub fn call<const N: usize>(name: &str, arguments: [ast::Expr; N]) -> ast::Expr {
-    let args = arguments.map(|it| ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(it))).into();
+pub fn call(name: &str, arguments: impl IntoIterator<Item = ast::Expr>) -> ast::Expr {
+    let args = arguments.into_iter().map(ast::FunctionArgExpr::Expr);
+    let args = args.map(ast::FunctionArg::Unnamed).collect();
     let list = ast::FunctionArgumentList { duplicate_treatment: None, args, clauses: Vec::new() };
     ast::Expr::Function(ast::Function {
         name: ast::Ident::new(name).into(),

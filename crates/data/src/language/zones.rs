@@ -1,6 +1,7 @@
 //! Summer time after 2099, where Arrow's tables of zones end. A later time is converted as the
 //! same day of the last year before then that has its calendar. Texts with a format go the same way.
 
+use std::error::Error;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
@@ -8,11 +9,11 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringArray};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::compute::kernels::numeric::{add, sub};
 use arrow::datatypes::DataType::{self, Int64, Timestamp, Utf8};
-use arrow::datatypes::{Int64Type, TimeUnit};
+use arrow::datatypes::{Field, Int64Type, TimeUnit};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
-use chrono::format::{Parsed, StrftimeItems, parse};
-use chrono::{Datelike, Days, NaiveDate, SecondsFormat, Utc};
-use datafusion::common::{DFSchema, Result};
+use chrono::format::{Fixed, Item, Parsed, StrftimeItems, parse};
+use chrono::{DateTime, Datelike, Days, NaiveDate, SecondsFormat, Utc};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, plan_err};
 use datafusion::logical_expr::{ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF};
 
 use super::casts::{change_within, within};
@@ -38,7 +39,15 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     if let Expr::ScalarFunction(call) = &mut expr {
         match (call.func.name(), &mut call.args[..]) {
             ("timezone" | "to_local_time", _) => InKnownYears.wrap(call),
-            (name, [_, _, ..]) if gives_time(name) || name == "to_date" => Formatted.wrap(call),
+            (name, all @ [_, _, ..]) if gives_time(name) || name == "to_date" => {
+                for argument in all {
+                    // DataFusion would pass over the format of a number.
+                    if !is_text(&argument.get_type(schema)?) {
+                        return plan_err!("with a format, {name} takes only text: cast the value");
+                    }
+                }
+                Formatted.wrap(call);
+            }
             (name, [text]) if gives_time(name) => {
                 let kind = text.get_type(schema)?;
                 prepare(text, &kind, &Timestamp(TimeUnit::Microsecond, None));
@@ -49,66 +58,75 @@ pub fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(expr)
 }
 
+fn is_text(kind: &DataType) -> bool {
+    match kind {
+        DataType::Dictionary(_, values) => values.is_string(),
+        other => other.is_string() || other.is_null(),
+    }
+}
+
 fn gives_time(function: &str) -> bool {
     function.starts_with("to_timestamp") || function == "to_unixtime"
 }
 
-/// Reads a formatted time as a cast would. DataFusion would also drop the zone of a time that it
-/// skips or repeats, and both the zone and the time if that has no minutes.
+/// Reads a formatted time as a cast would. DataFusion drops whatever keeps it from making a time:
+/// first the zone, and then the time of day. So it is shown only texts that are whole and in UTC.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Formatted;
 
 impl Around for Formatted {
     fn invoke(&self, function: &ScalarUDF, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        if !call.args.iter().all(|it| it.data_type().is_string()) {
-            return function.invoke_with_args(call);
-        }
         let given = ColumnarValue::values_to_arrays(&call.args)?;
         let given = given.iter().map(|it| Ok(cast(it, &Utf8)?.as_string::<i32>().clone()));
         let given = given.collect::<Result<Vec<_>>>()?;
-        let (mut times, is_for_date) = (Vec::new(), function.name() == "to_date");
-        for (row, text) in given[0].iter().enumerate() {
-            let mut formats =
-                given[1..].iter().filter(|it| it.is_valid(row)).map(|it| it.value(row));
-            let fitted = formats.find_map(|format| fit(text?, format));
-            let text = fitted.and_then(|(parsed, zone)| for_cast(parsed, zone, is_for_date));
-            let time = text.map(|it| string_to_datetime(&Utc, &in_utc(&it).unwrap_or(it)));
-            times.push(time.transpose()?.map(|it| it.to_rfc3339()));
-        }
-        if times.iter().any(Option::is_some) {
-            let texts = times.iter().zip(&given[0]).map(|(ours, own)| ours.as_deref().or(own));
-            let formats =
-                times.iter().zip(&given[1]).map(|(ours, own)| ours.as_ref().map(|_| "%+").or(own));
-            call.args[0] = ColumnarValue::Array(Arc::new(StringArray::from_iter(texts)));
-            call.args[1] = ColumnarValue::Array(Arc::new(StringArray::from_iter(formats)));
-        }
+        let respelt = |(row, text): (usize, Option<&str>)| {
+            let mut time = Ok(None);
+            for formats in given[1..].iter().filter(|it| it.is_valid(row)) {
+                let (Some(text), format) = (text, formats.value(row)) else { break };
+                time = read(text, format, function.name() == "to_date").map(Some).map_err(|why| {
+                    exec_datafusion_err!("'{text}' is no time of the format '{format}': {why}")
+                });
+                if time.is_ok() {
+                    break;
+                }
+            }
+            time.map(|time| time.map(|it| it.to_rfc3339()))
+        };
+        let texts: StringArray = given[0].iter().enumerate().map(respelt).collect::<Result<_>>()?;
+        call.args = vec![ColumnarValue::Array(Arc::new(texts)), ScalarValue::from("%+").into()];
+        call.arg_fields = vec![Field::new("", Utf8, true).into(); 2];
         function.invoke_with_args(call)
     }
 }
 
-/// What a text says, and the zone that it names, if it fits a format.
-fn fit<'a>(text: &'a str, format: &str) -> Option<(Parsed, &'a str)> {
-    let (format, (text, zone)) = match format.strip_suffix(" %Z") {
-        Some(format) => (format, text.trim_end().rsplit_once(' ')?),
+/// The time that a text names. For a date it is the clock that is written, whatever its zone.
+fn read(text: &str, format: &str, is_for_date: bool) -> Result<DateTime<Utc>, Box<dyn Error>> {
+    let (format, (text, zone)) = match format.trim_end().strip_suffix(" %Z") {
+        Some(format) => (format, text.trim_end().rsplit_once(' ').ok_or("it has no zone")?),
         None => (format, (text, "UTC")),
     };
+    let items = StrftimeItems::new(format);
+    // The parser would skip such a zone.
+    if items.clone().any(|it| it == Item::Fixed(Fixed::TimezoneName)) {
+        return Err("%Z is only supported at the end, after a space".into());
+    }
     let mut parsed = Parsed::new();
-    parse(&mut parsed, text, StrftimeItems::new(format)).ok()?;
-    let has_day = parsed.timestamp().is_some() || parsed.to_naive_date().is_ok();
-    // Any other `%Z` has been skipped, not read.
-    (has_day && zone.parse::<Tz>().is_ok() && !format.contains("%Z")).then_some((parsed, zone))
-}
-
-/// The same as a cast reads it. None for what is left to DataFusion.
-fn for_cast(mut parsed: Parsed, zone: &str, is_for_date: bool) -> Option<String> {
-    if parsed.timestamp().is_some() || is_for_date && parsed.to_naive_time().is_err() {
-        return None;
+    parse(&mut parsed, text, items)?;
+    zone.parse::<Tz>()?;
+    if parsed.timestamp().is_some() {
+        return Ok(parsed.to_datetime()?.to_utc());
     }
     // Each sets only what the text has left out.
-    let _ = (parsed.set_ampm(false), parsed.set_hour12(12), parsed.set_minute(0));
-    let time = parsed.to_naive_datetime_with_offset(0).ok()?;
-    let zone = parsed.to_fixed_offset().map_or(zone.to_owned(), |offset| offset.to_string());
-    (0..=9999).contains(&time.year()).then(|| format!("{time} {zone}"))
+    let _ = (parsed.set_ampm(false), parsed.set_hour12(12));
+    let _ = (parsed.set_minute(0), parsed.set_second(0));
+    let clock = parsed.to_naive_datetime_with_offset(0)?;
+    if is_for_date {
+        return Ok(clock.and_utc());
+    } else if parsed.offset().is_some() {
+        return Ok(parsed.to_datetime()?.to_utc());
+    }
+    let text = format!("{clock} {zone}");
+    Ok(string_to_datetime(&Utc, &in_utc(&text).unwrap_or(text))?)
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -1,0 +1,169 @@
+//! The columns that a subquery compares with the row around it, each under a name of its own.
+//!
+//! DataFusion makes a join of such a subquery. It pulls those conditions up, adds their columns to
+//! the subquery's result, and finds them there by their names alone. So `a.id` would be taken for
+//! `b.id`, for a cast of itself, or for the `a.id` of another part of the subquery.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use datafusion::common::alias::AliasGenerator;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::expr_rewriter::replace_col;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, LogicalPlanBuilder};
+use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
+
+/// It runs just before the rules that make the joins, since others move conditions and drop names.
+#[derive(Debug)]
+pub struct NamePulled;
+
+impl OptimizerRule for NamePulled {
+    fn name(&self) -> &str {
+        "name_pulled_columns"
+    }
+
+    fn rewrite(
+        &self,
+        plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        plan.transform_down_with_subqueries(|plan| {
+            let LogicalPlan::Subquery(subquery) = plan else { return Ok(Transformed::no(plan)) };
+            let mut names = Names::of(&subquery.subquery, config.alias_generator())?;
+            let mut named = names.give((*subquery.subquery).clone())?;
+            if named.data.schema().fields().len() > subquery.subquery.schema().fields().len() {
+                let rows = LogicalPlanBuilder::new(named.data);
+                named.data = rows.project(columns(&subquery.subquery))?.build()?;
+            }
+            Ok(named.update_data(|it| LogicalPlan::Subquery(subquery.with_plan(Arc::new(it)))))
+        })
+    }
+}
+
+/// What a subquery has that a pulled column might be taken for.
+struct Names<'a> {
+    /// The pulled columns, once for each filter.
+    pulled: Vec<Column>,
+    /// What is computed above those filters, by name, and what is read of the outer row.
+    others: Vec<(String, Expr)>,
+    /// Whether a filter is under a table's name, which then is given to its columns too.
+    has_alias: bool,
+    /// Each column that has been copied, and its copy.
+    copies: Vec<(Column, Column)>,
+    aliases: &'a AliasGenerator,
+}
+
+impl<'a> Names<'a> {
+    fn of(plan: &LogicalPlan, aliases: &'a AliasGenerator) -> Result<Self> {
+        let mut names = Self {
+            pulled: Vec::new(),
+            others: Vec::new(),
+            has_alias: false,
+            copies: Vec::new(),
+            aliases,
+        };
+        names.learn(plan)?;
+        Ok(names)
+    }
+
+    /// Tells whether anything is pulled out of this plan.
+    fn learn(&mut self, plan: &LogicalPlan) -> Result<bool> {
+        let (mut is_above, mut values) = (false, &[][..]);
+        for input in plan.inputs().into_iter().filter(|_| !matches!(plan, LogicalPlan::Subquery(_)))
+        {
+            is_above |= self.learn(input)?;
+        }
+        match plan {
+            LogicalPlan::Filter(filter) if filter.predicate.contains_outer() => {
+                self.pulled.extend(pulled_by(filter));
+                filter.predicate.apply(|part| {
+                    if let Expr::OuterReferenceColumn(_, column) = part {
+                        self.others.push((column.flat_name(), part.clone()));
+                    }
+                    Ok(TreeNodeRecursion::Continue)
+                })?;
+                return Ok(true);
+            }
+            LogicalPlan::Projection(it) if is_above => values = &it.expr,
+            LogicalPlan::Aggregate(it) if is_above => values = &it.group_expr,
+            LogicalPlan::SubqueryAlias(_) => self.has_alias |= is_above,
+            _ => {}
+        }
+        self.others.extend(values.iter().map(|it| (it.qualified_name().1, it.clone())));
+        Ok(is_above)
+    }
+
+    fn may_be_mistaken(&self, column: &Column) -> bool {
+        let names = [column.name.clone(), column.flat_name()];
+        let is_like =
+            |(name, it): &(String, Expr)| names.contains(name) && it.try_as_col() != Some(column);
+        self.has_alias
+            || self.pulled.iter().filter(|it| it.name == column.name).count() > 1
+            || self.others.iter().any(is_like)
+    }
+
+    fn give(&mut self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+        if self.pulled.is_empty() || matches!(plan, LogicalPlan::Subquery(_)) {
+            return Ok(Transformed::no(plan));
+        }
+        let mut plan = plan.map_children(|input| self.give(input))?;
+        if plan.transformed {
+            plan.data = self.with_copies(plan.data).recompute_schema()?;
+        }
+        plan.transform_data(|plan| match &plan {
+            LogicalPlan::Filter(filter) => {
+                Ok(self.renamed(filter)?.map_or(Transformed::no(plan), Transformed::yes))
+            }
+            _ => Ok(Transformed::no(plan)),
+        })
+    }
+
+    /// The same rows, by a filter that reads copies of the columns that need them.
+    fn renamed(&mut self, filter: &Filter) -> Result<Option<LogicalPlan>> {
+        let old =
+            Vec::from_iter(pulled_by(filter).into_iter().filter(|it| self.may_be_mistaken(it)));
+        if old.is_empty() {
+            return Ok(None);
+        }
+        let name = |_| Column::new_unqualified(self.aliases.next("@pulled"));
+        let new = Vec::from_iter(old.iter().map(name));
+        self.copies.extend(old.iter().cloned().zip(new.iter().cloned()));
+        let changes = old.iter().zip(&new).collect();
+        let terms = split_conjunction(&filter.predicate).into_iter().cloned();
+        let terms =
+            terms.map(|it| if it.contains_outer() { replace_col(it, &changes) } else { Ok(it) });
+        let predicate = conjunction(terms.collect::<Result<Vec<_>>>()?).unwrap_or_default();
+        let copies =
+            old.iter().zip(&new).map(|(old, new)| Expr::from(old.clone()).alias(&new.name));
+        let rows = LogicalPlanBuilder::new_from_arc(filter.input.clone());
+        rows.project(columns(&filter.input).chain(copies))?.filter(predicate)?.build().map(Some)
+    }
+
+    /// Passes the copies on. DataFusion would too, but not from a side of a join.
+    fn with_copies(&self, mut plan: LogicalPlan) -> LogicalPlan {
+        let (values, input, are_keys) = match &mut plan {
+            LogicalPlan::Projection(it) => (&mut it.expr, &it.input, false),
+            LogicalPlan::Aggregate(it) => (&mut it.group_expr, &it.input, true),
+            _ => return plan,
+        };
+        for column in input.schema().columns() {
+            let copied = self.copies.iter().find(|(_, copy)| copy.name == column.name);
+            // The copy of a key splits no group.
+            if copied.is_some_and(|(old, _)| !are_keys || values.contains(&old.clone().into())) {
+                values.push(column.into());
+            }
+        }
+        plan
+    }
+}
+
+fn columns(plan: &LogicalPlan) -> impl Iterator<Item = Expr> + use<> {
+    plan.schema().columns().into_iter().map(Expr::Column)
+}
+
+fn pulled_by(filter: &Filter) -> BTreeSet<Column> {
+    let terms = split_conjunction(&filter.predicate).into_iter().filter(|it| it.contains_outer());
+    terms.flat_map(Expr::column_refs).cloned().collect()
+}

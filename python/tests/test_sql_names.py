@@ -1,0 +1,117 @@
+"""What a name means after `USING` or `NATURAL`, in a correlated subquery, and in a merge."""
+
+import duckdb
+import ledgerline as ll
+import pytest
+
+TABLES = """
+    CREATE TABLE a (k INT, x INT);
+    INSERT INTO a VALUES (1, 50), (2, 40), (2, 35), (4, 30), (NULL, 20), (7, 10);
+    CREATE TABLE b (k INT, y INT);
+    INSERT INTO b VALUES (2, 1), (3, 2), (4, 3), (5, 4), (NULL, 5), (0, 6);
+    CREATE TABLE c (k INT, z INT);
+    INSERT INTO c VALUES (3, 7), (4, 8), (9, 9), (1, 2);
+    CREATE TABLE d (j INT, l INT[]);
+    INSERT INTO d VALUES (3, [1]), (4, [2]), (-2, [3]), (7, [4]);
+"""
+MERGE = "MERGE INTO a USING b ON a.k = b.k"
+
+
+@pytest.fixture
+def lake():
+    lake = ll.open("memory://")
+    lake.sql(TABLES)
+    return lake
+
+
+def rows(table):
+    return list(zip(*table.to_pydict().values(), strict=True))
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        "a LEFT JOIN b USING (k)",
+        "a NATURAL RIGHT JOIN b",
+        "a FULL JOIN b USING (k) NATURAL FULL JOIN c",
+        "c, a NATURAL FULL JOIN b",
+    ],
+)
+@pytest.mark.parametrize(
+    "script",
+    [
+        "SELECT -k, NOT k > 2, [k][1], k || 'x' FROM @ ORDER BY 1",
+        "SELECT b.k, x, y FROM @ ORDER BY k, x, y",
+        "SELECT b.k, x, y FROM @ ORDER BY k + 1, x, y",
+        "(SELECT b.k, x, y FROM @) ORDER BY -k, x, y",
+        "SELECT -k AS k, x, y FROM @ ORDER BY k, x, y",
+        "SELECT -k AS k, x, y FROM @ ORDER BY abs(k - 3), x, y",
+        "SELECT DISTINCT ON (k) -k AS k, x, y FROM @ ORDER BY k, x, y",
+        "SELECT count(*) FROM @ GROUP BY -k ORDER BY 1",
+        "SELECT k + 10 AS k FROM @ GROUP BY k HAVING k > 2 ORDER BY 1",
+        "SELECT -k AS k FROM @ GROUP BY ROLLUP (k) HAVING sum(k) > 3 ORDER BY 1",
+        "SELECT x AS k FROM @ QUALIFY row_number() OVER (ORDER BY k, x, y) <= 2 ORDER BY 1",
+        "SELECT sum(-k) OVER w FROM @ WINDOW w AS (ORDER BY -k) ORDER BY 1",
+        "SELECT x FROM @ WHERE (k, y) IN (SELECT k, z - 5 FROM c) ORDER BY 1",
+        "SELECT y FROM @ WHERE EXISTS (SELECT 1 FROM d WHERE j = -k) ORDER BY 1",
+        "SELECT y FROM @ WHERE k IN (SELECT d.l[1] FROM d) ORDER BY 1",
+        "SELECT y FROM @ WHERE k IN (SELECT -j AS k FROM d ORDER BY k LIMIT 4) ORDER BY 1",
+        "SELECT z FROM c u WHERE k IN (SELECT k FROM @ ORDER BY k LIMIT 6) ORDER BY 1",
+        "SELECT z FROM c u WHERE EXISTS (SELECT 1 FROM @ WHERE k = u.k) ORDER BY 1",
+        """SELECT z FROM c u WHERE z IN (SELECT y FROM @ WHERE EXISTS (SELECT 1 FROM d WHERE j = k))
+           ORDER BY 1""",
+        """DELETE FROM d WHERE j IN (SELECT k + 1 AS k FROM @ GROUP BY k HAVING k > 2);
+           SELECT j FROM d ORDER BY 1""",
+    ],
+)
+def test_a_shared_column_is_found_as_any_other_is(lake, script, tables):
+    script = script.replace("@", tables)
+    expected = duckdb.connect().execute(TABLES + script).fetchall()
+    assert rows(lake.sql(script).to_arrow()) == expected
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "DELETE FROM c WHERE NOT EXISTS (SELECT 1 FROM a, b WHERE a.k = c.k AND b.k = c.k + 1)",
+        "DELETE FROM c WHERE EXISTS (SELECT 1 FROM a JOIN b ON y < 4 WHERE a.k = c.k "
+        "AND b.k > c.k)",
+        "DELETE FROM c WHERE EXISTS (SELECT 1 FROM a FULL JOIN b USING (k) WHERE k = c.k "
+        "AND b.k = c.k)",
+        "DELETE FROM c WHERE EXISTS (SELECT 1 FROM (SELECT x FROM a WHERE a.k = c.k) c)",
+        "DELETE FROM c WHERE EXISTS (SELECT 1 FROM (SELECT x FROM a WHERE a.k = c.k) p, "
+        "(SELECT x FROM a WHERE a.k = c.k) q WHERE p.x = q.x)",
+        "DELETE FROM c WHERE k + 1 IN (SELECT b.k FROM a, b WHERE a.k = c.k)",
+        "DELETE FROM c WHERE k > ALL (SELECT b.k FROM a, b WHERE a.k = c.k AND y < 3)",
+        "DELETE FROM c WHERE k + 0 NOT IN (SELECT a.k FROM a WHERE a.k = c.k)",
+        "DELETE FROM c WHERE k * 50 IN (SELECT x AS k FROM a WHERE a.k = c.k)",
+        "UPDATE c SET z = (SELECT count(*) FROM a, b WHERE a.k = c.k AND b.k = c.k + 1)",
+        "INSERT INTO c SELECT c.k, s.k FROM c, LATERAL (SELECT b.k FROM a, b WHERE a.k = c.k) s",
+    ],
+)
+def test_a_subquery_meets_the_outer_row_by_the_columns_that_it_names(lake, script):
+    script += "; SELECT * FROM c ORDER BY k, z"
+    expected = duckdb.connect().execute(TABLES + script).fetchall()
+    assert rows(lake.sql(script).to_arrow()) == expected
+
+
+def test_a_name_that_two_joins_share_is_ambiguous(lake):
+    with pytest.raises(ll.InvalidInputError, match="Ambiguous"):
+        lake.sql("SELECT k FROM a JOIN b USING (k), c JOIN c e USING (k)")
+
+
+@pytest.mark.parametrize(
+    ("change", "why"),
+    [
+        (f"{MERGE} WHEN NOT MATCHED THEN INSERT VALUES (b.k, x)", "a.x has no row"),
+        (f"{MERGE} WHEN NOT MATCHED BY SOURCE THEN UPDATE SET x = y", "b.y has no row"),
+        (f"{MERGE} WHEN NOT MATCHED BY SOURCE AND y IS NULL THEN DELETE", "b.y has no row"),
+        (f"{MERGE} WHEN NOT MATCHED THEN INSERT (k) VALUES (row_number() OVER ())", "window"),
+        ("UPDATE a SET x = count(*) OVER () WHERE k = 2", "window"),
+    ],
+)
+def test_a_change_reads_only_the_rows_that_its_clause_has(lake, change, why):
+    with pytest.raises(duckdb.BinderException):
+        duckdb.connect().execute(TABLES + change)
+    with pytest.raises(ll.InvalidInputError, match=why):
+        lake.sql(change)
