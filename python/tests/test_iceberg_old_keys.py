@@ -2,10 +2,11 @@
 
 import time
 
+import duckdb
 import ledgerline as ll
 import pytest
 from conftest import SCHEMA, ids, rows
-from engines import Catalog
+from engines import TOKEN, Catalog
 from test_iceberg_races import Cached, moved
 from test_iceberg_write import prepare, send
 
@@ -133,3 +134,35 @@ def test_a_cached_insert_is_not_refused_for_an_old_key_that_was_compacted(catalo
     assert spark.insert(9) == 200
     native.compact(effort="full")
     assert [spark.insert(id) for id in (8, 1)] == [200, 200]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("before", [[], [1]], ids=["new", "filled"])
+@pytest.mark.parametrize("rivals", [[7], [7, 8], [8, 7], [8]], ids=str)
+def test_duckdb_doubles_no_key_of_a_transaction_that_it_stopped_short_of(
+    catalog, rivals, before, is_restored
+):
+    """It loads a version that has the rivals' rows, and reads one that lacks them."""
+    native = catalog.lake.create_table("t", SCHEMA, key=["id"])
+    if before:
+        native.append(rows(*before))
+    catalog.lake.create_table("u", SCHEMA).append(rows(1))
+    db = catalog.duckdb(TOKEN)
+    db.sql('BEGIN; FROM lake."default".u').fetchall()
+    time.sleep(0.01)
+    for id in rivals:
+        with catalog.lake.transaction() as transaction:
+            transaction.table("t").upsert(rows(id))
+            transaction.table("u").append(rows(id))
+    for id in (7, 9):
+        db.sql(f"""INSERT INTO lake."default".t SELECT {id}, 'bern', 1
+                   WHERE NOT EXISTS (FROM lake."default".t WHERE id = {id})""")
+    if is_restored:
+        native.restore(native.version())
+    if 7 in rivals:
+        with pytest.raises(duckdb.TransactionException, match="same key"):
+            db.sql("COMMIT")
+        assert ids(native.scan()) == before + sorted(rivals)
+    else:
+        db.sql("COMMIT")
+        assert ids(native.scan()) == [*before, 7, 8, 9]

@@ -12,6 +12,8 @@ use crate::schema::Schema;
 /// A list that does not exist. It is not in the bucket, since Spark leaves the name out of a 404.
 const UNKNOWN_APPENDS: &str = "/these-appends-are-unknown-so-start-from-a-later-snapshot";
 const SIGNPOST: i64 = i64::MAX;
+/// The id of a twin of version 0.
+const FIRST_TWIN: u64 = SIGNPOST.cast_unsigned() - 1;
 const YEAR_9999_MS: i64 = 253_370_764_800_000;
 const UUID_PREFIX: &str = "4c44474c-0000-8000-8000-";
 
@@ -33,8 +35,14 @@ pub fn location(lake: &Lake, table: TableId) -> String {
 
 /// A version that DuckDB is to read if its transaction began at this time, or before a later twin's.
 pub struct Twin {
+    pub version: Version,
     pub since: Time,
     pub list_key: String,
+}
+
+/// The version that a snapshot shows. The ids of twins count down from the signpost's.
+pub fn version_shown(snapshot: Version) -> Version {
+    FIRST_TWIN.checked_sub(snapshot).map_or(snapshot, |version| version.min(snapshot))
 }
 
 /// Logs [twins](super::twins), given newest first, before the current snapshot.
@@ -44,8 +52,8 @@ pub struct Twin {
 pub fn backdate(metadata: &mut Value, lake: &Lake, twins: &[Twin]) -> Option<()> {
     let current = metadata["snapshots"].as_array()?.last()?.clone();
     let mut until = metadata["snapshot-log"].as_array()?.last()?["timestamp-ms"].as_i64()?;
-    for (Twin { since, list_key }, count) in twins.iter().zip(1..) {
-        let (id, since) = (SIGNPOST - count, (since.0 / 1000).max(1));
+    for Twin { version, since, list_key } in twins {
+        let (id, since) = (FIRST_TWIN - version, (since.0 / 1000).max(1));
         // Of two in one millisecond, only the newer is ever meant.
         if since >= until {
             continue;

@@ -61,7 +61,7 @@ impl Served {
     /// The one twin of a version that was asked for by name, and so is right for any time.
     pub fn only_twin(&self) -> Twin {
         let since = self.view.timestamp() - LONGEST_TRANSACTION;
-        Twin { since, list_key: self.mirror.list_key.clone() }
+        Twin { version: self.version(), since, list_key: self.mirror.list_key.clone() }
     }
 }
 
@@ -97,6 +97,7 @@ impl Mirrors {
             let Some(list_key) = lists.next().flatten() else { break };
             known.lists.insert(mark.version, (day, list_key.clone()));
             twins.push(Twin {
+                version: mark.version - 1,
                 since: marks.get(count + 1).map_or(earliest, |it| it.time),
                 list_key,
             });

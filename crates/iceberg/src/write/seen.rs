@@ -16,6 +16,7 @@ use super::wish::Wish;
 use crate::client::Client;
 use crate::failure::{Failure, Result};
 use crate::loads::Notes;
+use crate::mirror::metadata::version_shown;
 
 #[derive(Clone, Copy)]
 pub struct Seen {
@@ -34,7 +35,8 @@ pub struct Seen {
 impl Seen {
     /// As far as the folders tell. A job may have loaded its table again between two files.
     pub fn of(now: &TableView, wish: &Wish, uploads: &[Upload]) -> Result<Self> {
-        let parent = wish.parent()?.min(now.version());
+        // DuckDB builds on the twin that it read, which may be older than its load.
+        let parent = version_shown(wish.parent()?).min(now.version());
         let moved = wish.moved(now.table().lake());
         let moved_to = moved.map_or(parent, |load| load.version.min(parent));
         let written = uploads.iter().map(|it| it.load.map_or(moved_to, |load| load.version));
