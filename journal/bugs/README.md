@@ -183,6 +183,7 @@ One that is marked open may be so only in part, and its file says which.
 - [`SELECT DISTINCT upper(s) ... ORDER BY upper(s)` was refused, and some sorts went by the wrong column](distinct-sorted-by-an-expression.md)
 - [A gateway's empty page passed for a saved put](empty-page-for-a-saved-put.md)
 - [DuckDB says that a table does not exist, if asked for a recent time](duckdb-at-a-recent-time.md) **Open**
+- [DuckDB doubled a key of a transaction that it had stopped short of](duckdb-judged-by-its-load.md)
 - [DuckDB missed a transaction that was dated ahead, and Spark could not write to such a table](engines-and-dates-ahead.md)
 - [In a folder lake, nobody synced an engine's files](engines-files-are-not-synced.md)
 - [`'\xFF'` was stored in a column of bytes as four bytes](escapes-in-bytes.md)
