@@ -535,3 +535,75 @@ def test_a_streams_batch_that_outlived_a_racing_restore_is_not_saved_again(catal
     assert ids(native.scan()) == [1, 8]
     assert [send_batch(n) for n in (1, 0, 1)] == [[1, 8], [0, 1, 8], [0, 1, 8]]
     catalog.check("t", native.scan())
+
+
+@pytest.mark.parametrize("target", ["before", "after"])
+def test_a_batch_that_is_saved_again_is_not_doubled_by_a_racing_restore(catalog, target):
+    """That restore would bring back the first copy, or hide the second from the next replay."""
+    native = catalog.lake.create_table("t", SCHEMA)
+    summary = {"spark.sql.streaming.queryId": "q", "spark.sql.streaming.epochId": "0"}
+    is_held, is_let_go = threading.Event(), threading.Event()
+
+    def hold(method, path, forward):
+        if method == "PUT" and "/log/" in path:
+            is_held.set()
+            is_let_go.wait(60)
+        return forward()
+
+    versions = {"before": native.append(rows(8)).version}
+    catalog.load("t").append(rows(0), summary)
+    versions["after"] = native.version()
+    native.restore(versions["before"])
+    with gateway(catalog.endpoint, hold) as url, ThreadPoolExecutor(1) as pool:
+        slow = ll.open(catalog.uri, {"endpoint": url}, via="direct", timeout=60).table("t")
+        restore = pool.submit(slow.restore, versions[target])
+        assert is_held.wait(60)
+        catalog.load("t").append(rows(0), summary)
+        is_let_go.set()
+        refusal = restore.exception()
+    catalog.load("t").append(rows(0), summary)
+    assert ids(native.scan()) == [0, 8]
+    assert isinstance(refusal, ll.ConflictError)
+    catalog.check("t", native.scan())
+
+
+def test_a_batch_is_not_saved_again_past_a_restore_that_brings_it_back(catalog, monkeypatch):
+    native = catalog.lake.create_table("t", SCHEMA)
+    summary = {"spark.sql.streaming.queryId": "q", "spark.sql.streaming.epochId": "0"}
+    before = native.append(rows(8)).version
+    catalog.load("t").append(rows(0), summary)
+    targets, segments, lock = [native.version()], set(), threading.Lock()
+    native.restore(before)
+
+    def restore_first(method, path, forward):
+        if method == "PUT" and "/log/" in path:
+            with lock:
+                segments.add(path)
+                # The first only tells the catalog that this batch is a repeat.
+                if targets and len(segments) == 2:
+                    native.restore(targets.pop())
+        return forward()
+
+    with gateway(catalog.endpoint, restore_first) as url:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", url)
+        catalog.restart()
+        catalog.load("t").append(rows(0), summary)
+    assert (targets, ids(native.scan())) == ([], [0, 8])
+
+
+def test_the_batches_before_a_restore_that_came_during_a_replay_are_saved_again(catalog):
+    native = catalog.lake.create_table("t", SCHEMA)
+
+    def send_batches(*numbers):
+        for n in numbers:
+            summary = {"spark.sql.streaming.queryId": "q", "spark.sql.streaming.epochId": str(n)}
+            catalog.load("t").append(rows(n), summary)
+        return ids(native.scan())
+
+    assert send_batches(0, 1, 2, 0, 1) == [0, 1, 2]
+    native.restore(0)
+    assert send_batches(2) == [2]
+    assert send_batches(1, 2) == [1, 2]
+    assert send_batches(0, 1, 2, 0, 1, 2) == [0, 1, 2]
+    native.restore(native.version() - 1)
+    assert send_batches(0, 1, 2, 0) == [0, 1, 2]

@@ -5,14 +5,14 @@ use std::slice;
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_commit::explain;
+use ledgerline_commit::{Edit, explain};
 use ledgerline_data::evolve;
 use ledgerline_format::{Basis, Change, DataFile, FileId, Filter, IdSet, Refusal, RowId, conflict};
 use ledgerline_manifest::{attach_edit, attach_ids};
 
 use crate::{
-    Commit, Isolation, LiveFile, Operation, Reason, Result, Table, TableView, Target, Version,
-    invalid,
+    Commit, Error, Isolation, LiveFile, Operation, Reason, Result, Table, TableView, Target,
+    Version, invalid,
 };
 
 const PARTED_AT_ONCE: usize = 4;
@@ -56,12 +56,23 @@ impl Table {
             let (files, dropped) = then.copy_without(undoing, wanted.dead.clone()).await?;
             wanted.files.retain(|live| !copied.contains(live.id));
             wanted.dead -= dropped;
-            restore.add(files);
+            restore.copies.extend(files);
             // Had it kept the basis that it began with, any compaction meanwhile would refuse it,
             // and a busy table could never be restored.
             now = self.latest().await?;
-            restore.catch_up(&now.0).await?;
+            if let Err(error) = restore.catch_up(&now.0).await {
+                return self.unless_repeated(restore, error).await;
+            }
         }
+    }
+
+    /// A conflict says "not saved", so a named writer's repeat must not be told of one.
+    async fn unless_repeated(&self, restore: Restore, error: Error) -> Result<Commit> {
+        let change = Some(Arc::new(Change { token: self.token.clone(), ..restore.change }));
+        let (name, basis) = (self.name().to_owned(), Some(restore.basis));
+        let edits = [Edit { table: self.id, name, change, basis }];
+        let saved = self.lake.writer().unless_repeated(&edits, error).await?;
+        Ok(Commit { replayed: saved.replayed, ..Commit::at(saved.id, saved.marks[0]) })
     }
 
     async fn latest(&self) -> Result<(TableView, Contents)> {
@@ -109,7 +120,10 @@ impl Table {
             imported,
             ..restore.change
         };
-        change.add.extend(restore.parted.into_values().flatten());
+        // The copies' fields go by id, and the log refuses a file from before a name was reused.
+        let revision = change.definition.as_ref().unwrap_or(now.definition()).revision;
+        let copies = restore.copies.into_iter().chain(restore.parted.into_values().flatten());
+        change.add.extend(copies.map(|file| DataFile { revision, ..file }));
         self.commit_change(change, Some(Basis { version: now.version(), ..restore.basis })).await
     }
 }
@@ -120,8 +134,8 @@ struct Restore {
     /// All of it that a later basis does not alter.
     change: Change,
     basis: Basis,
-    /// The revision that it leaves in force, if no other change of columns races it.
-    revision: u32,
+    /// What it adds in place of the target's files that hold erased rows.
+    copies: Vec<DataFile>,
     /// The rows from this one on were appended meanwhile.
     first_appended: RowId,
     /// Copies of those rows, for each file in which a compaction has put them among older ones.
@@ -145,18 +159,12 @@ impl Restore {
             change.definition.is_some() || now.definition().isolation == Isolation::Serializable;
         Ok(Self {
             basis: Basis { version: now.version(), read: is_strict.then_some(Filter::ALL) },
-            revision: change.definition.as_ref().unwrap_or(now.definition()).revision,
             change,
+            copies: Vec::new(),
             first_appended: RowId::MAX,
             parted: BTreeMap::new(),
             partings: 0,
         })
-    }
-
-    /// The copies have the fields of its revision, and the log refuses a file of a far older one.
-    fn add(&mut self, copies: Vec<DataFile>) {
-        let revision = self.revision;
-        self.change.add.extend(copies.into_iter().map(|file| DataFile { revision, ..file }));
     }
 
     /// Judges the commits up to `now` as a committer would, but for those that only move or mark rows.

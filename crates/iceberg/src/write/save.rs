@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use ledgerline::{Error, Operation, Reason, Target, Token, Version};
 use ledgerline_commit::Edit;
-use ledgerline_format::{Change, Filter, RowId};
+use ledgerline_format::{Attached, Basis, Change, Filter, KeySet, RowId};
 
 use crate::Catalog;
 use crate::failure::{Failure, Result, invalid};
@@ -17,15 +17,25 @@ impl Catalog {
     /// Gives the version that it made of the first table. A repeat makes none.
     pub(super) async fn save(&self, mut edits: Vec<Edit>) -> Result<Option<Version>> {
         let first_attempt = edits.clone();
+        let mut is_undone = false;
         while !edits.is_empty() {
-            let saved = self.lake.writer().commit(edits.clone()).await.map_err(failure)?;
+            let saved = match self.lake.writer().commit(edits.clone()).await {
+                // That writer has passed this batch for good, so every repeat comes this way too.
+                Err(Error::Conflict { reason: Reason::Sequence, .. }) if is_undone => {
+                    edits[0].change = edits[0].change.as_deref().map(|it| again(it, "+"));
+                    continue;
+                }
+                result => result.map_err(failure)?,
+            };
             if !saved.replayed {
                 return Ok(saved.marks.first().map(|mark| mark.version));
             }
-            let mut is_undone = false;
+            is_undone = false;
             for ((edit, first), mark) in edits.iter_mut().zip(&first_attempt).zip(&saved.marks) {
-                if let Some(restore) = self.undone_by(edit, mark.version).await? {
-                    edit.change = first.change.as_deref().map(|it| after(restore, it));
+                if let Some((restore, seen)) = self.undone_by(edit, mark.version).await? {
+                    edit.change =
+                        first.change.as_deref().map(|it| again(it, &format!("@{restore}")));
+                    edit.basis.get_or_insert(Basis { version: seen, read: None });
                     is_undone = true;
                 }
             }
@@ -39,8 +49,8 @@ impl Catalog {
         Ok(None)
     }
 
-    /// The restore that has left a commit out of the table, if one has.
-    async fn undone_by(&self, edit: &Edit, commit: Version) -> Result<Option<Version>> {
+    /// The restore that has left a commit out of the table, if one has, and the version that shows so.
+    async fn undone_by(&self, edit: &Edit, commit: Version) -> Result<Option<(Version, Version)>> {
         let (logs, log) = (self.lake.logs(), self.lake.logs().log(edit.table));
         let head = logs.settled(&log).await?;
         let (state, mut shown) = (&head.state, head.state.table.mark.version);
@@ -65,7 +75,7 @@ impl Catalog {
                     Some(append) => self.stores(edit, restore, append.first_row).await?,
                     None => false,
                 };
-                return Ok((!is_kept).then_some(restore));
+                return Ok((!is_kept).then_some((restore, state.table.mark.version)));
             }
         }
         Ok(None)
@@ -81,9 +91,18 @@ impl Catalog {
     }
 }
 
-fn after(restore: Version, change: &Change) -> Arc<Change> {
-    let rename = |token: Token| Token { name: format!("{}@{restore}", token.name), ..token };
-    Arc::new(Change { token: change.token.clone().map(rename), ..change.clone() })
+/// The same batch by a writer of a longer name.
+///
+/// A racing restore may bring the first copy back, so even a plain append must conflict with one.
+/// As an insert of no keys it does, and with nothing else.
+fn again(change: &Change, suffix: &str) -> Arc<Change> {
+    let rename = |token: Token| Token { name: format!("{}{suffix}", token.name), ..token };
+    let mut again = Change { token: change.token.clone().map(rename), ..change.clone() };
+    if again.is_blind() && again.operation == Operation::Append {
+        again.keys = Some(Attached::Inline(KeySet::default()));
+        again.inserts = Some(Filter::NONE);
+    }
+    Arc::new(again)
 }
 
 fn failure(error: Error) -> Failure {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline::arrow::array::{AsArray, StringArray};
-use ledgerline::{CompactOptions, Effort, Error, Isolation, Reason, VacuumOptions, Via};
+use ledgerline::{CompactOptions, Effort, Error, Isolation, Reason, Token, VacuumOptions, Via};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{
@@ -444,6 +444,21 @@ async fn a_restore_is_refused_by_the_writes_that_come_while_it_copies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restore_that_was_saved_is_not_refused_when_it_is_repeated() {
+    let world = World::new(19);
+    let (table, deleted) = to_copy(&world).await;
+    let token = Token { name: "repair".to_owned(), epoch: 0, sequence: 1 };
+    let first = table.once(token.clone()).restore(deleted).await.unwrap();
+    let meanwhile = async {
+        sleep(SECOND).await;
+        table.delete("email = 'b'").await.unwrap();
+    };
+    let slow = slow_to_copy(&world, &table).once(token);
+    let again = futures::join!(slow.restore(deleted), meanwhile).0.unwrap();
+    assert_eq!((again.version, again.replayed, count(&table).await), (first.version, true, 6));
+}
+
+#[tokio::test(start_paused = true)]
 async fn appends_that_come_while_a_restore_copies_outlive_it() {
     // With compactions, they come to lie among the rows that the restore takes away.
     for compactions in [0, 1, 3] {
@@ -489,7 +504,8 @@ async fn a_restore_outlasts_the_erasures_and_changes_of_columns_that_come_while_
         sleep(SECOND).await;
         compact_fully(&table).await;
         table.rename_column("email", "address").await.unwrap();
-        table.add_column(&Field::new("age", DataType::Int64, true)).await.unwrap().version
+        // From here on the log refuses a file of any earlier revision.
+        table.add_column(&Field::new("email", DataType::Int64, true)).await.unwrap().version
     };
     let (restored, last) = futures::join!(slow.restore(before + 1), meanwhile);
     assert_eq!(restored.unwrap().version, last + 1);
