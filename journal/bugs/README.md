@@ -225,6 +225,9 @@ One that is marked open may be so only in part, and its file says which.
 - [PyIceberg's listings of what all snapshots hold raise](pyiceberg-cannot-list-all-snapshots.md) **Open**
 - [PyIceberg's `inspect.entries()` raised](pyiceberg-could-not-list-entries.md)
 - [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
+- [PyIceberg's deletes take or leave the wrong rows beside a null](pyiceberg-nulls-in-filters.md) **Open**
+- [Engines misread files from before a widening, or from before all of a struct's members](files-from-before-a-change-of-columns.md)
+- [A rename that was undone shut engines out of a table with imported files](undone-rename-and-imports.md)
 - [A program hung at its end if a library was reading ahead, and Ctrl-C did not stop DuckDB over `to_batches()`](read-ahead-at-exit.md)
 - [`regr_avgx` of an infinity was NaN, and a constant correlated with anything](regression-mean-of-infinity.md)
 - [`~` matched any part of a text, and `SIMILAR TO` took no regular expression](regular-expressions.md)

@@ -11,14 +11,31 @@ Of `14b1577`, by someone who wrote none of it.
 | Tables swapped, dropped and made anew under handles, pickles, staged rows and open transactions. Two versions of a table in one query. Spark's purge and procedures | Held |
 
 **PyIceberg's own faults,** which show in what it sends or does with a file's rows: a delete with `AND` or `OR` can take or leave the wrong rows where a column is null,
-and `a < 2**40` gives the nulls of a file from before `a` was widened. Later histories gave it no such delete.
+and `a < 2**40` gives the nulls of a file from before `a` was widened. Later histories gave it no such delete. Both are taken up [below](#a-review-of-these-fixes).
 
 **Left.** DuckDB sends the renames and drops of a transaction apart, by name, so one may be saved though its commit fails, or meet a table that has taken the name since.
 The property `sort-by` does not follow a column that is renamed, which changes no answer.
 
-**The known issues.** All 29 Python cases that are expected to fail do so, each at the check that states its bug. With the four in Rust, which were read and name their panics, they are the README's 21 issues, no more and no fewer.
+**The known issues.** All 29 Python cases that are expected to fail do so, each at the check that states its bug. With the four in Rust, which were read and name their panics, they were the README's 21 issues, no more and no fewer.
 Four sentences of earlier reviews called things open that have been fixed, and are mended.
 
 With the fixes for names and for columns, the compatibility kit fails just the cases that are listed.
 
 Not attacked: Trino, and a change of day, which [an earlier review](engines.md#a-third-look) tried.
+
+## A review of these fixes
+
+Of `ee91366`, `806aae7`, `7ebe05c`, `7d1d4b4` and `8037f85`, by someone who wrote none of them. No change of columns was accepted wrongly.
+
+| Attacked | Result |
+|---|---|
+| Eight transactions of `ALTER TABLE` by DuckDB, and PyIceberg's return to an earlier schema with and without rows. Each alone, and after another's new column, a column dropped and added again, or a table made anew. Spark's drop from a cached table | Held: no stale change undid another's, and no dropped value came back |
+| Members of structs, lists and maps dropped and added again, widened, renamed and all replaced, in own and imported files, read by PyIceberg, Polars, DuckDB and Spark | Stored values were right. **DuckDB [lost the nulls of structs](../bugs/files-from-before-a-change-of-columns.md), and [an undone rename shut engines out](../bugs/undone-rename-and-imports.md).** Both fixed |
+| Eight more imports of booleans and of other encodings, through the same four | Held. Own files with booleans are not copied |
+| DuckDB's listings, creates, drops and renames beside names in another case | **It [created a table in the wrong namespace](../bugs/tables-that-differ-in-case.md).** Fixed. Other tables stay usable |
+| PyIceberg's own faults, in its SQLite catalog and in ours | **Its filters of [widened columns](../bugs/files-from-before-a-change-of-columns.md) are fixed, at the price of copies. Its [deletes beside nulls](../bugs/pyiceberg-nulls-in-filters.md) lose rows, and are open** |
+
+**Left.** Once DuckDB has met the namespace `S`, it says that the tables of `s` do not exist. An engine that gives a dropped column's name to a new one, in a table with imported files, is told that the outcome is unknown, though it is saved;
+engines are then [refused that table](../../docs/engines.md#what-is-refused), as after a native change.
+
+Trino's tests pass, before and after these fixes.

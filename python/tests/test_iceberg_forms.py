@@ -121,8 +121,69 @@ def test_pyiceberg_reads_a_null_list_of_structs(local):
     assert by_id(local.load("t").scan().to_arrow()) == by_id(table.scan().to_arrow())
 
 
+@pytest.mark.xfail(reason="PyIceberg does so in any table, its own too", strict=True)
+@pytest.mark.parametrize(
+    "where", ["v = 1 or (v is null and id = 0)", "v = 1 or id = 2", f"v < {2**40}"]
+)
+def test_pyiceberg_deletes_just_the_rows_that_match_beside_a_null(local, where):
+    table = appended(local, "t", pa.array([1, None], pa.int32()))
+    left = {1, 2} - set(ids(table.scan(where=where)))
+    local.load("t").delete(where)
+    assert set(ids(table.scan())) == left
+
+
+@pytest.mark.parametrize("is_imported", [False, True])
+def test_pyiceberg_filters_a_widened_column_by_its_new_type(local, old, is_imported):
+    # The zero has an imported file copied before it is widened, and that copy will not do after.
+    narrow = pa.struct({"n": pa.int32(), "x": pa.float32()})
+    values = pa.array([{"n": 1, "x": 0.0}, {"n": None, "x": 0.1}], narrow)
+    table = imported(local, old, "t", values) if is_imported else appended(local, "t", values)
+    for path, wide, where, found in [
+        ("v.n", pa.int64(), f"v.n < {2**40}", [1]),
+        ("v.x", pa.float64(), "v.x > 0.1", [2]),
+    ]:
+        local.check("t", table.scan())
+        table.widen_column(path, wide)
+        assert ids(local.load("t").scan(row_filter=where)) == found
+    shown = [task.file.file_path for task in local.load("t").scan().plan_files()]
+    table.add_column(pa.field("later", pa.int32()))
+    local.load("t")
+    table.widen_column("later", pa.int64())
+    assert [task.file.file_path for task in local.load("t").scan().plan_files()] == shown
+    local.load("t").delete("id = 1")
+    assert ids(table.scan()) == [2]
+
+
+def test_a_rename_that_is_undone_leaves_imported_files_readable(local, old):
+    table = imported(local, old, "t", ["a", "b"])
+    for names in [("v", "w"), ("w", "v")] * 2:
+        local.load("t").update_schema().rename_column(*names).commit()
+        local.check("t", table.scan())
+
+
 STRUCT = pa.struct({"n": pa.int64()})
 OUTER = pa.struct({"in": pa.list_(STRUCT)})
+
+
+@pytest.mark.parametrize("is_imported", [False, True])
+@pytest.mark.parametrize(
+    ("path", "kind", "values"),
+    [
+        ("v.element", pa.list_(STRUCT), [[{"n": 1}, None], []]),
+        ("v.value", pa.map_(pa.string(), STRUCT), [[("a", {"n": 1}), ("b", None)], []]),
+    ],
+    ids=["list", "map"],
+)
+def test_a_struct_whose_members_are_all_new_keeps_its_nulls(
+    local, old, is_imported, path, kind, values
+):
+    values = pa.array(values, kind)
+    table = imported(local, old, "t", values) if is_imported else appended(local, "t", values)
+    for gone, new in ("n", "m"), ("m", "k"):
+        table.add_column(pa.field(new, pa.int64()), within=path)
+        local.check("t", table.scan())
+        table.drop_column(f"{path}.{gone}")
+        local.check("t", table.scan())
 
 
 @pytest.mark.parametrize(
@@ -196,6 +257,16 @@ def test_duckdb_does_not_take_two_tables_in_different_cases_for_one(local, names
     for when in ["pin-both", f"{then:%Y-%m-%dT%H:%M:%S.%fZ}"]:
         with pytest.raises(duckdb.Error, match="in another case"):
             local.duckdb().execute(f'FROM {second.removesuffix("t")}"t@{when}"')
+
+
+def test_duckdb_creates_no_table_in_a_namespace_of_another_case(local):
+    for name in "S.a", "s.b":
+        local.lake.create_table(name, SCHEMA)
+    db = local.duckdb(TOKEN)
+    db.execute('FROM lake."S".a')
+    with pytest.raises(duckdb.Error, match="in another case"):
+        db.execute("CREATE TABLE lake.s.c AS SELECT 1 AS id")
+    assert local.lake.tables() == ["S.a", "s.b"]
 
 
 def test_nor_two_pins(local):

@@ -36,7 +36,7 @@ pub fn add(next: &mut Definition, within: Option<&str>, field: &ArrowField) -> R
     require_unused(siblings, field.name())?;
     siblings.extend(new);
     next.added_at.extend((first..next.next_column).map(|id| (id, next.revision)));
-    note_taken(next, parent, field.name());
+    note_taken(next, parent, first, field.name());
     Ok(())
 }
 
@@ -46,8 +46,9 @@ pub fn rename(next: &mut Definition, path: &str, name: &str) -> Result<()> {
     require_unused(siblings, name)?;
     let field = &mut siblings[index];
     let former = std::mem::replace(&mut field.name, name.to_owned());
-    next.former_names.push(FormerName { id: field.id, parent, name: former, until: next.revision });
-    note_taken(next, parent, name);
+    let id = field.id;
+    next.former_names.push(FormerName { id, parent, name: former, until: next.revision });
+    note_taken(next, parent, id, name);
     Ok(())
 }
 
@@ -143,8 +144,9 @@ fn children(kind: &Type) -> Vec<Field> {
 }
 
 /// A writer that missed this revision would put a reused name's values under the name's old id.
-fn note_taken(next: &mut Definition, parent: ColumnId, name: &str) {
-    if next.former_names.iter().any(|former| former.parent == parent && former.name == name) {
+fn note_taken(next: &mut Definition, parent: ColumnId, id: ColumnId, name: &str) {
+    let mut others = next.former_names.iter().filter(|former| former.id != id);
+    if others.any(|former| former.parent == parent && former.name == name) {
         next.reads_from_revision = next.revision;
     }
 }

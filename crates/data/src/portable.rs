@@ -4,10 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Fields};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
-use ledgerline_format::{DataFile, Definition, LiveFile, Result};
+use ledgerline_format::{ColumnId, DataFile, Definition, Field, LiveFile, Result, Type};
 use parquet::basic::{ConvertedType, Encoding, Repetition, Type as Physical};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::schema::types::Type as Node;
@@ -52,11 +52,52 @@ pub async fn file_form(table: &Definition, file: &DataFile, source: Source) -> R
     let roots = || table.fields.iter().filter_map(|field| origin.find(fields, 0, field));
     let has_floats = roots().any(|root| has_floats(fields[root].data_type()));
     Ok(FileForm {
-        is_portable: roots().all(is_sound),
+        is_portable: roots().all(is_sound) && members_fit(origin, fields, 0, &table.fields),
         has_field_ids,
         is_native: footer.has_checksums,
         has_unchecked_floats: has_floats && !footer.has_checksums,
     })
+}
+
+/// Whether a copy of `file`, of this length, still does after the changes to the table's columns.
+pub async fn copy_fits(
+    table: &Definition,
+    file: &DataFile,
+    bytes: u64,
+    source: Source,
+) -> Result<bool> {
+    let footer = Footer::read(source, &file.location, bytes).await?;
+    Ok(members_fit(Origin::File, footer.fields(), 0, &table.fields))
+}
+
+/// In a list or a map, DuckDB loses a struct's nulls if the file has none of its members.
+fn members_fit(origin: Origin, stored: &Fields, parent: ColumnId, members: &[Field]) -> bool {
+    let pair = |member| Some((origin.find(stored, parent, member)?, member));
+    let mut found = members.iter().filter_map(pair).peekable();
+    (parent == 0 || found.peek().is_some())
+        && found.all(|(index, member)| fits(origin, stored[index].data_type(), member))
+}
+
+/// PyIceberg rounds a filter's number to the file's type, so that must be as wide as the table's.
+fn fits(origin: Origin, stored: &DataType, field: &Field) -> bool {
+    match (stored, &field.kind) {
+        (DataType::Dictionary(_, values), _) => fits(origin, values, field),
+        (_, Type::Int64) => *stored == DataType::Int64,
+        (_, Type::Float64) => *stored == DataType::Float64,
+        (DataType::Struct(stored), Type::Struct(members)) => {
+            members_fit(origin, stored, field.id, members)
+        }
+        (DataType::Map(entries, _), Type::Map { key, value }) => {
+            matches!(entries.data_type(), DataType::Struct(pair) if pair
+                .iter()
+                .zip([key, value])
+                .all(|(stored, part)| fits(origin, stored.data_type(), part)))
+        }
+        (_, Type::List(item) | Type::FixedList(item, _)) => {
+            item_of(stored).is_none_or(|stored| fits(origin, stored.data_type(), item))
+        }
+        _ => true,
+    }
 }
 
 /// Whether a file has a NaN or a zero, by which engines may skip wrongly. Reads all its floats.

@@ -60,10 +60,21 @@ impl Listing {
             }
             When::At(_) => None,
         });
-        twin.map_or(Ok(()), |twin| {
-            Err(unsupported(format!("DuckDB cannot tell {twin:?} from a name in another case")))
-        })
+        twin.map_or(Ok(()), |twin| Err(refusal_of_twin(twin)))
     }
+
+    /// It would create a table in whichever of two such namespaces it had met first.
+    pub fn check_namespace_for_duckdb(&self, namespace: &Namespace) -> Result<()> {
+        let name = namespace.name();
+        let mut others =
+            self.leaves().filter_map(|it| Some(it.get(..namespace.levels.len())?.join(".")));
+        let twin = others.find(|other| *other != name && other.eq_ignore_ascii_case(&name));
+        twin.map_or(Ok(()), |twin| Err(refusal_of_twin(&twin)))
+    }
+}
+
+fn refusal_of_twin(twin: &str) -> Failure {
+    unsupported(format!("DuckDB cannot tell {twin:?} from a name in another case"))
 }
 
 impl Catalog {

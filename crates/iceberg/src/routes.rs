@@ -268,8 +268,13 @@ async fn create_table(
 ) -> Result<Json<Value>> {
     let request = read(body)?;
     let name = TableName::parse(&namespace, &request.name).map_err(invalid)?.writable()?;
-    catalog.namespace(&Namespace::parse(&namespace)?).await?;
-    let answer = catalog.create(&name, request, Library::of(&headers)).await;
+    let (namespace, library) = (Namespace::parse(&namespace)?, Library::of(&headers));
+    let listing = catalog.listing(&namespace.when).await?;
+    listing.properties(&namespace)?;
+    if library == Library::DuckDb {
+        listing.check_namespace_for_duckdb(&namespace)?;
+    }
+    let answer = catalog.create(&name, request, library).await;
     let answer = answer.map_err(|failure| failure.about(&name))?;
     after_write(&catalog, &headers, answer, Occasion::Other).await
 }

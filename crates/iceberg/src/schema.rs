@@ -1,6 +1,7 @@
 //! Schemas and values, both ways. Field ids are the same on both sides. No I/O.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field as ArrowField, TimeUnit as ArrowUnit};
@@ -271,6 +272,15 @@ pub fn had_other_forms(definition: &Definition) -> bool {
     })
 }
 
+/// Whether no field has been widened since, and no struct has lost a member.
+pub fn keeps_forms(earlier: &Definition, later: &Definition) -> bool {
+    let later = BTreeMap::from_iter(all_fields(later).into_iter().map(|(_, it)| (it.id, &it.kind)));
+    all_fields(earlier).iter().all(|(parent, field)| match later.get(&field.id) {
+        Some(kind) => discriminant(*kind) == discriminant(&field.kind),
+        None => *parent == 0,
+    })
+}
+
 /// Whether two fields have had names that differ only in case, which DuckDB takes for one.
 pub fn has_names_alike(definition: &Definition) -> bool {
     let present = all_fields(definition).into_iter().map(|(parent, it)| (parent, &it.name, it.id));
@@ -300,7 +310,8 @@ fn mapping(
     let former = former.filter(|f| f.parent == parent && f.until > definition.reads_from_revision);
     let mut names = BTreeMap::<ColumnId, Vec<&str>>::new();
     let present = fields.iter().map(|(name, field)| (field.id, *name));
-    for (id, name) in former.map(|former| (former.id, former.name.as_str())).chain(present) {
+    for (id, name) in former.map(|former| (former.id, former.name.as_str())).chain(present).unique()
+    {
         names.entry(id).or_default().push(name);
     }
     let entry = |(id, names): (ColumnId, Vec<&str>)| {

@@ -1,7 +1,7 @@
 //! Copies of the data files that engines would misread. Engines are shown a copy in its file's place.
 //!
 //! A copy has the same rows at the same positions, so dead rows are listed as for any file. It is
-//! made once, under the table's definition at the time, and cleanup leaves it as long as its file.
+//! made under the table's definition at the time, and cleanup leaves it as long as its file.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,14 +10,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use ledgerline::{Definition, LiveFile, Table, TableView};
 use ledgerline_bucket::Hedging;
-use ledgerline_data::{FileForm, Source, file_form, holds_odd_floats, portable_copy};
+use ledgerline_data::{FileForm, Source, copy_fits, file_form, holds_odd_floats, portable_copy};
 use ledgerline_format::{FileId, IdSet, Location, layout};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::failure::{Failure, Result, unsupported};
-use crate::schema::{had_other_forms, has_names_alike};
+use crate::schema::{had_other_forms, has_names_alike, keeps_forms};
 
 const FILES_PER_BATCH: usize = 32 << 10;
 const FILES_AT_ONCE: usize = 64;
@@ -37,7 +37,9 @@ pub type Copies = BTreeMap<FileId, FileCopy>;
 
 /// Whether the files that need a copy under one definition, and those copies, do for a later one.
 pub fn carry_over(earlier: &Definition, later: &Definition) -> bool {
-    earlier.reverted_at == later.reverted_at && has_names_alike(earlier) == has_names_alike(later)
+    earlier.reverted_at == later.reverted_at
+        && has_names_alike(earlier) == has_names_alike(later)
+        && keeps_forms(earlier, later)
 }
 
 /// The file of which an engine's URI names a copy, if it names one.
@@ -161,12 +163,13 @@ fn stem(view: &TableView, live: &LiveFile) -> String {
     format!("{}{:016x}-", layout::copies_of(table.id(), live.id), xxh3_64(path.as_bytes()))
 }
 
-/// The first copy that has all the columns of this version, or the note that it needs none. A listing
+/// The first copy that fits the columns of this version, or the note that it needs none. A listing
 /// that lags costs only work.
 async fn find(view: &TableView, live: &LiveFile, is_portable: bool) -> Result<Option<FileCopy>> {
     let (table, definition) = (view.table(), view.definition());
     let (folder, stem) = (layout::copies_of(table.id(), live.id), stem(view, live));
-    let listed = table.lake().logs().objects().list(&folder, None).await?;
+    let objects = table.lake().logs().objects();
+    let listed = objects.list(&folder, None).await?;
     let usable = listed.into_iter().filter_map(|found| {
         let is_meant =
             |name: &&str| name.ends_with(".parquet") || is_portable && name.ends_with(NO_COPY);
@@ -177,5 +180,14 @@ async fn find(view: &TableView, live: &LiveFile, is_portable: bool) -> Result<Op
             .contains(&revision)
             .then_some((revision, copy))
     });
-    Ok(usable.min_by_key(|(revision, _)| *revision).map(|(_, copy)| copy))
+    for (revision, copy) in usable.sorted_by_key(|(revision, _)| *revision) {
+        let source = Source { objects: objects.clone(), key: copy.key.clone() };
+        if revision == definition.revision
+            || copy.key.ends_with(NO_COPY)
+            || copy_fits(definition, &live.file, copy.bytes, source).await?
+        {
+            return Ok(Some(copy));
+        }
+    }
+    Ok(None)
 }

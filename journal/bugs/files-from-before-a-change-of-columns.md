@@ -1,0 +1,13 @@
+# Engines misread files from before a widening, or from before all of a struct's members
+
+**Showed.** In a file from before its column was widened, PyIceberg's `a < 2**40` gave the nulls, and `x > 0.1` missed the `float32` nearest to 0.1, which is greater. It does so in its own tables too.
+And once every member that a file had of a struct in a list or a map was dropped, DuckDB read the null structs as structs of nulls.
+
+**Cause.** PyIceberg binds a filter to each file's types. DuckDB has no member left by which to tell a null. The catalog judged a file by its own form alone, and only once.
+
+**Fix.** Engines are shown [a copy](../../docs/engines.md#copies) of such a file. Files are judged again after a widening or the drop of a member, and so is an earlier copy.
+
+**Test.** `test_pyiceberg_filters_a_widened_column_by_its_new_type` and `test_a_struct_whose_members_are_all_new_keeps_its_nulls`.
+
+**Cost.** It can be great. After a column is widened to `int64` or `float64`, the first load by any engine copies every older file that has the column, and waits for that. The copies double those files' storage until compaction replaces them.
+An imported file with narrower numbers than such a column is copied too. Looking for a copy from an earlier revision reads its footer. Native reads and writes pay nothing.
