@@ -11,3 +11,5 @@ And once every member that a file had of a struct in a list or a map was dropped
 
 **Cost.** It can be great. After a column is widened to `int64` or `float64`, the first load by any engine copies every older file that has the column, and waits for that. The copies double those files' storage until compaction replaces them.
 An imported file with narrower numbers than such a column is copied too. Looking for a copy from an earlier revision reads its footer. Native reads and writes pay nothing.
+
+**Tried.** Forgetting the earlier snapshots too, as after a restore of columns, made a Spark stream fail at a widening. They are kept, with the files that they had.

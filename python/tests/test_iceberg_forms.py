@@ -145,6 +145,8 @@ def test_pyiceberg_filters_a_widened_column_by_its_new_type(local, old, is_impor
         local.check("t", table.scan())
         table.widen_column(path, wide)
         assert ids(local.load("t").scan(row_filter=where)) == found
+        earlier = local.load("t").scan(snapshot_id=table.version() - 1)
+        assert ids(earlier) == [1, 2], "a stream can cross the widening"
     shown = [task.file.file_path for task in local.load("t").scan().plan_files()]
     table.add_column(pa.field("later", pa.int32()))
     local.load("t")

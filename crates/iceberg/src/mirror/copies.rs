@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::failure::{Failure, Result, unsupported};
-use crate::schema::{had_other_forms, has_names_alike, keeps_forms};
+use crate::schema::{had_other_forms, has_names_alike};
 
 const FILES_PER_BATCH: usize = 32 << 10;
 const FILES_AT_ONCE: usize = 64;
@@ -35,11 +35,9 @@ pub struct FileCopy {
 
 pub type Copies = BTreeMap<FileId, FileCopy>;
 
-/// Whether the files that need a copy under one definition, and those copies, do for a later one.
+/// Whether the snapshots that were shown under one definition, and their copies, do for a later one.
 pub fn carry_over(earlier: &Definition, later: &Definition) -> bool {
-    earlier.reverted_at == later.reverted_at
-        && has_names_alike(earlier) == has_names_alike(later)
-        && keeps_forms(earlier, later)
+    earlier.reverted_at == later.reverted_at && has_names_alike(earlier) == has_names_alike(later)
 }
 
 /// The file of which an engine's URI names a copy, if it names one.

@@ -21,7 +21,7 @@ use super::uploads::{Uploads, joined};
 use super::{Dead, Mirror, Served};
 use crate::failure::{Result, invalid};
 use crate::properties::has_full_metrics;
-use crate::schema::Schema;
+use crate::schema::{Schema, keeps_forms};
 
 const CHUNKS_AT_ONCE: usize = 128;
 const FILES_AT_ONCE: usize = 64;
@@ -100,7 +100,8 @@ pub async fn mirror(
         try_join!(contents(Some(view)), contents(before), appends)?;
     let (then, now) = (before.map(TableView::definition), view.definition());
     let carries_over = then.is_some_and(|then| copies::carry_over(then, now));
-    let known = carries_over.then_some((&*old, &was_live));
+    let needs_the_same = carries_over && then.is_some_and(|then| keeps_forms(then, now));
+    let known = needs_the_same.then_some((&*old, &was_live));
     let copies = find_copies(view, day, known, &live, &mut appends).await?;
     // A file that is shown at another path has been replaced, as if by a compaction.
     let moved = copies.keys().chain(old.copies.keys()).copied();
