@@ -40,3 +40,25 @@ No rule of the committer changed, so the model and the simulation need nothing. 
 
 **The changed test was weaker.** A racing restore must now refuse this one, so that had to go. But it was also what made the log refuse a copy with an old revision, and nothing took its place.
 The test now reuses a column's name instead, and failed at that commit.
+
+## Those fixes in turn
+
+Of `1f55e55`, by someone who did not write it.
+
+**No append was lost.** A new race ran on a store of three nodes with a maintainer, directly and through a relay, with and without partitions.
+Three processes appended. Two threads restored through one handle, which also appended and compacted, and whose data files were held up for up to 0.8 s.
+A restore's first upload was taken to be the earliest among the files that its own commit added, so no other put could be mistaken for it.
+
+111 restores were saved, all with copies, and 76 were refused. 1,637 appends began after such an upload and were saved before that restore, and each survived it once.
+The survivors were always the last appends in the log, and whole. With a fault planted in `catch_up`, the script reported a lost append.
+Judged by the handle's first data file after the call, whatever wrote it, the same runs show 49 lost. That bears out the explanation above, though that one run was not replayed.
+
+| Attacked | Result |
+|---|---|
+| A named writer's repeat of a restore whose target has expired | **[It was told so,](../bugs/repeated-restore-expired.md)** and not that it was saved. Older than that commit. Fixed |
+| 15 histories in which three threads sent a stream's batches 371 times in any order, beside 166 restores to random versions, with and without a key | No version had a batch twice, and a replay from last to first left each once |
+| Spark's own stream, rewound five times, twice with a restore in the middle of its replay | Each whole replay left each batch once. Spark's incremental read showed the batches that were saved again |
+| A column renamed, swapped, or dropped and added again during a copy, which then bears a later revision than its fields | The values were right, and PyIceberg, Polars and DuckDB agreed, with filters too |
+
+**The changed test is as strict as in `a7e367e`.** Its demands are the same. The log then refused a copy from before `reverted_at`, and now one from before a reused name:
+either way a revision that was made during the copy is needed. It fails if the copies keep their own. That a racing restore refuses this one has its own test.

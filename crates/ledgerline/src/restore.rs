@@ -11,8 +11,8 @@ use ledgerline_format::{Basis, Change, DataFile, FileId, Filter, IdSet, Refusal,
 use ledgerline_manifest::{attach_edit, attach_ids};
 
 use crate::{
-    Commit, Error, Isolation, LiveFile, Operation, Reason, Result, Table, TableView, Target,
-    Version, invalid,
+    Commit, Isolation, LiveFile, Operation, Reason, Result, Table, TableView, Target, Version,
+    invalid,
 };
 
 const PARTED_AT_ONCE: usize = 4;
@@ -24,7 +24,8 @@ impl Table {
     ///
     /// It copies only the files that would bring back a deleted row which has since left the table.
     pub async fn restore(&self, version: Version) -> Result<Commit> {
-        Box::pin(self.restore_own(&self.view(Target::Version(version)).await?)).await
+        let restore = async { self.restore_own(&self.view(Target::Version(version)).await?).await };
+        self.unless_repeated(Box::pin(restore).await).await
     }
 
     /// Like [`Self::restore`], for a version that is open already, such as a pinned one.
@@ -33,12 +34,15 @@ impl Table {
         if then.table().id != self.id {
             return Err(another());
         }
-        // A copy of the lake has the same ids, and its later versions have files that are not here.
-        let own = self.view(Target::Version(then.version())).await?;
-        if own.log_view().mark != then.log_view().mark {
-            return Err(another());
-        }
-        Box::pin(self.restore_own(&own)).await
+        let restore = async {
+            // A copy of the lake has the same ids, and its later versions have files that are not here.
+            let own = self.view(Target::Version(then.version())).await?;
+            if own.log_view().mark != then.log_view().mark {
+                return Err(another());
+            }
+            self.restore_own(&own).await
+        };
+        self.unless_repeated(Box::pin(restore).await).await
     }
 
     async fn restore_own(&self, then: &TableView) -> Result<Commit> {
@@ -60,18 +64,17 @@ impl Table {
             // Had it kept the basis that it began with, any compaction meanwhile would refuse it,
             // and a busy table could never be restored.
             now = self.latest().await?;
-            if let Err(error) = restore.catch_up(&now.0).await {
-                return self.unless_repeated(restore, error).await;
-            }
+            restore.catch_up(&now.0).await?;
         }
     }
 
-    /// A conflict says "not saved", so a named writer's repeat must not be told of one.
-    async fn unless_repeated(&self, restore: Restore, error: Error) -> Result<Commit> {
-        let change = Some(Arc::new(Change { token: self.token.clone(), ..restore.change }));
-        let (name, basis) = (self.name().to_owned(), Some(restore.basis));
-        let edits = [Edit { table: self.id, name, change, basis }];
-        let saved = self.lake.writer().unless_repeated(&edits, error).await?;
+    /// A named writer's repeat is owed its first answer, even if it met a conflict or its target has
+    /// expired. The log knows a repeat by its token alone.
+    async fn unless_repeated(&self, made: Result<Commit>) -> Result<Commit> {
+        let (Err(error), Some(_)) = (&made, &self.token) else { return made };
+        let change = Some(Arc::new(Change { token: self.token.clone(), ..Change::default() }));
+        let edits = [Edit { table: self.id, name: self.name().to_owned(), change, basis: None }];
+        let saved = Box::pin(self.lake.writer().unless_repeated(&edits, error.clone())).await?;
         Ok(Commit { replayed: saved.replayed, ..Commit::at(saved.id, saved.marks[0]) })
     }
 

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline::arrow::array::{AsArray, StringArray};
-use ledgerline::{CompactOptions, Effort, Error, Isolation, Reason, Token, VacuumOptions, Via};
+use ledgerline::{
+    CompactOptions, Effort, Error, Isolation, Reason, Target, Token, VacuumOptions, Via,
+};
 use ledgerline_bucket::Bucket;
 use ledgerline_bucket::testing::{Fault, Profile, Verb};
 use ledgerline_format::{
@@ -456,6 +458,22 @@ async fn a_restore_that_was_saved_is_not_refused_when_it_is_repeated() {
     let slow = slow_to_copy(&world, &table).once(token);
     let again = futures::join!(slow.restore(deleted), meanwhile).0.unwrap();
     assert_eq!((again.version, again.replayed, count(&table).await), (first.version, true, 6));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_restore_gets_its_first_answer_though_its_target_has_expired() {
+    let world = World::new(20);
+    let (table, deleted) = to_copy(&world).await;
+    let then = table.view(Target::Version(deleted)).await.unwrap();
+    let named = |sequence| table.once(Token { name: "repair".to_owned(), epoch: 0, sequence });
+    let first = named(1).restore(deleted).await.unwrap().version;
+    wait_out(&table, RETENTION_DAYS + ERASURE_DAYS, u32::MAX).await;
+    let latest = table.version().await.unwrap();
+    for again in [named(1).restore(deleted).await, named(1).restore_to(&then).await] {
+        assert_eq!(again.map(|it| (it.version, it.replayed)), Ok((first, true)));
+    }
+    assert!(matches!(named(2).restore(deleted).await, Err(Error::Expired(_))));
+    assert_eq!(table.version().await.unwrap(), latest);
 }
 
 #[tokio::test(start_paused = true)]
