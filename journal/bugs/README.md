@@ -248,6 +248,8 @@ One that is marked open may be so only in part, and its file says which.
 - [A store node went on telling a wrong time after its clock was set right](store-date-stayed-ahead.md)
 - [`DISTINCT` of some `CASE`s raised "Internal error"](distinct-case-internal-error.md)
 - [A correlated subquery took one column for another of the same name](subquery-columns-of-one-name.md)
+- [A correlated subquery lost the total of its `ROLLUP`](subquery-lost-its-total.md)
+- [Some queries that DuckDB answers are refused](valid-queries-that-are-refused.md) **Open**
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)
 - [After 2099, SQL kept no summer time](summer-time-after-2099.md)
 - [`to_timestamp` with a format dropped an hour or a zone](formatted-times.md)

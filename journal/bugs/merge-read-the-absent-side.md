@@ -5,8 +5,8 @@
 
 **Cause.** Every clause is planned over one outer join.
 
-**Fix.** A clause's condition and values may not name a column of the side that has no row, and a change may have a window only in a subquery (`sql/src/edits.rs`).
+**Fix.** A clause's condition and values may not name a column of the side that has no row, even in a subquery, and a change may have a window only in a subquery (`sql/src/edits.rs`).
 
 **Test.** `test_a_change_reads_only_the_rows_that_its_clause_has`.
 
-**Cost.** `UPDATE t SET n = row_number() OVER (...)` is refused too, as in DuckDB. A subquery within such a clause still reads that side as null.
+**Cost.** `UPDATE t SET n = row_number() OVER (...)` is refused too, as in DuckDB.

@@ -8,6 +8,7 @@ That was thought to be all, but there were wrong answers too. In `SELECT id + 10
 
 **Fix.** Each name that may be shared is planned beside the shared columns that it may mean, and a hook takes that column wherever the planner would have found an ordinary one (`sql/src/shared.rs`).
 A sort key that is just a name is left to the planner, since it is first the result's.
+That at first had `SELECT a.id ... GROUP BY id` refused. Now, if one of the shared column and its source is a key and the other is read, both are keys (`sql/src/twins.rs`).
 
 **Test.** `test_sql_names.py`, and `test_a_shared_column_may_be_negated_by_its_bare_name`, against DuckDB.
 

@@ -11,6 +11,6 @@ The fuzzer's subqueries read one table, so it never wrote this.
 **Test.** `test_a_subquery_meets_the_outer_row_by_the_columns_that_it_names`, against DuckDB.
 
 **Cost.** Of 13,636 [random subqueries](../reviews/sql-names-and-writes.md), one that was right is now refused, and 1,636 that were refused are answered.
-The one meets the outer row inside a side of an outer join, which DataFusion could once drop. A debug build also refuses a scalar subquery that groups by a column that needed a copy.
+The one meets the outer row inside a side of an outer join, which DataFusion could once drop. It is [open](valid-queries-that-are-refused.md), with a few others that a review found.
 
 **Tried.** Copies that end at their filter. DataFusion cannot add a column to a side of a join, so we pass them on ourselves.

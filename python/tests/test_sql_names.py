@@ -1,5 +1,7 @@
 """What a name means after `USING` or `NATURAL`, in a correlated subquery, and in a merge."""
 
+from collections import Counter
+
 import duckdb
 import ledgerline as ll
 import pytest
@@ -87,12 +89,87 @@ def test_a_shared_column_is_found_as_any_other_is(lake, script, tables):
         "DELETE FROM c WHERE k * 50 IN (SELECT x AS k FROM a WHERE a.k = c.k)",
         "UPDATE c SET z = (SELECT count(*) FROM a, b WHERE a.k = c.k AND b.k = c.k + 1)",
         "INSERT INTO c SELECT c.k, s.k FROM c, LATERAL (SELECT b.k FROM a, b WHERE a.k = c.k) s",
+        "UPDATE c SET z = (SELECT max(x) AS k FROM a WHERE a.k = c.k GROUP BY a.k)",
+        "UPDATE c SET z = (SELECT max(x) AS k FROM a WHERE a.k = c.k GROUP BY a.k, a.k)",
+        "UPDATE c SET z = (SELECT count(*) FROM a JOIN b ON a.k = b.k AND b.y = c.k)",
+        "DELETE FROM c WHERE EXISTS (SELECT 1 FROM a JOIN b ON a.k = c.k AND b.k = c.z)",
+        "UPDATE c SET z = (SELECT sum(p.x) FROM (SELECT DISTINCT x FROM a WHERE a.k = c.z) p, b "
+        "WHERE b.k = c.k + 1)",
     ],
 )
 def test_a_subquery_meets_the_outer_row_by_the_columns_that_it_names(lake, script):
     script += "; SELECT * FROM c ORDER BY k, z"
     expected = duckdb.connect().execute(TABLES + script).fetchall()
     assert rows(lake.sql(script).to_arrow()) == expected
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT a.k, count(*) FROM a JOIN b USING (k) GROUP BY k",
+        "SELECT k, count(*) FROM a NATURAL LEFT JOIN b GROUP BY a.k",
+        "SELECT b.k, count(a.k) FROM a RIGHT JOIN b USING (k) GROUP BY k",
+        "SELECT a.k FROM a LEFT JOIN b USING (k) GROUP BY 1 HAVING k > 2",
+        "SELECT a.k FROM a LEFT JOIN b USING (k) GROUP BY a.k HAVING a.k > 0 ORDER BY -k LIMIT 2",
+        "SELECT a.k, max(z) FROM a LEFT JOIN b USING (k) NATURAL LEFT JOIN c GROUP BY k",
+        "SELECT (SELECT sum(k) FROM a JOIN b USING (k) WHERE a.k = c.k GROUP BY a.k) FROM c",
+    ],
+)
+def test_groups_of_a_shared_column_are_groups_of_its_source(lake, query):
+    expected = duckdb.connect().execute(TABLES + query).fetchall()
+    assert Counter(rows(lake.sql(query).to_arrow())) == Counter(expected)
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        "a RIGHT JOIN b USING (k)",
+        "b LEFT JOIN a USING (k)",
+        "a FULL JOIN b USING (k) JOIN c USING (k)",
+    ],
+)
+def test_a_side_that_may_be_null_is_not_grouped_with_the_shared_column(lake, tables):
+    with pytest.raises(ll.InvalidInputError, match="GROUP BY"):
+        lake.sql(f"SELECT a.k FROM {tables} GROUP BY k")
+
+
+@pytest.mark.parametrize("keys", ["ROLLUP (k)", "CUBE (k, x)", "GROUPING SETS ((k), ())"])
+@pytest.mark.parametrize(
+    "script",
+    [
+        "DELETE FROM c WHERE NOT EXISTS (SELECT k FROM a WHERE c.z > 7 GROUP BY @)",
+        "SELECT z, n FROM c, LATERAL (SELECT count(*) n FROM a WHERE c.z > 7 GROUP BY @) s",
+    ],
+)
+def test_a_subquery_does_not_lose_the_total_of_its_groups(lake, script, keys):
+    with pytest.raises(ll.InvalidInputError, match="correlated aggregate"):
+        lake.sql(script.replace("@", keys)).to_arrow()
+
+
+@pytest.mark.xfail(
+    raises=ll.InvalidInputError, reason="journal/bugs/valid-queries-that-are-refused.md"
+)
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT (SELECT count(*) FROM a WHERE c.z > 7) FROM c",
+        "SELECT z FROM c WHERE EXISTS (SELECT k FROM a WHERE c.z > 7 GROUP BY ROLLUP (k))",
+        "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM a LEFT JOIN "
+        "(SELECT DISTINCT k FROM b WHERE b.k = c.k) s ON a.k = s.k)",
+        "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM b, "
+        "(SELECT DISTINCT x FROM a WHERE a.k < c.k) s WHERE b.k = c.k)",
+        "SELECT (SELECT max(x) FROM a JOIN b ON a.k < b.k AND c.z > 7 WHERE b.k = c.k "
+        "GROUP BY b.k) FROM c",
+        "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM a, b WHERE a.k = c.k "
+        "AND b.k IN (SELECT k FROM a))",
+        "SELECT max(y) AS k FROM a JOIN b USING (k) GROUP BY x HAVING k > 2",
+        "MERGE INTO c USING b ON c.k = b.k WHEN NOT MATCHED THEN INSERT VALUES (k, y); "
+        "SELECT * FROM c",
+    ],
+)
+def test_what_duckdb_answers_is_not_refused(lake, query):
+    expected = duckdb.connect().execute(TABLES + query).fetchall()
+    assert Counter(rows(lake.sql(query).to_arrow())) == Counter(expected)
 
 
 def test_a_name_that_two_joins_share_is_ambiguous(lake):
@@ -107,6 +184,11 @@ def test_a_name_that_two_joins_share_is_ambiguous(lake):
         (f"{MERGE} WHEN NOT MATCHED BY SOURCE THEN UPDATE SET x = y", "b.y has no row"),
         (f"{MERGE} WHEN NOT MATCHED BY SOURCE AND y IS NULL THEN DELETE", "b.y has no row"),
         (f"{MERGE} WHEN NOT MATCHED THEN INSERT (k) VALUES (row_number() OVER ())", "window"),
+        (
+            f"{MERGE} WHEN NOT MATCHED BY SOURCE AND NOT EXISTS (SELECT 1 FROM c WHERE z = y) "
+            "THEN DELETE",
+            "b.y has no row",
+        ),
         ("UPDATE a SET x = count(*) OVER () WHERE k = 2", "window"),
     ],
 )

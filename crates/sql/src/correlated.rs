@@ -14,8 +14,9 @@ use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuant
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Cast, Distinct, Expr, ExprSchemable, FetchType, Filter, LogicalPlan,
-    LogicalPlanBuilder, Operator, SkipType, binary_expr, ident, lit, scalar_subquery, when,
+    Aggregate, BinaryExpr, Cast, Distinct, Expr, ExprSchemable, FetchType, Filter, GroupingSet,
+    JoinType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, binary_expr, ident, lit,
+    scalar_subquery, when,
 };
 
 /// Rewrites a settled expression that is a subquery of a correlated total. `outer` is what the
@@ -64,7 +65,7 @@ pub fn check_lateral(plan: &LogicalPlan) -> Result<()> {
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
             plan.inputs().into_iter().try_for_each(check_lateral)
         }
-        LogicalPlan::Aggregate(aggregate) if !has_total(&aggregate.input)? => Ok(()),
+        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() && !has_total(&it.input)? => Ok(()),
         _ if has_total(plan)? => refuse(),
         _ => Ok(()),
     }
@@ -97,9 +98,18 @@ pub fn check_distinct(plan: &LogicalPlan) -> Result<()> {
 
 fn has_total(plan: &LogicalPlan) -> Result<bool> {
     plan.exists(|node| {
-        let is_total = matches!(node, LogicalPlan::Aggregate(it) if it.group_expr.is_empty());
+        let is_total =
+            matches!(node, LogicalPlan::Aggregate(it) if it.group_expr.iter().all(has_empty_set));
         Ok(is_total && !node.all_out_ref_exprs().is_empty())
     })
+}
+
+/// Such a set is a total among the groups.
+fn has_empty_set(key: &Expr) -> bool {
+    match key {
+        Expr::GroupingSet(GroupingSet::GroupingSets(sets)) => sets.iter().any(Vec::is_empty),
+        other => matches!(other, Expr::GroupingSet(_)),
+    }
 }
 
 fn refuse<T>() -> Result<T> {
@@ -189,6 +199,20 @@ pub fn unsorted(plan: LogicalPlan) -> Result<LogicalPlan> {
         })
     });
     Ok(unsorted?.data)
+}
+
+/// Makes a filter of what an inner join's condition asks of the outer row, since DataFusion looks
+/// for that only in filters.
+pub fn out_of_join(plan: LogicalPlan) -> Result<LogicalPlan> {
+    match plan {
+        LogicalPlan::Join(mut join) if join.join_type == JoinType::Inner => {
+            let Some(condition) = join.filter.take_if(|it| it.contains_outer()) else {
+                return Ok(LogicalPlan::Join(join));
+            };
+            Filter::try_new(condition, LogicalPlan::Join(join).into()).map(LogicalPlan::Filter)
+        }
+        other => Ok(other),
+    }
 }
 
 /// Makes a column of each computed value that a filter equates with the outer row.

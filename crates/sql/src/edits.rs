@@ -10,7 +10,9 @@ use arrow::compute::{filter_record_batch, is_not_null};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DataFusionError};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{
     Case, Expr, LogicalPlan, LogicalPlanBuilder, TableProviderFilterPushDown, TableType, ident, lit,
 };
@@ -154,6 +156,25 @@ async fn plan(
         .map_err(failed)
 }
 
+/// The columns of the row that an expression reads, by itself or in its subqueries.
+fn columns_read(expr: &Expr) -> Vec<Column> {
+    let mut found = Vec::new();
+    let _ = expr.apply(|part| {
+        match part {
+            Expr::Column(it) | Expr::OuterReferenceColumn(_, it) => found.push(it.clone()),
+            Expr::ScalarSubquery(subquery)
+            | Expr::Exists(Exists { subquery, .. })
+            | Expr::InSubquery(InSubquery { subquery, .. })
+            | Expr::SetComparison(SetComparison { subquery, .. }) => {
+                found.extend(subquery.outer_ref_columns.iter().flat_map(columns_read));
+            }
+            _ => {}
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    found
+}
+
 fn case(branches: impl IntoIterator<Item = (Expr, Expr)>) -> Expr {
     let branches = branches.into_iter().map(|(when, then)| (when.into(), then.into()));
     Expr::Case(Case::new(None, branches.collect(), None))
@@ -203,7 +224,7 @@ impl Change {
             _ => return Ok(()),
         };
         let is_absent = |it: &&Column| it.relation.as_ref().is_some_and(|of| of.table() == absent);
-        match expr.column_refs().into_iter().filter(is_absent).min() {
+        match columns_read(expr).iter().filter(is_absent).min() {
             Some(column) => Err(invalid(format!("{column} has no row in this WHEN NOT MATCHED"))),
             None => Ok(()),
         }

@@ -28,7 +28,7 @@ use crate::sum::ExactSum;
 use crate::tables::quoted;
 use crate::using::{self, UsingPlanner};
 use crate::values::uncast_values;
-use crate::{Answer, failed, grouping, invalid, named, replaced, shared, sorting, spill};
+use crate::{Answer, failed, grouping, invalid, named, replaced, shared, sorting, spill, twins};
 
 pub struct Engine {
     context: SessionContext,
@@ -40,7 +40,8 @@ impl Engine {
     pub fn new() -> Result<Self> {
         let (memory, config) = (Allowance::now(), session().config().clone());
         let threads = config.target_partitions().min(threads_within(memory.limit()));
-        let mut state = shared::register(SessionStateBuilder::new_from_existing(session().clone()))
+        let state = SessionStateBuilder::new_from_existing(session().clone());
+        let mut state = twins::register(shared::register(state))
             .with_config(config.with_target_partitions(threads).with_extension(Arc::new(memory)))
             .with_runtime_env(spill::runtime(memory).map_err(failed)?)
             .with_catalog_list(Arc::new(MemoryCatalogProviderList::new()))

@@ -65,7 +65,7 @@ impl VisitorMut for Prepare {
 }
 
 /// Within a set or `DISTINCT ON`, the planner would take a column's number for a constant.
-fn resolve(key: &mut Expr, items: &[SelectItem]) {
+pub fn resolve(key: &mut Expr, items: &[SelectItem]) {
     let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) = key else {
         return;
     };

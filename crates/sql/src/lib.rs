@@ -37,6 +37,7 @@ mod stack;
 mod statement;
 mod sum;
 mod tables;
+mod twins;
 mod using;
 mod values;
 

@@ -59,7 +59,7 @@ impl<'a> Outer<'a> {
             correlated::check_distinct(&lateral.subquery)?;
         }
         let plan = correlated::name_draws(with_sort_keys(plan, &schema)?)?;
-        set_operations::count_duplicates(correlated::name_keys(plan)?)
+        set_operations::count_duplicates(correlated::name_keys(correlated::out_of_join(plan)?)?)
     }
 
     fn settle_inputs(&self, plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -24,6 +24,7 @@ use datafusion::sql::sqlparser::ast::{
 use crate::shared::{Offer, Offered};
 use crate::sorting::select_of;
 use crate::tables::alias_of;
+use crate::twins;
 
 /// Puts brackets around each such join, since a [`RelationPlanner`] is shown no other joins, and
 /// helps the planner to find the columns that they share by their bare names.
@@ -43,6 +44,7 @@ impl VisitorMut for Prepare {
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
         select.from.iter_mut().for_each(|from| nest(from, &mut self.unnamed));
         Offer::of(sharings(select)).within(select);
+        twins::group(select, &None);
         ControlFlow::Continue(())
     }
 
@@ -57,6 +59,9 @@ impl VisitorMut for Prepare {
                 return self.post_visit_query(inner);
             }
             _ => Offer::of(offered).within_order(&mut query.order_by),
+        }
+        if let SetExpr::Select(select) = &mut *query.body {
+            twins::group(select, &query.order_by);
         }
         ControlFlow::Continue(())
     }
@@ -103,9 +108,44 @@ fn nested(joins: TableWithJoins) -> TableFactor {
 
 /// The joins whose shared columns a query may name.
 fn sharings(select: &ast::Select) -> Vec<Offered> {
+    let joins = joins(select).into_iter().filter_map(Sharing::at_end);
+    joins.map(|it| Offered { table: it.table, names: it.names }).collect()
+}
+
+/// Pairs of a query's tables whose columns of this name, if both have one, are the same: a join's,
+/// and the one that it takes the column from.
+pub fn same_in(select: &ast::Select, name: &str) -> Vec<[String; 2]> {
+    let pairs = joins(select).into_iter().filter_map(|from| {
+        let table = Sharing::at_end(from)?.table;
+        Some(sources(from, name).into_iter().map(move |source| [table.clone(), source]))
+    });
+    pairs.flatten().collect()
+}
+
+/// The tables of which any that has this name gives these joins their column of it.
+fn sources(from: &TableWithJoins, name: &str) -> Vec<String> {
+    let has = |it: &Sharing| it.names.as_ref().is_none_or(|it| it.iter().any(|it| it == name));
+    let is_nested = |it: &TableFactor| matches!(it, TableFactor::NestedJoin { alias: None, .. });
+    let side = |relation: &TableFactor, joins: &[ast::Join]| {
+        sources(&TableWithJoins { relation: relation.clone(), joins: joins.to_vec() }, name)
+    };
+    match (Sharing::at_end(from).filter(has).map(|it| it.kind), &from.relation, &from.joins[..]) {
+        (Some(JoinType::Full), ..) => Vec::new(),
+        (Some(JoinType::Right), _, [.., last]) => side(&last.relation, &[]),
+        (Some(_), first, [others @ .., _]) => side(first, others),
+        (_, TableFactor::NestedJoin { table_with_joins, alias: None }, []) => {
+            sources(table_with_joins, name)
+        }
+        _ if factors(from).any(is_nested) => Vec::new(),
+        _ => table_names(from),
+    }
+}
+
+/// All the joins whose tables a query may name.
+fn joins(select: &ast::Select) -> Vec<&TableWithJoins> {
     let (mut unseen, mut found) = (Vec::from_iter(&select.from), Vec::new());
     while let Some(from) = unseen.pop() {
-        found.extend(Sharing::at_end(from).map(|it| Offered { table: it.table, names: it.names }));
+        found.push(from);
         for factor in factors(from) {
             if let TableFactor::NestedJoin { table_with_joins, alias: None } = factor {
                 unseen.push(table_with_joins);

@@ -12,7 +12,9 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr_rewriter::replace_col;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator,
+};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 
 /// It runs just before the rules that make the joins, since others move conditions and drop names.
@@ -32,7 +34,7 @@ impl OptimizerRule for NamePulled {
         plan.transform_down_with_subqueries(|plan| {
             let LogicalPlan::Subquery(subquery) = plan else { return Ok(Transformed::no(plan)) };
             let mut names = Names::of(&subquery.subquery, config.alias_generator())?;
-            let mut named = names.give((*subquery.subquery).clone())?;
+            let mut named = names.give((*subquery.subquery).clone(), false)?;
             if named.data.schema().fields().len() > subquery.subquery.schema().fields().len() {
                 let rows = LogicalPlanBuilder::new(named.data);
                 named.data = rows.project(columns(&subquery.subquery))?.build()?;
@@ -52,6 +54,8 @@ struct Names<'a> {
     has_alias: bool,
     /// Each column that has been copied, and its copy.
     copies: Vec<(Column, Column)>,
+    /// The copies that have one value for each outer row.
+    fixed: Vec<String>,
     aliases: &'a AliasGenerator,
 }
 
@@ -62,6 +66,7 @@ impl<'a> Names<'a> {
             others: Vec::new(),
             has_alias: false,
             copies: Vec::new(),
+            fixed: Vec::new(),
             aliases,
         };
         names.learn(plan)?;
@@ -104,13 +109,14 @@ impl<'a> Names<'a> {
             || self.others.iter().any(is_like)
     }
 
-    fn give(&mut self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    fn give(&mut self, plan: LogicalPlan, is_joined: bool) -> Result<Transformed<LogicalPlan>> {
         if self.pulled.is_empty() || matches!(plan, LogicalPlan::Subquery(_)) {
             return Ok(Transformed::no(plan));
         }
-        let mut plan = plan.map_children(|input| self.give(input))?;
+        let are_joined = is_joined || matches!(plan, LogicalPlan::Join(_));
+        let mut plan = plan.map_children(|input| self.give(input, are_joined))?;
         if plan.transformed {
-            plan.data = self.with_copies(plan.data).recompute_schema()?;
+            plan.data = self.with_copies(plan.data, is_joined).recompute_schema()?;
         }
         plan.transform_data(|plan| match &plan {
             LogicalPlan::Filter(filter) => {
@@ -135,6 +141,7 @@ impl<'a> Names<'a> {
         let terms =
             terms.map(|it| if it.contains_outer() { replace_col(it, &changes) } else { Ok(it) });
         let predicate = conjunction(terms.collect::<Result<Vec<_>>>()?).unwrap_or_default();
+        self.fixed.extend(split_conjunction(&predicate).into_iter().filter_map(equated));
         let copies =
             old.iter().zip(&new).map(|(old, new)| Expr::from(old.clone()).alias(&new.name));
         let rows = LogicalPlanBuilder::new_from_arc(filter.input.clone());
@@ -142,7 +149,7 @@ impl<'a> Names<'a> {
     }
 
     /// Passes the copies on. DataFusion would too, but not from a side of a join.
-    fn with_copies(&self, mut plan: LogicalPlan) -> LogicalPlan {
+    fn with_copies(&self, mut plan: LogicalPlan, is_joined: bool) -> LogicalPlan {
         let (values, input, are_keys) = match &mut plan {
             LogicalPlan::Projection(it) => (&mut it.expr, &it.input, false),
             LogicalPlan::Aggregate(it) => (&mut it.group_expr, &it.input, true),
@@ -150,13 +157,35 @@ impl<'a> Names<'a> {
         };
         for column in input.schema().columns() {
             let copied = self.copies.iter().find(|(_, copy)| copy.name == column.name);
-            // The copy of a key splits no group.
-            if copied.is_some_and(|(old, _)| !are_keys || values.contains(&old.clone().into())) {
-                values.push(column.into());
+            let Some((old, _)) = copied else { continue };
+            // Neither the copy of a key nor a fixed value splits a group.
+            let is_plain = values.first().is_some_and(|it| !matches!(it, Expr::GroupingSet(_)));
+            let is_fixed = is_joined && is_plain && self.fixed.contains(&column.name);
+            let is_passed = !are_keys || values.contains(&old.clone().into()) || is_fixed;
+            // A scalar subquery may be grouped only by what its filter reads.
+            if are_keys && makes(input, &column) {
+                let copy =
+                    Expr::from(column.clone()).alias_qualified(old.relation.clone(), &old.name);
+                let keys = values.iter_mut().filter(|it| it.try_as_col() == Some(old));
+                keys.for_each(|key| *key = copy.clone());
             }
+            values.extend(is_passed.then(|| column.into()));
         }
         plan
     }
+}
+
+/// Whether this is the very filter that a copy was made for.
+fn makes(plan: &LogicalPlan, copy: &Column) -> bool {
+    matches!(plan, LogicalPlan::Filter(it) if it.predicate.column_refs().contains(copy))
+}
+
+/// The name of the column that a condition equates with the outer row.
+fn equated(term: &Expr) -> Option<String> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = term else { return None };
+    let (inner, outer) = if left.contains_outer() { (right, left) } else { (left, right) };
+    let is_outer = outer.contains_outer() && !outer.any_column_refs();
+    inner.try_as_col().filter(|_| is_outer).map(|it| it.name.clone())
 }
 
 fn columns(plan: &LogicalPlan) -> impl Iterator<Item = Expr> + use<> {

@@ -1,0 +1,104 @@
+//! After `a JOIN b USING (id)`, groups of `id` are groups of `a.id`, and the reverse.
+//!
+//! To the planner these are [two columns](crate::using). So if one is a key and the query reads the
+//! other, that becomes a key too. It splits no group.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result};
+use datafusion::execution::SessionStateBuilder;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExpr};
+use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Visit, Visitor};
+use ledgerline_data::language::call;
+
+use crate::sorting::{bare, stand_in};
+use crate::tables::quoted;
+use crate::{grouping, shared, using};
+
+/// Given a key and two columns, it is the one that the key is not, or else the key again.
+const TWIN: &str = "@twin";
+
+pub fn register(mut state: SessionStateBuilder) -> SessionStateBuilder {
+    state.scalar_functions().get_or_insert_default().push(stand_in(TWIN, DataType::Null).into());
+    state.expr_planners().get_or_insert_default().insert(0, Arc::new(Twin));
+    state
+}
+
+/// Adds the keys to a query whose [`shared`] columns have been offered.
+pub fn group(select: &mut ast::Select, order: &Option<ast::OrderBy>) {
+    let GroupByExpr::Expressions(keys, _) = &select.group_by else { return };
+    let mut twins = Vec::new();
+    for mut key in keys.iter().cloned() {
+        grouping::resolve(&mut key, &select.projection);
+        let (own, name) = match shared::name_in(bare(&key)).unwrap_or(bare(&key)) {
+            ast::Expr::Identifier(name) => (None, name),
+            ast::Expr::CompoundIdentifier(path) if path.len() == 2 => (Some(&path[0]), &path[1]),
+            _ => continue,
+        };
+        for [join, source] in using::same_in(select, &name.value) {
+            let other = [if own.is_some() { &join } else { &source }, &name.value];
+            let is_read = reads(&select.projection, other)
+                || reads(&select.having, other)
+                || reads(&select.qualify, other)
+                || reads(order, other);
+            if is_read && own.is_none_or(|it| it.value == source) {
+                let path = |of| ast::Expr::CompoundIdentifier(vec![quoted(of), name.clone()]);
+                twins.push(call(TWIN, [key.clone(), path(&join), path(&source)]));
+            }
+        }
+    }
+    if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+        keys.extend(twins);
+    }
+}
+
+/// Whether it names this column outside of an aggregate.
+fn reads(part: &impl Visit, column: [&String; 2]) -> bool {
+    part.visit(&mut Search { column, aggregates: 0 }).is_break()
+}
+
+struct Search<'a> {
+    column: [&'a String; 2],
+    aggregates: usize,
+}
+
+impl Visitor for Search<'_> {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+        self.aggregates += usize::from(grouping::is_aggregate(expr));
+        match (expr, self.aggregates) {
+            (ast::Expr::CompoundIdentifier(path), 0)
+                if path.iter().map(|it| &it.value).eq(self.column) =>
+            {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
+    fn post_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+        self.aggregates -= usize::from(grouping::is_aggregate(expr));
+        ControlFlow::Continue(())
+    }
+}
+
+#[derive(Debug)]
+struct Twin;
+
+impl ExprPlanner for Twin {
+    fn plan_scalar(
+        &self,
+        call: RawScalarExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawScalarExpr>> {
+        let (TWIN, [key, pair @ ..]) = (call.func.name(), &call.args[..]) else {
+            return Ok(PlannerResult::Original(call));
+        };
+        let exist = pair.iter().all(|it| it.try_as_col().is_some_and(|it| schema.has_column(it)));
+        let twin = pair.iter().find(|it| exist && pair.contains(key) && *it != key);
+        Ok(PlannerResult::Planned(twin.unwrap_or(key).clone()))
+    }
+}

@@ -1,0 +1,23 @@
+# Some queries that DuckDB answers are refused
+
+**Open.** Each is an error, never a wrong answer. `test_what_duckdb_answers_is_not_refused` is expected to fail.
+
+**Showed.** Mostly in DataFusion's own words, in [random subqueries](../reviews/sql-names-and-writes.md):
+
+| A correlated subquery that | Instead |
+|---|---|
+| reads the outer row in the `ON` of an outer join, in a side that may be null, in a union, or under a window other than by `=` | Write a join |
+| is an aggregate with a condition on the outer row alone, as in `(SELECT count(*) FROM a WHERE c.z > 7)` | Put that condition in a `CASE` around it |
+| has [a total among its groups](subquery-lost-its-total.md), as `ROLLUP` does | Join to a grouped subquery |
+| joins groups or `DISTINCT` rows that meet the outer row other than by `column = ...`, or filters them by another subquery | Write a join |
+| has two tables with a name that a subquery within it uses bare | Give the name its table |
+
+A debug build also refuses some scalar subqueries with both a join and `GROUP BY`, by a check that DataFusion makes there after each rule.
+
+Two names are refused too. In `SELECT max(y) AS k ... HAVING k > 2`, `k` is the tables' column if they have one, as in PostgreSQL, and so must be grouped.
+In a merge's `WHEN NOT MATCHED`, a bare name that both sides have is ambiguous, though one side has no row.
+
+**Cause.** DataFusion runs a correlated subquery only as a join, and can make one only of some shapes.
+
+**Tried.** Rewrites for single shapes: an inner join's `ON` is now made a filter, and columns that are equated with the outer row pass through groups.
+The rest needs a general way to join a subquery to the outer rows' distinct values, which was not tried.
