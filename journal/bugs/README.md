@@ -250,6 +250,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A correlated subquery took one column for another of the same name](subquery-columns-of-one-name.md)
 - [A correlated subquery lost the total of its `ROLLUP`](subquery-lost-its-total.md)
 - [Some queries that DuckDB answers are refused](valid-queries-that-are-refused.md) **Open**
+- [Groups could not be sorted by a value that has no name](sorted-by-a-value-with-no-name.md)
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)
 - [After 2099, SQL kept no summer time](summer-time-after-2099.md)
 - [`to_timestamp` with a format dropped an hour or a zone](formatted-times.md)

@@ -14,7 +14,8 @@
 
 A debug build also refuses some scalar subqueries with both a join and `GROUP BY`, by a check that DataFusion makes there after each rule.
 
-Two names are refused too. In `SELECT max(y) AS k ... HAVING k > 2`, `k` is the tables' column if they have one, as in PostgreSQL, and so must be grouped.
+Some names are refused too. In `SELECT max(y) AS k ... HAVING k > 2`, `k` is the tables' column if they have one, as in PostgreSQL, and so must be grouped.
+After `USING (k)`, grouping sets of `k` do not let `a.k` be selected, nor the reverse, and groups of an unselected `a.k` cannot be sorted by just `k`.
 In a merge's `WHEN NOT MATCHED`, a bare name that both sides have is ambiguous, though one side has no row.
 
 **Cause.** DataFusion runs a correlated subquery only as a join, and can make one only of some shapes.

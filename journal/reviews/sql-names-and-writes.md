@@ -25,4 +25,18 @@ None of the seven differences was a wrong answer of ours:
 Two kinds of refusal were faults. One is [an internal error](../bugs/distinct-case-internal-error.md).
 The other, "No field named `__correlated_sq_1.n`", led to the subqueries above: **a refusal in DataFusion's own words may have a wrong answer beside it.**
 
-**Not covered.** A subquery that reads the outer row in a join's `ON` is refused, as before. The fuzzer's grammar still has no correlated subquery over a join. The long run was of the build before these fixes.
+**Not covered.** The fuzzer's grammar still has no correlated subquery over a join. The long run was of the build before these fixes.
+
+## A review of those fixes
+
+By someone who did not write `5c38fde`. Each query was put to it or to the fixes below, to `c511f11`, and to DuckDB and SQLite.
+
+| Attacked | Result |
+|---|---|
+| About 7,000 random correlated subqueries over joins, groups, windows, unions and `LATERAL` | No column was taken for another. One older wrong answer: [a `ROLLUP` lost its total](../bugs/subquery-lost-its-total.md). Fixed. Some with groups under a join, or grouped by a copied column, had become refusals. Most are now answered, and so is an outer reference in an inner join's `ON` |
+| About 100 queries of shared columns by hand, and 1,600 random ones with groups | **`SELECT a.k ... USING (k) GROUP BY k` had been right and was refused.** `ORDER BY -k` could still take the result's `k`, if only `a.k` was grouped. Both fixed. Older: [`ORDER BY 2` of `round(avg(x))` was refused](../bugs/sorted-by-a-value-with-no-name.md). Fixed |
+| 16 merges, updates and deletes | None that DuckDB takes is newly refused. A subquery could still read the side that has no row. Fixed |
+| Aggregates without the check of their input's schema | Eight queries of values that only one plan knows to be never null, in groups, sets, unions, outer joins and recursion: no wrong answer and no panic. A true difference of types would now fail later; none was found |
+| The change to `test_a_format_s_zone_is_read_as_a_cast_reads_it` | As strict: 19:30 in New York in July is the same day in UTC, so it expects the same values. `test_a_formatted_date_is_the_day_that_is_written` tells the two rules apart |
+
+[What is still refused](../bugs/valid-queries-that-are-refused.md) is open. The fixes ran in a debug build only.

@@ -113,6 +113,7 @@ def test_a_subquery_meets_the_outer_row_by_the_columns_that_it_names(lake, scrip
         "SELECT a.k FROM a LEFT JOIN b USING (k) GROUP BY a.k HAVING a.k > 0 ORDER BY -k LIMIT 2",
         "SELECT a.k, max(z) FROM a LEFT JOIN b USING (k) NATURAL LEFT JOIN c GROUP BY k",
         "SELECT (SELECT sum(k) FROM a JOIN b USING (k) WHERE a.k = c.k GROUP BY a.k) FROM c",
+        "SELECT -b.k AS k FROM a JOIN b USING (k) GROUP BY b.k, a.k ORDER BY -k LIMIT 1",
     ],
 )
 def test_groups_of_a_shared_column_are_groups_of_its_source(lake, query):
@@ -146,8 +147,27 @@ def test_a_subquery_does_not_lose_the_total_of_its_groups(lake, script, keys):
         lake.sql(script.replace("@", keys)).to_arrow()
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT k + 1, count(*) FROM a GROUP BY k ORDER BY 1",
+        "SELECT k, -sum(x) FROM a GROUP BY k ORDER BY 2 LIMIT 3",
+        "SELECT k, abs(sum(x) - 31) FROM a GROUP BY k ORDER BY abs(sum(x) - 31), max(x)",
+        "SELECT DISTINCT -count(*) FROM a GROUP BY k ORDER BY 1",
+        "SELECT rank() OVER (ORDER BY -sum(x)), k FROM a GROUP BY k ORDER BY 1",
+        "SELECT -k, count(*) + 1 FROM a NATURAL FULL JOIN b GROUP BY k ORDER BY 2, 1",
+    ],
+)
+def test_groups_are_sorted_by_a_value_that_has_no_name(lake, query):
+    expected = duckdb.connect().execute(TABLES + query).fetchall()
+    assert rows(lake.sql(query).to_arrow()) == expected
+
+
+# Not strict, since an optimised build answers the scalar subquery with groups.
 @pytest.mark.xfail(
-    raises=ll.InvalidInputError, reason="journal/bugs/valid-queries-that-are-refused.md"
+    strict=False,
+    raises=ll.InvalidInputError,
+    reason="journal/bugs/valid-queries-that-are-refused.md",
 )
 @pytest.mark.parametrize(
     "query",
@@ -163,6 +183,7 @@ def test_a_subquery_does_not_lose_the_total_of_its_groups(lake, script, keys):
         "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM a, b WHERE a.k = c.k "
         "AND b.k IN (SELECT k FROM a))",
         "SELECT max(y) AS k FROM a JOIN b USING (k) GROUP BY x HAVING k > 2",
+        "SELECT a.k FROM a JOIN b USING (k) GROUP BY ROLLUP (k)",
         "MERGE INTO c USING b ON c.k = b.k WHEN NOT MATCHED THEN INSERT VALUES (k, y); "
         "SELECT * FROM c",
     ],

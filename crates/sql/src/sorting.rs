@@ -29,9 +29,11 @@ use crate::using;
 const HIDDEN: &str = "@name";
 /// The same within an aggregate or a window, where the planner may see the table's column at once.
 const OF_TABLE: &str = "@column";
+/// Stands for the result's column at a place. It is given nothing and that place, each after an `@`.
+const PLACE: &str = "@place";
 
 pub fn register(state: &mut SessionState) -> Result<()> {
-    for name in [HIDDEN, OF_TABLE] {
+    for name in [HIDDEN, OF_TABLE, PLACE] {
         state.register_udf(stand_in(name, DataType::Null).into())?;
     }
     state.register_expr_planner(Arc::new(Typed))
@@ -102,7 +104,10 @@ impl VisitorMut for Prepare {
             && let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) =
                 &mut query.order_by
         {
-            keys.iter_mut().for_each(|key| prepare_key(&mut key.expr, select));
+            for key in keys {
+                prepare_key(&mut key.expr, select);
+                hide_place(&mut key.expr, select);
+            }
         }
         ControlFlow::Continue(())
     }
@@ -153,6 +158,41 @@ fn prepare_key(key: &mut ast::Expr, select: &ast::Select) {
     let has_groups = select.group_by != ast::GroupByExpr::Expressions(Vec::new(), Vec::new());
     let hides_all = select.distinct == Some(ast::Distinct::Distinct) && !has_groups;
     let _ = key.visit(&mut Hide { aliases, casts, hides_all, skipped: 0, in_total: 0 });
+}
+
+/// After groups, the planner would refuse a column that is computed from them and has no name.
+fn hide_place(key: &mut ast::Expr, select: &ast::Select) {
+    let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(place, _), .. }) = key
+    else {
+        return;
+    };
+    let mut items = select.projection.iter().take_while(|item| {
+        matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. })
+    });
+    let at = place.parse::<usize>().ok().and_then(|it| it.checked_sub(1));
+    if let Some((at, SelectItem::UnnamedExpr(value))) = at.and_then(|at| Some((at, items.nth(at)?)))
+        && name_of(value).is_none()
+    {
+        *key = hidden_by(PLACE, "", &at.to_string());
+    }
+}
+
+/// What a name within a key has become if the result has it too. The table may be empty.
+pub fn hidden(table: &str, name: &str) -> ast::Expr {
+    hidden_by(HIDDEN, table, name)
+}
+
+fn hidden_by(function: &str, table: &str, name: &str) -> ast::Expr {
+    let text = |it| ast::Expr::value(ast::Value::SingleQuotedString(format!("@{it}")));
+    call(function, [text(table), text(name)])
+}
+
+/// The place of the column that a key stands for.
+fn place_of(key: &Expr) -> Option<usize> {
+    match key {
+        Expr::ScalarFunction(call) if call.name() == PLACE => texts(&call.args)?.1.parse().ok(),
+        _ => None,
+    }
 }
 
 pub fn bare(expr: &ast::Expr) -> &ast::Expr {
@@ -218,9 +258,8 @@ impl VisitorMut for Hide<'_> {
                 if (self.hides(name) || self.hides(table))
                     && (self.in_total == 0 || table.is_empty()) =>
             {
-                let text = |it| ast::Expr::value(ast::Value::SingleQuotedString(format!("@{it}")));
                 let function = if self.in_total == 0 { HIDDEN } else { OF_TABLE };
-                *expr = call(function, [text(table), text(name)]);
+                *expr = hidden_by(function, table, name);
             }
             _ => {
                 self.in_total += usize::from(is_total(expr));
@@ -247,6 +286,12 @@ fn is_total(expr: &ast::Expr) -> bool {
 /// Looks up the hidden names of a sort that is not settled yet.
 pub fn resolved(plan: LogicalPlan) -> Result<LogicalPlan> {
     let LogicalPlan::Sort(mut sort) = plan else { return Ok(plan) };
+    let columns = sort.input.schema().columns();
+    for key in &mut sort.expr {
+        if let Some(column) = place_of(&key.expr).and_then(|at| columns.get(at)) {
+            key.expr = column.clone().into();
+        }
+    }
     let (below, is_distinct) = match &*sort.input {
         LogicalPlan::Distinct(Distinct::All(below)) => (&**below, true),
         other => (other, false),

@@ -13,7 +13,7 @@ use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExp
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr, Visit, Visitor};
 use ledgerline_data::language::call;
 
-use crate::sorting::{bare, stand_in};
+use crate::sorting::{bare, hidden, stand_in};
 use crate::tables::quoted;
 use crate::{grouping, shared, using};
 
@@ -56,11 +56,14 @@ pub fn group(select: &mut ast::Select, order: &Option<ast::OrderBy>) {
 
 /// Whether it names this column outside of an aggregate.
 fn reads(part: &impl Visit, column: [&String; 2]) -> bool {
-    part.visit(&mut Search { column, aggregates: 0 }).is_break()
+    let [table, name] = column;
+    let hidden = hidden(if using::is_shared(table) { "" } else { table }, name);
+    part.visit(&mut Search { column, hidden, aggregates: 0 }).is_break()
 }
 
 struct Search<'a> {
     column: [&'a String; 2],
+    hidden: ast::Expr,
     aggregates: usize,
 }
 
@@ -75,6 +78,7 @@ impl Visitor for Search<'_> {
             {
                 ControlFlow::Break(())
             }
+            (_, 0) if *expr == self.hidden => ControlFlow::Break(()),
             _ => ControlFlow::Continue(()),
         }
     }
