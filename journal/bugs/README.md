@@ -158,6 +158,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A writer that had been held up hid the loss of a log's last segment](bookmark-of-a-slow-writer.md)
 - [A bookmark that was put back hid the loss of a log's last segments](bookmark-put-back.md)
 - [The segment that a refused writer left in a lost place passed for the lost one](segment-in-a-lost-place.md)
+- [A lost verdict passed for none, and a refused one for the true one](verdict-in-a-lost-place.md)
 - [Engines were shown another version's files, in a backup whose cache was ahead of its log](cache-ahead-of-its-log.md)
 - [`changes` called a sound file corrupt after a column was widened, dropped and restored](changes-across-a-restored-column.md)
 - [CSV made a null of an empty text, and lost rows of one column](csv-empty-text-and-null.md)

@@ -3,13 +3,15 @@
 
 mod common;
 
-use common::{FULL, HOUR, MINUTE, Process, World};
+use common::{FULL, HOUR, MINUTE, Process, World, adding, edit};
+use futures::future::try_join_all;
 use ledgerline_bucket::testing::{Fault, Listing, Profile, Verb};
 use ledgerline_bucket::{Bucket, Hedging};
 use ledgerline_cleanup::{vacuum_lake, vacuum_table};
-use ledgerline_commit::{Delivery, Local, Route};
-use ledgerline_format::{Error, LogId, Position, Record, Request, TableId, layout};
+use ledgerline_commit::{Delivery, Local, Options, Route, Writer};
+use ledgerline_format::{Action, Error, LogId, Position, Record, Request, TableId, layout};
 use ledgerline_log::Target;
+use ledgerline_relay::{Router, Via};
 use tokio::time::{Instant, sleep};
 
 /// A table with so many commits, and its last position.
@@ -492,6 +494,95 @@ async fn verify_finds_a_segment_in_a_lost_place_however_much_was_built_on_it() {
         matches!(error, Error::Corrupt { .. }) && error.to_string().contains(&place),
         "{error}"
     );
+}
+
+fn with_usual_checkpoints(process: Process) -> Process {
+    let router = Router::new(process.logs.objects().clone(), Via::Direct, None);
+    Process { writer: Writer::new(process.logs.clone(), router, Options::default()), ..process }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_old_version_is_read_from_a_segment_in_a_lost_place() {
+    for (before, has_witness) in (32..42).flat_map(|before| [(before, true), (before, false)]) {
+        let world = World::new(1);
+        let (table, _) = table_of(&world, 0).await;
+        let [writer, other] = [(); 2].map(|()| with_usual_checkpoints(remote(&world)));
+        // With few commits before the place and many just after, a reader guesses that it is near.
+        for _ in 0..=before {
+            let _ = writer.writer.record(table.into(), Action::Nothing).await.unwrap();
+        }
+        sleep(MINUTE / 60).await;
+        let place = other.logs.log(table).refresh().await.unwrap().state.position + 1;
+        let version = other.append(table).await.unwrap();
+        let files = other.files(table, Target::Latest).await.unwrap();
+        try_join_all((0..30).map(|_| other.append(table))).await.unwrap();
+        for _ in 0..80 {
+            other.append(table).await.unwrap();
+        }
+        other.writer.close().await;
+        world.bucket.delete(&[layout::segment(table.into(), place)]).await.unwrap();
+        if !has_witness {
+            world.bucket.delete(&[layout::witness(table.into(), place)]).await.unwrap();
+        }
+        assert!(writer.append(table).await.is_err());
+        let read = remote(&world).files(table, Target::Version(version)).await;
+        assert!(read.as_ref() == Ok(&files) || is_corrupt(read), "{before} {has_witness}");
+    }
+}
+
+/// A saved transaction that its tables have yet to note, whose verdict is then lost.
+/// Gives a process that wrote the lake's segment before that, one of the tables, and what was lost.
+async fn lose_a_verdict(world: &World) -> (Process, TableId, String, bytes::Bytes) {
+    let (warm, writer) = (remote(world), remote(world));
+    let mut edits = Vec::new();
+    for name in ["a", "b"] {
+        let table = warm.create(name, HOUR * 9, MINUTE).await;
+        edits.push(edit(table, adding(writer.upload(table).await.unwrap()), None));
+    }
+    sleep(MINUTE / 60).await;
+    let table = edits[0].table;
+    let saved = writer.writer.commit(edits).await.unwrap();
+    writer.faulty.script(|_, key| key.starts_with("tables/").then_some(Fault::Rejected));
+    sleep(MINUTE / 60).await;
+    let key = layout::segment(LogId::Lake, saved.marks[0].lake);
+    let bytes = world.bucket.get(&key, None).await.unwrap().unwrap().bytes;
+    world.bucket.delete(std::slice::from_ref(&key)).await.unwrap();
+    (warm, table, key, bytes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_whose_verdict_is_lost_does_not_pass_for_undecided() {
+    for lost_too in 0..3 {
+        let world = World::new(1);
+        let (_, table, key, _) = lose_a_verdict(&world).await;
+        let place = key.rsplit('/').next().unwrap().parse().unwrap();
+        let proofs = [layout::bookmark(LogId::Lake), layout::witness(LogId::Lake, place)];
+        world.bucket.delete(proofs.get(lost_too..=lost_too).unwrap_or(&[])).await.unwrap();
+        assert!(is_corrupt(remote(&world).files(table, Target::Latest).await), "{lost_too}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_table_notes_a_verdict_that_was_left_in_a_lost_place() {
+    for lost_too in 0..3 {
+        let world = World::new(1);
+        let (warm, table, key, bytes) = lose_a_verdict(&world).await;
+        let place = key.rsplit('/').next().unwrap().parse().unwrap();
+        let proofs = [layout::bookmark(LogId::Lake), layout::witness(LogId::Lake, place)];
+        world.bucket.delete(proofs.get(lost_too..=lost_too).unwrap_or(&[])).await.unwrap();
+        let head = warm.logs.log(table).refresh().await.unwrap();
+        let abort = Request::Abort(head.state.undecided().next().unwrap());
+        let delivery = Delivery::default();
+        assert!(is_corrupt(Local.submit(&warm.writer, LogId::Lake, abort, &delivery).await));
+        assert!(world.bucket.get(&key, None).await.unwrap().is_some());
+        let next = remote(&world);
+        let appended = next.append(table).await;
+        next.writer.close().await;
+
+        world.bucket.put(&key, bytes).await.unwrap();
+        let files = remote(&world).files(table, Target::Latest).await.unwrap();
+        assert_eq!(files.len(), 2, "the transaction is gone, and the append gave {appended:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

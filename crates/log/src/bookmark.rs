@@ -133,10 +133,35 @@ impl Log {
         Err(self.replaced(lost))
     }
 
+    /// Fails if one of these consecutive segments, which were read apart from any head, took the place
+    /// of a lost one, or if `told` names a later one that they do not lead to.
+    pub(crate) async fn check_stretch(
+        &self,
+        segments: &[Segment],
+        told: Option<Bookmark>,
+    ) -> Result<()> {
+        let run = Vec::from_iter(segments.iter().map(bookmark_of));
+        let Some(&end) = run.last() else { return Ok(()) };
+        if let Some(stray) = run.iter().find(|it| contradicts(told, it)) {
+            return Err(self.replaced(*stray));
+        }
+        let (lost, ()) = futures::try_join!(
+            self.find_lost(self.still_unchecked(&run)),
+            self.check_unless_trimmed(end, [told, None])
+        )?;
+        lost.map_or(Ok(()), |lost| Err(self.replaced(lost)))
+    }
+
+    /// Fails if a witness shows that the segment after this one has been lost.
+    pub(crate) async fn check_is_last(&self, segment: &Segment) -> Result<()> {
+        let next = self.witness(segment.position.saturating_add(1)).await?;
+        self.check_unless_trimmed(bookmark_of(segment), [next, None]).await
+    }
+
     /// Fails if any of these has another's witness, whatever vouches for it. No floor may cover them.
     pub async fn check_each_witness(&self, segments: &[Segment]) -> Result<()> {
         let checks = segments.iter().map(|segment| async move {
-            let seen = Bookmark { position: segment.position, segment: segment.id };
+            let seen = bookmark_of(segment);
             let is_stray = contradicts(self.witness(seen.position).await?, &seen);
             if is_stray { Err(self.replaced(seen)) } else { Ok(()) }
         });
@@ -172,7 +197,7 @@ impl Log {
     /// Fails if a segment that has just been won took the place of one that was lost, by the
     /// bookmark or by the witness of its position.
     pub async fn check_won(&self, won: &Segment, seen: [Option<Bookmark>; 2]) -> Result<()> {
-        let own = Bookmark { position: won.position, segment: won.id };
+        let own = bookmark_of(won);
         match self.check_unless_trimmed(own, seen).await {
             Err(Error::Corrupt { .. }) => {
                 // The bookmark may have been put back, and others go by it for now.
@@ -232,6 +257,10 @@ impl Log {
         let problem = "the segment that was first written there has been lost";
         Error::corrupt(&layout::segment(self.id, position), problem)
     }
+}
+
+fn bookmark_of(segment: &Segment) -> Bookmark {
+    Bookmark { position: segment.position, segment: segment.id }
 }
 
 /// Whether a bookmark or a witness names another segment at this one's position.

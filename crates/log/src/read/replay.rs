@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{
-    Checkpoint, Commit, Error, Position, Result, Segment, State, Step, Version,
+    Bookmark, Checkpoint, Commit, Error, Position, Result, Segment, State, Step, Version,
 };
 
 use super::head::Gaps;
@@ -35,7 +35,7 @@ pub struct Replay {
     from: Option<Checkpoint>,
     state: State,
     floors: Floors,
-    until: Position,
+    until: Bookmark,
     width: u64,
 }
 
@@ -52,7 +52,7 @@ impl Replay {
 
     /// Whether the last run reached the end.
     pub fn is_done(&self) -> bool {
-        self.from.is_none() && self.state.position >= self.until
+        self.from.is_none() && self.state.position >= self.until.position
     }
 
     /// The next run, or None at the end. Fails with `Expired` if the log was trimmed there.
@@ -62,12 +62,19 @@ impl Replay {
         }
         let first = self.from.map_or(self.state.position, |from| from.position) + 1;
         let run = self.read(first).await;
-        self.floors = self.log.floors(self.floors, Hedging::Prompt).await?;
+        // A caller may stop here, short of the segment that would show this run to be false.
+        let unproven = run.as_ref().ok().filter(|_| self.state.segment != self.until.segment);
+        let unproven = unproven.map_or(&[][..], |run| &run.segments);
+        let (floors, checked) = futures::join!(
+            self.log.floors(self.floors, Hedging::Prompt),
+            Box::pin(self.log.check_stretch(unproven, Some(self.until)))
+        );
+        self.floors = floors?;
         if self.floors.cover(first) {
             return Err(trimmed());
         }
         self.width = LONGEST_RUN.min(self.width * 2);
-        run.map(Some)
+        checked.and(run).map(Some)
     }
 
     async fn read(&mut self, first: Position) -> Result<Run> {
@@ -77,7 +84,7 @@ impl Replay {
             let root = log.root(from).await?;
             root.map(Some).ok_or_else(|| Error::missing(&log.root_key(from)))
         };
-        let count = (self.until + 1).saturating_sub(first).min(self.width);
+        let count = (self.until.position + 1).saturating_sub(first).min(self.width);
         let (root, probed) = futures::try_join!(root, log.probe(first, count, Gaps::Ignore))?;
         if probed.ended {
             return Err(log.missing_segment(first + probed.segments.len() as u64));
@@ -143,7 +150,7 @@ impl Log {
 
     /// Walks from a checkpoint, or from the start, up to `head`.
     pub fn replay(self: &Arc<Self>, head: &Head, from: Option<Checkpoint>) -> Replay {
-        let (until, floors) = (head.state.position, head.floors);
+        let (until, floors) = (head.end(), head.floors);
         Replay { log: self.clone(), from, state: State::default(), floors, until, width: FIRST_RUN }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join;
 use ledgerline_bucket::Hedging;
 use ledgerline_format::{Answer, Error, GENERATION, Record, Result, Ruling, Undecided, Verdict};
 
@@ -11,6 +12,15 @@ use crate::{Log, Logs};
 
 /// How many positions of a busy lake log pass while a transaction is undecided, with some to spare.
 const YOUNG: u64 = 10;
+
+/// Which of the verdicts that have been given a caller must learn.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wanted {
+    /// A reader leaves out a part that has none.
+    All,
+    /// A committer only asks again, or asks the lake's committer to abort the part.
+    Any,
+}
 
 impl Logs {
     /// A table's head with every commit acknowledged before this call, noted or not.
@@ -24,7 +34,7 @@ impl Logs {
         head: Arc<Head>,
     ) -> Result<Arc<Head>> {
         let parts: Vec<_> = head.state.undecided().collect();
-        let (verdicts, later) = self.latest_verdicts(log, &parts).await?;
+        let (verdicts, later) = self.latest_verdicts(log, &parts, Wanted::All).await?;
         Ok(noted(log, later.unwrap_or(head), &verdicts))
     }
 
@@ -40,7 +50,7 @@ impl Logs {
         let lake = self.lake();
         let found = match follows_lake && lake.cached().is_some() {
             true => self.verdicts(log, parts, &*lake.refresh().await?).await,
-            false => self.latest_verdicts(log, parts).await,
+            false => self.latest_verdicts(log, parts, Wanted::Any).await,
         };
         Ok(found?.0)
     }
@@ -50,9 +60,10 @@ impl Logs {
         &self,
         log: &Log,
         parts: &[Undecided],
+        wanted: Wanted,
     ) -> Result<(Vec<Verdict>, Option<Arc<Head>>)> {
         let lake = self.lake();
-        match young_verdicts(&lake, parts).await {
+        match young_verdicts(&lake, parts, wanted).await {
             Ok(Some(verdicts)) => Ok((verdicts, None)),
             Ok(None) | Err(Error::Corrupt { .. }) => {
                 self.verdicts(log, parts, &*lake.skim().await?).await
@@ -171,13 +182,21 @@ fn noted(log: &Log, mut head: Arc<Head>, verdicts: &[Verdict]) -> Arc<Head> {
 
 /// Looks in the few segments just after the parts began, which needs none of the lake's state.
 /// None if those do not settle the matter.
-async fn young_verdicts(lake: &Log, parts: &[Undecided]) -> Result<Option<Vec<Verdict>>> {
+async fn young_verdicts(
+    lake: &Log,
+    parts: &[Undecided],
+    wanted: Wanted,
+) -> Result<Option<Vec<Verdict>>> {
     let Some(since) = parts.iter().map(|part| part.since).min() else {
         return Ok(Some(Vec::new()));
     };
     // The segment at `since` holds no verdict of theirs, but says where to look for the floor.
     let first = since.max(1);
-    let Probed { segments, ended } = lake.probe(first, YOUNG, Gaps::Ignore).await?;
+    let (Probed { segments, ended }, bookmark) =
+        futures::try_join!(lake.probe(first, YOUNG, Gaps::Ignore), lake.bookmark())?;
+    if !segments.is_sorted_by(|parent, child| child.parent == parent.id) {
+        return Ok(None);
+    }
     let (Some(oldest), Some(newest)) = (segments.first(), segments.last()) else { return Ok(None) };
     let verdicts =
         segments.iter().flat_map(|segment| &segment.records).filter_map(|record| match record {
@@ -193,5 +212,11 @@ async fn young_verdicts(lake: &Log, parts: &[Undecided]) -> Result<Option<Vec<Ve
     }
     let mut floors = Floors::default();
     floors.note_reported(newest.floors);
-    Ok((!lake.floors(floors, Hedging::Copies(2)).await?.cover(first)).then_some(found))
+    // A lost verdict must not pass for none, nor one that was left in its place for the true one.
+    let needs_end = wanted == Wanted::All && found.len() < parts.len();
+    let relied_on = if found.is_empty() && !needs_end { &[][..] } else { &segments };
+    let is_last = async { if needs_end { lake.check_is_last(newest).await } else { Ok(()) } };
+    let checked = Box::pin(try_join(lake.check_stretch(relied_on, bookmark), is_last));
+    let (floors, _) = futures::try_join!(lake.floors(floors, Hedging::Copies(2)), checked)?;
+    Ok((!floors.cover(first)).then_some(found))
 }
