@@ -24,4 +24,19 @@ Each has one seed, and a limit that other seeds miss. **Both that fix and the on
 | `a_snapshot_of_many_busy_tables_is_fresh_and_in_order_after_a_few_rounds` | 24 requests | 0 and 2 | 25 |
 
 Every miss was of speed or of requests. On all these seeds the storm gave each version once and kept every file, the snapshots were fresh and in order, and no commit to the overloaded store failed.
-But that last test does not read its tables back, and ends before a commit could time out. And its limit is not what the system usually does: the mean is about 260 commits.
+But that last test did not read its tables back, as it now does, and ends before a commit could time out. And its limit is not what the system usually does: the mean is about 260 commits.
+
+## A second review, of the mending
+
+By somebody who did not write [it](../bugs/verdict-in-a-lost-place.md). Nothing broke, and it should stay.
+
+- **Healthy lakes.** 12 simulated lakes of 216 transactions each, whose lake logs were trimmed 34 to 42 times. Witnesses and bookmarks were never written, or some were not, or half landed hours late. Claims were stalled, and writers died before their notes.
+  Readers that may not write, cold and warm, had a get held up for as long as hours, so that logs were trimmed under them. In about 30,000 reads of the latest and an old version, some with `verify`, there was no alarm, hang, write, or stale or wrong count of files. Old versions did expire, nearly all where the retention was an hour.
+- **A folder that `9bf93ca` wrote,** with no bookmarks or witnesses and mostly transactions: 96 reads of new and old versions, begun while it wrote, and then `verify`. None failed.
+- **Reused names, and copies.** Two processes made transactions on tables that had been dropped and made again. All 106 reads of that folder succeeded, with no row of the dropped tables, and so did 105 of 106 reads of copies taken meanwhile in order of key.
+  The other was rightly refused: its copy lacked a checkpoint that was written while it was taken.
+- **The overloaded store, read back.** On seeds 2 to 25 the writers finished their commits, and new processes read every table. All 10,428 acknowledged commits were there once, at their versions, and nothing else was. 19 of these seeds miss the limit of 400.
+  No commit fails in that scenario. So six more runs went on for 150 s at 60 to 180 requests a second. None of their 742 refused commits was there, and each of 943 with an unknown outcome was whole or absent, as `resolve` said.
+
+The overloaded store's test now reads its tables back once it has counted. It saves 535 commits, as it did before, and fails if a receipt names a file that was not committed.
+The three tests still pass by chance. The storm and the snapshots were not run on other seeds again.

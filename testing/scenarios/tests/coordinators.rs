@@ -2,16 +2,18 @@
 
 #![allow(clippy::unwrap_used, missing_docs)]
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::join_all;
 use ledgerline_bucket::testing::Profile;
-use ledgerline_format::{Error, TableId};
+use ledgerline_format::{Error, Filter, Location, TableId, Version};
+use ledgerline_log::Target;
 use ledgerline_relay::Via;
-use ledgerline_scenarios::{Process, World};
+use ledgerline_scenarios::{Process, World, edit};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,12 +28,16 @@ struct Done {
     is_transaction: bool,
 }
 
+/// Each file whose commit was acknowledged, and where.
+type Receipts = Arc<Mutex<Vec<(TableId, Version, Location)>>>;
+
 /// 100 writers, who each commit about once a second to six tables. One commit in five is to several.
 struct Crowd {
     world: World,
     tables: Arc<[TableId]>,
     writers: Vec<(Process, JoinHandle<()>)>,
     done: Arc<Mutex<Vec<Done>>>,
+    receipts: Receipts,
 }
 
 impl Crowd {
@@ -40,12 +46,12 @@ impl Crowd {
         let founder = world.process(Via::Direct);
         let tables = (0..6).map(async |number| founder.create(&format!("t{number}")).await);
         let tables: Arc<[_]> = join_all(tables).await.into();
-        let done = Arc::<Mutex<_>>::default();
+        let (done, receipts) = (Arc::<Mutex<_>>::default(), Receipts::default());
         let writers = Vec::from_iter((0..100).map(|_| {
             let me = world.process(Via::Inbox);
-            (me.clone(), tokio::spawn(write(me, tables.clone(), done.clone())))
+            (me.clone(), tokio::spawn(write(me, tables.clone(), done.clone(), receipts.clone())))
         }));
-        Self { world, tables, writers, done }
+        Self { world, tables, writers, done, receipts }
     }
 
     /// What is saved in the next `span`.
@@ -54,6 +60,28 @@ impl Crowd {
         sleep(span).await;
         assert!(self.writers.iter().all(|(_, writer)| !writer.is_finished()), "a commit failed");
         self.done.lock().clone()
+    }
+
+    /// Asserts that a new process finds each acknowledged file once, and at its version.
+    async fn read_back(&self) {
+        self.writers.iter().for_each(|(_, writer)| writer.abort());
+        let (receipts, reader) = (self.receipts.lock().clone(), self.world.process(Via::Direct));
+        for &table in self.tables.iter() {
+            let view = reader.logs.view(table, Target::Latest).await.unwrap();
+            let commits = view.commits_after(0).await.unwrap().try_concat().await.unwrap();
+            let added = Vec::from_iter(commits.iter().map(|it| &it.change.add[0].location));
+            let files = view.files(&Filter::ALL).await.unwrap();
+            let live: HashSet<_> = files.iter().map(|live| &live.file.location).collect();
+            assert_eq!([files.len(), live.len()], [added.len(); 2]);
+            assert_eq!(live, added.iter().copied().collect());
+
+            let own = Vec::from_iter(receipts.iter().filter(|(of, ..)| *of == table));
+            for (_, version, file) in &own {
+                assert_eq!(added.get(*version as usize - 1), Some(&file), "version {version}");
+            }
+            // Each writer may have been stopped with one commit under way.
+            assert!(added.len() <= own.len() + self.writers.len());
+        }
     }
 
     /// Stops the writer whose process has taken the most posts, and gives that process.
@@ -65,7 +93,12 @@ impl Crowd {
     }
 }
 
-async fn write(me: Process, tables: Arc<[TableId]>, done: Arc<Mutex<Vec<Done>>>) {
+async fn write(
+    me: Process,
+    tables: Arc<[TableId]>,
+    done: Arc<Mutex<Vec<Done>>>,
+    receipts: Receipts,
+) {
     let env = me.logs.objects().env().clone();
     let any = || tables[env.random() as usize % tables.len()];
     loop {
@@ -73,7 +106,15 @@ async fn write(me: Process, tables: Arc<[TableId]>, done: Arc<Mutex<Vec<Done>>>)
         let count = if env.random().is_multiple_of(5) { 4 } else { 1 };
         let chosen = Vec::from_iter(BTreeSet::from_iter((0..count).map(|_| any())));
         let began = Instant::now();
-        me.append(&chosen).await.unwrap();
+        let (mut edits, mut files) = (Vec::new(), Vec::new());
+        for &table in &chosen {
+            let change = me.staged(table).await;
+            files.push((table, change.add[0].location.clone()));
+            edits.push(edit(table, change));
+        }
+        let marks = me.writer.commit(edits).await.unwrap().marks;
+        let saved = files.into_iter().zip(marks);
+        receipts.lock().extend(saved.map(|((table, file), mark)| (table, mark.version, file)));
         let (at, is_transaction) = (Instant::now(), chosen.len() > 1);
         done.lock().push(Done { at, wait: at - began, is_transaction });
     }
@@ -99,6 +140,7 @@ async fn a_store_with_too_little_room_slows_the_writers_and_does_not_stop_them()
     crowd.world.limit(1500.0);
     sleep(SECOND * 25).await;
     let saved = crowd.watch(SECOND * 10).await.len();
+    crowd.read_back().await;
     assert!(saved > 400, "{saved} commits were saved");
 }
 
