@@ -39,3 +39,20 @@ Of `ee91366`, `806aae7`, `7ebe05c`, `7d1d4b4` and `8037f85`, by someone who wrot
 engines are then [refused that table](../../docs/engines.md#what-is-refused), as after a native change.
 
 Trino's tests pass, before and after these fixes.
+
+## A review of the copies after a widening
+
+Of `170e9c6` and `d57a9bf`, by someone who wrote neither. No row was lost or wrong.
+
+| Attacked | Result |
+|---|---|
+| Sixteen random histories in a folder, against a plain model: widenings, dead rows, imports, restores, compactions, vacuums and undone renames. PyIceberg deleted and overwrote, and in four Spark deleted, updated and merged. PyIceberg, Polars and DuckDB read old versions too | Held |
+| Writes that were begun before a widening and committed after it, by a native writer, PyIceberg and a cached Spark | Held |
+| Two copies of one file, after two widenings, once its rows were deleted and compacted | Cleanup took both |
+| Names taken back, against the rules for stale writers and imports. Swaps and restores were only read through | Held. A file with both of a field's names cannot be imported |
+| The cost | **Too great for the usual case, an id that outgrows `int32`: the whole table was copied before any engine could load it.** Now a file whose integers have no null and neither end of that type [is not copied](../bugs/files-from-before-a-change-of-columns.md). All four engines filter such files rightly by numbers beyond it |
+
+**Left.** Widening floats, a nested field, or integers with nulls still copies those files, and a large table is out of every engine's reach until that is done. Only PyIceberg needs it,
+but sparing the others would take a second history of snapshots. Once a decimal has been widened, PyIceberg raises at a filter with more digits than an older file's type. It gives no wrong rows, so that file is not copied.
+
+The reviewer wrote the rule for integers, and nobody else has attacked it. Not attacked: Trino, a real stream across a widening, and large tables.

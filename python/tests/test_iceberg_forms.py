@@ -156,6 +156,23 @@ def test_pyiceberg_filters_a_widened_column_by_its_new_type(local, old, is_impor
     assert ids(table.scan()) == [2]
 
 
+@pytest.mark.parametrize("is_imported", [False, True])
+def test_a_widening_copies_only_the_integers_that_pyiceberg_would_misjudge(local, old, is_imported):
+    schema = pa.schema({"id": pa.int64(), "v": pa.int32()})
+    table = local.lake.create_table("t", schema)
+    table.configure(properties={"auto-compact": "false"})
+    for n, value in enumerate([2**31 - 2, None, 2**31 - 1, -(2**31), 1 - 2**31]):
+        some = pa.table([[2 * n, 2 * n + 1], [n, value]], schema)
+        pq.write_table(some, old / str(n))
+        local.lake.import_files("t", old / str(n)) if is_imported else table.append(some)
+    table.widen_column("v", pa.int64())
+    shown = [task.file.file_path for task in local.load("t").scan().plan_files()]
+    assert sum("/0-copies/" in path for path in shown) == 3
+    for far in 2**31, -(2**31) - 1:
+        for test in [*(f"{op} {far}" for op in ["<", ">=", "=", "!="]), f"in (0, {far})"]:
+            local.check("t", table.scan(where=f"v {test}"), f"v {test}")
+
+
 def test_a_rename_that_is_undone_leaves_imported_files_readable(local, old):
     table = imported(local, old, "t", ["a", "b"])
     for names in [("v", "w"), ("w", "v")] * 2:

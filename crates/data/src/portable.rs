@@ -3,11 +3,12 @@
 //! Engines take a file's numbers to be in those forms, whatever its footer says.
 
 use std::collections::BTreeSet;
+use std::slice::from_ref;
 
 use arrow::datatypes::{DataType, Fields};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
-use ledgerline_format::{ColumnId, DataFile, Definition, Field, LiveFile, Result, Type};
+use ledgerline_format::{ColumnId, DataFile, Definition, Field, LiveFile, Result, Type, Value};
 use parquet::basic::{ConvertedType, Encoding, Repetition, Type as Physical};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::schema::types::Type as Node;
@@ -26,6 +27,8 @@ use crate::{Reader, Shape, WriteOptions};
 pub struct FileForm {
     /// Whether all the columns that the table still has are in Iceberg's forms.
     pub is_portable: bool,
+    /// Whether it has narrower integers than its table, so that its values count as well as its form.
+    pub has_narrow_integers: bool,
     /// Whether any column has a field id.
     pub has_field_ids: bool,
     /// Whether a [`crate::Writer`] wrote it, in the same form as all files of its revision.
@@ -51,12 +54,24 @@ pub async fn file_form(table: &Definition, file: &DataFile, source: Source) -> R
     };
     let roots = || table.fields.iter().filter_map(|field| origin.find(fields, 0, field));
     let has_floats = roots().any(|root| has_floats(fields[root].data_type()));
+    let fit = |field: &Field| members_fit(origin, fields, 0, from_ref(field));
+    let misfits = Vec::from_iter(table.fields.iter().filter(|field| !fit(field)));
     Ok(FileForm {
-        is_portable: roots().all(is_sound) && members_fit(origin, fields, 0, &table.fields),
+        is_portable: roots().all(is_sound) && misfits.iter().all(|it| may_stay_narrow(file, it)),
+        has_narrow_integers: misfits.iter().any(|field| field.kind == Type::Int64),
         has_field_ids,
         is_native: footer.has_checksums,
         has_unchecked_floats: has_floats && !footer.has_checksums,
     })
+}
+
+/// PyIceberg takes a number beyond `int32` for that type's last, or its comparison for true of every
+/// row. So it is wrong only at a null, or at an end of the type.
+fn may_stay_narrow(file: &DataFile, column: &Field) -> bool {
+    let inside = i64::from(i32::MIN) + 1..i64::from(i32::MAX);
+    let is_inside = |end: &Option<Value>| matches!(end, Some(Value::Int(n)) if inside.contains(n));
+    let bounds = file.bounds.get(column.id).filter(|_| column.kind == Type::Int64);
+    bounds.is_some_and(|it| !it.nulls && is_inside(&it.min) && is_inside(&it.max))
 }
 
 /// Whether a copy of `file`, of this length, still does after the changes to the table's columns.
