@@ -188,6 +188,7 @@ One that is marked open may be so only in part, and its file says which.
 - [`SELECT DISTINCT upper(s) ... ORDER BY upper(s)` was refused, and some sorts went by the wrong column](distinct-sorted-by-an-expression.md)
 - [A gateway's empty page passed for a saved put](empty-page-for-a-saved-put.md)
 - [DuckDB says that a table does not exist, if asked for a recent time](duckdb-at-a-recent-time.md) **Open**
+- [DuckDB finds no table in the second of two namespaces whose names differ only in case](duckdb-misses-a-namespace.md) **Open**
 - [DuckDB doubled a key of a transaction that it had stopped short of](duckdb-judged-by-its-load.md)
 - [DuckDB missed a transaction that was dated ahead, and Spark could not write to such a table](engines-and-dates-ahead.md)
 - [In a folder lake, nobody synced an engine's files](engines-files-are-not-synced.md)
@@ -228,6 +229,7 @@ One that is marked open may be so only in part, and its file says which.
 - [PyIceberg's `inspect.entries()` raised](pyiceberg-could-not-list-entries.md)
 - [PyIceberg reads a null list of structs as an empty list](pyiceberg-null-lists-of-structs.md) **Open**
 - [PyIceberg's deletes take or leave the wrong rows beside a null](pyiceberg-nulls-in-filters.md) **Open**
+- [PyIceberg raises at a long number in a filter of a widened decimal](pyiceberg-widened-decimal.md) **Open**
 - [Engines misread files from before a widening, or from before all of a struct's members](files-from-before-a-change-of-columns.md)
 - [A rename that was undone shut engines out of a table with imported files](undone-rename-and-imports.md)
 - [A program hung at its end if a library was reading ahead, and Ctrl-C did not stop DuckDB over `to_batches()`](read-ahead-at-exit.md)

@@ -53,6 +53,6 @@ Of `170e9c6` and `d57a9bf`, by someone who wrote neither. No row was lost or wro
 | The cost | **Too great for the usual case, an id that outgrows `int32`: the whole table was copied before any engine could load it.** Now a file whose integers have no null and neither end of that type [is not copied](../bugs/files-from-before-a-change-of-columns.md). All four engines filter such files rightly by numbers beyond it |
 
 **Left.** Widening floats, a nested field, or integers with nulls still copies those files, and a large table is out of every engine's reach until that is done. Only PyIceberg needs it,
-but sparing the others would take a second history of snapshots. Once a decimal has been widened, PyIceberg raises at a filter with more digits than an older file's type. It gives no wrong rows, so that file is not copied.
+but sparing the others would take a second history of snapshots. Once a decimal has been widened, PyIceberg [raises](../bugs/pyiceberg-widened-decimal.md) at a filter with more digits than an older file's type. It gives no wrong rows, so that file is not copied.
 
-The reviewer wrote the rule for integers, and nobody else has attacked it. Not attacked: Trino, a real stream across a widening, and large tables.
+The reviewer wrote the rule for integers. Another then had PyIceberg scan and delete by 77 filters at and beyond the ends of `int32`, on files that it leaves uncopied, and all were right. Not attacked: Trino, a real stream across a widening, and large tables.

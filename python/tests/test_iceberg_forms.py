@@ -173,6 +173,13 @@ def test_a_widening_copies_only_the_integers_that_pyiceberg_would_misjudge(local
             local.check("t", table.scan(where=f"v {test}"), f"v {test}")
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="PyIceberg binds it to the file's type")
+def test_pyiceberg_filters_a_widened_decimal_by_a_number_that_the_old_type_lacked(local):
+    table = appended(local, "t", pa.array([Decimal("1.50"), Decimal("2.50")], pa.decimal128(4, 2)))
+    table.widen_column("v", pa.decimal128(10, 2))
+    assert ids(local.load("t").scan(row_filter="v < 12345.00")) == [1, 2]
+
+
 def test_a_rename_that_is_undone_leaves_imported_files_readable(local, old):
     table = imported(local, old, "t", ["a", "b"])
     for names in [("v", "w"), ("w", "v")] * 2:
@@ -286,6 +293,15 @@ def test_duckdb_creates_no_table_in_a_namespace_of_another_case(local):
     with pytest.raises(duckdb.Error, match="in another case"):
         db.execute("CREATE TABLE lake.s.c AS SELECT 1 AS id")
     assert local.lake.tables() == ["S.a", "s.b"]
+
+
+@pytest.mark.xfail(strict=True, raises=duckdb.CatalogException, reason="it keeps the first it met")
+def test_duckdb_reads_two_namespaces_whose_names_differ_in_case(local):
+    for id, name in enumerate(["S.a", "s.b"]):
+        local.lake.create_table(name, SCHEMA).append(rows(id))
+    db = local.duckdb()
+    assert db.execute('SELECT id FROM lake."S".a').fetchall() == [(0,)]
+    assert db.execute("SELECT id FROM lake.s.b").fetchall() == [(1,)]
 
 
 def test_nor_two_pins(local):
