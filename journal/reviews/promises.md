@@ -230,3 +230,39 @@ Only 12 appends by an engine to a table with a key were saved in all, so these r
 
 **The change to `test_ctrl_c_in_a_write_gives_the_id_to_resolve`** (`14b1577`) is as strict. Only its setup changed, and its six cases, demands and limits are the same. It passed 60 times of 60 under load, and all six cases fail if the gateway saves the opposite of what they expect.
 `close` waits at most 3 s for the creator's note, so the race is left on a machine that stalls for longer. It would then fail the test, and never pass it.
+
+## After the last fixes, at `a8c2f0b`
+
+Run by a sixth person who wrote none of the code, on the optimised build, with a load average of 210 to 410. These are all the runs.
+The script of the last section looked up each failure. It excuses only (a), and shows all else. It cannot tell which version an engine loaded, and partly trusts the refusal's own words for that.
+
+| The outside check: seed | Relays | Seconds | Faults | Commits | Its own judge | In the record |
+|--:|--:|--:|--:|--:|---|---|
+| 103569, starved | 2 | 220 | 71 | 673 | Failed 5 times | (a) once, (l) 4 times |
+| 645166, starved | 0 | 220 | 66 | 937 | Failed 4 times, then crashed while it tested itself | All (l) |
+| 451168, starved | 2 | 800 | 276 | 2,519 | Failed once | (l) |
+| 103569 | 2 | 220 | 83 | 12,309 | Failed 4 times | (a) 3 times, and (m) |
+| 645166 | 0 | 220 | 74 | 11,087 | Failed once | (a) |
+
+| Our own | Seed | Faults | Versions | |
+|---|--:|--:|--:|---|
+| `check-meddling` | 898179 | 155 | 13,933 | Passed |
+| `check-meddling` | 537310 | 161 | 16,111 | Passed |
+| `check-zombies` | 589501 | 433 | 41,639 | Passed |
+| `check-trim` | 891220 | 46 | 23,413 | Passed |
+| `check-edges` | 793266 | 17 | 6,903 | Passed |
+
+No run showed a commit lost, doubled or torn, or a wrong read, and the outside check saw every version. (k) did not come again, and its small case is now saved.
+In the last two outside runs the judge caught all 27 lies. In the starved ones it missed three and left many untried, so they prove little. The only long run was starved.
+
+- **(l)** Six calls took over 150 s, two clients could not write one table in three tries after the faults, and a catalog did not answer `/health` within a second for two minutes.
+  The three runs shared one scheduling group of the kernel, and the long one, when measured, got 1.3 cores. Two seeds were run again with a group for each process, as our own checks have, and nothing else changed. They got 5 and 7 cores, and none of it came again. The slow calls were not traced.
+- **(m)** Two reads of the changes of one restore differed by two rows, which one gave as updated and the other left out. The restore brought back a dropped column in which they had values. One range ended while the table had that column, and the other after it was dropped again.
+  Changes come in the columns of their last version, as `Changes` says, so both are right. The judge compares only three fixed columns. It shows with no faults, and on `c511f11` too.
+
+**Of the 249 outside cases of the known bugs, 245 passed and four failed,** with none skipped. All four ran out of time. They were not run again, but their work was measured apart.
+
+| Cases | Failure | Measured apart |
+|---|---|---|
+| A sort of many partitions, and a merge that spills | Not ended after 80 s | They ended in 24 and 22 s, and held 1,054 and 852 MB |
+| A snapshot of 202 tables beside a writer, twice | `UnavailableError`. The kernel logged that the test's proxy had its queue of connections full | Through such a proxy one snapshot took 29 s and 17,000 requests, and 32 s and as many on `c511f11`. Without it, 20 took at most 3.9 s each. None was torn |
