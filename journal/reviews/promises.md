@@ -266,3 +266,22 @@ In the last two outside runs the judge caught all 27 lies. In the starved ones i
 |---|---|---|
 | A sort of many partitions, and a merge that spills | Not ended after 80 s | They ended in 24 and 22 s, and held 1,054 and 852 MB |
 | A snapshot of 202 tables beside a writer, twice | `UnavailableError`. The kernel logged that the test's proxy had its queue of connections full | Through such a proxy one snapshot took 29 s and 17,000 requests, and 32 s and as many on `c511f11`. Without it, 20 took at most 3.9 s each. None was torn |
+
+### The same build, on a quieter machine
+
+Run by a seventh person who wrote none of the code. Each run was made once, with its seed, limits and workload unchanged. These are all the runs, and those above stand.
+
+| The outside check: seed | Relays | Seconds | Faults | Commits | Its own judge | In the record |
+|--:|--:|--:|--:|--:|---|---|
+| 451168 | 2 | 800 | 299 | 45,804 | Failed 5 times | (a) once, (m) 4 times |
+
+It had a scheduling group for each process, and the load average was 37 to 113. (l) did not come again, and no commit was lost, doubled or torn. It saw all 55,732 versions and trimmed the lake log, and the judge caught all 27 lies.
+
+**The four cases passed,** one after another, with a load average of 70 to 100. The sort took 24 s, the merge 17 s, and the two snapshot cases 32 and 37 s, each with its setup.
+
+**(m) breaks no promise.** Promise 56 says that `changes` gives the rows that each version added and removed. `Changes` said "in the columns of the last of them" when that list was made, though only in Rust's documentation.
+In the record of seed 103569, version 356 restored a column in which both rows had values. One range ended at 358, the column was dropped at 359, and the other range ended at 368.
+In the long run it came at a restore three times, and at a drop once. The rows that differed were updates of rows with a value in the column, and just those reads gave them whose range ended with that column.
+That a drop then gives updates is newer than the list: `Changes` has said so since [the fix of doubled rows](../bugs/changes-doubled-restored-rows.md). The outside judge still fails on (m).
+Apart from the runs, 40 random histories of writes, drops and restores were read over all their 4,326 ranges. In the range's columns, a copy that went by whole rows matched a scan after each of 23,745 steps.
+Reads of one version differed 1,567 times in which rows they gave, and never between ranges that ended with the same columns.
