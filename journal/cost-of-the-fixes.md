@@ -1,28 +1,27 @@
 # What the fixes cost
 
-Each file of [bugs/](bugs/README.md) gives its own cost. This is their sum, from `9bf93ca` and `a0a2f8a` in turn, three times, on one otherwise idle machine of 32 cores.
+Each file of [bugs/](bugs/README.md) gives its own cost. This is their sum, from `9bf93ca` and `a8c2f0b` in turn, three times, on one otherwise idle machine of 32 cores.
 Runs took 30 s, and `storm`'s history had 100,000 commits. Waits are of the whole call, in ms. Every run saved all that it was offered, and passed its check.
-The fixes that followed `a0a2f8a` were not timed.
 
-| | `9bf93ca` | `a0a2f8a` |
+| | `9bf93ca` | `a8c2f0b` |
 |---|---|---|
-| `storm`: p50 | 97, 98, 97 | 100, 100, 100 |
-| p99 | 339, 372, 334 | 390, 394, 438 |
-| $ a million commits | 8.49, 8.55, 8.49 | 8.76, 8.49, 8.81 |
-| `storm-bucket`: p99 | 608, 626, 676 | 709, 830, 726 |
-| a first commit's p99 | 791, 859, 905 | 1,027, 1,074, 1,020 |
-| $ | 21.6, 21.7, 21.7 | 21.8, 22.0, 21.8 |
-| `corvid`: appends' p99 | 364, 375, 360 | 457, 472, 432 |
-| transactions' p99 | 557, 810, 568 | 666, 772, 870 |
-| $ | 17.4, 17.3, 17.3 | 18.3, 18.2, 18.4 |
-| analysts' MB | 218, 215, 215 | 305, 304, 315 |
-| Processor seconds for all three | 952, 969, 1,006 | 1,141, 1,141, 1,142 |
+| `storm`: p50 | 98, 97, 96 | 106, 105, 108 |
+| p99 | 331, 319, 375 | 460, 402, 417 |
+| $ a million commits | 8.34, 8.44, 8.75 | 9.50, 9.34, 9.31 |
+| `storm-bucket`: p99 | 702, 624, 625 | 867, 847, 710 |
+| a first commit's p99 | 921, 806, 821 | 1,169, 1,158, 1,089 |
+| $ | 22.1, 21.6, 21.5 | 23.0, 22.8, 22.6 |
+| `corvid`: appends' p99 | 356, 359, 353 | 460, 455, 462 |
+| transactions' p99 | 781, 621, 632 | 767, 704, 807 |
+| $ | 17.4, 17.0, 17.4 | 24.5, 24.2, 24.5 |
+| analysts' MB | 212, 210, 213 | 315, 320, 328 |
+| Processor seconds for all three | 403, 404, 393 | 616, 594, 619 |
 
-So the p99 rose by about a fifth, the bill by up to 6%, processor time by 18%, and a writer's memory by half or more, to at most 7 MB. Which fix cost what was not measured.
-The machine's cores waited for its host's for 21, 9 and 39 s in the old build's runs, and 111, 62 and 9 s in the new one's.
+So the p99 rose by about a quarter, processor time by half, and a writer's memory about twofold, to at most 7.4 MB. The bill rose by 5 to 10% on one table, and **by 41% on 2,000.**
+Which fix cost what was not measured. But at `a0a2f8a`, before [witnesses](bugs/bookmark-put-back.md) added a put to every segment, `corvid` cost $18.2 to $18.4.
 
-One difference flatters the new build. In its `corvid` runs vacuum expired nothing (`vacuum.did_nothing`). The likely cause is that the benchmark backdates its history,
-and retention now [runs from when a commit landed](bugs/D14-lifetimes-end-early.md). The benchmark now shows its cleaners the history's own dates, which it did not in these runs.
+With relays both builds miss the workloads' limits on an append's p99 and on the bill, and in `corvid` on a transaction's p99. With the bucket alone the old build met its limits in two runs of three.
+The new one missed those on an append's and a first commit's p99 in all three, and on the bill in two. Vacuum did nothing in two of the old build's nine runs, and in one of the new one's.
 
 ## Changes
 

@@ -285,3 +285,16 @@ In the long run it came at a restore three times, and at a drop once. The rows t
 That a drop then gives updates is newer than the list: `Changes` has said so since [the fix of doubled rows](../bugs/changes-doubled-restored-rows.md). The outside judge still fails on (m).
 Apart from the runs, 40 random histories of writes, drops and restores were read over all their 4,326 ranges. In the range's columns, a copy that went by whole rows matched a scan after each of 23,745 steps.
 Reads of one version differed 1,567 times in which rows they gave, and never between ranges that ended with the same columns.
+
+### The simulation and the mutants
+
+Fresh seeds, in equal parts of each kind unless it says. The 100,000 that were wanted of the last build were not reached.
+
+| Build | Seeds | Failed |
+|---|--:|---|
+| `0a9af3a` | 56,000 | None |
+| `88f71a5` | 20,000 | None |
+| `a8c2f0b`: ordinary, wide, and with changes by key | 12,000 | 4344967345 passed the limit on real time while it was starved. Alone it passes in 7 s |
+
+At `c8f4a44` the simulation caught 92 of the 93 mutants. **`r12-resolve-refuses-others` was not caught in its 20,000 seeds.** At `c511f11` it had taken 5,365, and any change to the order of requests deals other histories.
+Two mutants of R13 took about 9,000 and 15,000 seeds, so the simulation meets those cases seldom too. The whole model last ran at `a291b7b`, and passed.
