@@ -45,7 +45,7 @@ The new one missed those on an append's and a first commit's p99 in all three, a
 The fixes after `a8c2f0b` were not timed together. None adds a request to an append. These cost the most:
 
 - [Reads of a long imported file](bugs/parts-of-large-imports.md) fetch whole parts to check them, so one narrow column takes several times the bytes.
-- [Rows from a generator or a reader](bugs/buffer-filled-again.md) are copied once.
+- [Rows from a generator or a reader](bugs/buffer-filled-again.md) are copied once. [The offsets of all rows from Python](bugs/panic-at-a-malformed-dictionary.md) are checked once.
 - [A merge that only inserts, or has conditions](bugs/merge-left-a-key-unclaimed.md), runs its source twice.
 - [Java clients](bugs/stream-in-another-table.md) are shown about twice the snapshots, and their current one's id is not the version.
 

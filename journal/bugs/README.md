@@ -243,7 +243,7 @@ One that is marked open may be so only in part, and its file says which.
 - [The command's `restore` took rows from a table that it was not given](restore-of-another-table.md)
 - [A spent iterator passed for no rows as a column, as staged rows, and in a retried transaction](spent-columns-and-retried-transactions.md)
 - [A `map` over a queue is refused once it is staged while the queue is empty](empty-queue-taken-for-spent.md) **Open**
-- [An encoded array that breaks its own type raises a panic](panic-at-a-malformed-dictionary.md) **Open**
+- [A malformed array raised a panic, ended the process, or had other memory saved](panic-at-a-malformed-dictionary.md)
 - [The command lost the rows of a pipe, and succeeded](rows-lost-from-a-pipe.md)
 - [A merge that inserts did not claim the keys whose rows it left alone](merge-left-a-key-unclaimed.md)
 - [A column's name with a zero byte made a table that Python could not read](zero-byte-in-a-name.md)

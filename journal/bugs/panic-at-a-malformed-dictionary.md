@@ -1,9 +1,17 @@
-# An encoded array that breaks its own type raises a panic
+# A malformed array raised a panic, ended the process, or had other memory saved
 
-**Open.** The write fails and saves nothing, but with a `PanicException`. `test_a_dictionary_whose_values_break_their_own_type_gets_an_error_of_ours` is expected to fail.
+**Showed.** A `PanicException` at a struct with a null in a member that its own type calls required, inside a dictionary, run ends or a list view. pyarrow builds one without complaint.
+An offset, key or view that pointed beyond its buffer raised one too, or ended the process, or had the bytes beyond saved as its text.
+One sound array ended the process as well: a part whose view of a null pointed nowhere, which Arrow allows.
 
-**Showed.** A struct with a null in a member that its own type calls required, inside a dictionary, run ends or a list view. pyarrow builds one without complaint.
+**Cause.** Arrays from other libraries arrive unchecked. Arrow follows their offsets, and holds a struct to its own type as it unpacks it. [The copy of a part](buffer-filled-again.md) followed the views of nulls too.
 
-**Cause.** Arrow checks the struct again as it unpacks it, and panics.
+**Fix.** Every batch from Python passes `python/src/receive.rs`. It is refused if it points beyond its buffers, and its own word that a part is required is dropped, since only the table's counts.
+So such a struct is saved if the table allows the null, as it always was when it was not encoded. The copy empties the views of nulls.
 
-**Not tried.** Each such array could be checked before it is unpacked.
+**Test.** `test_malformed_arrays.py`. It replaces a test that expected a refusal even from a table that allows the null.
+
+**Cost.** One pass over each batch's offsets, keys and views. A dictionary or run ends that many batches share are checked for each. Not timed.
+Run ends that are out of order were saved as some of their values, and are now refused.
+
+**Left.** Arrow's C interface does not say how long most buffers are, so a library that lies about an array's length or last offset cannot be caught.

@@ -3,7 +3,7 @@
 
 use std::ffi::CStr;
 
-use arrow::array::RecordBatchReader;
+use arrow::array::{RecordBatch, RecordBatchReader};
 use arrow::error::ArrowError;
 use arrow::ffi::FFI_ArrowSchema;
 use arrow::ffi_stream::{FFI_ArrowArrayStream, RecordBatchStreamReader};
@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 
 use crate::errors::invalid;
+use crate::receive::receive;
 
 const SCHEMA: &CStr = c"arrow_schema";
 const STREAM: &CStr = c"arrow_array_stream";
@@ -31,7 +32,9 @@ where
 }
 
 /// Moves a stream out of its capsule.
-pub fn import_stream(capsule: &Capsule<'_>) -> PyResult<RecordBatchStreamReader> {
+pub fn import_stream(
+    capsule: &Capsule<'_>,
+) -> PyResult<impl Iterator<Item = Result<RecordBatch, ArrowError>> + use<>> {
     let pointer = capsule.pointer_checked(Some(STREAM))?.cast::<FFI_ArrowArrayStream>();
     // SAFETY: a capsule of this name holds an ArrowArrayStream, which is left marked as released.
     let mut stream = unsafe { FFI_ArrowArrayStream::from_raw(pointer.as_ptr()) };
@@ -42,7 +45,8 @@ pub fn import_stream(capsule: &Capsule<'_>) -> PyResult<RecordBatchStreamReader>
             check_depth(&schema)?;
         }
     }
-    RecordBatchStreamReader::try_new(stream).map_err(invalid)
+    let batches = RecordBatchStreamReader::try_new(stream).map_err(invalid)?;
+    Ok(batches.map(|batch| receive(&batch?)))
 }
 
 /// Arrow reads a schema by recursion.

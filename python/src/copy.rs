@@ -33,8 +33,6 @@ fn copy_array(array: &dyn Array) -> Result<ArrayData> {
 fn unshare(data: ArrayData) -> Result<ArrayData> {
     match data.data_type() {
         DataType::Dictionary(..) => {
-            // Arrays from other libraries are unchecked, and a key out of range would panic.
-            data.validate_values()?;
             let used = garbage_collect_any_dictionary(make_array(data).as_any_dictionary())?;
             let used = used.as_any_dictionary();
             Ok(used.with_values(make_array(copy_array(used.values())?)).to_data())
@@ -58,10 +56,21 @@ fn is_shared(data: &ArrayData) -> bool {
 
 /// Many rows may view one text, and then the buffers are the smaller to copy.
 fn unshare_texts<T: ByteViewType>(views: &GenericByteViewArray<T>) -> Result<ArrayData> {
+    let views = &with_empty_nulls(views);
     let (data, whole) = (views.to_data(), views.data_buffers().iter().map(Buffer::len).sum());
     if views.total_buffer_bytes_used() < whole {
         return Ok(views.gc().into());
     }
     let buffers = Vec::from_iter(data.buffers().iter().map(|it| Buffer::from(it.as_slice())));
     data.into_builder().buffers(buffers).build()
+}
+
+/// The view of a null may point anywhere, and Arrow would follow it.
+fn with_empty_nulls<T: ByteViewType>(texts: &GenericByteViewArray<T>) -> GenericByteViewArray<T> {
+    let Some(nulls) = texts.nulls() else { return texts.clone() };
+    let views =
+        texts.views().iter().zip(nulls).map(|(view, is_set)| if is_set { *view } else { 0 });
+    let buffers = texts.data_buffers().to_vec().into();
+    // SAFETY: each view is the one that was there, or that of an empty text.
+    unsafe { GenericByteViewArray::new_unchecked(views.collect(), buffers, Some(nulls.clone())) }
 }

@@ -14,6 +14,7 @@ mod feed;
 mod interrupt;
 mod lake;
 mod read;
+mod receive;
 mod runtime;
 mod sql;
 mod table;

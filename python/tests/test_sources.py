@@ -757,13 +757,3 @@ def test_a_map_over_a_queue_may_be_staged_while_that_is_empty(table):
     source = map(rows, Queue())
     table.commit(table.stage(source))
     table.stage(source)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="Arrow panics as it unpacks them", strict=True)
-def test_a_dictionary_whose_values_break_their_own_type_gets_an_error_of_ours(lake):
-    table = lake.create_table("s", pa.schema([("s", pa.struct([("a", pa.int64())]))]))
-    required = [pa.field("a", pa.int64(), nullable=False)]
-    values = pa.StructArray.from_arrays([pa.array([1, None])], fields=required)
-    with pytest.raises(BaseException, match="null") as raised:
-        table.append(pa.table({"s": pa.DictionaryArray.from_arrays([0, 1], values)}))
-    assert raised.errisinstance(ll.InvalidInputError)
