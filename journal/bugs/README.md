@@ -192,6 +192,8 @@ One that is marked open may be so only in part, and its file says which.
 - [A gateway's 416 passed for an empty object](stray-416.md)
 - [DuckDB says that a table does not exist, if asked for a recent time](duckdb-at-a-recent-time.md) **Open**
 - [DuckDB finds no table in the second of two namespaces whose names differ only in case](duckdb-misses-a-namespace.md) **Open**
+- [A DuckDB transaction that creates a table is saved table by table](duckdb-splits-a-transaction.md) **Open**
+- [DuckDB could see half of a transaction of its own millisecond](duckdb-and-its-own-millisecond.md)
 - [DuckDB doubled a key of a transaction that it had stopped short of](duckdb-judged-by-its-load.md)
 - [DuckDB missed a transaction that was dated ahead, and Spark could not write to such a table](engines-and-dates-ahead.md)
 - [In a folder lake, nobody synced an engine's files](engines-files-are-not-synced.md)

@@ -59,7 +59,7 @@ class Catalog:
     def load(self, name, namespace="default"):
         return self.pyiceberg().load_table((namespace, name))
 
-    def duckdb(self, token=READ_TOKEN):
+    def duckdb(self, token=READ_TOKEN, options=""):
         db = duckdb.connect()
         for extension in ["httpfs", "avro", "iceberg"]:
             duckdb_extensions.import_extension(extension, con=db)
@@ -68,7 +68,7 @@ class Catalog:
             CREATE SECRET (TYPE s3, KEY_ID '{self.key}', SECRET '{self.secret}', URL_STYLE 'path',
                            ENDPOINT '{self.endpoint.removeprefix("http://")}', USE_SSL false);
             ATTACH '' AS lake (TYPE iceberg, ENDPOINT '{self.url}', TOKEN '{token}',
-                               ACCESS_DELEGATION_MODE 'none');
+                               ACCESS_DELEGATION_MODE 'none' {options});
             SET TimeZone = 'UTC'""")
         return db
 

@@ -145,6 +145,24 @@ def test_duckdb_sees_all_or_none_though_its_clock_is_ahead_of_the_catalog_s(cata
         assert found(db, "b") == first
 
 
+SPLIT = pytest.mark.xfail(reason="DuckDB commits such tables one by one", raises=AssertionError)
+
+
+@pytest.mark.parametrize("stages", [False, pytest.param(True, marks=SPLIT)])
+def test_a_duckdb_transaction_that_creates_a_table_saves_all_its_rows_or_none(catalog, stages):
+    """Each table in turn refuses its row, as DuckDB sends them in no set order."""
+    lake, db = catalog.lake, catalog.duckdb(TOKEN, f", STAGE_CREATE_TABLES {stages}")
+    a, b = (lake.create_table(name, SCHEMA, key=["id"]) for name in "ab")
+    for id, (taken, other) in enumerate([(a, b), (b, a)]):
+        db.execute(f"BEGIN; CREATE TABLE lake.default.new{id} (id long)")
+        for name in "ab":
+            db.execute(f"INSERT INTO lake.default.{name} VALUES ({id}, 'oslo', 1)")
+        taken.upsert(rows(id))
+        with pytest.raises(duckdb.Error, match="409"):
+            db.execute("COMMIT")
+        assert id not in ids(other.scan())
+
+
 def test_duckdb_is_refused_a_table_that_has_had_too_many_transactions_since_it_began(catalog):
     lake, db = catalog.lake, catalog.duckdb()
     for name in "ab":

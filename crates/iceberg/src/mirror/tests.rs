@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use arrow::array::record_batch;
 use itertools::Itertools;
-use ledgerline::{Lake, Options, Table, TableId, TableOptions, Target, VacuumOptions};
+use ledgerline::{Isolation, Lake, Options, Table, TableId, TableOptions, Target, VacuumOptions};
 use ledgerline_bucket::testing::{Faults, Faulty};
 use ledgerline_bucket::{Env, Memory};
 use ledgerline_format::{Change, DataFile, Location, layout};
 use tokio::time::{Instant, sleep};
 
 use super::history::{Operation, id_of_tip, version_under};
-use super::{Dead, Mirrors, Served};
+use super::{Dead, Mirrors, Served, twins};
 
 const DAY: Duration = Duration::from_hours(24);
 
@@ -118,6 +118,27 @@ async fn appends_that_have_expired_are_shown_as_unknown() {
     }
     let oldest = load(&Mirrors::new(), &table).await.mirror.history[0].clone();
     assert_eq!((oldest.operation, oldest.list_key), (Operation::Append, None));
+}
+
+/// DuckDB is shown times in milliseconds, and may have begun in the one in which it asks.
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_a_load_lacks_is_not_dated_in_the_millisecond_of_that_load() {
+    let (table, bucket) = table_with_two_rows().await;
+    let (lake, rows) = (table.lake(), record_batch!(("id", Int64, [3])).unwrap());
+    lake.create_table("u", &rows.schema(), &TableOptions::default()).await.unwrap();
+    let right = lake.logs().objects().env().clone();
+    let behind = Env::seeded(2, move || right.now() - Duration::from_secs(1));
+    let transaction =
+        Lake::new(bucket, behind, Options::default()).transaction(Isolation::WriteSerializable);
+    for name in ["t", "u"] {
+        transaction.table(name).await.unwrap().append(rows.clone()).await.unwrap();
+    }
+
+    // A commit of that very time leaves the load no record to make.
+    let asked = table.append(rows).await.unwrap().timestamp;
+    twins::decided(table.view(Target::Latest).await.unwrap(), asked).await.unwrap();
+    let dated = transaction.commit().await.unwrap()["u"].timestamp;
+    assert!(dated.0 / 1000 > asked.0 / 1000, "{dated:?} and {asked:?}");
 }
 
 #[test]

@@ -44,9 +44,10 @@ pub struct Transactions {
 ///
 /// Or else one could be missing here, and yet be dated before DuckDB began in the next table. So could
 /// a later one from a slow clock, were the log not closed up to the time when DuckDB `asked` (R14).
+/// Twins are dated by the millisecond, so it is closed to the end of that.
 pub async fn decided(view: TableView, asked: Time) -> Result<TableView> {
     let (table, lake) = (view.table(), view.table().lake());
-    lake.writer().close_table(table.id(), asked).await?;
+    lake.writer().close_table(table.id(), Time(asked.0 / 1000 * 1000 + 999)).await?;
     let head = lake.logs().settled(&lake.logs().log(table.id())).await?;
     if !head.state.queue.is_empty() {
         // A record is answered once all that is ahead of it has a verdict (R6).
