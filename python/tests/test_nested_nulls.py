@@ -215,3 +215,22 @@ def test_sql_casts_a_map_of_structs(lake):
     table = lake.create_table("maps", pa.schema({"v": kind}))
     lake.sql("INSERT INTO maps SELECT MAP {1: {'a': 2}}")
     assert table.scan().to_arrow()["v"].to_pylist() == [[(1, {"a": 2})]]
+
+
+@pytest.mark.xfail(
+    raises=ll.InvalidInputError,
+    strict=True,
+    reason="journal/bugs/valid-queries-that-are-refused.md",
+)
+@pytest.mark.parametrize(
+    ("first", "then"), [("many", "array_append(v, id)"), ("one", "{'item': id::DOUBLE}")]
+)
+def test_a_recursive_query_builds_new_values_for_required_parts(lake, points, first, then):
+    query = f"""WITH RECURSIVE steps AS (
+        SELECT 1 AS step, id, {first} AS v FROM points UNION ALL
+        SELECT step + 1, id, {then} FROM steps WHERE step < 3
+    ) SELECT * FROM steps ORDER BY step, id"""
+    db = duckdb.connect()
+    db.register("points", POINTS)
+    expected = db.sql(query).to_arrow_table().to_pylist()
+    assert lake.sql(query).to_arrow().to_pylist() == expected

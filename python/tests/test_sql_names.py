@@ -198,11 +198,29 @@ def test_groups_are_sorted_by_a_value_that_has_no_name(lake, query):
         "SELECT a.k FROM a JOIN b USING (k) GROUP BY ROLLUP (k)",
         "MERGE INTO c USING b ON c.k = b.k WHEN NOT MATCHED THEN INSERT VALUES (k, y); "
         "SELECT * FROM c",
+        "SELECT z FROM c WHERE EXISTS (SELECT x FROM a WHERE a.k = c.k UNION SELECT y FROM b)",
+        "SELECT z FROM c WHERE z IN (SELECT count(*) OVER () FROM a WHERE a.k < c.k)",
+        "SELECT z FROM c JOIN b ON y = (SELECT count(*) FROM a WHERE a.k = c.k)",
+        "SELECT z FROM c ORDER BY (SELECT min(x) FROM a WHERE a.k = c.k), z",
+        "SELECT count(*) FROM c GROUP BY (SELECT min(x) FROM a WHERE a.k = c.k)",
+        "SELECT sum((SELECT min(x) FROM a WHERE a.k = c.k)) FROM c",
+        "SELECT z FROM c WHERE z < ANY (SELECT x FROM a WHERE a.k = c.k AND random() < 2)",
+        "SELECT z FROM c WHERE EXISTS (SELECT 1 FROM (SELECT DISTINCT x FROM a WHERE a.k < c.k) s "
+        "WHERE x IN (SELECT y * 10 FROM b))",
+        "SELECT k FROM a JOIN b USING (k) GROUP BY ROLLUP (a.k)",
+        "SELECT count(*) FROM a JOIN b USING (k) GROUP BY a.k ORDER BY k",
+        "SELECT DISTINCT ON (k) k, x + 1 FROM a ORDER BY k, 2",
     ],
 )
 def test_what_duckdb_answers_is_not_refused(lake, query):
     expected = duckdb.connect().execute(TABLES + query).fetchall()
     assert Counter(rows(lake.sql(query).to_arrow())) == Counter(expected)
+
+
+@pytest.mark.xfail(strict=True, raises=ll.InvalidInputError, reason="DuckDB refuses it too")
+def test_a_subquery_may_read_the_outer_row_in_the_on_of_an_outer_join(lake):
+    joined = "SELECT 1 FROM a LEFT JOIN b ON a.k = b.k AND b.k = c.k WHERE y > 1"
+    assert rows(lake.sql(f"SELECT z FROM c WHERE EXISTS ({joined})").to_arrow()) == [(8,)]
 
 
 def test_a_name_that_two_joins_share_is_ambiguous(lake):
