@@ -1,9 +1,16 @@
 # A `map` over a queue is refused once it is staged while the queue is empty
 
-**Open.** It is an error, and nothing is lost. A new `map` works. `test_a_map_over_a_queue_may_be_staged_while_that_is_empty` is expected to fail.
+**Open.** In part: it is still refused if rows that it gave earlier are not yet committed, or were committed by another process. It is an error, and nothing is lost. A new `map` works.
+`test_a_map_over_an_empty_queue_may_be_staged_before_its_last_rows_are_committed` is expected to fail.
 
-**Showed.** One `map` over an iterator of the caller's own was staged and committed, and then given to `stage` again while it had nothing to give. That was refused, and so was every later use. A transaction does the same.
+**Showed.** One `map` over an iterator of the caller's own was staged and committed, and then given to `stage` again while it had nothing to give. That was refused, and so was every later use. A transaction did the same.
 
-**Cause.** [The fix for retries](spent-columns-and-retried-transactions.md) takes such an iterator for one whose rows went into a try that was never saved. It is not told when staged rows are committed, which another process may do.
+**Cause.** [The fix for retries](spent-columns-and-retried-transactions.md) takes such an iterator for one whose rows went into a try that was never saved. It was not told of commits.
 
-**Not fixed.** The fix stays, since the old bug lost rows in silence.
+**Fix.** It is told of this process's commits. A `map` or `filter` over the caller's own iterator may give nothing once all its tries are saved, except to an overwrite.
+
+**Test.** `test_a_map_over_a_queue_may_be_staged_while_that_is_empty`, and the two after it.
+
+**Cost.** A number is held for each try that is not seen saved, for as long as the iterator is.
+
+**No fix is possible** for the rest. `a = stage(rows); b = stage(rows)` is harmless if `a` is committed later or elsewhere, and a retry that has lost its rows if it never is. The second call cannot know which.

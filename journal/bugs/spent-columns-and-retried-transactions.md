@@ -9,4 +9,4 @@ At first only an abort or a refusal marked it, which missed a transaction that w
 
 **Test.** `test_a_column_that_a_write_has_taken_is_refused` and the three after it, and `test_an_iterator_is_not_saved_as_no_rows_after_a_try_that_was_left`.
 
-**Cost.** Such an iterator is held until the first write after its owner has let go of it. A `map` over a queue that is given to `stage` or a transaction again while the queue is empty is refused, though the first try was saved. That is a failed write, so it stays refused.
+**Cost.** Such an iterator is held until the first write after its owner has let go of it. A `map` over a queue that is given to `stage` or a transaction again while the queue is empty [can be refused](empty-queue-taken-for-spent.md). That is a failed write, so it stays refused.

@@ -9,7 +9,7 @@ import gc
 import inspect
 import sys
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from . import _convert
@@ -23,6 +23,8 @@ _failed: dict[int, object] = {}
 """Python's own iterators that a failed write has taken, by id. They allow no weak reference."""
 _unsaved: dict[int, object] = {}
 """Likewise those whose rows were taken for a later commit, which may never have come."""
+_awaited: dict[int, set[object]] = {}
+"""Of each of those that may have more to give, the tries that are not known to be saved."""
 
 _DEEPEST = 8
 
@@ -54,12 +56,19 @@ def note_failure(rows: Any) -> None:
         _note(rows)
 
 
-def note_unsaved(rows: Any) -> None:
+def note_unsaved(rows: Any, tries: Iterable[object]) -> None:
     """Staging and transactions may be tried again though the write itself did not fail."""
     if _is_pythons(rows):
         _unsaved[id(rows)] = rows
+        if _may_refill(rows):
+            _awaited.setdefault(id(rows), set()).update(tries)
     elif _is_pandas(rows):
         _note(rows)
+
+
+def note_saved(tries: list[object]) -> None:
+    for awaited in list(_awaited.values()):
+        awaited.difference_update(tries)
 
 
 def listed(values: Any, needs_all: bool = False) -> Any:
@@ -79,7 +88,7 @@ def listed(values: Any, needs_all: bool = False) -> Any:
 
 def suspects(rows: Any, needs_all: bool) -> list[Any]:
     """The sources whose earlier use is why it gives nothing, if they are then at their end."""
-    if id(rows) in _unsaved:
+    if id(rows) in _unsaved and (needs_all or _awaited.get(id(rows)) != set()):
         return [rows]
     if needs_all:
         return _used(rows)
@@ -112,6 +121,13 @@ def _used(rows: Any, depth: int = 0) -> list[Any]:
     else:
         return [rows] if _is_pandas(rows) and getattr(rows, "_currow", 0) > 0 else []
     return [used for it in sources for used in _used(it, depth + 1)]
+
+
+def _may_refill(rows: Any) -> bool:
+    """Whether it draws only on iterators of the caller's own, such as a queue's."""
+    if isinstance(rows, map | filter):
+        return all(map(_may_refill, rows.__reduce__()[1][1:]))
+    return not (_is_pythons(rows) or _is_pandas(rows) or hasattr(rows, "gi_frame"))
 
 
 def _is_read_once(rows: Any) -> bool:
@@ -150,4 +166,5 @@ def _forget_failures() -> None:
     for noted in _failed, _unsaved:
         for key in list(noted):
             if sys.getrefcount(noted.get(key)) <= 2:
+                _awaited.pop(key, None)
                 noted.pop(key, None)

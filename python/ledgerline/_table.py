@@ -99,7 +99,7 @@ class Table(RowWrites[Commit]):
     def stage(self, rows: Rows) -> Staged:
         """Uploads rows without adding them. `commit` them within the table's grace period."""
         staged = Staged(*feed(self._handle.stage(), rows))
-        _spent.note_unsaved(rows)
+        _spent.note_unsaved(rows, [hash(staged._encoded)] if staged.rows else [])
         return staged
 
     def restore(self, version: int | TableView) -> Commit:

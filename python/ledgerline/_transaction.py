@@ -31,6 +31,7 @@ class Transaction:
         self._lake = lake
         self._handle = transaction
         self._has_ended = False
+        self._tries: list[object] = []
         self.commits: dict[str, Commit] = {}
         """The commit of each table that was written to. Empty until it has committed."""
 
@@ -45,7 +46,7 @@ class Transaction:
             table = Table(self._lake, self._handle.table_id(table), table)
         elif table._lake._handle.address() != self._lake._handle.address():
             raise InvalidInputError("a transaction cannot span two lakes")
-        return TransactionTable(self._handle, Table(self._lake, table._id, table.name))
+        return TransactionTable(self._handle, Table(self._lake, table._id, table.name), self._tries)
 
     def sql(self, statements: str) -> Result:
         """Runs SQL as part of the transaction. A statement that fails has no effect."""
@@ -73,6 +74,7 @@ class Transaction:
     def _commit(self) -> None:
         self._has_ended = True
         self.commits = {name: Commit._of(saved) for name, saved in self._handle.commit().items()}
+        _spent.note_saved(self._tries)
 
 
 class TransactionTable(RowWrites[None]):
@@ -83,8 +85,9 @@ class TransactionTable(RowWrites[None]):
     them, they must all be new or all be repeats.
     """
 
-    def __init__(self, transaction: _native.Transaction, table: Table) -> None:
+    def __init__(self, transaction: _native.Transaction, table: Table, tries: list[object]) -> None:
         self._transaction = transaction
+        self._tries = tries
         self._table = table
         self.name = table.name
 
@@ -111,7 +114,11 @@ class TransactionTable(RowWrites[None]):
 
     def _write(self, call: _native.Feed, rows: Rows, *, needs_all: bool = False) -> None:
         super()._write(call, rows, needs_all=needs_all)
-        _spent.note_unsaved(rows)
+        _spent.note_unsaved(rows, tries := [object()])
+        self._took(tries)
+
+    def _took(self, tries: list[object]) -> None:
+        self._tries += tries
 
     def _view(self) -> TableView:
         return TableView(self._table._lake, self.name, self._transaction.view(self._table._handle))

@@ -36,7 +36,10 @@ class RowWrites(ABC, Generic[Outcome]):
     ) -> Outcome:
         """Adds one staged write or many, as one commit."""
         to = self._writer(writer, sequence, epoch)
-        return self._outcome(to.commit(encode_staged(_spent.listed(staged))))
+        encoded = encode_staged(_spent.listed(staged))
+        outcome = self._outcome(to.commit(encoded))
+        self._took([hash(it) for it in encoded])
+        return outcome
 
     def upsert(
         self,
@@ -130,6 +133,9 @@ class RowWrites(ABC, Generic[Outcome]):
 
     def _write(self, call: _native.Feed, rows: Rows, *, needs_all: bool = False) -> Outcome:
         return self._outcome(feed(call, rows, needs_all=needs_all))
+
+    def _took(self, tries: list[object]) -> None:
+        _spent.note_saved(tries)
 
     @abstractmethod
     def _writer(self, writer: str | None, sequence: int | None, epoch: int) -> _native.Writer: ...

@@ -711,20 +711,9 @@ def test_an_iterator_is_not_saved_as_no_rows_after_a_try_that_was_left(lake, tab
 
 
 def test_an_iterator_that_has_more_to_give_may_be_staged_again(table):
-    waiting = []
-
-    class Queue:
-        def __iter__(self):
-            return self
-
-        def __next__(self):
-            if not waiting:
-                raise StopIteration
-            return waiting.pop()
-
-    source = map(rows, Queue())
+    source = map(rows, queue := Queue())
     for id in 1, 2:
-        waiting.append(id)
+        queue.waiting.append(id)
         table.commit(table.stage(source))
     assert ids(table.scan()) == [1, 2]
 
@@ -741,19 +730,61 @@ def test_a_part_may_leave_a_required_member_null_within_a_null(lake, form):
     assert table.scan().to_arrow().to_pylist() == part.to_pylist() * 2
 
 
+class Queue:
+    def __init__(self, *waiting):
+        self.waiting = list(waiting)
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        if not self.waiting:
+            raise StopIteration
+        return self.waiting.pop()
+
+
+def save(lake, table, source, way):
+    if way == "stage":
+        return table.commit(table.stage(source))
+    with lake.transaction() as tx:
+        within = tx.table(table)
+        return within.append(source) if way == "append" else within.commit(within.stage(source))
+
+
+WAYS = pytest.mark.parametrize("way", ["stage", "append", "stage within"])
+
+
+@WAYS
+def test_a_map_over_a_queue_may_be_staged_while_that_is_empty(lake, table, way):
+    source = map(rows, queue := Queue())
+    for waiting in [], [1], [], [], [2], []:
+        queue.waiting += waiting
+        save(lake, table, source, way)
+    with pytest.raises(ll.InvalidInputError, match="read already"):
+        table.overwrite(source)
+    assert ids(table.scan()) == [1, 2]
+
+
+@WAYS
+@pytest.mark.parametrize("left", ["stage", "append", "commit"])
+def test_one_saved_try_of_a_queue_does_not_excuse_another_that_was_left(lake, table, left, way):
+    source, within = map(rows, queue := Queue(1)), lake.transaction().table(table)
+    getattr(within, left)(table.stage(source) if left == "commit" else source)
+    queue.waiting.append(2)
+    save(lake, table, source, way)
+    with pytest.raises(ll.InvalidInputError, match="read already"):
+        save(lake, table, source, way)
+
+
+@WAYS
+@pytest.mark.parametrize("kind", ITERATORS)
+def test_an_iterator_that_cannot_refill_stays_refused_once_it_is_saved(lake, table, kind, way):
+    save(lake, table, source := ITERATORS[kind]([rows(1)]), way)
+    with pytest.raises(ll.InvalidInputError, match="read already"):
+        save(lake, table, source, way)
+
+
 @pytest.mark.xfail(raises=ll.InvalidInputError, reason="it looks like a retry", strict=True)
-def test_a_map_over_a_queue_may_be_staged_while_that_is_empty(table):
-    waiting = [1]
-
-    class Queue:
-        def __iter__(self):
-            return self
-
-        def __next__(self):
-            if not waiting:
-                raise StopIteration
-            return waiting.pop()
-
-    source = map(rows, Queue())
-    table.commit(table.stage(source))
-    table.stage(source)
+def test_a_map_over_an_empty_queue_may_be_staged_before_its_last_rows_are_committed(table):
+    source = map(rows, Queue(1))
+    table.commit([table.stage(source), table.stage(source)])
