@@ -246,6 +246,8 @@ One that is marked open may be so only in part, and its file says which.
 - [A spent iterator passed for no rows as a column, as staged rows, and in a retried transaction](spent-columns-and-retried-transactions.md)
 - [A `map` over a queue is refused once it is staged while the queue is empty](empty-queue-taken-for-spent.md) **Open**
 - [A malformed array raised a panic, ended the process, or had other memory saved](panic-at-a-malformed-dictionary.md)
+- [A Polars series in a dict lost its nanoseconds](polars-series-lost-nanoseconds.md)
+- [A reader that had failed then said that it had ended](failed-reader-said-it-had-ended.md)
 - [The command lost the rows of a pipe, and succeeded](rows-lost-from-a-pipe.md)
 - [A merge that inserts did not claim the keys whose rows it left alone](merge-left-a-key-unclaimed.md)
 - [A column's name with a zero byte made a table that Python could not read](zero-byte-in-a-name.md)

@@ -7,6 +7,7 @@ megabytes, and a machine may run hundreds of writers.
 from __future__ import annotations
 
 import numbers
+import re
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -23,6 +24,8 @@ _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 _LAST = datetime.max.replace(tzinfo=timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
 _PLAIN = {bool, int, float, str, bytes, Decimal}
+_NANOSECONDS = re.compile(r"time_unit='ns'|\bTime\b")
+"""In the name of a type of Polars', at any depth."""
 
 
 class ArrowStream(Protocol):
@@ -134,6 +137,8 @@ def _to_arrow(rows: Any) -> Any:
 def _column(name: str, values: Any) -> Any:
     if is_a(values, "polars", "Series"):
         _refuse_objects({name: values.dtype})
+        if _NANOSECONDS.search(repr(values.dtype)) and values.count():
+            return values.to_arrow()  # pyarrow would take Python's times, which have none.
     is_numpys = is_a(getattr(values, "dtype", None), "numpy", "dtype") and hasattr(values, "tolist")
     if is_numpys and values.dtype.kind in "SU" and values.ndim:
         return values.tolist()  # pyarrow would end each value at its first zero byte.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import json
 import sys
 import weakref
@@ -15,6 +16,7 @@ from ._feed import feed
 from ._interrupts import names_commits
 from ._records import Pin, Settings
 from ._spent import begun, spent
+from .errors import InvalidInputError
 
 if TYPE_CHECKING:
     import duckdb
@@ -68,8 +70,16 @@ class Result:
             finally:
                 del cursor  # The work stops at once, though the library may keep the traceback.
             note(spent)
+            ended.append(True)
 
-        reader = pyarrow.RecordBatchReader.from_batches(self.schema, batches())
+        def check_end() -> None:
+            if not ended:
+                raise InvalidInputError("this reader failed before its end: make another")
+
+        # A generator that has raised says only that it has ended, as if it had given every row.
+        ended: list[bool] = []
+        rows = itertools.chain(batches(), iter(check_end, None))
+        reader = pyarrow.RecordBatchReader.from_batches(self.schema, rows)
         itself = weakref.ref(reader)
         return reader
 

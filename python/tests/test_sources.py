@@ -363,6 +363,18 @@ def test_the_rest_of_a_reader_may_be_added_but_overwrites_nothing(lake, table):
     assert ids(table.scan()) == ids(copy.scan()) == [1, 2]
 
 
+def test_a_reader_that_has_failed_does_not_then_say_that_it_has_ended(table):
+    table.append(rows(1))
+    reader, (file,) = table.scan().to_batches(), table.scan().files()
+    os.rename(file, f"{file}.away")
+    with pytest.raises(ll.CorruptError):
+        reader.read_all()
+    os.rename(f"{file}.away", file)
+    for read in reader.read_all, reader.read_next_batch, lambda: table.append(reader):
+        with pytest.raises(ll.InvalidInputError, match="failed before its end"):
+            read()
+
+
 def test_a_write_that_failed_is_not_made_again_with_what_is_left_of_its_source(table):
     batches = [*rows(1).to_batches(), *rows(2).to_batches(), *rows(3).to_batches()]
     for source in pa.RecordBatchReader.from_batches(SCHEMA, batches), (it for it in batches):

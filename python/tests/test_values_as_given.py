@@ -407,3 +407,21 @@ def test_a_line_of_csv_is_read_no_further_than_its_first_spare_value(lake, run, 
     table_of(lake, pa.string())
     (file := tmp_path / "a.csv").write_text("v\n" + "," * 1000)
     assert "line 2 has 2 values or more, and not 1" in run("append", "t", file).stderr
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.array([1_700_000_000_123_456_789, None], pa.timestamp("ns")),
+        pa.array([1_700_000_000_123_456_789], pa.timestamp("ns", "Europe/Paris")),
+        pa.array([1_234_567], pa.duration("ns")),
+        pa.array([1_234_567], pa.time64("ns")),
+        pa.array([{"at": 1_234_567}, None], pa.struct({"at": pa.timestamp("ns")})),
+        pa.array([[1_234_567], None], pa.list_(pa.timestamp("ns"))),
+    ],
+    ids=lambda values: str(values.type),
+)
+def test_a_polars_series_in_a_dict_keeps_its_nanoseconds(lake, values):
+    table = table_of(lake, values.type)
+    table.append({"v": pl.Series(values)})
+    assert table.scan().to_arrow()["v"].combine_chunks().equals(values)
