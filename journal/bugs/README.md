@@ -166,6 +166,7 @@ One that is marked open may be so only in part, and its file says which.
 - [`changes` told nothing of the values that a restore brought back](changes-missed-a-restored-column.md)
 - [A copy that went by whole rows doubled them, over a drop of a column and its restore](changes-doubled-restored-rows.md)
 - [A restore undid the erasure of a row that it left deleted](restore-undid-an-erasure.md)
+- [A restore said that it had added and removed no rows](restore-counted-no-rows.md)
 - [A restore that copied undid the writes that raced it](restore-undid-racing-writes.md)
 - [A stream's batch that outlived a racing restore was saved twice](batch-that-outlived-a-restore.md)
 - [A batch that was saved again was doubled by a racing restore](replayed-batch-raced-a-restore.md)
@@ -174,6 +175,7 @@ One that is marked open may be so only in part, and its file says which.
 - [A named writer's repeat of a restore was told that its target had expired](repeated-restore-expired.md)
 - [A writer that was shut out did not get its last batch's commit once that had expired](shut-out-and-expired.md)
 - [A maintainer went on merging new files after `auto-compact` was turned off](merges-after-auto-compact-off.md)
+- [The maintainer's `/health` said 200 for up to a minute of an outage](maintainer-well-in-an-outage.md)
 - [A heavy plan was refused after 30 s, however long its `timeout`](plan-ignored-a-long-timeout.md)
 - [A cast beside a constant was compared by another value than it gives](casts-moved-to-a-constant.md)
 - [`ifnull(NULL, NULL)` and `nullif(NULL, NULL)` were refused where a number is wanted](calls-on-bare-nulls.md)
@@ -309,6 +311,7 @@ One that is marked open may be so only in part, and its file says which.
 - [Trino read one column for another whose name differed only in case](trino-and-names-in-another-case.md)
 - [PyIceberg's incremental read misjudged appends from before a widening](incremental-read-across-a-widening.md)
 - [Spark's `TRUNCATE` reported success, and left rows that were older than it](truncate-from-a-cached-table.md)
+- [A tuple was refused unless it began with a name or a plain literal](tuple-that-begins-with-an-expression.md)
 - [The store obeyed a garbled list of deletes, and a put with no length emptied its object](unchecked-deletes-and-lengths.md)
 - [In a folder, a vacuum that ran only after restarts never did anything](vacuum-after-every-restart.md)
 - [A PyIceberg append that had lost a key took minutes to fail](vain-retries-of-an-append.md)

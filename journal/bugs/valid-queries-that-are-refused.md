@@ -28,6 +28,7 @@ In a merge's `WHEN NOT MATCHED`, a bare name that both sides have is ambiguous, 
 
 So are [some uses of nested values](../reviews/nested-values.md), which DataFusion has no rule for (`test_nested_nulls.py`): `m[k]` with a column as the key (use `map_extract`),
 a struct that meets a tuple, text sought in a list of numbers, `array_remove` of a struct (which DuckDB lacks), a boolean sought among numeric keys, and a map of structs whose keys or fields need a cast. SQL cannot store a null list in a fixed list of structs that hold another: `append` can.
+[A tuple that begins with an expression](tuple-that-begins-with-an-expression.md) cannot be selected, nested, or sought in a subquery: put a column first.
 A recursive query that builds new values for a column with required parts must cast its first term, as the error says.
 
 **Cause.** DataFusion runs a correlated subquery only as a join, and can make one only of some shapes.

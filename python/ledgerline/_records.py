@@ -24,7 +24,7 @@ class Commit:
     replayed: bool
     """Whether its named writer had saved it before, so that this call added nothing."""
     rows_added: int
-    """How many rows this call wrote. An update counts here and in `rows_removed`."""
+    """How many rows this call wrote. An update or a restore counts here and in `rows_removed`."""
     rows_removed: int | None
     """How many it deleted or replaced. None for a change by key that read nothing."""
 
@@ -60,9 +60,10 @@ class HistoryEntry:
     files_added: int
     files_removed: int
     rows_added: int
+    """How many rows its new files hold."""
     bytes_added: int
     rows_deleted: int | None
-    """How many rows it marked dead, or None if they are too many to be listed in the log."""
+    """How many rows it marked dead, or None if it named them by key, or too many for the log."""
     writer: str | None
     sequence: int | None
     restored_version: int | None

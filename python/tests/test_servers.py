@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+import time
 
 import ledgerline as ll
 import pyarrow.parquet as pq
@@ -42,6 +43,17 @@ def test_it_has_health_metrics_and_logs_and_drains(words, name):
     events = [json.loads(line) for line in server.log]
     assert all({"timestamp", "level", "message"} <= event.keys() for event in events)
     assert "draining" in [event["message"] for event in events]
+
+
+@pytest.mark.parametrize("name", GUARDED)
+def test_its_health_follows_the_bucket(cluster, name):
+    with Server("--lake", "s3://corvid/lake", name) as server:
+        server.wait_until_healthy()
+        cluster("set", "--outage", "true")
+        time.sleep(3)  # What it read in the last second may stand.
+        assert requests.get(f"{server.url}/health").status_code == 503
+        cluster("set", "--heal")
+        server.wait_until_healthy()
 
 
 @pytest.mark.parametrize("name", SERVERS)

@@ -195,6 +195,7 @@ def test_groups_are_sorted_by_a_value_that_has_no_name(lake, query):
         "WITH w AS (SELECT z FROM a, LATERAL (SELECT z FROM c WHERE c.k = a.k) s LIMIT 9) "
         "SELECT * FROM (SELECT max(z) FROM w) w, w v",
         "SELECT max(y) AS k FROM a JOIN b USING (k) GROUP BY x HAVING k > 2",
+        "SELECT (k + 1, x) FROM a",
         "SELECT a.k FROM a JOIN b USING (k) GROUP BY ROLLUP (k)",
         "MERGE INTO c USING b ON c.k = b.k WHEN NOT MATCHED THEN INSERT VALUES (k, y); "
         "SELECT * FROM c",

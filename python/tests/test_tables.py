@@ -243,3 +243,15 @@ def test_changes_across_a_column_that_was_widened_dropped_and_restored(lake, is_
     assert gone.to_pylist() == [{"id": 1, "v": wrap(None), "_change_type": "delete"}]
     with pytest.raises(ll.InvalidInputError, match="read that version whole"):
         table.changes(0)
+
+
+def test_a_restore_counts_the_rows_that_it_replaces_and_those_that_take_their_place(table):
+    table.append(rows(*range(10)))
+    table.delete("id < 2")
+    table.upsert(rows(5, 6, 20))
+    table.compact(effort="full")
+    table.upsert(rows(7, 21, 22))
+    for version in [2, 5, 3, 1, 0, 6, 6]:
+        before = len(ids(table.scan()))
+        commit = table.restore(version)
+        assert (commit.rows_added, commit.rows_removed) == (len(ids(table.scan())), before)

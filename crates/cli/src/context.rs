@@ -28,8 +28,8 @@ pub struct Context {
     /// Credentials or an endpoint, as object_store names them. The AWS_* variables suffice.
     #[arg(long, global = true, value_name = "KEY=VALUE")]
     storage_option: Vec<String>,
-    /// Read imported files only under these folders or prefixes [default: the lake's bucket, or
-    /// what a local lake's writers can read; for `maintain` and the servers nowhere].
+    /// Read imported files only under these folders or prefixes [default: what the lake's
+    /// writers can read; for `maintain` and the servers nowhere].
     #[arg(long, global = true, value_delimiter = ',', value_name = "A,B")]
     #[arg(env = "LEDGERLINE_ALLOW_IMPORTS", hide_env_values = true)]
     allow_imports: Option<Vec<String>>,

@@ -23,6 +23,7 @@ impl Table {
     /// Makes a new version with the rows and columns of an old one.
     ///
     /// It copies only the files that would bring back a deleted row which has since left the table.
+    /// Its rows are counted as those of an overwrite of the whole table are.
     pub async fn restore(&self, version: Version) -> Result<Commit> {
         let restore = async { self.restore_own(&self.view(Target::Version(version)).await?).await };
         self.unless_repeated(Box::pin(restore).await).await
@@ -47,13 +48,19 @@ impl Table {
 
     async fn restore_own(&self, then: &TableView) -> Result<Commit> {
         let (mut now, mut wanted) = futures::try_join!(self.latest(), Contents::of(then))?;
+        // It replaces the rows of this first look. What is appended later outlives it.
+        let (rows_added, rows_removed) = (wanted.rows(), Some(now.1.rows()));
         // A restore resolves: the rows that are superseded at its target are dead after it.
         wanted.dead |= std::mem::take(&mut wanted.superseded);
         let mut restore = Restore::new(then, &now.0)?;
         loop {
             let undoing = Self::undoing_erasures(then, &wanted, &now.1).await?;
             if undoing.is_empty() && !restore.part_appends(&now.0, &now.1.files).await? {
-                return self.commit_restore(restore, wanted, now).await;
+                let commit = self.commit_restore(restore, wanted, now).await?;
+                return Ok(match commit.replayed {
+                    true => commit,
+                    false => Commit { rows_added, rows_removed, ..commit },
+                });
             }
             now.0.definition().check_writable()?;
             let copied = ids(&undoing);
@@ -235,6 +242,11 @@ impl Contents {
             view.superseded_rows(),
         )?;
         Ok(Self { files, dead, superseded: superseded.clone(), imported })
+    }
+
+    fn rows(&self) -> u64 {
+        let stored: u64 = self.files.iter().map(|live| live.file.rows).sum();
+        stored.saturating_sub(self.dead.union_len(&self.superseded))
     }
 }
 

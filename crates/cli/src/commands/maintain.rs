@@ -1,14 +1,15 @@
 //! The process that looks after a lake, and its `/health` and `/metrics`.
 
 use std::future::ready;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
 use axum::middleware::map_request;
 use axum::routing::get;
 use indicatif::HumanBytes;
-use ledgerline::{MaintainReport, Maintainer};
-use ledgerline_serve::{Access, Listen, encode_metric, health, metrics, terminated};
+use ledgerline::{Lake, MaintainReport, Maintainer};
+use ledgerline_serve::{Access, Listen, encode_metric, health, health_by, metrics, terminated};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -34,10 +35,13 @@ pub struct Maintain {
 
 impl Maintain {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let maintainer = context.lake()?.maintainer();
+        let lake = context.lake()?;
+        let maintainer = lake.maintainer();
         let report = match self.once {
             true => maintainer.once(Progress::new("maintaining").callback()).await?,
-            false => serve(&maintainer, &self.listen, Access::new(self.token.as_deref())?).await?,
+            false => {
+                serve(lake, &maintainer, &self.listen, Access::new(self.token.as_deref())?).await?
+            }
         };
         let MaintainReport { tables, checkpoints, compaction, vacuum, .. } = report;
         let text = format!(
@@ -51,15 +55,24 @@ impl Maintain {
     }
 }
 
-async fn serve(maintainer: &Maintainer, listen: &Listen, access: Access) -> Result<MaintainReport> {
+async fn serve(
+    lake: &Lake,
+    maintainer: &Maintainer,
+    listen: &Listen,
+    access: Access,
+) -> Result<MaintainReport> {
     let (stop, server) = (terminated(), listen.bind(access.authenticates()).await?);
     let mut registry = Registry::with_prefix("ledgerline_maintain");
     registry.register_collector(Box::new(Counters(maintainer.clone())));
     let guard = move |request: Request| ready(access.check(&request).map(|()| request));
-    let watched = maintainer.clone();
+    let (watched, log) = (maintainer.clone(), lake.logs().lake());
+    let check = async move || match watched.is_healthy() {
+        true => health_by(log.recent(Duration::from_secs(1))).await,
+        false => health(false),
+    };
     let routes = Router::new()
         .route("/metrics", metrics(registry).layer(map_request(guard)))
-        .route("/health", get(move || ready(health(watched.is_healthy()))));
+        .route("/health", get(check));
     let mut ended = Ok(MaintainReport::default());
     server.run(routes, async { ended = maintainer.run(stop).await }).await?;
     Ok(ended?)

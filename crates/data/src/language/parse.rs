@@ -120,6 +120,7 @@ impl VisitorMut for Tidy {
         patterns::reparse(expr);
         spans::reparse(expr);
         reattach_null_treatment(expr);
+        respell_compared_tuples(expr);
         if let ast::Expr::Value(literal) = expr
             && let ast::Value::Number(text, _) = &mut literal.value
         {
@@ -150,6 +151,27 @@ fn reattach_null_treatment(expr: &mut ast::Expr) {
         && session().scalar_functions().contains_key(&inner.name.to_string().to_lowercase())
     {
         outer.null_treatment = inner.null_treatment.take();
+    }
+}
+
+/// The planner takes a tuple only if it begins with a name or a plain literal, which `(-1, 2)` does
+/// not. It plans a struct in the same way, whatever that begins with.
+fn respell_compared_tuples(expr: &mut ast::Expr) {
+    use ast::Expr::{CompoundIdentifier, Identifier, Value};
+    let operands: Vec<&mut ast::Expr> = match expr {
+        ast::Expr::BinaryOp { left, right, .. }
+        | ast::Expr::IsDistinctFrom(left, right)
+        | ast::Expr::IsNotDistinctFrom(left, right) => vec![left, right],
+        ast::Expr::Between { expr, low, high, .. } => vec![expr, low, high],
+        ast::Expr::InList { expr, list, .. } => list.iter_mut().chain([&mut **expr]).collect(),
+        _ => return,
+    };
+    for operand in operands {
+        if let ast::Expr::Tuple(values) = operand
+            && !matches!(values[..], [] | [Identifier(_) | CompoundIdentifier(_) | Value(_), ..])
+        {
+            *operand = ast::Expr::Struct { values: std::mem::take(values), fields: Vec::new() };
+        }
     }
 }
 
