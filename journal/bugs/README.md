@@ -288,6 +288,8 @@ One that is marked open may be so only in part, and its file says which.
 - [Two named subqueries of one name were taken for each other](two-named-subqueries-of-one-name.md)
 - [A correlated subquery lost the total of its `ROLLUP`](subquery-lost-its-total.md)
 - [A struct that was made after an outer join had null fields in unmatched rows](struct-field-below-an-outer-join.md)
+- [Groups of a join were taken to have the key of one side](false-key-of-groups.md)
+- [A running maximum, minimum or count was taken for sorted](running-extremes-taken-for-sorted.md)
 - [Some queries that DuckDB answers are refused](valid-queries-that-are-refused.md) **Open**
 - [Groups could not be sorted by a value that has no name](sorted-by-a-value-with-no-name.md)
 - [A subquery inside `VALUES` raised "Internal error"](subquery-in-values.md)

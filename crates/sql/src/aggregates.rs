@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, WindowFunctionDefinition};
+use datafusion::logical_expr::{Expr, ExprSchemable, SetMonotonicity, WindowFunctionDefinition};
 
 use crate::extreme::Extreme;
 use crate::mean::MeanDuration;
@@ -62,6 +62,10 @@ pub fn replace(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     // Even a frame that only grows may be run backwards.
     if has_frame && cannot_subtract {
         *function = Arc::new(Moving(function.clone(), Way::Queued).into());
+    } else if has_frame
+        && function.inner().set_monotonicity(&gives) != SetMonotonicity::NotMonotonic
+    {
+        *function = Arc::new(Moving(function.clone(), Way::Unsorted).into());
     }
     Ok(expr)
 }

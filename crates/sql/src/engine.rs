@@ -12,7 +12,6 @@ use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder}
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, cast, ident};
 use datafusion::physical_plan::{PhysicalExpr, SendableRecordBatchStream};
 use datafusion::prelude::{DataFrame, SQLOptions, SessionContext};
-use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, TableWithJoins};
 use datafusion::sql::sqlparser::parser::Parser;
 use futures::TryStreamExt;
@@ -28,7 +27,9 @@ use crate::sum::ExactSum;
 use crate::tables::quoted;
 use crate::using::{self, UsingPlanner};
 use crate::values::uncast_values;
-use crate::{Answer, failed, grouping, invalid, named, replaced, shared, sorting, spill, twins};
+use crate::{
+    Answer, failed, grouping, invalid, named, replaced, shared, sorting, spill, twins, unique,
+};
 
 pub struct Engine {
     context: SessionContext,
@@ -82,7 +83,7 @@ impl Engine {
         using::prepare(&mut statement);
         let (state, bare) = (self.state(), BareNames::of(&statement));
         let planning = async move {
-            let plan = state.statement_to_plan(Parsed::Statement(statement.into())).await?;
+            let plan = unique::plan(state, statement).await?;
             let plan = uses.finish(plan)?;
             bare.check(&plan).and_then(|()| uncast_values(plan))
         };

@@ -39,6 +39,7 @@ mod statement;
 mod sum;
 mod tables;
 mod twins;
+mod unique;
 mod using;
 mod values;
 

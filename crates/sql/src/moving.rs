@@ -27,6 +27,9 @@ pub enum Way {
     Forwards,
     /// For one whose state is small, and can be read any number of times.
     Queued,
+    /// For one that never falls, or never rises, as rows are added. DataFusion would take its results
+    /// for sorted, though nulls come first, rows leave a frame, and each partition starts again.
+    Unsorted,
 }
 
 impl AggregateUDFImpl for Moving {
@@ -46,6 +49,14 @@ impl AggregateUDFImpl for Moving {
         self.0.return_type(types)
     }
 
+    fn return_field(&self, fields: &[FieldRef]) -> Result<FieldRef> {
+        self.0.return_field(fields)
+    }
+
+    fn default_value(&self, kind: &DataType) -> Result<ScalarValue> {
+        self.0.default_value(kind)
+    }
+
     fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
         self.0.state_fields(args)
     }
@@ -55,7 +66,7 @@ impl AggregateUDFImpl for Moving {
     }
 
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        if self.1 == Way::Forwards {
+        if self.1 != Way::Queued {
             return self.0.create_sliding_accumulator(args);
         }
         if args.is_distinct {
@@ -75,7 +86,7 @@ impl AggregateUDFImpl for Moving {
     fn reverse_expr(&self) -> ReversedUDAF {
         match self.1 {
             Way::Forwards => ReversedUDAF::NotSupported,
-            Way::Queued => ReversedUDAF::Identical,
+            Way::Queued | Way::Unsorted => ReversedUDAF::Identical,
         }
     }
 }

@@ -27,6 +27,7 @@ use super::once::NullIf;
 use super::pulled::NamePulled;
 use super::pushdown::careful;
 use super::quantified::Unsettled;
+use super::unique::TrueKeys;
 use super::{arithmetic, depth, lists};
 use crate::conform::item_of;
 
@@ -54,6 +55,7 @@ pub fn session() -> &'static SessionState {
             .with_config(config)
             .with_default_features()
             .with_scalar_functions(functions)
+            .with_analyzer_rule(Arc::new(TrueKeys))
             .with_optimizer_rules(rules())
             .with_physical_optimizer_rules(physical_rules())
             .with_expr_planners(planners)

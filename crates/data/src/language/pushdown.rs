@@ -1,5 +1,5 @@
 //! DataFusion's rules that move conditions and limits towards the tables, kept from where they go
-//! wrong.
+//! wrong, and those that go by keys, kept from false ones.
 
 use std::sync::Arc;
 
@@ -7,9 +7,15 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection};
+use datafusion::optimizer::eliminate_duplicated_expr::EliminateDuplicatedExpr;
+use datafusion::optimizer::eliminate_join::EliminateJoin;
+use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::push_down_limit::PushDownLimit;
+use datafusion::optimizer::replace_distinct_aggregate::ReplaceDistinctWithAggregate;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+use super::unique::{has_keys, without_false_keys};
 
 /// Below a projection, a column's name gives way to its value. If each of a run of projections
 /// names a column twice, an expression doubles at each. It may grow by this many terms.
@@ -25,6 +31,16 @@ pub fn careful(rule: Rule) -> Rule {
     match rule.name() {
         name if name == PushDownFilter::new().name() => Arc::new(Careful(rule, conditions)),
         name if name == PushDownLimit::new().name() => Arc::new(Careful(rule, limits)),
+        name if name == EliminateJoin::new().name()
+            || name == OptimizeProjections::new().name() =>
+        {
+            Arc::new(Careful(rule, keys_of_all))
+        }
+        name if name == EliminateDuplicatedExpr::new().name()
+            || name == ReplaceDistinctWithAggregate::new().name() =>
+        {
+            Arc::new(Careful(rule, keys_of_step))
+        }
         _ => rule,
     }
 }
@@ -43,6 +59,21 @@ impl OptimizerRule for Careful {
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Rewritten {
         self.1(plan, &|plan| self.0.rewrite(plan, config))
+    }
+}
+
+/// For a rule that is given the whole plan, and decides on each step before it rebuilds those below.
+fn keys_of_all(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
+    rule(without_false_keys(plan)?)
+}
+
+/// For one that is given each step, and looks at keys only to spare a sort or a `DISTINCT`.
+fn keys_of_step(plan: LogicalPlan, rule: &dyn Fn(LogicalPlan) -> Rewritten) -> Rewritten {
+    match plan {
+        LogicalPlan::Sort(_) | LogicalPlan::Distinct(_) if has_keys(&plan) => {
+            keys_of_all(plan, rule)
+        }
+        _ => rule(plan),
     }
 }
 
