@@ -1,4 +1,4 @@
-"""Sorts, groups and joins that DataFusion would spare itself, for what it believes of their rows."""
+"""Sorts, groups and joins that DataFusion would leave out, for what it believes of their rows."""
 
 import duckdb
 import ledgerline as ll
@@ -33,10 +33,12 @@ def check(script):
         f"SELECT DISTINCT z.depot, l.bay FROM {JOINED} ORDER BY 1, 2 DESC",
         """SELECT z.depot, bay, count(*) FROM (SELECT DISTINCT depot FROM loads) z
             JOIN loads USING (depot) GROUP BY 1, 2 ORDER BY 1, 2""",
-        """SELECT place, bay, count(*) FROM (SELECT row_number() OVER (ORDER BY id) AS place FROM loads) z
+        """SELECT place, bay, count(*)
+            FROM (SELECT row_number() OVER (ORDER BY id) AS place FROM loads) z
             JOIN loads ON place = depot GROUP BY 1, 2 ORDER BY 1, 2""",
         """SELECT depot, bay, count(*) FROM (SELECT depot, unnest(bays) AS bay FROM
-            (SELECT depot, array_agg(bay) AS bays FROM loads GROUP BY 1) z) y GROUP BY 1, 2 ORDER BY 1, 2""",
+            (SELECT depot, array_agg(bay) AS bays FROM loads GROUP BY 1) z) y
+            GROUP BY 1, 2 ORDER BY 1, 2""",
         f"SELECT DISTINCT depot FROM {BAYS} y ORDER BY 1",
         f"SELECT DISTINCT depot FROM (SELECT DISTINCT z.depot, l.bay FROM {JOINED}) y ORDER BY 1",
         f"SELECT count(*) FROM loads LEFT JOIN {BAYS} y ON y.depot = loads.depot",
@@ -51,7 +53,8 @@ def check(script):
         f"WITH y AS {BAYS} SELECT count(*) FROM y LEFT JOIN y x ON x.depot = y.depot",
         f"""CREATE TABLE depots AS SELECT DISTINCT depot FROM {BAYS} y;
             SELECT * FROM depots ORDER BY 1""",
-        f"""UPDATE loads SET kg = (SELECT count(*) FROM (SELECT depot, bay FROM {BAYS} y GROUP BY 1, 2) x);
+        f"""UPDATE loads SET kg =
+            (SELECT count(*) FROM (SELECT depot, bay FROM {BAYS} y GROUP BY 1, 2) x);
             SELECT kg FROM loads""",
     ],
 )
@@ -87,3 +90,20 @@ def test_grouping_sets_tie_on_a_key_of_their_input(sets):
 )
 def test_running_extremes_and_counts_are_sorted_when_asked(window, order):
     check(f"SELECT {window} AS v FROM loads ORDER BY v {order}")
+
+
+@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN", "RIGHT JOIN"])
+@pytest.mark.parametrize("sides", ["{bays} {join} {depots}", "{depots} {join} {bays}"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT d, b FROM {} ORDER BY 1, 2",
+        "SELECT d, b, count(*) FROM {} GROUP BY 1, 2 ORDER BY 1, 2",
+        "SELECT d, b, rank() OVER (ORDER BY d, b) FROM {} ORDER BY 1, 2",
+    ],
+)
+def test_a_join_of_sorted_sides_is_not_sorted_by_both(query, sides, join):
+    bays = "(SELECT depot, rank() OVER (ORDER BY bay) AS b FROM loads) x"
+    depots = "(SELECT depot, rank() OVER (ORDER BY depot) AS d FROM loads) y"
+    joined = sides.format(bays=bays, depots=depots, join=join)
+    check(query.format(f"{joined} ON x.depot = y.depot"))

@@ -27,8 +27,9 @@ pub enum Way {
     Forwards,
     /// For one whose state is small, and can be read any number of times.
     Queued,
-    /// For one that never falls, or never rises, as rows are added. DataFusion would take its results
-    /// for sorted, though nulls come first, rows leave a frame, and each partition starts again.
+    /// For one that never falls, or never rises, as rows are added. DataFusion would take its
+    /// results for sorted, though nulls come first, rows leave a frame, and each partition starts
+    /// again.
     Unsorted,
 }
 

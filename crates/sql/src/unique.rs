@@ -1,8 +1,8 @@
 //! Plans a statement so that no query believes a false key of a subquery that it reads.
 //!
 //! The planner itself goes by keys: it groups by every column that a key decides, and a window that
-//! is sorted by one has no ties. So a statement with a false key is planned a second time, with each
-//! subquery mended before it is read. Later steps are seen to as the plan is optimised.
+//! is sorted by one has no ties. So a statement with a false key is planned a second time, with
+//! each subquery mended before it is read. Later steps are seen to as the plan is optimised.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

@@ -16,6 +16,7 @@ mod dialect;
 mod doubling;
 mod floats;
 mod in_place;
+mod joined;
 mod kernel;
 mod keys;
 mod last;

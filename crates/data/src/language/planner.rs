@@ -16,11 +16,13 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
 use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 
 use super::casts::timestamp;
+use super::joined::HideHeldOrder;
 use super::kernel::Kernel;
 use super::last::LastTouches;
 use super::once::NullIf;
@@ -81,6 +83,8 @@ fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
+    let chosen = rules.iter().position(|rule| rule.name() == JoinSelection::new().name());
+    rules.insert(chosen.map_or(0, |at| at + 1), Arc::new(HideHeldOrder));
     rules
 }
 

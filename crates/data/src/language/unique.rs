@@ -1,9 +1,10 @@
 //! Which columns of a plan decide which others: DataFusion's functional dependencies, put right.
 //!
-//! It takes any key of an aggregate's input, if that is grouped by, for a key of the result. That is
-//! false after a join: `GROUP BY z.k, t.x` has many rows for one `z.k`. On the strength of it, keys
-//! of sorts and groups would be dropped, and so would a `DISTINCT` or a join. It makes the claim
-//! anew whenever it rebuilds a step, so a plan is mended just before each rule that would believe it.
+//! It takes any key of an aggregate's input, if that is grouped by, for a key of the result. That
+//! is false after a join: `GROUP BY z.k, t.x` has many rows for one `z.k`. On the strength of it,
+//! keys of sorts and groups would be dropped, and so would a `DISTINCT` or a join. It makes the
+//! claim anew whenever it rebuilds a step, so a plan is mended just before each rule that would
+//! believe it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
