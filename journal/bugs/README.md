@@ -324,3 +324,5 @@ One that is marked open may be so only in part, and its file says which.
 - [`verify` passed a damaged witness or bookmark](verify-passed-a-damaged-witness.md)
 - [A data file or a set that was overwritten by another was read, and passed `verify`](object-in-the-place-of-another.md)
 - [A summary of segments that were gone hid later commits](summary-of-lost-segments.md)
+- [Transactions read old versions once the lake log had lost its last verdicts](lost-verdicts-hid-commits.md)
+- [A pin of a lost version gave the rows of the next with its number](pin-of-a-lost-version.md)

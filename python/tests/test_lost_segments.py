@@ -5,8 +5,8 @@ import time
 
 import ledgerline as ll
 import pytest
-from conftest import SCHEMA, rows, wait_until
-from pyarrow.fs import FileSelector, S3FileSystem
+from conftest import SCHEMA, ids, rows, wait_until
+from pyarrow.fs import FileSelector, LocalFileSystem, S3FileSystem
 
 
 def append_and_lose(folder, lost, has_witness=False):
@@ -124,3 +124,67 @@ def test_a_process_notices_that_a_bucket_was_rolled_back(
     time.sleep(0.05)
     with pytest.raises(ll.CommitUnknownError if call == "append" else ll.CorruptError):
         table.append(rows(4)) if call == "append" else table.scan().count()
+
+
+@pytest.fixture(params=["folder", "bucket"])
+def short_lake(request, tmp_path):
+    """Ids 0 to 8 are in `a` and `b`, and the lake log has gone on without its last verdicts."""
+    store, prefix, uri = LocalFileSystem(), str(tmp_path), tmp_path
+    if request.param == "bucket":
+        request.getfixturevalue("shared_cluster")
+        endpoint = os.environ["AWS_ENDPOINT_URL"].split(",")[0]
+        store = S3FileSystem(endpoint_override=endpoint, region="us-east-1")
+        prefix = f"corvid/{tmp_path.name}"
+        uri = f"s3://{prefix}"
+    with ll.open(uri, via="direct") as lake:
+        tables = [lake.create_table(name, SCHEMA) for name in "ab"]
+        for id in range(8):
+            with lake.transaction() as transaction:
+                for name in "ab":
+                    transaction.table(name).append(rows(id))
+        for table in tables:
+            table.append(rows(8))
+    # No bucket loses a segment sooner.
+    time.sleep(0 if request.param == "folder" else 5)
+    found = store.get_file_info(FileSelector(f"{prefix}/lake", recursive=True))
+    keys = sorted((it.path for it in found if it.is_file), key=os.path.basename)
+    segments = [key for key in keys if key.startswith(f"{prefix}/lake/log/")]
+    for key in [*segments[-4:], *(key for key in keys if key.startswith(f"{prefix}/lake/end"))]:
+        store.delete_file(key)
+    return ll.open(uri, via="direct")
+
+
+def test_a_lost_verdict_hides_no_commit_from_a_transaction(short_lake):
+    lake = short_lake
+    with pytest.raises(ll.CorruptError, match="lake/log/"):
+        lake.sql("DELETE FROM a WHERE id = 7")
+    with pytest.raises(ll.CorruptError, match="lake/log/"):
+        lake.transaction().sql("SELECT id FROM a JOIN b USING (id)").count()
+
+    lake.table("a").append(rows(9))
+    with pytest.raises(ll.CorruptError, match="lake/log/"):
+        lake.transaction().table("a").scan().count()
+
+    for number in range(4):
+        lake.snapshot().pin(f"filler{number}")
+    lake.sql("DELETE FROM a WHERE id = 7")
+    assert ids(lake.transaction().table("a").scan()) == [0, 1, 2, 3, 4, 5, 6, 8, 9]
+    lake.verify()
+
+
+def test_a_pin_of_a_lost_version_is_not_read_from_its_successor(folder):
+    with ll.open(folder, via="direct") as lake:
+        table = lake.create_table("t", SCHEMA)
+        table.append(rows(1))
+        first, before = lake.snapshot(), set(folder.glob("tables/*/log/*/*"))
+        table.append(rows(2))
+        first.pin("kept")
+        lake.snapshot().pin("lost")
+    lost = set(folder.glob("tables/*/log/*/*")) - before
+    for file in [*lost, *folder.glob("tables/*/end"), *folder.glob("tables/*/ends/*/*")]:
+        file.unlink()
+    lake = ll.open(folder)
+    assert lake.table("t").append(rows(3)).version == 2
+    with pytest.raises(ll.ExpiredError):
+        lake.snapshot(pin="lost")
+    assert ids(lake.snapshot(pin="kept").table("t").scan()) == [1]

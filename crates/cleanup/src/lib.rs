@@ -35,7 +35,7 @@ use serde::Serialize;
 pub use agreement::{verify_agreement, verify_known};
 pub use damaged::drop_table;
 pub use lake::{vacuum_lake, vacuum_lake_log};
-pub use pins::{pin, pin_named, pins, unpin};
+pub use pins::{pin, pin_named, pins, unpin, view_of_pin};
 pub use table::vacuum_table;
 pub use verify::{CheckFile, Verified, verify};
 

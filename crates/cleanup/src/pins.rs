@@ -12,7 +12,7 @@ use ledgerline_bucket::Hedging;
 use ledgerline_commit::{Sent, Writer, explain};
 use ledgerline_format::layout::{self, Area};
 use ledgerline_format::{
-    Action, Error, LogId, NamedPin, Pin, Pinned, Refusal, Result, TableId, Time, codec,
+    Action, Error, LogId, NamedPin, Pin, Pinned, Refusal, Result, TableId, Time, Version, codec,
     is_valid_name,
 };
 use ledgerline_log::{Logs, Target, View};
@@ -144,6 +144,28 @@ pub async fn pin_named(logs: &Logs, name: &str) -> Result<NamedPin> {
         Some(_) => Err(Error::Expired(format!("the lifetime of the pin {name:?} is over"))),
         None => Err(no_such_pin(name)),
     }
+}
+
+/// One table of a pin. The log stands in for a pin that has been released, or cannot be read.
+pub async fn view_of_pin(
+    logs: &Logs,
+    named: &NamedPin,
+    table: TableId,
+    version: Version,
+) -> Result<View> {
+    let view = logs.view_pinned(table, version, named.id).await?;
+    let is_held = view.base.pin.as_ref().is_some_and(|pin| pin.id == named.id);
+    if is_held || named.named_by.is_none_or(|by| view.mark.time <= by - NAMING_GRACE) {
+        return Ok(view);
+    }
+    // A log that has gone on without its last segments gives their versions' numbers again.
+    let state = &logs.log(table).refresh_in_turn().await?.state.table;
+    if state.pins.contains_key(&named.id) || state.released.contains_key(&named.id) {
+        return Ok(view);
+    }
+    Err(Error::Expired(format!(
+        "the pin no longer holds version {version}: it was released, or lost with its table's log"
+    )))
 }
 
 async fn pin_one(writer: &Writer, name: &str, view: &View, named: &NamedPin) -> Result<()> {

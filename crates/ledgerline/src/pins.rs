@@ -87,13 +87,13 @@ impl Lake {
         named: NamedPin,
         names: Option<&[String]>,
     ) -> Result<Snapshot> {
-        let mut tables = named.tables;
+        let (mut tables, named) = (named.tables.clone(), &named);
         if let Some(name) = names.into_iter().flatten().find(|name| !tables.contains_key(*name)) {
             return Err(Error::NotFound(format!("the pin {pin:?} holds no table {name:?}")));
         }
         tables.retain(|name, _| names.is_none_or(|names| names.contains(name)));
         let views = stream::iter(tables).map(|(name, (id, version))| async move {
-            let view = self.logs().view_pinned(id, version, named.id).await?;
+            let view = cleanup::view_of_pin(self.logs(), named, id, version).await?;
             let view = TableView::new(self.table_by_id(id, &name), view);
             Result::<_>::Ok((name, view))
         });

@@ -17,7 +17,7 @@ use crate::Log;
 /// In less time than this, no bucket has taken several more segments and then lost them.
 const JUST_NOW: Duration = Duration::from_millis(250);
 /// The same for a log with a summary, which is rewritten every few positions while it is busy.
-const STILL_BUSY: Duration = Duration::from_secs(2);
+pub(super) const STILL_BUSY: Duration = Duration::from_secs(2);
 
 /// A process that has not read a log for this long looks past its end, as a newcomer does. One that
 /// has can be misled only by segments that were both written and lost since.

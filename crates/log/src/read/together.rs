@@ -33,7 +33,7 @@ impl Cut {
         let heads = logs.heads_at_one_time(all.collect()).await?;
         let view_at = async |table: TableId, time: Time| {
             let (log, head) = (logs.log(table), heads[&table].0.clone());
-            logs.view_in(&log, head, Target::AsOf(time), self.lake.state.position).await
+            self.view_in(&log, head, Target::AsOf(time)).await
         };
         let next_after = async |table: TableId, mark: Mark| -> Result<Option<Mark>> {
             let later = mark.version.saturating_add(1)..=Version::MAX;

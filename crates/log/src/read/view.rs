@@ -6,12 +6,13 @@ use std::sync::Arc;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use ledgerline_format::{
     Commit, Definition, Error, Filter, IdSet, LiveFile, Mark, Position, Result, RowId, TableId,
-    Time, Unresolved, Version,
+    Time, Unresolved, Version, layout,
 };
 use ledgerline_manifest::{Manifests, Totals};
 
+use super::end::STILL_BUSY;
 use super::{Head, TABLES_AT_ONCE};
-use crate::{Base, Logs};
+use crate::{Base, Log, Logs};
 
 /// Which version to read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -184,6 +185,8 @@ pub struct Cut {
     pub(super) logs: Logs,
     /// The time of the newest commit that this process knew of when it began.
     pub(super) known: Time,
+    /// When it began, by this process's clock.
+    began: Time,
     /// The lake log, which was read first (R7). Its catalog has the tables' names.
     pub lake: Arc<Head>,
 }
@@ -193,7 +196,47 @@ impl Cut {
     pub async fn view(&self, table: TableId, target: Target) -> Result<View> {
         let log = self.logs.log(table);
         let head = self.logs.with_verdicts(&log, log.refresh_in_turn().await?, &self.lake).await?;
-        self.logs.view_in(&log, head, target, self.lake.state.position).await
+        self.view_in(&log, head, target).await
+    }
+
+    /// Leaves out the first commit that was decided after this cut, and all that follow it.
+    pub(super) async fn view_in(
+        &self,
+        log: &Arc<Log>,
+        head: Arc<Head>,
+        target: Target,
+    ) -> Result<View> {
+        let view = self.logs.view_in(log, head.clone(), target, self.lake.state.position).await?;
+        let decided = head.state.table.mark.lake;
+        if decided > self.lake.state.position && !self.is_just_overtaken(&head, view.mark.version) {
+            Box::pin(self.check_lake_reaches(decided)).await?;
+        }
+        Ok(view)
+    }
+
+    /// Whether the commit after `version` is too new for a bucket to have lost its verdict.
+    fn is_just_overtaken(&self, head: &Head, version: Version) -> bool {
+        let objects = self.logs.objects();
+        let since_cut = self.began - STILL_BUSY..objects.now() + STILL_BUSY;
+        let next = head.tail.after(version).and_then(|later| Some(later.front()?.mark.time));
+        !objects.bucket().is_folder() && next.is_some_and(|time| since_cut.contains(&time))
+    }
+
+    /// A verdict that the lake log has lost would pass for one that came after every cut.
+    async fn check_lake_reaches(&self, decided: Position) -> Result<()> {
+        let lake = self.logs.lake();
+        if lake.last_seen().is_some_and(|head| head.state.position >= decided) {
+            return Ok(());
+        }
+        let end = lake.refresh_in_turn().await?.state.position;
+        if end >= decided {
+            return Ok(());
+        }
+        let problem = format!(
+            "it is missing, though a table has a verdict from position {decided}: put it back. \
+             No transaction can read that table until this log is as long again"
+        );
+        Err(Error::corrupt(&layout::segment(lake.id, end + 1), problem))
     }
 
     /// Several tables, in the order given.
@@ -206,8 +249,9 @@ impl Cut {
 impl Logs {
     /// Begins a consistent read of several tables.
     pub async fn cut(&self) -> Result<Cut> {
+        let began = self.objects().now();
         let lake = self.lake().refresh_in_turn().await?;
         let known = self.observed().newest().max(lake.state.newest_time());
-        Ok(Cut { logs: self.clone(), known, lake })
+        Ok(Cut { logs: self.clone(), known, began, lake })
     }
 }
