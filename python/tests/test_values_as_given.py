@@ -425,3 +425,35 @@ def test_a_polars_series_in_a_dict_keeps_its_nanoseconds(lake, values):
     table = table_of(lake, values.type)
     table.append({"v": pl.Series(values)})
     assert table.scan().to_arrow()["v"].combine_chunks().equals(values)
+
+
+@pytest.mark.parametrize(
+    ("given", "kind", "digits"),
+    [
+        (1365940.13, pa.decimal128(38, 10), "1365940.13"),
+        (-4346122687.64, pa.decimal128(20, 8), "-4346122687.64"),
+        (9361922960907.02, pa.decimal128(18, 4), "9361922960907.02"),
+        (518.68, pa.decimal128(38, 18), "518.68"),
+        (589705043472423.2, pa.decimal128(38, 6), "589705043472423.2"),
+        (2.0**63, pa.decimal128(38, 3), str(2**63)),
+        (np.float32(5604074.5), pa.decimal128(38, 18), "5604074.5"),
+        (np.float32(1234567.25), pa.decimal128(18, 2), "1234567.25"),
+        (np.float32(499.8), pa.decimal128(18, 2), "499.8"),
+    ],
+    ids=str,
+)
+def test_a_float_gains_no_digits_in_a_decimal_column(lake, given, kind, digits):
+    schema = pa.schema({"v": kind, "set": kind, "items": pa.list_(kind)})
+    table, wanted = lake.create_table("t", schema, key=["v"]), Decimal(digits)
+    table.append({"v": [wanted]})
+    table.upsert({"v": [given], "items": [[given, None]]})
+    table.update({"set": given})
+    rows = [{"v": wanted, "set": wanted, "items": [wanted, None]}]
+    assert table.scan().to_arrow().to_pylist() == rows
+    assert table.get({"v": [given]}).to_arrow().to_pylist() == rows
+
+
+@pytest.mark.parametrize("given", [2.675, 0.1 + 0.2, 1e-9, 1000.0, math.inf, math.nan])
+def test_a_float_that_a_decimal_column_cannot_hold_is_refused(lake, given):
+    with pytest.raises(ll.InvalidInputError):
+        table_of(lake, pa.decimal128(5, 2)).append({"v": [given]})

@@ -17,6 +17,7 @@ use ledgerline_format::{
     ColumnId, DataFile, Definition, Field, FormerName, Location, Result, Type,
 };
 
+use crate::text::from_text;
 use crate::types::{Form, leaf_type, stored_id};
 use crate::{define, invalid, widens};
 
@@ -240,7 +241,13 @@ impl Conform<'_> {
             }
             _ => return Err(self.mismatch(array, field)),
         };
-        let converted = cast(array, &wanted).map_err(misfit)?;
+        let converted = match wanted {
+            DataType::Decimal128(_, scale) if array.data_type().is_floating() => {
+                digits(array, scale.unsigned_abs().into()).and_then(|it| from_text(&it, &wanted))
+            }
+            _ => cast(array, &wanted),
+        };
+        let converted = converted.map_err(misfit)?;
         let is_exact =
             (widens(&given, &field.kind) && given != Type::Date) || comes_back(array, &converted);
         if is_exact { Ok(converted) } else { Err(inexact()) }
@@ -286,6 +293,21 @@ pub fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
         check_finite(array, &converted)?;
     }
     Ok(converted)
+}
+
+/// Floats as text with at most `scale` places: a fraction as it is printed, and a whole number in full.
+///
+/// Arrow's cast to a decimal multiplies in floats, and so makes up the digits after the sixteenth.
+fn digits(floats: &ArrayRef, scale: usize) -> Result<ArrayRef, ArrowError> {
+    let spell = |float: f64| {
+        // Only its length is used, since it rounds a tie upwards and Python to the even digit.
+        let fewest = float.to_string().split_once('.').map_or(0, |(_, places)| places.len());
+        let short = format!("{float:.*}", fewest.min(scale));
+        if short.parse() == Ok(float) { short } else { format!("{float:.scale$}") }
+    };
+    let wide = cast(floats, &DataType::Float64)?;
+    let texts = wide.as_primitive::<Float64Type>().iter().map(|float| float.map(spell));
+    Ok(Arc::new(texts.collect::<StringArray>()))
 }
 
 /// Fails if a number has become infinity.
