@@ -41,6 +41,7 @@ What was attacked, what held and what was found. Each bug has [a file of its own
 - [Streams, repeats and the inbox, beside restores and changes of names](streams.md)
 - [Values, skipping, nested types and scripts](values-and-skipping.md)
 - [Trino, writes beside changes of columns, two catalogs, and changes of day](trino-and-changes-of-columns.md)
+- [Engines' statements, transactions and large copies](engines-statements-and-transactions.md)
 - [A second look at nested values and casts](nested-values.md)
 - [Sources again, replaced objects and torn copies](sources-and-torn-copies.md)
 - [The fixes for engines' writes beside changes of columns](fixes-for-changes-of-columns.md)
