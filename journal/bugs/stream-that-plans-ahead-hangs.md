@@ -12,4 +12,4 @@ The fault is the planner's: on a table of Iceberg's own Hadoop catalog it hung i
 - No `append` of nothing, with the version as a `replace`. A stream then rests on an older snapshot. Once the history was lost, as it is after two days, an ordinary stream that had caught up on a quiet table failed for good.
 - A file with no rows in each version. Streams and Spark's writes worked, but Spark took it for a rival's rows: on a serializable table, a `MERGE` failed beside a mere change of properties. The table's `files` listed it too.
 - A file of no bytes in the [stop](stream-in-another-table.md) alone, in a manifest that claims to hold only old files, which a rewrite's checks leave shut. Spark's and Trino's tests passed. But that planner then rests on the stop, and not on the last append,
-  whose id outlasts a lost history. So [it gave every row again](stream-that-plans-ahead-repeats.md) after a single append, where it takes over 256 now. That is worse than a hang.
+  whose id outlasts a lost history. So [it gave every row again](stream-that-plans-ahead-repeats.md) after a single append, where it then took over 256. It would now fail there instead, and a stream that has a limit goes on today.

@@ -21,7 +21,7 @@ Not tried: expiry of versions under those faults, damaged posts (which [an earli
 | 160 writes of Spark's and 48 of Trino's, before and after the stops and tips: merges, inserts, deletes and overwrites, under both isolations in Spark. Each met an append, a delete, an upsert, a compaction, a restore or a new property, at some point of its run | The same outcome and rows each time. A version adds no manifest of its own, so the checks that pass over a `replace` miss nothing |
 | `VERSION AS OF` each of eight versions, incremental reads and changelogs between each two, and the engines' procedures | The same rows. A read from the current version is now empty, where it failed. A rollback to the current version is now refused |
 | A stream from the current snapshot's very time | **[Fixed](../bugs/stream-in-another-table.md)** |
-| Both planners, with and without a limit and `availableNow`, across a lost history | Two older faults, both open: **[rows given again](../bugs/stream-that-plans-ahead-repeats.md)** and **[a failure](../bugs/stream-of-what-is-available.md)**. A fix for [the hang](../bugs/stream-that-plans-ahead-hangs.md) made the first likelier, and was undone |
+| Both planners, with and without a limit and `availableNow`, across a lost history | Two older faults: **[rows given again](../bugs/stream-that-plans-ahead-repeats.md)** and **[a failure](../bugs/stream-of-what-is-available.md)**. A fix for [the hang](../bugs/stream-that-plans-ahead-hangs.md) made the first likelier, and was undone |
 | `saved_by`: one lake written in seven turns by the builds before and after it, with claims, repeats under three epochs, compactions, a restore and 163 checkpoints | Every repeat got its first commit or was shut out, and both builds' `verify` passed. The older build drops the key, so it is never stale. It decides no admission, so the model needs no change |
 | 96 repeats of a restore whose target has expired, by epoch and sequence, after claims, later batches and rival writes | None saved anything, or got a later instance's commit |
 

@@ -17,6 +17,8 @@ from gateway import gateway
 from test_clocks import run_ahead  # noqa: F401
 from test_spark import start_spark
 
+AHEAD = {"async-micro-batch-planning-enabled": True, "streaming-max-files-per-micro-batch": 1000}
+
 
 def both(lake, id):
     with lake.transaction() as transaction:
@@ -345,19 +347,46 @@ def test_nor_does_a_stream_from_the_very_time_of_the_current_snapshot(
 
 
 @pytest.mark.timeout(600)
-@pytest.mark.xfail(reason="it starts again if its place is forgotten", raises=AssertionError)
 def test_a_stream_that_plans_ahead_gives_no_row_twice(catalog, tmp_path, monkeypatch):
     monkeypatch.setenv("MASTER", "local[1]")
     table = catalog.lake.create_table("t", SCHEMA)
-    table.append(rows(-1))
-    options = {"async-micro-batch-planning-enabled": True}
-    options["streaming-max-files-per-micro-batch"] = 1000
+
+    def follow(stream, options=AHEAD):
+        return spark.call("follow", "lake.default.t", tmp_path / stream, options)
+
     with start_spark(catalog, tmp_path) as spark:
-        spark.call("follow", "lake.default.t", tmp_path / "stream", options)
+        assert follow("had-nothing") == []
+        table.append(rows(-1))
+        assert follow("ahead") == follow("ordinary", {}) == [-1]
         list(append_too_many(table))
         catalog.forget("t")
-        with contextlib.suppress(EngineError):
-            assert -1 not in spark.call("follow", "lake.default.t", tmp_path / "stream", options)
+        for stream, options in ("ahead", AHEAD), ("ordinary", AHEAD), ("ordinary", {}):
+            with pytest.raises(EngineError, match="this-place-is-forgotten"):
+                follow(stream, options)
+        for stream, options in ("had-nothing", AHEAD), ("new", AHEAD), ("new-ordinary", {}):
+            assert follow(stream, options) == list(range(-1, 260))
+        spark.sql("DELETE FROM lake.default.t WHERE id > 0")
+        assert ids(table.scan()) == [-1, 0]
+
+
+@pytest.mark.timeout(600)
+def test_nor_does_it_once_another_servers_history_has_won(catalog, tmp_path, monkeypatch):
+    monkeypatch.setenv("MASTER", "local[1]")
+    limit = {"ledgerline.incremental-commits": "300"}
+    table = catalog.lake.create_table("t", SCHEMA, properties=limit)
+    options = AHEAD | {"stream-from-timestamp": list(append_too_many(table))[-1] + 2}
+    latest = catalog.load("t").metadata_location.rsplit("/", 1)[0].removeprefix("s3://") + "/latest"
+    earlier = catalog.store().open_input_stream(latest).read()
+    table.append(rows(-1))
+    with start_spark(catalog, tmp_path) as spark:
+        follow = "follow", "lake.default.t", tmp_path / "stream", options
+        assert spark.call(*follow) == [-1]
+        list(append_too_many(table))
+        with catalog.store().open_output_stream(latest) as file:
+            file.write(earlier)
+        catalog.restart()
+        with pytest.raises(EngineError, match="this-place-is-forgotten"):
+            spark.call(*follow)
 
 
 @pytest.mark.timeout(600)

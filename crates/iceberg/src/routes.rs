@@ -229,7 +229,11 @@ async fn load_table(
         _ => catalog.mirrors.fixed(view).await?,
     };
     catalog.mirrors.check_imports(&served).await?;
-    let (mut response, opens) = (served.response(library), options.snapshots.is_some());
+    let mut response = match when {
+        When::At(Target::Latest) => served.response_to_follow(library).await?,
+        _ => served.response(library),
+    };
+    let opens = options.snapshots.is_some();
     let occasion = if opens { Occasion::Opening } else { Occasion::Other };
     catalog.note_load(client, &response, occasion).await?;
     if client.is_some() && !opens {
@@ -292,7 +296,9 @@ async fn commit_table(
     let (served, made) =
         catalog.commit_table(&name, request, (library, Client::of(&headers))).await?;
     let occasion = made.map_or(Occasion::Other, Occasion::Writing);
-    after_write(&catalog, &headers, served.response(library), occasion).await
+    let answer = served.response_to_follow(library).await;
+    let answer = answer.map_err(|error| Failure::Unknown(error.to_string()))?;
+    after_write(&catalog, &headers, answer, occasion).await
 }
 
 /// The answer to a write is a load too.

@@ -14,6 +14,16 @@ use super::history::{Operation, Span};
 const MOST_COMMITS: &str = "ledgerline.incremental-commits";
 const USUAL_MOST_COMMITS: u64 = 10_000;
 
+/// Whether a history that is made anew would go back to the table's creation, with no raised limit.
+pub fn is_young(view: &TableView) -> bool {
+    view.version() <= most_commits(view).min(USUAL_MOST_COMMITS)
+}
+
+fn most_commits(view: &TableView) -> u64 {
+    let set = view.definition().properties.get(MOST_COMMITS);
+    set.and_then(|it| it.parse().ok()).unwrap_or(USUAL_MOST_COMMITS)
+}
+
 pub struct Appends {
     /// In the order of their commits. None if they are unknown.
     pub files: Option<Vec<LiveFile>>,
@@ -42,8 +52,7 @@ impl Appends {
     /// Those after `before`, or from the start, up to `view`. Unknown if the commits are too many, or have expired.
     pub async fn after(before: Option<&TableView>, view: &TableView) -> Result<Self> {
         let version = before.map_or(0, TableView::version);
-        let most = view.definition().properties.get(MOST_COMMITS).and_then(|it| it.parse().ok());
-        if view.version() - version > most.unwrap_or(USUAL_MOST_COMMITS) {
+        if view.version() - version > most_commits(view) {
             return Ok(Self::UNKNOWN);
         }
         match Self::read(before, view).await {

@@ -111,12 +111,15 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    pub fn has_appends(&self) -> bool {
+        self.operation == Operation::Append && self.totals.is_none()
+    }
+
     /// The same, once these fields have been widened.
     pub fn widened(&self, fields: &[ColumnId], now: &Definition) -> Self {
         let is_newer = |id| now.added_at.iter().any(|it| it.0 == id && it.1 > self.revision);
-        let has_appends = self.operation == Operation::Append && self.totals.is_none();
         let misfits = fields.iter().any(|id| !self.may_widen.contains(id) && !is_newer(*id));
-        Self { is_narrow: self.is_narrow || has_appends && misfits, ..self.clone() }
+        Self { is_narrow: self.is_narrow || self.has_appends() && misfits, ..self.clone() }
     }
 }
 

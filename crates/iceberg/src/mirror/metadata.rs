@@ -4,13 +4,14 @@ use ledgerline::{Definition, Lake, TableId, Time, Version};
 use ledgerline_format::layout;
 use serde_json::{Value, json};
 
-use super::history::Snapshot;
+use super::history::{Snapshot, SnapshotId};
 use crate::notes::SortOrder;
 use crate::properties::{self, Properties};
 use crate::schema::Schema;
 
 /// A list that does not exist. It is not in the bucket, since Spark leaves the name out of a 404.
 const UNKNOWN_APPENDS: &str = "/these-appends-are-unknown-so-start-from-a-later-snapshot";
+const LOST_PLACE: &str = "/this-place-is-forgotten-so-start-a-new-stream";
 const SIGNPOST: i64 = i64::MAX;
 /// The id of a twin of version 0.
 const FIRST_TWIN: u64 = SIGNPOST.cast_unsigned() - 1;
@@ -68,6 +69,19 @@ pub fn backdate(metadata: &mut Value, lake: &Lake, twins: &[Twin]) -> Option<()>
         metadata["snapshots"].as_array_mut()?.insert(1, twin);
     }
     Some(())
+}
+
+/// Puts [places](super::places) after the signpost. Like that, they are nobody's ancestors.
+pub fn add_lost_places(metadata: &mut Value, lost: &[SnapshotId]) {
+    let snapshots = metadata["snapshots"].as_array_mut();
+    let Some(snapshots) = snapshots.filter(|it| !it.is_empty()) else { return };
+    let like_the_signpost = |id: &SnapshotId| {
+        let mut place = snapshots[0].clone();
+        (place["snapshot-id"], place["manifest-list"]) = ((*id).into(), LOST_PLACE.into());
+        place
+    };
+    let places = Vec::from_iter(lost.iter().map(like_the_signpost));
+    snapshots.splice(1..1, places);
 }
 
 /// One version of a table, as a load presents it.

@@ -14,6 +14,7 @@ mod encode;
 pub mod history;
 mod imports;
 pub mod metadata;
+mod places;
 mod rows;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,7 @@ use self::encode::{DeleteFile, Manifest};
 use self::history::Snapshot;
 use self::imports::Checked;
 use self::metadata::Metadata;
+use self::places::Places;
 use self::rows::StoredIds;
 use self::twins::Transactions;
 use crate::client::Library;
@@ -96,15 +98,25 @@ pub struct Served {
 }
 
 impl Served {
-    /// The answer to a load or a commit.
+    /// The answer to a load of the latest version, or to a commit. A stream may follow it.
+    pub async fn response_to_follow(&self, library: Library) -> Result<Value> {
+        if library != Library::Java || self.mirror.history.is_empty() {
+            return Ok(self.response(library));
+        }
+        Ok(self.render(library, &Places::note(&self.view, &self.mirror.history).await?))
+    }
+
+    /// The answer to any other request.
     pub fn response(&self, library: Library) -> Value {
+        self.render(library, &Places::default())
+    }
+
+    fn render(&self, library: Library, places: &Places) -> Value {
         let Mirror { lake_uri, metadata_key, schemas, history, day, bait, .. } = &*self.mirror;
-        let mut history = match library {
-            Library::Java => {
-                history::with_guards(&history::with_stops(self.view.table().id(), history))
-            }
-            Library::PyIceberg => history::without_narrow(history),
-            _ => history.clone(),
+        let (mut history, lost) = match library {
+            Library::Java => places.show(&self.view, history),
+            Library::PyIceberg => (history::without_narrow(history), Vec::new()),
+            _ => (history.clone(), Vec::new()),
         };
         let bait = bait.as_ref().filter(|_| library == Library::PyIceberg);
         if let Some(((_, list_key), current)) = bait.zip(history.last_mut()) {
@@ -116,6 +128,7 @@ impl Served {
             metadata.time = metadata.time.min(now + MOST_LOGGED_AHEAD);
         }
         let mut metadata = metadata.render(schemas, &history);
+        metadata::add_lost_places(&mut metadata, &lost);
         if bait.is_some() {
             // So it looks for new rows in an overwrite's range before it sends that again.
             for key in RETRY_ISOLATIONS {

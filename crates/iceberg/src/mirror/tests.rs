@@ -1,19 +1,23 @@
 //! What a load costs, and how long its files last. The engines' own tests are in `python/tests`.
 #![allow(clippy::unwrap_used)]
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::record_batch;
+use futures::future::try_join_all;
 use itertools::Itertools;
 use ledgerline::{Isolation, Lake, Options, Table, TableId, TableOptions, Target, VacuumOptions};
 use ledgerline_bucket::testing::{Faults, Faulty};
 use ledgerline_bucket::{Env, Memory};
 use ledgerline_format::{Change, DataFile, Location, layout};
+use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 use super::history::{Operation, id_of_tip, version_under};
 use super::{Dead, Mirrors, Served, twins};
+use crate::client::Library;
 
 const DAY: Duration = Duration::from_hours(24);
 
@@ -139,6 +143,93 @@ async fn a_transaction_that_a_load_lacks_is_not_dated_in_the_millisecond_of_that
     twins::decided(table.view(Target::Latest).await.unwrap(), asked).await.unwrap();
     let dated = transaction.commit().await.unwrap()["u"].timestamp;
     assert!(dated.0 / 1000 > asked.0 / 1000, "{dated:?} and {asked:?}");
+}
+
+/// What a stream would make of a load: its places, those that it finds, and the appends that it can read.
+struct Followed {
+    places: BTreeMap<u64, i64>,
+    found: BTreeSet<u64>,
+    earliest_readable: Option<i64>,
+}
+
+async fn follow(mirrors: &Mirrors, table: &Table) -> Followed {
+    let served = load(mirrors, table).await;
+    let response = served.response_to_follow(Library::Java).await.unwrap();
+    let snapshots = response["metadata"]["snapshots"].as_array().unwrap();
+    let id = |it: &Value| it["snapshot-id"].as_u64().unwrap();
+    let is_place = |it: &&Value| {
+        let is_readable = it["manifest-list"].as_str().unwrap().ends_with("list.avro");
+        is_readable && it["summary"]["operation"] == "append"
+    };
+    let places = snapshots.iter().filter(is_place);
+    let places =
+        BTreeMap::from_iter(places.map(|it| (id(it), it["timestamp-ms"].as_i64().unwrap())));
+    let found = BTreeSet::from_iter(snapshots.iter().map(id));
+    assert_eq!(found.len(), snapshots.len());
+    let mut appends = served.mirror.history.iter().filter(|it| it.totals.is_none());
+    let earliest = appends.find(|it| places.contains_key(&it.id));
+    Followed { earliest_readable: earliest.map(|it| it.time.0 / 1000), places, found }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_place_is_found_for_as_long_as_an_append_before_it_can_be_read() {
+    for seed in 0..12 {
+        let (table, _) = table_with_two_rows().await;
+        let (dice, mut places) = (Env::simulated(seed, Instant::now()), BTreeMap::new());
+        let mut servers = [Mirrors::new(), Mirrors::new()];
+        let append =
+            async || table.append(record_batch!(("id", Int64, [3])).unwrap()).await.unwrap();
+        for step in 0..60 {
+            match dice.random() % 10 {
+                0 => servers = [Mirrors::new(), Mirrors::new()],
+                1 | 2 => {
+                    sleep(DAY * (1 + u32::from(dice.random().is_multiple_of(2)))).await;
+                    table.vacuum(VacuumOptions::default()).await.unwrap();
+                }
+                3 => {
+                    let most = ["5", "10000"][usize::from(dice.random().is_multiple_of(2))];
+                    let property = ("ledgerline.incremental-commits".into(), Some(most.into()));
+                    table.configure(None, None, None, [property].into()).await.unwrap();
+                }
+                4..=6 => {
+                    append().await;
+                    sleep(Duration::from_secs(2)).await;
+                }
+                _ => {
+                    let beside = async {
+                        append().await;
+                        follow(&servers[1], &table).await
+                    };
+                    let (one, other) = futures::join!(follow(&servers[0], &table), beside);
+                    places.extend(one.places.into_iter().chain(other.places));
+                    for server in &servers {
+                        let Followed { found, earliest_readable, .. } =
+                            follow(server, &table).await;
+                        for (id, time) in &places {
+                            let repeats = earliest_readable.is_some_and(|it| it < *time);
+                            assert!(found.contains(id) || !repeats, "seed {seed}, step {step}");
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_place_is_lost_to_a_race_or_to_a_sum_that_lands_late() {
+    let (table, _) = table_with_two_rows().await;
+    let (objects, mut served) = (table.lake().logs().objects(), Vec::new());
+    for _ in 0..70 {
+        add_files(&table, 1).await;
+        sleep(3 * DAY).await;
+        served.push(load(&Mirrors::new(), &table).await);
+    }
+    try_join_all(served.iter().map(|it| it.response_to_follow(Library::Java))).await.unwrap();
+    objects.delete(&[layout::places(table.id(), None) + "sum"]).await.unwrap();
+    let Followed { places, found, .. } = follow(&Mirrors::new(), &table).await;
+    // The earlier stops, then the signpost, the version and its tip.
+    assert_eq!(found.len() - places.len(), 69 + 3);
 }
 
 #[test]
