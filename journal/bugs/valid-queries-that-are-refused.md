@@ -26,6 +26,9 @@ After `USING (k)`, grouping sets of `k` do not let `a.k` be selected, nor the re
 `DISTINCT ON` cannot be sorted by the number of a computed column that has no name.
 In a merge's `WHEN NOT MATCHED`, a bare name that both sides have is ambiguous, though one side has no row.
 
+So are a few [stacked queries](../reviews/stacked-queries.md): a sorted `UNION ALL` whose sides have equal or constant columns, which fails DataFusion's check of its own plan;
+the minus of a `rank` or an `ntile`, which are unsigned (cast them); and `unnest` in a result that selects a column and gives its name to another.
+
 So are [some uses of nested values](../reviews/nested-values.md), which DataFusion has no rule for (`test_nested_nulls.py`): `m[k]` with a column as the key (use `map_extract`),
 a struct that meets a tuple, text sought in a list of numbers, `array_remove` of a struct (which DuckDB lacks), a boolean sought among numeric keys, and a map of structs whose keys or fields need a cast. SQL cannot store a null list in a fixed list of structs that hold another: `append` can.
 [A tuple that begins with an expression](tuple-that-begins-with-an-expression.md) cannot be selected, nested, or sought in a subquery: put a column first.

@@ -6,12 +6,15 @@ Tables had several files, partitions, keys, required columns and deleted rows. D
 | Attacked, on an optimised build | Result |
 |---|---|
 | 26,000 queries of any shape, 1,000 of them on tables of up to 48,000 rows | Three were wrong: [running extremes](../bugs/running-extremes-taken-for-sorted.md) and [a false key](../bugs/false-key-of-groups.md). Fixed |
-| 2,000 of groups, `DISTINCT` and joins on their keys, with named subqueries | Nine were wrong, by that false key or by a window's frame over grouping sets. Fixed |
-| 3,000 over sorted or constant sides, and 30 by hand | One by hand was wrong: [a join of sorted sides](../bugs/join-taken-for-sorted.md). Fixed |
+| 5,400 of groups, `DISTINCT` and joins on their keys, with named subqueries | 17 were wrong, by that false key or by a window's frame over grouping sets. Fixed |
+| 7,500 over sorted or constant sides, and 55 by hand | One was wrong by that key, and one by hand was [a join of sorted sides](../bugs/join-taken-for-sorted.md). Fixed |
+| 5,800 more beside many deleted rows, 3,400 with so many that joins were partitioned | Held |
 | 600 totals that statistics might answer | Held |
 | 1,750 merges, updates, deletes, inserts, upserts and overwrites from such queries, in transactions and between compactions, with reads of old versions | Held |
 
-**Errors that were left.** Under one query in a hundred fails inside DataFusion, and gives no rows. Most are a sorted `UNION ALL` with a column twice on one side and two constants on the other.
-The minus of an `ntile` is refused, since that is unsigned.
+After the fixes, in a debug build, those that had been wrong were right, and so were about 4,000 queries and 200 writes. Of the refusals that were put to the earlier build, all but one were its too.
+That one is DataFusion's `last_value` of an empty batch, where only a debug build checks a subtraction that is not used.
+
+**Errors that [were left](../bugs/valid-queries-that-are-refused.md).** Under one query in a hundred fails inside DataFusion, and gives no rows. A few of those, with nested unions or `EXCEPT ALL`, were not traced.
 
 **Not tried.** Columns other than integers and text, joins that spill, and changes of schema.

@@ -211,6 +211,9 @@ def test_groups_are_sorted_by_a_value_that_has_no_name(lake, query):
         "SELECT k FROM a JOIN b USING (k) GROUP BY ROLLUP (a.k)",
         "SELECT count(*) FROM a JOIN b USING (k) GROUP BY a.k ORDER BY k",
         "SELECT DISTINCT ON (k) k, x + 1 FROM a ORDER BY k, 2",
+        "SELECT k AS p, k AS q FROM a UNION ALL SELECT 1, 2 FROM b ORDER BY p, q",
+        "SELECT -n FROM (SELECT rank() OVER (ORDER BY x) AS n FROM a) s",
+        "SELECT a.k AS p, a.x AS k, unnest([a.k, 1]) AS u FROM a",
     ],
 )
 def test_what_duckdb_answers_is_not_refused(lake, query):
