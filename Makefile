@@ -16,7 +16,7 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 ## An optimised build in .venv: the Python package and the `ledgerline` command.
 build:
 	test -x .venv/bin/pip || $(PYTHON) -m venv .venv
-	.venv/bin/pip install --verbose --constraint python/requirements-dev.txt '.[pandas,polars]'
+	.venv/bin/pip install --verbose --constraint python/requirements-dev.txt '.[duckdb,pandas,polars]'
 
 ## Half a minute of the main job on a small cluster, which loses a relay and a store node.
 demo: $(BENCH)

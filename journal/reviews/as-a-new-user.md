@@ -18,6 +18,8 @@ A property called `retention` is only a property.
 ## The documents again, at `04af678`
 
 **Run as written,** on an optimised build:
+- `make build` in a fresh clone, which took 112 minutes of processor time, and with it the examples of the README, the guide and `sql.md`. The last failed for lack of DuckDB, which `make build` now installs.
+- `make demo` began to compile DataFusion again, and was stopped. Its command was run with an existing build, at a load average of up to 360 on 32 cores. It lost nothing and read nothing wrongly, but saved only 3,495 of some 9,000 commits in its time.
 - `operations.md`: the four servers with tokens and TLS, every metric and route that it names, an outage, SIGTERM, and a backup from a bucket to a folder.
 - `cleanup.md`: a dry run beside a real one, a late commit, pins through a drop and a purge, both ways past a lost segment, the drop of a damaged table, and a mended data file.
 - `sql.md`: about 130 statements for its lists of statements, meanings, refusals, remedies and differences.
@@ -26,7 +28,7 @@ A property called `retention` is only a property.
 **Found, and fixed.** [The maintainer's `/health`](../bugs/maintainer-well-in-an-outage.md), [the counts of a restore](../bugs/restore-counted-no-rows.md) and [tuples that begin with an expression](../bugs/tuple-that-begins-with-an-expression.md).
 The help of `--allow-imports` gave a wider default than the real one. `sql.md` did not say that text is read to microseconds before it is stored as a time, as in DuckDB.
 
-**Compared.** Every test that is expected to fail, in Python and in Rust, belongs to one of the 29 known issues, and each issue has one. Each of W1 to W16 has its file, and the false statements of `9bf93ca` are gone.
+**Compared.** Every test that is expected to fail, in Python and in Rust, belongs to one of the known issues, and each issue has one. Each of W1 to W16 has its file, and the false statements of `9bf93ca` are gone.
 No function, constant, public field or dependency of the product is without a use, going by names. What it repeats for six lines or more is boilerplate, such as a trait's signatures.
 
 **Not checked.** The figures of speed and cost, most of the stated time limits, `format*.md`, `model.md`, `simulation.md`, and anything about Spark, Trino or DuckDB's catalog.
